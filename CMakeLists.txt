@@ -1,0 +1,40 @@
+cmake_minimum_required(VERSION 3.25)
+project(tenantdb VERSION 0.1.0 LANGUAGES C CXX)
+
+option(TENANTDB_BUILD_TESTS "Build the unit tests and the simulator" ON)
+set(TENANTDB_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+
+# A module links only to modules that are declared before it.
+add_module(base PUBLIC fmt::fmt spdlog::spdlog absl::flat_hash_map absl::flat_hash_set absl::btree
+  absl::inlined_vector absl::function_ref absl::any_invocable absl::cleanup absl::strings
+  protobuf::libprotobuf Threads::Threads Boost::context PkgConfig::xxhash)
+add_module(net PUBLIC tenantdb_base OpenSSL::SSL Boost::json)
+add_module(wal PUBLIC tenantdb_base)
+add_module(changelog PUBLIC tenantdb_base PkgConfig::zstd)
+add_module(engine PUBLIC tenantdb_base RocksDB::rocksdb-shared)
+add_module(txn PUBLIC tenantdb_wal tenantdb_changelog tenantdb_engine)
+add_module(cluster PUBLIC tenantdb_txn tenantdb_net)
+add_module(sql PUBLIC tenantdb_txn OpenSSL::Crypto PkgConfig::pcre2 absl::time)
+add_module(mysql PUBLIC tenantdb_sql tenantdb_cluster)
+add_module(server PUBLIC tenantdb_mysql PkgConfig::tomlplusplus prometheus-cpp::core)
+add_module(cli PUBLIC tenantdb_server CLI11::CLI11)
+
+if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cpp)
+  add_executable(tenantdb src/main.cpp)
+  target_link_libraries(tenantdb PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_cli)
+endif()
+
+foreach(directory bench packaging)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()
+
+if(TENANTDB_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,23 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror=unused-result
+  -Werror=return-type -fno-omit-frame-pointer -fstack-clash-protection)
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  # GCC 12 reports false positives for these inside std::string and std::optional.
+  add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+endif()
+add_link_options(-fuse-ld=mold)
+
+if(TENANTDB_SANITIZERS)
+  add_compile_options(-fsanitize=${TENANTDB_SANITIZERS} -fno-sanitize-recover=undefined)
+  add_link_options(-fsanitize=${TENANTDB_SANITIZERS})
+endif()

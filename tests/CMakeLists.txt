@@ -1,0 +1,24 @@
+find_package(GTest REQUIRED)
+
+# tests/unit/<module>[_<part>]/ becomes the executable <module>[_<part>]_test.
+file(GLOB suites CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit
+  unit/*)
+foreach(suite ${suites})
+  string(REGEX REPLACE "_.*" "" module ${suite})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS unit/${suite}/*.cpp)
+  if(NOT sources)
+    continue()
+  endif()
+  add_executable(${suite}_test ${sources})
+  target_include_directories(${suite}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+  target_compile_options(${suite}_test PRIVATE -O0)
+  target_link_libraries(${suite}_test PRIVATE tenantdb_${module} GTest::gmock_main)
+  add_test(NAME ${suite} COMMAND ${suite}_test)
+  set_tests_properties(${suite} PROPERTIES TIMEOUT 900)
+endforeach()
+
+foreach(directory simulator fuzz)
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()
