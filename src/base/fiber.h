@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "base/runtime.h"
+
+namespace tenantdb {
+
+inline constexpr std::size_t kFiberStackBytes = std::size_t{1} << 20;
+
+// A stack and a saved context, from which schedulers build tasks. It stays on one thread.
+class Fiber {
+ public:
+  explicit Fiber(TaskFunction function);
+  // Requires: the function has returned.
+  ~Fiber();
+
+  // Runs the fiber until it calls suspend() or its function returns. Returns false in the latter
+  // case, after destroying the function.
+  bool resume();
+  // Returns to the caller of resume(). Requires: called on this fiber.
+  void suspend();
+
+ private:
+  struct Context;
+  std::unique_ptr<Context> context_;
+};
+
+}  // namespace tenantdb

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+#include "base/runtime.h"
+#include "base/sync.h"
+
+namespace tenantdb {
+
+class BlockingPool;
+class EventLoop;
+
+// The production runtime: fibers on epoll event loops, and a thread pool for blocking work.
+class SystemRuntime final : public Runtime {
+ public:
+  // A `loop_count` of 0 selects one loop per CPU that the process may run on.
+  explicit SystemRuntime(std::size_t loop_count = 0);
+  // Waits for all tasks to end. Requires: not called on one of them.
+  ~SystemRuntime() override;
+
+  TimePoint now() const override;
+  WallTime get_wall_time() const override;
+  std::uint64_t generate_random() override;
+  std::size_t get_loop_count() const override { return loops_.size(); }
+  void spawn(Placement placement, const char* name, TaskFunction function) override;
+  void fail_process(std::string_view reason) override;
+
+  // The caller's loop, or the control loop for a plain thread.
+  EventLoop& get_current_loop();
+
+ private:
+  void execute_blocking(absl::FunctionRef<void()> function) override;
+  EventLoop& select_loop(Placement placement);
+
+  std::unique_ptr<BlockingPool> blocking_pool_;
+  std::unique_ptr<EventLoop> control_loop_;
+  std::vector<std::unique_ptr<EventLoop>> loops_;
+  std::atomic<std::size_t> next_loop_index_ = 0;
+  SpinLock lock_;
+  std::size_t task_count_ = 0;  // Guarded by `lock_`.
+  WaitQueue destructor_waiter_;
+};
+
+}  // namespace tenantdb

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/time.h"
+
+// Addresses are "host:port", "[ipv6]:port" or "unix:path".
+namespace tenantdb::net {
+
+// A reliable byte stream. One reader and one writer may use it at the same time. Errors are
+// kTimeout, kEndOfStream (closed by either side) and kUnavailable. The destructor closes it.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Returns at least one byte. The stream remains usable after kTimeout.
+  virtual Result<std::size_t> read_some(std::span<char> buffer, TimePoint deadline) = 0;
+  // After any error, an unknown prefix of `data` has been sent.
+  virtual Result<void> write_all(std::string_view data, TimePoint deadline) = 0;
+  // Makes current and later calls fail. Callable from any task.
+  virtual void shut_down() = 0;
+  // Makes the current or next read_some() that finds no data return kCancelled, once. The stream
+  // remains usable. Callable from any task.
+  virtual void interrupt_read() = 0;
+  // Whether the stream is known to be closed or broken. Never blocks; callable from any task.
+  virtual bool is_closed() const = 0;
+  virtual std::string get_peer_address() const = 0;
+  // Returns the common name in the peer's verified certificate, or "" without one, after completing
+  // the TLS handshake if there is one.
+  virtual Result<std::string> authenticate_peer(TimePoint /*deadline*/) { return std::string(); }
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Fails only after shut_down(), with kCancelled. Hand the stream to a new fiber before using it:
+  // its first use binds it to the caller's event loop.
+  virtual Result<std::unique_ptr<Stream>> accept() = 0;
+  // Callable from any task.
+  virtual void shut_down() = 0;
+  // The bound address, with the actual port where port 0 was requested.
+  virtual std::string get_address() const = 0;
+};
+
+// Thread-safe.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address) = 0;
+  virtual Result<std::unique_ptr<Stream>> connect(const std::string& address,
+                                                  TimePoint deadline) = 0;
+};
+
+// Fills `buffer`. After an error, an unknown number of bytes has been consumed.
+Result<void> read_exactly(Stream& stream, std::span<char> buffer, TimePoint deadline);
+
+struct HostAndPort {
+  std::string host;
+  std::string port;
+};
+Result<HostAndPort> split_address(const std::string& address);
+
+}  // namespace tenantdb::net

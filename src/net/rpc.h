@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/runtime.h"
+#include "net/network.h"
+
+// Message streams and unary calls, multiplexed over one connection per (peer address, lane).
+// Connections open on demand and close after a minute without streams. Concurrent sends are
+// coalesced into one write.
+namespace tenantdb::net {
+
+inline constexpr std::size_t kMaxRpcMessageBytes = std::size_t{1} << 30;
+
+// Traffic on one lane never queues behind another lane's.
+enum class Lane : std::uint8_t {
+  kControl,  // Runs on the control loop, handlers included.
+  kReplication,
+  kSession,  // One connection per event loop, so that a stream is served on its opener's loop.
+  kBulk,     // Several connections, so that encryption runs in parallel.
+};
+
+// An ordered, flow-controlled, bidirectional sequence of messages. One task may send while another
+// receives. Destroying it closes it: the peer receives what was sent, then kEndOfStream. A lost
+// connection is kUnavailable. A silent peer is detected only by the caller's deadline.
+class RpcStream {
+ public:
+  virtual ~RpcStream() = default;
+
+  // Queues `message`; suspends only while the peer has not consumed a window of earlier messages.
+  // After kTimeout the message has not been sent.
+  virtual Result<void> send(std::string_view message, TimePoint deadline = kNoDeadline) = 0;
+  // The stream remains usable after kTimeout. If the peer's handler failed, returns its error.
+  virtual Result<std::string> receive(TimePoint deadline = kNoDeadline) = 0;
+  // Makes the current or next receive() that finds no message return kCancelled, once. The stream
+  // remains usable. Callable from any task.
+  virtual void interrupt_receive() = 0;
+  // Makes current and later calls fail with kCancelled. Callable from any task.
+  virtual void close() = 0;
+  // Whether either side has closed the stream or the connection is lost. Callable from any task.
+  virtual bool is_closed() const = 0;
+};
+
+// The RPC endpoint of one process, both client and server. Thread-safe.
+class RpcNode {
+ public:
+  // Each handler call has its own fiber. A returned error reaches the peer.
+  using StreamHandler = std::function<Result<void>(RpcStream&)>;
+  using CallHandler = std::function<Result<std::string>(std::string_view request)>;
+
+  // `network` provides the authentication: pass the result of make_tls_network().
+  RpcNode(Runtime& runtime, Network& network);
+  ~RpcNode();
+
+  // A method without a handler fails with kUnavailable.
+  void register_stream_handler(const std::string& method, StreamHandler handler);
+  void register_call_handler(const std::string& method, CallHandler handler);
+
+  // Returns the bound address.
+  Result<std::string> listen(const std::string& address);
+  // Fails all streams and later calls, and joins the running handlers. Call it before destroying
+  // what the handlers use.
+  void stop();
+
+  // Costs no round trip and never suspends: messages queue while the connection opens, and a
+  // connection failure shows in send() and receive().
+  std::unique_ptr<RpcStream> open_stream(const std::string& address, Lane lane,
+                                         std::string_view method);
+  // After kTimeout or kUnavailable, the handler may or may not run.
+  Result<std::string> call(const std::string& address, Lane lane, std::string_view method,
+                           std::string_view request, TimePoint deadline);
+  // Starts opening the lane's connections to `address`, so that later streams need no handshake.
+  void warm_up(const std::string& address, Lane lane);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tenantdb::net

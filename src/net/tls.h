@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "net/network.h"
+
+struct ssl_ctx_st;
+
+namespace tenantdb::net {
+
+// Paths of PEM files.
+struct TlsFiles {
+  // The authority that must have signed the peer's certificate. Empty for a server that requests
+  // no client certificate.
+  std::string authority;
+  std::string certificate;
+  std::string private_key;
+};
+
+class TlsContext {
+ public:
+  static Result<std::shared_ptr<TlsContext>> load(const TlsFiles& files);
+  explicit TlsContext(ssl_ctx_st* context) : context_(context) {}
+  TlsContext(const TlsContext&) = delete;
+  ~TlsContext();
+
+  ssl_ctx_st* get_handle() const { return context_; }
+
+ private:
+  ssl_ctx_st* context_;
+};
+
+// Returns the server side of a TLS session over `transport`, which must outlive it. The handshake
+// runs at first use, starting with the bytes `received` that were already read from `transport`.
+std::unique_ptr<Stream> accept_tls(const TlsContext& context, Stream& transport,
+                                   std::string_view received = {});
+
+// Mutual TLS over `transport`, which must outlive the result. Both sides require a certificate from
+// the context's authority, which is private to the cluster; host names are not checked, so that a
+// member's address may change. A rejected handshake is kPermissionDenied.
+std::unique_ptr<Network> make_tls_network(Network& transport, std::shared_ptr<TlsContext> context);
+
+}  // namespace tenantdb::net
