@@ -1,0 +1,76 @@
+"""Fixtures for the multi-process tests. A failed test prints the logs of its clusters."""
+
+import shutil
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, Callable, Iterator
+
+import pytest
+
+from harness import Account, Cluster, MariaDb
+
+running_clusters: list[Cluster] = []
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport() -> Any:
+    report = (yield).get_result()
+    if report.failed:
+        for running_cluster in running_clusters:
+            report.sections.append(("server logs", running_cluster.format_logs()))
+
+
+@contextmanager
+def manage_clusters(
+    request: pytest.FixtureRequest, directory: Path
+) -> Iterator[Callable[..., Cluster]]:
+    """Yields a cluster factory. The clusters' files are kept only if a test failed meanwhile."""
+    clusters: list[Cluster] = []
+    failure_count = request.session.testsfailed
+
+    def create_cluster(start: bool = True, **options: Any) -> Cluster:
+        new_cluster = Cluster(directory / str(len(clusters)), **options)
+        clusters.append(new_cluster)
+        running_clusters.append(new_cluster)
+        if start:
+            new_cluster.start()
+        return new_cluster
+
+    yield create_cluster
+    for created_cluster in clusters:
+        running_clusters.remove(created_cluster)
+        created_cluster.close()
+    if request.session.testsfailed == failure_count:
+        shutil.rmtree(directory)
+
+
+@pytest.fixture
+def make_cluster(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[Callable[..., Cluster]]:
+    """Creates private clusters. Takes Cluster's options, and start=False to configure it first."""
+    with manage_clusters(request, tmp_path_factory.mktemp("cluster")) as create_cluster:
+        yield create_cluster
+
+
+@pytest.fixture(scope="session")
+def cluster(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[Cluster]:
+    """Three servers with default settings, shared by the tests that inject no fault."""
+    with manage_clusters(request, tmp_path_factory.mktemp("shared")) as create_cluster:
+        yield create_cluster()
+
+
+@pytest.fixture
+def account(cluster: Cluster) -> Account:
+    """A new, empty account on s0 of the shared cluster."""
+    return cluster.create_account(server="s0")
+
+
+@pytest.fixture(scope="session")
+def mariadb(tmp_path_factory: pytest.TempPathFactory) -> Iterator[MariaDb]:
+    server = MariaDb(tmp_path_factory.mktemp("mariadb"))
+    yield server
+    server.close()
+    shutil.rmtree(server.directory)

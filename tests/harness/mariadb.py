@@ -1,0 +1,61 @@
+"""A private MariaDB server, the oracle for SQL behaviour."""
+
+import getpass
+import subprocess
+from pathlib import Path
+from typing import Any, Optional
+
+import pymysql
+
+from harness.polling import wait_until
+from harness.ports import PortRange
+from harness.sql import Connection, open_connection
+
+
+class MariaDb:
+    """Runs on its own data directory and port, with Debian's default character set."""
+
+    user = "oracle"
+    password = "oracle-password"
+
+    def __init__(self, directory: Path, *server_options: str) -> None:
+        self.directory = directory
+        self._ports = PortRange()
+        self.port = self._ports.base
+        directory.mkdir(parents=True, exist_ok=True)
+        options = [
+            "--no-defaults", f"--datadir={directory / 'data'}", f"--user={getpass.getuser()}",
+            f"--tmpdir={directory}", "--innodb-log-file-size=16M",
+            "--innodb-flush-log-at-trx-commit=0",
+        ]
+        subprocess.run(
+            ["mariadb-install-db", *options, "--skip-test-db"], check=True, capture_output=True
+        )
+        init_file = directory / "init.sql"
+        init_file.write_text(
+            f"GRANT ALL ON *.* TO {self.user}@'%' IDENTIFIED BY '{self.password}'"
+            " WITH GRANT OPTION;\n"
+        )
+        with open(directory / "log", "w") as log_file:
+            self._process = subprocess.Popen(
+                [
+                    "/usr/sbin/mariadbd", *options, "--bind-address=127.0.0.1",
+                    f"--port={self.port}", "--socket=mariadb.sock", f"--init-file={init_file}",
+                    "--skip-name-resolve", "--character-set-server=utf8mb4",
+                    "--collation-server=utf8mb4_general_ci", *server_options,
+                ],
+                stdout=log_file, stderr=log_file,
+            )
+        try:
+            wait_until(self.connect, "MariaDB accepts logins", ignored=(pymysql.Error,)).close()
+        except TimeoutError:
+            self.close()
+            raise
+
+    def connect(self, database: Optional[str] = None, **options: Any) -> Connection:
+        return open_connection(self.port, self.user, self.password, database, **options)
+
+    def close(self) -> None:
+        self._process.kill()
+        self._process.wait()
+        self._ports.release()

@@ -1,0 +1,63 @@
+"""Signals for the processes of a local cluster."""
+
+import fcntl
+import os
+import select
+import signal
+from pathlib import Path
+
+
+class Process:
+    """A process that the launcher started. It holds a lock on `directory`/pid while it runs."""
+
+    def __init__(self, directory: Path) -> None:
+        self.name = directory.name
+        self.directory = directory
+        self.log_path = directory / "log"
+
+    @property
+    def pid(self) -> int:
+        return int((self.directory / "pid").read_text())
+
+    def is_running(self) -> bool:
+        """A paused process counts as running."""
+        try:
+            with open(self.directory / "pid") as pid_file:
+                fcntl.flock(pid_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        except FileNotFoundError:
+            pass
+        return False
+
+    def read_log(self) -> str:
+        return self.log_path.read_text(errors="replace") if self.log_path.exists() else ""
+
+    def kill(self) -> None:
+        """Sends SIGKILL and waits for the exit."""
+        self._end(signal.SIGKILL)
+
+    def terminate(self) -> None:
+        """Sends SIGTERM and waits for the exit."""
+        self._end(signal.SIGTERM)
+
+    def pause(self) -> None:
+        self._send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self._send_signal(signal.SIGCONT)
+
+    def _send_signal(self, signal_number: int) -> None:
+        assert self.is_running(), f"{self.name} is not running:\n{self.read_log()[-4000:]}"
+        os.kill(self.pid, signal_number)
+
+    def _end(self, signal_number: int, timeout: float = 120) -> None:
+        assert self.is_running(), f"{self.name} is not running:\n{self.read_log()[-4000:]}"
+        descriptor = os.pidfd_open(self.pid)
+        try:
+            signal.pidfd_send_signal(descriptor, signal_number)
+            poller = select.poll()
+            poller.register(descriptor, select.POLLIN)
+            assert poller.poll(timeout * 1000), f"{self.name} still runs after timeout={timeout}s"
+        finally:
+            os.close(descriptor)

@@ -1,0 +1,31 @@
+"""PyMySQL conveniences."""
+
+from typing import Any, Optional
+
+import pymysql
+
+Connection = pymysql.connections.Connection
+
+
+def open_connection(
+    port: int, user: str, password: str, database: Optional[str] = None, **options: Any
+) -> Connection:
+    """Connects over loopback, with autocommit unless `options` turns it off."""
+    defaults: dict[str, Any] = {"autocommit": True, "charset": "utf8mb4", "read_timeout": 120}
+    return pymysql.connect(
+        host="127.0.0.1", port=port, user=user, password=password, database=database,
+        **(defaults | options),
+    )
+
+
+def query_rows(connection: Connection, statement: str, parameters: Any = None) -> list[Any]:
+    """Runs any statement and returns its rows, if any, as tuples."""
+    with connection.cursor() as cursor:
+        cursor.execute(statement, parameters)
+        return list(cursor.fetchall())
+
+
+def query_value(connection: Connection, statement: str, parameters: Any = None) -> Any:
+    """Returns the result of a statement that yields one row of one column."""
+    ((value,),) = query_rows(connection, statement, parameters)
+    return value
