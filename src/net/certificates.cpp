@@ -1,0 +1,141 @@
+#include "net/certificates.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <memory>
+
+namespace tenantdb::net {
+namespace {
+
+template <auto kFree>
+struct Deleter {
+  void operator()(auto* object) const { kFree(object); }
+};
+template <typename T, auto kFree>
+using Owned = std::unique_ptr<T, Deleter<kFree>>;
+
+using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
+using Certificate = Owned<X509, X509_free>;
+using Buffer = Owned<BIO, BIO_free>;
+
+// Certificates start this long before their creation, for machines whose clocks are behind.
+constexpr long kBackdateSeconds = 24 * 3600;
+constexpr int kSerialNumberBits = 127;
+
+Result<void> check_openssl(bool succeeded, std::string_view operation) {
+  if (succeeded) {
+    return {};
+  }
+  const char* reason = ERR_reason_error_string(ERR_peek_error());
+  ERR_clear_error();
+  return make_error(ErrorCode::kInvalidArgument, "cannot {}: {}", operation,
+                    reason != nullptr ? reason : "unknown OpenSSL error");
+}
+
+Buffer open_text(const std::string& text) {
+  return Buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+}
+
+std::string get_text(const Buffer& buffer) {
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(buffer.get(), &data);
+  return {data, static_cast<std::size_t>(size)};
+}
+
+Result<void> add_extension(X509* certificate, X509* issuer, int identifier, const char* value) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_conf_nid(nullptr, &context, identifier, value));
+  return check_openssl(extension && X509_add_ext(certificate, extension.get(), -1) == 1,
+                       "add a certificate extension");
+}
+
+Result<void> add_hosts(X509* certificate, const std::vector<std::string>& hosts) {
+  if (hosts.empty()) {
+    return {};
+  }
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(GENERAL_NAMES_new());
+  for (const std::string& host : hosts) {
+    const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> ip_address(a2i_IPADDRESS(host.c_str()));
+    GENERAL_NAME* name = a2i_GENERAL_NAME(nullptr, nullptr, nullptr,
+                                          ip_address ? GEN_IPADD : GEN_DNS, host.c_str(), 0);
+    TDB_TRY(check_openssl(name != nullptr && sk_GENERAL_NAME_push(names.get(), name) > 0,
+                          fmt::format("add host={}", host)));
+  }
+  return check_openssl(X509_add1_ext_i2d(certificate, NID_subject_alt_name, names.get(), 0, 0) == 1,
+                       "add the host names");
+}
+
+Result<Certificate> create_unsigned_certificate(const CertificateRequest& request, EVP_PKEY* key) {
+  Certificate certificate(X509_new());
+  const Owned<BIGNUM, BN_free> serial_number(BN_new());
+  TDB_TRY(check_openssl(
+      certificate && serial_number && X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
+          BN_rand(serial_number.get(), kSerialNumberBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
+          BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate.get())) &&
+          X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -kBackdateSeconds) &&
+          X509_time_adj_ex(X509_getm_notAfter(certificate.get()),
+                           static_cast<int>(request.validity.count()), 0, nullptr) &&
+          X509_set_pubkey(certificate.get(), key) == 1,
+      "create a certificate"));
+  const auto* name = reinterpret_cast<const unsigned char*>(request.common_name.c_str());
+  TDB_TRY(check_openssl(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate.get()),
+                                                   NID_commonName, MBSTRING_UTF8, name, -1, -1, 0),
+                        fmt::format("use common_name={}", request.common_name)));
+  TDB_TRY(add_hosts(certificate.get(), request.hosts));
+  return certificate;
+}
+
+// Without an issuer, the result is a self-signed authority.
+Result<Credentials> create_credentials(const CertificateRequest& request, X509* issuer,
+                                       EVP_PKEY* issuer_key) {
+  const Key key(EVP_EC_gen("P-256"));
+  TDB_TRY(check_openssl(key != nullptr, "generate a key"));
+  TDB_ASSIGN(const Certificate certificate, create_unsigned_certificate(request, key.get()));
+  X509* subject = certificate.get();
+  if (issuer == nullptr) {
+    issuer = subject;
+    issuer_key = key.get();
+    TDB_TRY(add_extension(subject, issuer, NID_basic_constraints, "critical,CA:TRUE,pathlen:0"));
+    TDB_TRY(add_extension(subject, issuer, NID_key_usage, "critical,keyCertSign"));
+  } else {
+    TDB_TRY(add_extension(subject, issuer, NID_basic_constraints, "critical,CA:FALSE"));
+    TDB_TRY(add_extension(subject, issuer, NID_key_usage, "critical,digitalSignature"));
+    TDB_TRY(add_extension(subject, issuer, NID_ext_key_usage, "serverAuth,clientAuth"));
+    TDB_TRY(add_extension(subject, issuer, NID_authority_key_identifier, "keyid"));
+  }
+  TDB_TRY(add_extension(subject, issuer, NID_subject_key_identifier, "hash"));
+
+  const Buffer certificate_text(BIO_new(BIO_s_mem()));
+  const Buffer key_text(BIO_new(BIO_s_mem()));
+  TDB_TRY(check_openssl(X509_set_issuer_name(subject, X509_get_subject_name(issuer)) == 1 &&
+                            X509_sign(subject, issuer_key, EVP_sha256()) > 0 &&
+                            PEM_write_bio_X509(certificate_text.get(), subject) == 1 &&
+                            PEM_write_bio_PrivateKey(key_text.get(), key.get(), nullptr, nullptr, 0,
+                                                     nullptr, nullptr) == 1,
+                        "sign the certificate"));
+  return Credentials{get_text(certificate_text), get_text(key_text)};
+}
+
+}  // namespace
+
+Result<Credentials> create_authority(const CertificateRequest& request) {
+  return create_credentials(request, nullptr, nullptr);
+}
+
+Result<Credentials> issue_certificate(const Credentials& authority,
+                                      const CertificateRequest& request) {
+  const Certificate issuer(
+      PEM_read_bio_X509(open_text(authority.certificate).get(), nullptr, nullptr, nullptr));
+  TDB_TRY(check_openssl(issuer != nullptr, "read the authority's certificate"));
+  const Key issuer_key(
+      PEM_read_bio_PrivateKey(open_text(authority.private_key).get(), nullptr, nullptr, nullptr));
+  TDB_TRY(check_openssl(issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()) == 1,
+                        "use the authority's private key"));
+  return create_credentials(request, issuer.get(), issuer_key.get());
+}
+
+}  // namespace tenantdb::net
