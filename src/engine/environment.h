@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+#include "base/file_system.h"
+#include "base/runtime.h"
+
+namespace tenantdb::engine {
+
+struct SharedResources;
+
+struct EnvironmentOptions {
+  std::size_t block_cache_bytes = std::size_t{512} << 20;
+  std::size_t row_cache_bytes = std::size_t{256} << 20;
+  // An engine flushes in the background when its memtable reaches this size.
+  std::size_t memtable_bytes = std::size_t{64} << 20;
+  // Above this total, every engine whose memtable is larger than the average flushes.
+  std::size_t total_memtable_bytes = std::size_t{512} << 20;
+  std::size_t sst_file_bytes = std::size_t{64} << 20;
+  std::size_t max_concurrent_flushes = 4;
+  std::size_t max_concurrent_compactions = 2;
+};
+
+struct EnvironmentStatistics {
+  std::uint64_t memtable_bytes = 0;
+  std::uint64_t block_cache_bytes = 0;
+  std::uint64_t row_cache_bytes = 0;
+  std::uint64_t flush_count = 0;
+  std::uint64_t compaction_count = 0;
+  std::uint64_t disk_read_count = 0;  // Reads that left the event loop.
+};
+
+// The caches, memory budget and background work that all engines of a server share. Thread-safe.
+// It must outlive every Engine, Snapshot and Cursor.
+class Environment {
+ public:
+  Environment(Runtime& runtime, FileSystem& file_system, const EnvironmentOptions& options = {});
+  ~Environment();
+
+  EnvironmentStatistics get_statistics() const;
+  SharedResources& get_resources() { return *resources_; }
+
+ private:
+  std::unique_ptr<SharedResources> resources_;
+};
+
+}  // namespace tenantdb::engine

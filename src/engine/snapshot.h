@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "engine/key_range.h"
+
+namespace tenantdb::engine {
+
+struct Generation;
+
+// Iterates over one range of a Snapshot, which it keeps alive. Used by one task at a time.
+class Cursor {
+ public:
+  virtual ~Cursor() = default;
+
+  // Restarts the iteration on another range, which it copies. Much cheaper than a new cursor.
+  virtual void reset(KeyRange range, Direction direction) = 0;
+  // Moves to the first or next key; false at the end. Suspends while it reads from disk.
+  virtual Result<bool> next() = 0;
+  // The newest commit that has affected the iteration so far, if it is still in memory.
+  virtual Sequence get_newest_sequence() const = 0;
+
+  // Valid until the next call of next() or reset().
+  std::string_view key() const { return key_; }
+  std::string_view value() const { return value_; }
+
+ protected:
+  std::string_view key_;
+  std::string_view value_;
+};
+
+// An immutable view of an engine's contents. Cheap to copy; thread-safe. It pins the memtables and
+// SST files that it reads, and may outlive its Engine, but not the Environment.
+class Snapshot {
+ public:
+  struct Lookup {
+    // Points into the snapshot's memory or into the caller's buffer.
+    std::optional<std::string_view> value;
+    // The commit that wrote or erased the key, if it is still in memory; otherwise 0.
+    Sequence sequence{};
+  };
+
+  Snapshot() = default;
+  Snapshot(std::shared_ptr<const Generation> generation, Sequence sequence)
+      : generation_(std::move(generation)), sequence_(sequence) {}
+
+  explicit operator bool() const { return generation_ != nullptr; }
+  Sequence get_sequence() const { return sequence_; }
+
+  // Suspends while it reads from disk.
+  Result<Lookup> get(std::string_view key, std::string& buffer) const;
+  std::unique_ptr<Cursor> open_cursor(KeyRange range,
+                                      Direction direction = Direction::kForward) const;
+  // Returns the view at an earlier sequence, unless a flush has merged away its versions.
+  std::optional<Snapshot> rewind(Sequence sequence) const;
+  // Returns false only if no key in `range` differs between this snapshot and `earlier`.
+  bool may_differ_from(const Snapshot& earlier, KeyRange range) const;
+  // Estimates which fraction of the data in `whole` lies in `part`. May suspend.
+  double estimate_fraction(KeyRange part, KeyRange whole) const;
+
+ private:
+  std::shared_ptr<const Generation> generation_;
+  Sequence sequence_{};
+};
+
+}  // namespace tenantdb::engine

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "txn/space.h"
+#include "txn/transaction.h"
+
+namespace tenantdb::txn {
+
+// The net change of one key. `before` and `after` differ; nullopt means absent.
+struct KeyChange {
+  std::string_view engine_key;  // See txn/space.h.
+  std::optional<std::string_view> before;
+  std::optional<std::string_view> after;
+
+  Space get_space() const { return get_key_space(engine_key); }
+  std::string_view get_key() const { return engine_key.substr(kSpacePrefixBytes); }
+};
+
+using ChangeVisitor = absl::FunctionRef<Result<void>(const KeyChange&)>;
+
+struct CounterValue {
+  Space space;
+  std::uint64_t value = 0;  // The stored counter becomes at least this.
+};
+
+struct Annotation {
+  DatabaseId database{};
+  std::string bytes;
+};
+
+// What a transaction commits. It has a change, a drop or an annotation, or it raises a counter. No
+// change, counter or dropped space lies in a dropped space or database. All spans are sorted.
+struct CommitRequest {
+  TransactionId id{};
+  // Visits the changes in key order, so grouped by database; may be called repeatedly. Unless
+  // `is_spilled`, it never suspends, and the views stay valid during sequence_commit().
+  absl::FunctionRef<Result<void>(ChangeVisitor)> visit_changes;
+  // The changes do not fit in memory. The transaction keeps its locks until it is applied.
+  bool is_spilled = false;
+  std::uint64_t byte_count = 0;  // An upper bound of the changes' keys and images.
+  std::span<const Space> dropped_spaces;
+  std::span<const DatabaseId> dropped_databases;
+  std::span<const CounterValue> counters;
+  std::span<const Annotation> annotations;
+};
+
+// What transactions need from the layer that orders, logs and applies an account's commits.
+class CommitPipeline {
+ public:
+  // Whether this server owns the account and holds its lease. Called for every statement. May
+  // suspend while a lease is being renewed; fails with kNotOwner or kUnavailable.
+  virtual Result<void> check_ownership() = 0;
+  // Throttles the writer, before a commit of `byte_count` bytes. May suspend; a fence does not wait
+  // for it.
+  virtual Result<void> admit_commit(std::uint64_t byte_count) = 0;
+  // Prepares and sequences the commit, and stages it in the engine unless it is spilled. After an
+  // error nothing has been sequenced. A fence waits for this call.
+  virtual Result<Sequence> sequence_commit(const CommitRequest& request) = 0;
+  // Returns once the commit is durable and published in the engine, or with kOutcomeUnknown.
+  virtual Result<void> wait_until_applied(Sequence sequence) = 0;
+
+  virtual SpaceStatistics get_space_statistics(Space space) = 0;
+  // The counter as of the last sequenced commit.
+  virtual std::uint64_t get_stored_counter(Space space) = 0;
+  // Visits, from the change logs, the changes of the applied commits in (`after`, `through`], those
+  // of each key in commit order, and the engine key prefix of each dropped space or database. Fails
+  // with kNotFound if retention has removed any.
+  virtual Result<void> visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
+                                     absl::FunctionRef<void(std::string_view)> visit_drop) = 0;
+
+ protected:
+  ~CommitPipeline() = default;
+};
+
+}  // namespace tenantdb::txn

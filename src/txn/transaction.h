@@ -1,0 +1,209 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "engine/key_range.h"
+#include "txn/space.h"
+
+namespace tenantdb::txn {
+
+using engine::Direction;
+using engine::get_prefix_end;
+using engine::KeyRange;
+
+enum class Isolation : std::uint8_t {
+  kReadCommitted,   // One snapshot per statement; no gap locks.
+  kRepeatableRead,  // One snapshot, taken by the first plain read; locking reads lock gaps.
+};
+
+enum class LockMode : std::uint8_t {
+  kNone,  // A plain read of the snapshot. The other modes read the newest version.
+  kShared,
+  kExclusive,
+};
+
+enum class LockWait : std::uint8_t {
+  kWait,
+  kNoWait,      // Fail with kLockTimeout at once.
+  kSkipLocked,  // Treat a key that another transaction has locked as absent.
+};
+
+struct ReadOptions {
+  LockMode lock = LockMode::kNone;
+  LockWait wait = LockWait::kWait;
+};
+
+// Each key lock implies kIntentionShared or kIntentionExclusive on its space.
+enum class SpaceLockMode : std::uint8_t {
+  kMetadata,            // Conflicts only with kExclusive.
+  kIntentionShared,     // Also conflicts with kUpdate.
+  kIntentionExclusive,  // Also conflicts with kShared. Take it before writing to a table.
+  kShared,              // Shared lock on all keys: LOCK TABLES READ.
+  kUpdate,              // Exclusive lock on all keys; admits only kMetadata.
+  kExclusive,           // DDL and LOCK TABLES WRITE.
+};
+
+struct TransactionOptions {
+  Isolation isolation = Isolation::kRepeatableRead;
+  // An autocommit statement. A move does not carry it: after kNotOwner, begin a new transaction.
+  bool is_single_statement = false;
+  // The session-long transaction of the same session, if it has one. They never block each other.
+  std::optional<TransactionId> lock_group;
+};
+
+struct StatementOptions {
+  Duration lock_timeout = std::chrono::seconds(50);
+  // Lock waits fail with kCancelled while this is true; they notice it within 20 ms.
+  const std::atomic<bool>* cancelled = nullptr;
+};
+
+struct SpaceStatistics {
+  std::uint64_t key_count = 0;
+  std::uint64_t byte_count = 0;  // Of keys and values.
+};
+
+// Iterates over a range of one space. It sees the writes that its transaction made before it was
+// opened or last reset, and no later ones. Destroy it before its statement ends.
+class Cursor {
+ public:
+  virtual ~Cursor() = default;
+
+  // Restarts the iteration on another range of the space. Much cheaper than a new cursor.
+  virtual void reset(KeyRange range, Direction direction = Direction::kForward) = 0;
+  // Moves to the first or next key; false at the end. A locking cursor locks that key and, under
+  // kRepeatableRead, the gap that it has passed.
+  virtual Result<bool> next() = 0;
+
+  // Valid until the next call of next() or reset().
+  std::string_view key() const { return key_; }
+  std::string_view value() const { return value_; }
+
+ protected:
+  std::string_view key_;
+  std::string_view value_;
+};
+
+// A transaction on one account, used by one task at a time; see docs/transactions.md. Reads, locks
+// and writes happen between begin_statement() and end_statement(), rollback_statement() or
+// commit(). Reads see the transaction's own writes. The destructor rolls back.
+//
+// Errors of any call:
+//   kNotOwner           The account has moved, and the current statement has had no effect. Destroy
+//                       this object, resume the transaction on the owner, run the statement again.
+//                       Any call that locks or writes can return it, so a locking read must not
+//                       send rows before it has taken its last lock.
+//   kDeadlock, kAborted The caller must roll back the transaction.
+//   kLockTimeout, kCancelled, kResourceExhausted, kNoSpace, kIoError, kCorruption
+//                       The caller must roll back the statement.
+//   kOutcomeUnknown     From commit() only. Drop the client's connection.
+class Transaction {
+ public:
+  using OptionalValue = std::optional<std::string_view>;
+
+  virtual ~Transaction() = default;
+
+  virtual TransactionId get_id() const = 0;
+  virtual bool has_writes() const = 0;
+
+  // Statements.
+
+  // Checks ownership and lease. Suspends while the account is fenced.
+  virtual Result<void> begin_statement(const StatementOptions& options) = 0;
+  // Keeps the statement's writes. Waits until all commits that its locking reads saw are durable,
+  // so call it, or one of the next three, before replying.
+  virtual Result<void> end_statement() = 0;
+  // Ends the statement and undoes its writes; its locks remain. If this fails, report its error
+  // instead of the statement's, which may rest on a commit that was lost.
+  virtual Result<void> rollback_statement() = 0;
+  // These two end the transaction, and work inside or outside a statement. After an error from
+  // commit() other than kNotOwner and kOutcomeUnknown, the transaction is rolled back.
+  virtual Result<void> commit() = 0;
+  virtual Result<void> rollback() = 0;
+
+  // Names are compared bytewise. An unknown name is kNotFound. Locks survive a partial rollback.
+  virtual Result<void> set_savepoint(std::string_view name) = 0;
+  virtual Result<void> rollback_to_savepoint(std::string_view name) = 0;
+  virtual Result<void> release_savepoint(std::string_view name) = 0;
+
+  // Reads.
+
+  // Takes the snapshot now unless there is one, and returns its catalog version (see
+  // TransactionManager::get_catalog_version).
+  virtual Result<Sequence> acquire_snapshot() = 0;
+  // Makes the next plain read take a new snapshot. Requires: no cursor is open.
+  virtual Result<void> release_snapshot() = 0;
+  // The value is valid until `buffer` changes or the transaction's next write or locking read. A
+  // locking read locks the key even if it is absent: use it for uniqueness checks.
+  virtual Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,
+                                    ReadOptions options = {}) = 0;
+  virtual std::unique_ptr<Cursor> open_cursor(Space space, KeyRange range,
+                                              Direction direction = Direction::kForward,
+                                              ReadOptions options = {}) = 0;
+  // As of the newest commit, without this transaction's writes. Exact.
+  virtual SpaceStatistics get_space_statistics(Space space) = 0;
+  // Exact for up to a few dozen keys, which costs a short scan; otherwise an estimate.
+  virtual Result<std::uint64_t> estimate_key_count(Space space, KeyRange range) = 0;
+
+  // Writes.
+
+  // Locks the key exclusively and writes it. `before` must be its newest value, as a locking read
+  // returned it or as a lock on the table's row implies; nullopt means absent. An insert waits for
+  // other transactions' gap locks. A large write set spills to disk.
+  virtual Result<void> write(Space space, std::string_view key, OptionalValue before,
+                             OptionalValue after) = 0;
+  Result<void> put(Space space, std::string_view key, OptionalValue before,
+                   std::string_view after) {
+    return write(space, key, before, after);
+  }
+  Result<void> erase(Space space, std::string_view key, std::string_view before) {
+    return write(space, key, before, std::nullopt);
+  }
+
+  // Both return a new identifier. A database exists from the first commit that writes to it or
+  // annotates it. A new space is empty and locked, so writes to it need no key locks.
+  virtual Result<DatabaseId> create_database() = 0;
+  virtual Result<Space> create_space(DatabaseId database) = 0;
+  // Both take effect at commit, in constant time, and void this transaction's writes to the target,
+  // which must not be used afterwards. drop_space() takes the kExclusive lock. Before
+  // drop_database(), lock its tables.
+  virtual Result<void> drop_space(Space space) = 0;
+  virtual Result<void> drop_database(DatabaseId database) = 0;
+  // Attaches opaque bytes to this commit's record in the database's change log.
+  virtual Result<void> set_annotation(DatabaseId database, std::string_view annotation) = 0;
+
+  // Each space has a counter that starts at 0, never decreases and is not rolled back. It becomes
+  // durable with the commit of a transaction that has changed it.
+
+  virtual std::uint64_t get_counter(Space space) = 0;
+  // Adds `count`, saturating, and returns the previous value.
+  virtual Result<std::uint64_t> advance_counter(Space space, std::uint64_t count) = 0;
+  virtual Result<void> raise_counter(Space space, std::uint64_t minimum) = 0;
+
+  // Locks. A transaction that changes a catalog keeps its locks until its commit is visible.
+
+  virtual Result<void> lock_space(Space space, SpaceLockMode mode,
+                                  LockWait wait = LockWait::kWait) = 0;
+  // UNLOCK TABLES. Requires: the transaction holds no key locks.
+  virtual Result<void> unlock_spaces() = 0;
+
+  // GET_LOCK: exclusive, recursive and private to the account. `holder_tag`, such as a connection
+  // identifier, is what get_named_lock_holder() returns.
+  virtual Result<void> acquire_named_lock(std::string_view name, std::uint64_t holder_tag,
+                                          Duration timeout) = 0;
+  // Returns false if this transaction does not hold the lock.
+  virtual Result<bool> release_named_lock(std::string_view name) = 0;
+  // Returns the number of acquisitions released.
+  virtual Result<std::uint64_t> release_named_locks() = 0;
+  virtual std::optional<std::uint64_t> get_named_lock_holder(std::string_view name) = 0;
+};
+
+}  // namespace tenantdb::txn

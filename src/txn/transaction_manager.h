@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/file_system.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/runtime.h"
+#include "txn/transaction.h"
+
+namespace tenantdb::engine {
+class Engine;
+}
+
+namespace tenantdb::txn {
+
+class CommitPipeline;
+
+struct TransactionLimits {
+  std::size_t write_set_memory_bytes = std::size_t{16} << 20;  // Beyond this, writes spill to disk.
+  std::uint64_t max_write_set_bytes = std::uint64_t{16} << 30;
+  // At each multiple of this many key and gap locks, a transaction tries to replace them with
+  // space locks. From eight times as many on, it waits for those.
+  std::size_t lock_escalation_count = 50'000;
+  std::size_t max_export_bytes = std::size_t{32} << 20;
+  // An imported transaction that no session has resumed by then is rolled back.
+  Duration resume_timeout = std::chrono::seconds(5);
+};
+
+struct TransactionStatistics {
+  std::uint64_t open_count = 0;
+  std::uint64_t lock_wait_count = 0;
+  std::uint64_t deadlock_count = 0;
+};
+
+// State that a higher layer keeps per account, such as SQL's catalog and plan caches.
+class Attachment {
+ public:
+  virtual ~Attachment() = default;
+};
+
+// The transactions, locks and counters of one account, for one period in which this server owns it
+// and has it open. Thread-safe.
+class TransactionManager {
+ public:
+  struct Dependencies {
+    Runtime& runtime;
+    FileSystem& file_system;
+    // Must exist. Spill files in it are unlinked right after their creation.
+    std::string spill_directory;
+    // Both must stay valid while a transaction is open. `keep_alive` may ensure that: every
+    // transaction that a session holds also holds a reference to it.
+    engine::Engine& engine;
+    CommitPipeline& pipeline;
+    std::weak_ptr<void> keep_alive;
+    TransactionLimits limits;
+  };
+
+  // Requires: every staged commit is published.
+  static std::shared_ptr<TransactionManager> create(Dependencies dependencies);
+  virtual ~TransactionManager() = default;
+
+  // For sessions.
+
+  // Cheap; never suspends. Ownership is checked by each statement.
+  virtual std::unique_ptr<Transaction> begin(const TransactionOptions& options = {}) = 0;
+  // Takes over a transaction that a move has carried here. kAborted if there is none.
+  virtual Result<std::unique_ptr<Transaction>> resume(TransactionId id) = 0;
+
+  // Rises with each visible commit that changes a catalog (Space::is_catalog). Views with equal
+  // versions have equal catalogs, so key caches by it. A statement that has locked its tables and
+  // then finds the version unchanged uses current definitions. One atomic load.
+  virtual Sequence get_catalog_version() const = 0;
+  // Returns the one attachment, which `create` makes on first use without suspending. It lives as
+  // long as this manager, and so ends when the account closes or changes owner.
+  virtual Attachment& get_attachment(absl::FunctionRef<std::unique_ptr<Attachment>()> create) = 0;
+
+  // For the cluster and storage layers. One task at a time may call these, except close().
+
+  // Suspends new statements, and running ones at their next lock, write or commit; plain reads
+  // that are running go on. Waits only for calls in progress, not for statements or transactions.
+  // On success nothing more will be sequenced. On kTimeout the fence has been lifted.
+  virtual Result<void> fence(TimePoint deadline) = 0;
+  // Lets the suspended statements continue; their clients notice only the delay.
+  virtual void unfence() = 0;
+  // Serializes the counters and the open transactions, each as of the start of its current
+  // statement. A transaction that has spilled or exceeds `max_export_bytes` cannot be carried: the
+  // call fails with kResourceExhausted, or with `force` omits it, so that resume() gives kAborted.
+  // Requires: fenced.
+  virtual Result<std::string> export_transactions(bool force) = 0;
+  // Restores them with their locks, for resume(). Requires: the engine has published all that the
+  // source sequenced, and no transaction has begun here.
+  virtual Result<void> import_transactions(std::string_view exported) = 0;
+  // Ends this manager's period for good: suspended and later calls fail with kNotOwner, and
+  // imported transactions are dropped. Commits that are sequenced still report their outcome.
+  virtual void close() = 0;
+
+  // Whether any transaction is open or waits to be resumed.
+  virtual bool has_open_transactions() = 0;
+  virtual TransactionStatistics get_statistics() const = 0;
+};
+
+}  // namespace tenantdb::txn
