@@ -10,7 +10,7 @@ include(cmake/modules.cmake)
 
 # A module links only to modules that are declared before it.
 add_module(base PUBLIC fmt::fmt spdlog::spdlog absl::flat_hash_map absl::flat_hash_set absl::btree
-  absl::inlined_vector absl::function_ref absl::any_invocable absl::cleanup absl::strings
+  absl::inlined_vector absl::function_ref absl::any_invocable absl::cleanup absl::strings absl::time
   protobuf::libprotobuf Threads::Threads Boost::context PkgConfig::xxhash)
 add_module(net PUBLIC tenantdb_base OpenSSL::SSL Boost::json)
 add_module(wal PUBLIC tenantdb_base)
@@ -18,7 +18,7 @@ add_module(changelog PUBLIC tenantdb_base PkgConfig::zstd)
 add_module(engine PUBLIC tenantdb_base RocksDB::rocksdb-shared)
 add_module(txn PUBLIC tenantdb_wal tenantdb_changelog tenantdb_engine)
 add_module(cluster PUBLIC tenantdb_txn tenantdb_net)
-add_module(sql PUBLIC tenantdb_txn OpenSSL::Crypto PkgConfig::pcre2 absl::time)
+add_module(sql PUBLIC tenantdb_txn OpenSSL::Crypto PkgConfig::pcre2)
 add_module(mysql PUBLIC tenantdb_sql tenantdb_cluster)
 add_module(server PUBLIC tenantdb_mysql PkgConfig::tomlplusplus prometheus-cpp::core)
 add_module(cli PUBLIC tenantdb_server CLI11::CLI11)

@@ -39,6 +39,11 @@ class Runtime {
   // `name` must be a string literal.
   virtual void spawn(Placement placement, const char* name, TaskFunction function) = 0;
 
+  // Starts a fiber on loop `loop_index`, which is below get_loop_count().
+  virtual void spawn_on_loop(std::size_t loop_index, const char* name, TaskFunction function) = 0;
+  // The index of the caller's loop; 0 on the control loop and on plain threads.
+  virtual std::size_t get_current_loop_index() const = 0;
+
   // Runs `function` where it may block in system calls or compute for long, suspends the caller
   // meanwhile, and returns its result or rethrows its exception.
   template <typename Function>

@@ -48,6 +48,8 @@ class WaitQueue {
 // May be held across suspension. Spins briefly before it suspends. Use it with std::lock_guard.
 class Mutex {
  public:
+  ~Mutex();
+
   void lock() {
     if (!try_lock()) [[unlikely]] {
       lock_contended();

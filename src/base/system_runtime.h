@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/runtime.h"
-#include "base/sync.h"
+#include "base/task_group.h"
 
 namespace tenantdb {
 
@@ -26,6 +26,8 @@ class SystemRuntime final : public Runtime {
   std::uint64_t generate_random() override;
   std::size_t get_loop_count() const override { return loops_.size(); }
   void spawn(Placement placement, const char* name, TaskFunction function) override;
+  void spawn_on_loop(std::size_t loop_index, const char* name, TaskFunction function) override;
+  std::size_t get_current_loop_index() const override;
   void fail_process(std::string_view reason) override;
 
   // The caller's loop, or the control loop for a plain thread.
@@ -39,9 +41,7 @@ class SystemRuntime final : public Runtime {
   std::unique_ptr<EventLoop> control_loop_;
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::atomic<std::size_t> next_loop_index_ = 0;
-  SpinLock lock_;
-  std::size_t task_count_ = 0;  // Guarded by `lock_`.
-  WaitQueue destructor_waiter_;
+  TaskCounter tasks_;
 };
 
 }  // namespace tenantdb

@@ -9,6 +9,19 @@
 
 namespace tenantdb {
 
+// Counts the tasks that have not ended. Thread-safe.
+class TaskCounter {
+ public:
+  // Returns `function`, counted from now until it has run and been destroyed.
+  TaskFunction track_task(TaskFunction function);
+  void wait_until_zero();
+
+ private:
+  SpinLock lock_;
+  std::size_t running_count_ = 0;
+  WaitQueue waiters_;
+};
+
 // Tasks that are joined together, at the latest by the destructor. Thread-safe.
 class TaskGroup {
  public:
@@ -20,14 +33,13 @@ class TaskGroup {
   void spawn_thread(const char* name, TaskFunction function) {
     spawn(name, std::move(function), Placement::kOwnThread);
   }
+  void spawn_on_loop(std::size_t loop_index, const char* name, TaskFunction function);
   // Returns once every task has ended and its function has been destroyed.
-  void join();
+  void join() { tasks_.wait_until_zero(); }
 
  private:
   Runtime& runtime_;
-  SpinLock lock_;
-  std::size_t running_count_ = 0;
-  WaitQueue joiners_;
+  TaskCounter tasks_;
 };
 
 // Calls `function` with each index below `count`, on at most `concurrency` fibers at a time.

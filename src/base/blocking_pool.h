@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <deque>
+#include <mutex>
+#include <vector>
+
+#include "base/sync.h"
+#include "base/task_group.h"
+
+namespace tenantdb {
+
+// Threads for work that blocks. They start on demand and end when idle.
+class BlockingPool {
+ public:
+  // Requires: no call of execute() is running.
+  ~BlockingPool();
+
+  // Suspends the caller until `function` has run. Rethrows its exception.
+  void execute(absl::FunctionRef<void()> function);
+
+ private:
+  struct Job;
+
+  void run_worker();
+  // Returns nullptr when the worker is to end.
+  Job* wait_for_job();
+
+  std::mutex mutex_;  // Guards all but `workers_`.
+  std::deque<Job*> jobs_;
+  std::vector<ConditionVariable*> idle_workers_;  // A stack, so that surplus workers stay idle.
+  std::size_t worker_count_ = 0;
+  bool is_stopping_ = false;
+  TaskCounter workers_;
+};
+
+}  // namespace tenantdb

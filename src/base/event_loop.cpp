@@ -1,0 +1,239 @@
+#include "base/event_loop.h"
+
+#include <absl/time/time.h>
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/fiber.h"
+#include "base/wake_batch.h"
+
+namespace tenantdb {
+namespace {
+
+constexpr Duration kTimeSlice = 100us;
+
+thread_local constinit EventLoop* current_loop = nullptr;
+
+void add_to_epoll(int epoll, int descriptor, std::uint32_t events, ReadinessObserver* observer) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = observer}};
+  TDB_CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) == 0, "descriptor={}: {}",
+            descriptor, std::strerror(errno));
+}
+
+}  // namespace
+
+class EventLoop::FiberTask final : public Task {
+ public:
+  FiberTask(EventLoop& loop, TaskFunction function) : fiber(std::move(function)), loop_(loop) {}
+
+  bool park(TimePoint park_deadline) override {
+    timed_out_ = false;
+    if (State expected = kRunning; state_.compare_exchange_strong(expected, kParked)) {
+      deadline = park_deadline;
+      loop_.arm_timer(*this);
+      suspend();
+      deadline = kNoDeadline;
+    }
+    state_.exchange(kRunning);
+    return !timed_out_;
+  }
+
+  void unpark() override {
+    if (state_.exchange(kNotified) == kParked) {
+      loop_.schedule_task(*this);
+    }
+  }
+
+  void yield() override {
+    loop_.ready_.push_back(this);
+    suspend();
+  }
+
+  void yield_if_due() override {
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (slice_end_ == kNoDeadline) {
+      slice_end_ = now + kTimeSlice;  // Started here, so that short requests read no clock.
+    } else if (now >= slice_end_) {
+      loop_.preempted_.push_back(this);
+      suspend();
+    }
+  }
+
+  void expire_deadline() {
+    timed_out_ = true;
+    unpark();
+  }
+
+  Fiber fiber;
+  TimePoint deadline = kNoDeadline;        // Of the current park().
+  TimePoint armed_deadline = kNoDeadline;  // The key in `timers_`.
+
+ private:
+  enum State : char { kRunning, kParked, kNotified };
+
+  void suspend() {
+    slice_end_ = kNoDeadline;
+    fiber.suspend();
+  }
+
+  EventLoop& loop_;
+  std::atomic<State> state_ = kRunning;
+  bool timed_out_ = false;
+  TimePoint slice_end_ = kNoDeadline;
+};
+
+EventLoop::EventLoop(std::size_t index, const char* thread_name)
+    : index_(index),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  // Each write to an edge-triggered eventfd is an event, so the counter is never read.
+  add_to_epoll(epoll_.get(), wake_event_.get(), EPOLLIN, nullptr);
+  thread_ = std::thread([this, thread_name] {
+    pthread_setname_np(pthread_self(), thread_name);
+    run_loop();
+  });
+}
+
+EventLoop::~EventLoop() {
+  {
+    const std::lock_guard guard(remote_lock_);
+    is_stopping_ = true;
+  }
+  WakeBatch::signal_eventfd(wake_event_.get());
+  thread_.join();
+}
+
+EventLoop* EventLoop::get_current() {
+  return current_loop;
+}
+
+void EventLoop::spawn_fiber(TaskFunction function) {
+  ++fiber_count_;
+  schedule_task(*new FiberTask(*this, std::move(function)));  // Deleted by run_task().
+}
+
+void EventLoop::watch_descriptor(int descriptor, ReadinessObserver& observer) {
+  add_to_epoll(epoll_.get(), descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP, &observer);
+}
+
+void EventLoop::unwatch_descriptor(int descriptor, std::shared_ptr<ReadinessObserver> observer) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  const std::lock_guard guard(remote_lock_);
+  retired_observers_.push_back(std::move(observer));
+}
+
+void EventLoop::schedule_task(FiberTask& task) {
+  if (current_loop == this) {
+    ready_.push_back(&task);
+    return;
+  }
+  const WakeBatch batch;
+  const std::lock_guard guard(remote_lock_);
+  remote_ready_.push_back(&task);
+  if (std::exchange(is_sleeping_, false)) {
+    WakeBatch::signal_eventfd(wake_event_.get());
+  }
+}
+
+void EventLoop::run_loop() {
+  current_loop = this;
+  std::vector<FiberTask*> batch;
+  while (true) {
+    poll_descriptors();
+    collect_remote_work();
+    fire_timers();
+    batch.swap(ready_);
+    if (!preempted_.empty()) {
+      batch.push_back(preempted_.front());
+      preempted_.pop_front();
+    }
+    for (FiberTask* task : batch) {
+      run_task(*task);
+    }
+    batch.clear();
+
+    const std::lock_guard guard(remote_lock_);
+    if (is_stopping_ && get_fiber_count() == 0) {
+      return;
+    }
+  }
+}
+
+void EventLoop::run_task(FiberTask& task) {
+  set_current_task(&task);
+  const bool is_alive = task.fiber.resume();
+  set_current_task(nullptr);
+  if (!is_alive) {
+    disarm_timer(task);
+    delete &task;
+    --fiber_count_;
+  }
+}
+
+void EventLoop::collect_remote_work() {
+  const std::lock_guard guard(remote_lock_);
+  is_sleeping_ = false;
+  ready_.insert(ready_.end(), remote_ready_.begin(), remote_ready_.end());
+  remote_ready_.clear();
+  retired_observers_.clear();
+}
+
+void EventLoop::poll_descriptors() {
+  bool may_sleep = ready_.empty() && preempted_.empty();
+  if (may_sleep) {
+    const std::lock_guard guard(remote_lock_);
+    may_sleep = is_sleeping_ = remote_ready_.empty();
+  }
+  Duration timeout = 0s;
+  if (may_sleep) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    timeout = timers_.empty() ? 1h : std::max(timers_.begin()->first, now) - now;
+  }
+  const timespec timeout_argument = absl::ToTimespec(absl::FromChrono(timeout));
+  std::array<epoll_event, 256> events;
+  const int event_count =
+      epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_argument, nullptr);
+  TDB_CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2: {}", std::strerror(errno));
+  for (int index = 0; index < event_count; ++index) {
+    if (auto* observer = static_cast<ReadinessObserver*>(events[index].data.ptr)) {
+      observer->handle_events(events[index].events);
+    }
+  }
+}
+
+// Nearly every wait has a deadline that it never reaches. So a timer stays armed after its wait
+// ends, and is moved only when it fires early or an earlier deadline is needed.
+void EventLoop::arm_timer(FiberTask& task) {
+  if (task.deadline < task.armed_deadline) {
+    disarm_timer(task);
+    task.armed_deadline = task.deadline;
+    timers_.emplace(task.deadline, &task);
+  }
+}
+
+void EventLoop::disarm_timer(FiberTask& task) {
+  if (task.armed_deadline != kNoDeadline) {
+    timers_.erase({std::exchange(task.armed_deadline, kNoDeadline), &task});
+  }
+}
+
+void EventLoop::fire_timers() {
+  const TimePoint now = std::chrono::steady_clock::now();
+  while (!timers_.empty() && timers_.begin()->first <= now) {
+    FiberTask& task = *timers_.begin()->second;
+    disarm_timer(task);
+    if (task.deadline <= now) {
+      task.expire_deadline();
+    } else {
+      arm_timer(task);
+    }
+  }
+}
+
+}  // namespace tenantdb

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "base/descriptor.h"
+#include "base/runtime.h"
+#include "base/sync.h"
+
+namespace tenantdb {
+
+class ReadinessObserver {
+ public:
+  virtual ~ReadinessObserver() = default;
+  // Called on the loop's thread with edge-triggered epoll events. Must not suspend.
+  virtual void handle_events(std::uint32_t events) = 0;
+};
+
+// One thread that runs fibers and polls descriptors for them. Public methods are thread-safe.
+class EventLoop {
+ public:
+  EventLoop(std::size_t index, const char* thread_name);
+  // Requires: all fibers have ended or are about to.
+  ~EventLoop();
+
+  // nullptr on a plain thread.
+  static EventLoop* get_current();
+
+  std::size_t get_index() const { return index_; }
+  std::size_t get_fiber_count() const { return fiber_count_.load(std::memory_order_relaxed); }
+  void spawn_fiber(TaskFunction function);
+
+  void watch_descriptor(int descriptor, ReadinessObserver& observer);
+  // Keeps `observer` alive until the events already fetched for it have been delivered.
+  void unwatch_descriptor(int descriptor, std::shared_ptr<ReadinessObserver> observer);
+
+ private:
+  class FiberTask;
+
+  void run_loop();
+  void run_task(FiberTask& task);
+  void schedule_task(FiberTask& task);
+  void collect_remote_work();
+  void poll_descriptors();
+  void arm_timer(FiberTask& task);
+  void disarm_timer(FiberTask& task);
+  void fire_timers();
+
+  const std::size_t index_;
+  const Descriptor epoll_;
+  const Descriptor wake_event_;
+  std::atomic<std::size_t> fiber_count_ = 0;
+
+  // Used by the loop's thread only.
+  std::vector<FiberTask*> ready_;
+  // Fibers that used up their time slice. One of them runs per iteration, so that any number of
+  // long computations delays a short request by at most one slice.
+  std::deque<FiberTask*> preempted_;
+  absl::btree_set<std::pair<TimePoint, FiberTask*>> timers_;
+
+  alignas(64) SpinLock remote_lock_;  // Guards the members below.
+  std::vector<FiberTask*> remote_ready_;
+  std::vector<std::shared_ptr<ReadinessObserver>> retired_observers_;
+  bool is_sleeping_ = false;
+  bool is_stopping_ = false;
+
+  std::thread thread_;
+};
+
+}  // namespace tenantdb

@@ -1,0 +1,190 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+#include <system_error>
+
+#include "base/descriptor.h"
+#include "base/file_system.h"
+
+namespace tenantdb {
+namespace {
+
+Error make_io_error(const char* operation, const std::string& path, int error_number = errno) {
+  ErrorCode code = ErrorCode::kIoError;
+  if (error_number == ENOENT) {
+    code = ErrorCode::kNotFound;
+  } else if (error_number == EEXIST || error_number == EWOULDBLOCK) {
+    code = ErrorCode::kAlreadyExists;
+  } else if (error_number == ENOSPC || error_number == EDQUOT) {
+    code = ErrorCode::kNoSpace;
+  }
+  return make_error(code, "{} failed: path={}: {}", operation, path,
+                    std::generic_category().message(error_number));
+}
+
+Result<void> check_return_value(long value, const char* operation, const std::string& path) {
+  if (value < 0) {
+    return make_io_error(operation, path);
+  }
+  return {};
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(Descriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<std::size_t> read_at(std::uint64_t offset, std::span<char> buffer) override {
+    std::size_t total = 0;
+    while (total < buffer.size()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          pread(descriptor_.get(), buffer.data() + total, buffer.size() - total, offset + total));
+      TDB_TRY(check_return_value(count, "read", path_));
+      if (count == 0) {
+        break;
+      }
+      total += count;
+    }
+    return total;
+  }
+
+  Result<void> write_at(std::uint64_t offset, std::string_view data) override {
+    while (!data.empty()) {
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), data.data(), data.size(), offset));
+      TDB_TRY(check_return_value(count, "write", path_));
+      data.remove_prefix(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  Result<void> sync() override {
+    return check_return_value(fdatasync(descriptor_.get()), "fdatasync", path_);
+  }
+
+  Result<void> write_back(std::uint64_t offset, std::uint64_t byte_count) override {
+    return check_return_value(
+        sync_file_range(descriptor_.get(), offset, byte_count, SYNC_FILE_RANGE_WRITE_AND_WAIT),
+        "sync_file_range", path_);
+  }
+
+  Result<void> truncate(std::uint64_t size) override {
+    return check_return_value(ftruncate(descriptor_.get(), size), "truncate", path_);
+  }
+
+  Result<void> allocate(std::uint64_t size) override {
+    if (const int error_number = posix_fallocate(descriptor_.get(), 0, size); error_number != 0) {
+      return make_io_error("fallocate", path_, error_number);
+    }
+    return {};
+  }
+
+  Result<std::uint64_t> get_size() override {
+    struct stat status {};
+    TDB_TRY(check_return_value(fstat(descriptor_.get(), &status), "stat", path_));
+    return status.st_size;
+  }
+
+  Result<void> try_lock() override {
+    return check_return_value(flock(descriptor_.get(), LOCK_EX | LOCK_NB), "lock", path_);
+  }
+
+ private:
+  const Descriptor descriptor_;
+  const std::string path_;
+};
+
+int get_open_flags(OpenOptions options) {
+  const int flags = O_CLOEXEC | (options.direct ? O_DIRECT : 0);
+  switch (options.mode) {
+    case OpenMode::kRead:
+      return flags | O_RDONLY;
+    case OpenMode::kWrite:
+      return flags | O_RDWR;
+    case OpenMode::kOpenOrCreate:
+      return flags | O_RDWR | O_CREAT;
+    case OpenMode::kTruncate:
+      break;
+  }
+  return flags | O_RDWR | O_CREAT | O_TRUNC;
+}
+
+// Customers' code may run on the same machine, so files and directories are private to the owner.
+class PosixFileSystem final : public FileSystem {
+ public:
+  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenOptions options) override {
+    Descriptor descriptor(open(path.c_str(), get_open_flags(options), 0600));
+    TDB_TRY(check_return_value(descriptor.get(), "open", path));
+    return std::make_unique<PosixFile>(std::move(descriptor), path);
+  }
+
+  Result<FileStatus> get_status(const std::string& path) override {
+    struct stat status {};
+    TDB_TRY(check_return_value(stat(path.c_str(), &status), "stat", path));
+    return FileStatus{.size = static_cast<std::uint64_t>(status.st_size),
+                      .link_count = status.st_nlink,
+                      .is_directory = S_ISDIR(status.st_mode)};
+  }
+
+  Result<std::vector<std::string>> list_directory(const std::string& path) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) {
+      return make_io_error("list", path, error.value());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Result<void> create_directory(const std::string& path) override {
+    if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
+      return make_io_error("mkdir", path);
+    }
+    return {};
+  }
+
+  Result<void> sync_directory(const std::string& path) override {
+    const Descriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    TDB_TRY(check_return_value(descriptor.get(), "open", path));
+    return check_return_value(fsync(descriptor.get()), "fsync", path);
+  }
+
+  Result<void> rename_path(const std::string& old_path, const std::string& new_path) override {
+    return check_return_value(std::rename(old_path.c_str(), new_path.c_str()), "rename", old_path);
+  }
+
+  Result<void> link_file(const std::string& old_path, const std::string& new_path) override {
+    return check_return_value(link(old_path.c_str(), new_path.c_str()), "link", old_path);
+  }
+
+  Result<void> remove_path(const std::string& path) override {
+    return check_return_value(std::remove(path.c_str()), "remove", path);
+  }
+
+  Result<DiskSpace> get_disk_space(const std::string& path) override {
+    struct statvfs status {};
+    TDB_TRY(check_return_value(statvfs(path.c_str(), &status), "statvfs", path));
+    return DiskSpace{.total_bytes = status.f_blocks * status.f_frsize,
+                     .available_bytes = status.f_bavail * status.f_frsize};
+  }
+};
+
+}  // namespace
+
+FileSystem& get_posix_file_system() {
+  static PosixFileSystem file_system;
+  return file_system;
+}
+
+}  // namespace tenantdb

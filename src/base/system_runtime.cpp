@@ -1,0 +1,118 @@
+#include "base/system_runtime.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <random>
+#include <thread>
+
+#include "base/blocking_pool.h"
+#include "base/event_loop.h"
+#include "base/log.h"
+
+namespace tenantdb {
+namespace {
+
+std::size_t count_usable_cpus() {
+  cpu_set_t cpus;
+  sched_getaffinity(0, sizeof cpus, &cpus);
+  return CPU_COUNT(&cpus);
+}
+
+}  // namespace
+
+SystemRuntime::SystemRuntime(std::size_t loop_count)
+    : blocking_pool_(std::make_unique<BlockingPool>()),
+      control_loop_(std::make_unique<EventLoop>(0, "control")) {
+  if (loop_count == 0) {
+    loop_count = count_usable_cpus();
+  }
+  for (std::size_t index = 0; index < loop_count; ++index) {
+    loops_.push_back(std::make_unique<EventLoop>(index, "loop"));
+  }
+}
+
+SystemRuntime::~SystemRuntime() {
+  tasks_.wait_until_zero();
+}
+
+TimePoint SystemRuntime::now() const {
+  return std::chrono::steady_clock::now();
+}
+
+WallTime SystemRuntime::get_wall_time() const {
+  return std::chrono::time_point_cast<WallTime::duration>(std::chrono::system_clock::now());
+}
+
+std::uint64_t SystemRuntime::generate_random() {
+  thread_local std::mt19937_64 generator = [] {
+    std::random_device device;
+    std::seed_seq seed{device(), device(), device(), device()};
+    return std::mt19937_64(seed);
+  }();
+  return generator();
+}
+
+void SystemRuntime::spawn(Placement placement, const char* name, TaskFunction function) {
+  function = tasks_.track_task(std::move(function));
+  if (placement != Placement::kOwnThread) {
+    select_loop(placement).spawn_fiber(std::move(function));
+    return;
+  }
+  std::thread([name, function = std::move(function)]() mutable {
+    constexpr std::size_t kMaxThreadNameLength = 15;
+    pthread_setname_np(pthread_self(), std::string(name).substr(0, kMaxThreadNameLength).c_str());
+    function();
+  }).detach();
+}
+
+void SystemRuntime::spawn_on_loop(std::size_t loop_index, const char* /*name*/,
+                                  TaskFunction function) {
+  loops_.at(loop_index)->spawn_fiber(tasks_.track_task(std::move(function)));
+}
+
+EventLoop& SystemRuntime::select_loop(Placement placement) {
+  if (placement == Placement::kControlLoop) {
+    return *control_loop_;
+  }
+  if (placement == Placement::kCurrentLoop && EventLoop::get_current() != nullptr) {
+    return *EventLoop::get_current();
+  }
+  const std::size_t first_index = next_loop_index_.fetch_add(1, std::memory_order_relaxed);
+  EventLoop* best = nullptr;
+  for (std::size_t step = 0; step < loops_.size(); ++step) {
+    EventLoop* loop = loops_[(first_index + step) % loops_.size()].get();
+    if (best == nullptr || loop->get_fiber_count() < best->get_fiber_count()) {
+      best = loop;
+    }
+  }
+  return *best;
+}
+
+std::size_t SystemRuntime::get_current_loop_index() const {
+  const EventLoop* loop = EventLoop::get_current();
+  return loop != nullptr ? loop->get_index() : 0;
+}
+
+EventLoop& SystemRuntime::get_current_loop() {
+  EventLoop* loop = EventLoop::get_current();
+  return loop != nullptr ? *loop : *control_loop_;
+}
+
+void SystemRuntime::execute_blocking(absl::FunctionRef<void()> function) {
+  if (EventLoop::get_current() == nullptr) {
+    function();
+  } else {
+    blocking_pool_->execute(function);
+  }
+}
+
+void SystemRuntime::fail_process(std::string_view reason) {
+  log_error("stopping after a fatal error: {}", reason);
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace tenantdb

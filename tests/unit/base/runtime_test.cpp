@@ -1,0 +1,124 @@
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <stdexcept>
+#include <thread>
+
+#include "base/sync.h"
+#include "base/system_runtime.h"
+#include "base/task_group.h"
+
+namespace tenantdb {
+namespace {
+
+class RuntimeTest : public testing::Test {
+ protected:
+  SystemRuntime runtime_{4};
+  TaskGroup tasks_{runtime_};
+};
+
+TEST_F(RuntimeTest, MutexExcludesFibersAndThreadsAcrossSuspension) {
+  Mutex mutex;
+  int counter = 0;
+  for (int index = 0; index < 20; ++index) {
+    const auto increment = [&] {
+      for (int iteration = 0; iteration < 200; ++iteration) {
+        const std::lock_guard guard(mutex);
+        const int value = counter;
+        get_current_task().yield();
+        counter = value + 1;
+      }
+    };
+    tasks_.spawn("increment", increment, index < 2 ? Placement::kOwnThread : Placement::kAnyLoop);
+  }
+  tasks_.join();
+  EXPECT_EQ(counter, 4000);
+}
+
+TEST_F(RuntimeTest, ConditionVariableLosesNoNotification) {
+  Mutex mutex;
+  ConditionVariable changed;
+  int turn = 0;
+  for (int index = 0; index < 8; ++index) {
+    tasks_.spawn("alternate", [&, index] {
+      for (int round = 0; round < 200; ++round) {
+        std::unique_lock lock(mutex);
+        changed.wait(lock, [&] { return turn % 8 == index; });
+        ++turn;
+        changed.notify_all();
+      }
+    });
+  }
+  tasks_.join();
+  EXPECT_EQ(turn, 1600);
+}
+
+TEST_F(RuntimeTest, WaitTimesOutAtItsOwnDeadlineAfterAnEarlierTimerWasArmed) {
+  tasks_.spawn("wait", [&] {
+    Event first;
+    tasks_.spawn(
+        "set", [&] { first.set(); }, Placement::kCurrentLoop);
+    first.wait_until(runtime_.now() + 5ms);
+    first.wait();
+    Event never_set;
+    const TimePoint deadline = runtime_.now() + 30ms;
+    EXPECT_FALSE(never_set.wait_until(deadline));
+    EXPECT_GE(runtime_.now(), deadline);
+  });
+}
+
+TEST_F(RuntimeTest, SemaphoreLimitsConcurrency) {
+  Semaphore semaphore(3);
+  std::atomic<int> holder_count = 0;
+  run_in_parallel(runtime_, 100, 20, [&](std::size_t) {
+    semaphore.acquire();
+    EXPECT_LE(++holder_count, 3);
+    runtime_.sleep_for(100us);
+    --holder_count;
+    semaphore.release();
+  });
+}
+
+TEST_F(RuntimeTest, BlockingWorkLeavesTheLoopRunningAndRethrows) {
+  Event neighbour_ran;
+  tasks_.spawn("block", [&] {
+    tasks_.spawn(
+        "neighbour", [&] { neighbour_ran.set(); }, Placement::kCurrentLoop);
+    EXPECT_TRUE(runtime_.run_blocking([&] { return neighbour_ran.wait_until(kNoDeadline); }));
+    EXPECT_THROW(runtime_.run_blocking([] { throw std::runtime_error("failed"); }),
+                 std::runtime_error);
+  });
+  tasks_.join();
+}
+
+TEST_F(RuntimeTest, LongComputationYieldsToOtherFibers) {
+  std::atomic<bool> is_done = false;
+  tasks_.spawn_on_loop(0, "compute", [&] {
+    while (!is_done) {
+      yield_if_due();
+    }
+  });
+  tasks_.spawn_on_loop(0, "finish", [&] { is_done = true; });
+  tasks_.join();
+  EXPECT_TRUE(is_done);
+}
+
+TEST_F(RuntimeTest, FiberKeepsItsExceptionWhileSuspendedInACatchBlock) {
+  for (int index = 0; index < 4; ++index) {
+    tasks_.spawn_on_loop(0, "catch", [this, index] {
+      try {
+        try {
+          throw int{index};
+        } catch (int) {
+          runtime_.sleep_for(1ms);
+          throw;
+        }
+      } catch (int rethrown) {
+        EXPECT_EQ(rethrown, index);
+      }
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tenantdb
