@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "engine/snapshot.h"
+#include "txn/transaction_manager.h"
+
+// Access to an account's SQL-level contents without a session. No function throws. Those that take
+// a TransactionManager run their own transaction, and can fail with its errors, such as kNotOwner.
+namespace tenantdb::sql {
+
+// SHA1(SHA1(password)), as mysql_native_password stores it; nullopt for an empty password.
+using PasswordHash = std::optional<std::array<unsigned char, 20>>;
+
+PasswordHash hash_password(std::string_view password);
+
+// Commits the main login, which has every privilege.
+Result<void> initialize_account(txn::TransactionManager& transactions, std::string_view login_name,
+                                const PasswordHash& password_hash);
+// For a restored account: drops every login and grant, then does as initialize_account().
+Result<void> replace_logins(txn::TransactionManager& transactions, std::string_view login_name,
+                            const PasswordHash& password_hash);
+
+// kNotFound if the login does not exist or may not connect from `client_host`. Cached.
+Result<PasswordHash> find_password_hash(txn::TransactionManager& transactions,
+                                        std::string_view login_name, std::string_view client_host);
+Result<std::vector<std::string>> list_login_names(const engine::Snapshot& snapshot);
+
+// An absent limit is the server's default (SqlOptions).
+struct AccountLimits {
+  std::optional<std::uint64_t> max_connections;
+  std::optional<Duration> max_statement_time;
+  std::optional<std::uint64_t> max_query_memory_bytes;
+  std::optional<std::uint64_t> max_storage_bytes;
+  std::optional<std::uint64_t> max_commits_per_second;
+};
+
+// Cached.
+Result<AccountLimits> get_account_limits(txn::TransactionManager& transactions);
+Result<void> set_account_limits(txn::TransactionManager& transactions, const AccountLimits& limits);
+
+struct DatabaseName {
+  DatabaseId id{};
+  std::string name;
+};
+
+// Ordered by name, without the system database.
+Result<std::vector<DatabaseName>> list_databases(const engine::Snapshot& snapshot);
+
+struct RowChange {
+  // Column names and values in MySQL's text form, as UTF-8. A binary value is "0x" and hexadecimal
+  // digits, and a TIMESTAMP is in UTC.
+  using Image = std::vector<std::pair<std::string, std::optional<std::string>>>;
+
+  std::string table;
+  std::optional<Image> before;  // Absent for an insert.
+  std::optional<Image> after;   // Absent for a delete.
+};
+
+// Decodes one database's change log. Table definitions are retained after ALTER and DROP, so any
+// snapshot at or after a record can decode it.
+class ChangeDecoder {
+ public:
+  static std::unique_ptr<ChangeDecoder> create(engine::Snapshot snapshot, DatabaseId database);
+  virtual ~ChangeDecoder() = default;
+
+  // Returns nullopt for a mutation that is not a table's row, such as an index entry.
+  virtual Result<std::optional<RowChange>> decode_mutation(
+      SpaceId space, std::string_view key, std::optional<std::string_view> before,
+      std::optional<std::string_view> after) = 0;
+};
+
+// The annotation of a DDL commit is its statement as UTF-8, without passwords.
+
+// Checks that every index of the database holds exactly the entries that its table's rows imply.
+// A mismatch is kCorruption, and names the table and the index.
+Result<void> check_indexes(const engine::Snapshot& snapshot, DatabaseId database);
+
+}  // namespace tenantdb::sql

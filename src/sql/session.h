@@ -1,0 +1,128 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/runtime.h"
+#include "sql/result_sink.h"
+#include "sql/session_host.h"
+#include "sql/types/value.h"
+#include "txn/transaction_manager.h"
+
+namespace tenantdb::sql {
+
+// Server-wide settings. An account's own limits (sql/inspect.h) replace the last two.
+struct SqlOptions {
+  std::uint64_t max_allowed_packet = std::uint64_t{64} << 20;
+  std::uint64_t max_connections = 1000;
+  std::uint64_t wait_timeout_seconds = 28800;
+  Duration max_statement_time{};  // Zero means no limit.
+  std::uint64_t max_query_memory_bytes = std::uint64_t{256} << 20;
+};
+
+// An authenticated connection.
+struct SessionIdentity {
+  std::string login_name;
+  std::string client_host;
+  std::uint64_t connection_id = 0;
+  std::uint16_t collation_id = 0;   // From the handshake; an unknown one selects the default.
+  bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
+};
+
+enum class Outcome : std::uint8_t {
+  kSucceeded,  // The sink may have received columns and rows. Finish with OK or EOF.
+  kFailed,     // The sink may have received columns and rows. Finish with the error.
+  // The statement has had no effect, and the sink has received no row; discard any columns. Export
+  // the session, import it on the owner, and run the statement again.
+  kNotOwner,
+  kUnknown,  // A commit may or may not take effect. Drop the connection without a reply.
+};
+
+// Valid until the session's next call.
+struct Reply {
+  Outcome outcome = Outcome::kSucceeded;
+  std::uint64_t affected_rows = 0;
+  std::uint64_t insert_id = 0;
+  std::uint16_t warning_count = 0;
+  std::uint16_t error_code = 0;
+  std::string_view sql_state;
+  // The error message, or the info string of an OK packet.
+  std::string_view message;
+  // After kSucceeded, the statements that follow the one executed; empty after the last.
+  std::string_view remaining_text;
+};
+
+struct SessionStatus {
+  bool is_in_transaction = false;
+  bool is_read_only_transaction = false;
+  bool is_autocommit = true;
+  bool has_no_backslash_escapes = false;
+  bool has_ansi_quotes = false;
+};
+
+// Plain data that is not tied to a session or a server.
+struct PreparedStatement {
+  std::string text;
+  // The session's database and sql_mode when the statement was prepared.
+  std::string database;
+  std::uint64_t sql_mode = 0;
+  std::uint32_t parameter_count = 0;
+};
+
+// The SQL state of one client connection on the server that owns its account. One task at a time
+// may use it, except for cancel(). No call throws. The destructor rolls back and releases locks.
+class Session {
+ public:
+  struct Dependencies {
+    Runtime& runtime;
+    const SqlOptions& options;
+    SessionHost& host;
+    std::shared_ptr<txn::TransactionManager> transactions;
+  };
+
+  // Cheap; never suspends.
+  static std::unique_ptr<Session> create(Dependencies dependencies, SessionIdentity identity);
+  virtual ~Session() = default;
+
+  // Executes the first statement of `text`. Without `allows_multiple`, a second one is an error.
+  virtual const Reply& execute(std::string_view text, bool allows_multiple, ResultSink& sink) = 0;
+
+  // Fills `statement`, and sends the result's columns, if it has any, to `sink`.
+  virtual const Reply& prepare(std::string_view text, PreparedStatement& statement,
+                               ResultSink& sink) = 0;
+  // Requires: parameters.size() == statement.parameter_count. Text is in character_set_client.
+  virtual const Reply& execute_prepared(const PreparedStatement& statement,
+                                        std::span<const Value> parameters, ResultSink& sink) = 0;
+
+  virtual const Reply& use_database(std::string_view name) = 0;
+  // COM_RESET_CONNECTION: everything but the database returns to its initial state.
+  virtual void reset() = 0;
+
+  // Makes the running statement, if there is one, fail with error 1317. Thread-safe.
+  virtual void cancel() = 0;
+
+  virtual SessionStatus get_status() const = 0;
+  virtual std::string_view get_database() const = 0;
+  virtual Duration get_wait_timeout() const = 0;
+
+  // The state that a session needs to continue on another server comes in two parts.
+  // Settings (database, variables, table locks) change rarely, and only when this number does. It
+  // is 0 in a new session.
+  virtual std::uint64_t get_settings_version() const = 0;
+  virtual void export_settings(std::string& output) const = 0;
+  // Progress (transaction identifiers, last insert id, row counts, warnings) changes with each
+  // statement, and is about ten bytes unless there are warnings. Both calls append to `output`.
+  virtual void export_progress(std::string& output) const = 0;
+  // Continues an exported session in this new one; an empty part stands for the initial state. It
+  // resumes the transactions that a move has carried here, so call it promptly also for an idle
+  // connection. If a transaction or a lock was lost, the next statement fails with error 1213.
+  virtual Result<void> import_state(std::string_view settings, std::string_view progress) = 0;
+};
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tenantdb::sql {
+
+struct ProcessInfo {
+  std::uint64_t connection_id = 0;
+  std::string login_name;
+  std::string client_host;
+  std::string database;
+  // Empty while the connection is idle. May be cut short.
+  std::string statement;
+  // Since the statement started, or since the connection became idle.
+  std::uint64_t elapsed_seconds = 0;
+};
+
+// What a session needs from its server, limited to the session's own account. Calls may suspend.
+class SessionHost {
+ public:
+  virtual ~SessionHost() = default;
+
+  // Login names are unique in the fleet. Succeeds if this account already has the name, and fails
+  // with kAlreadyExists if another one has it.
+  virtual Result<void> claim_login_name(std::string_view name) = 0;
+  virtual Result<void> release_login_name(std::string_view name) = 0;
+
+  virtual std::vector<ProcessInfo> list_processes() = 0;
+  // Cancels the connection's statement and, unless `is_query_only`, closes the connection. Returns
+  // false if the account has no such connection.
+  virtual bool kill_connection(std::uint64_t connection_id, bool is_query_only) = 0;
+};
+
+}  // namespace tenantdb::sql
