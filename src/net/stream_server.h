@@ -20,6 +20,8 @@ class StreamServer {
   ~StreamServer() { stop(); }
 
   std::string get_address() const { return address_; }
+  // Closes the listener and leaves the open streams alone.
+  void stop_accepting();
   // Closes the listener, shuts down all streams and joins their handlers.
   void stop();
 

@@ -1,0 +1,29 @@
+#include "net/network.h"
+
+#include <absl/strings/numbers.h>
+
+namespace tenantdb::net {
+
+Result<void> read_exactly(Stream& stream, std::span<char> buffer, TimePoint deadline) {
+  while (!buffer.empty()) {
+    TDB_ASSIGN(const std::size_t byte_count, stream.read_some(buffer, deadline));
+    buffer = buffer.subspan(byte_count);
+  }
+  return {};
+}
+
+Result<HostAndPort> split_address(const std::string& address) {
+  const std::size_t colon = address.rfind(':');
+  unsigned port = 0;
+  if (colon == std::string::npos || colon == 0 ||
+      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port > 65535) {
+    return make_error(ErrorCode::kInvalidArgument, "address is not host:port: address={}", address);
+  }
+  std::string host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  }
+  return HostAndPort{std::move(host), std::to_string(port)};
+}
+
+}  // namespace tenantdb::net

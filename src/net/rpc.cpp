@@ -1,0 +1,242 @@
+#include "net/rpc.h"
+
+#include <array>
+#include <map>
+#include <tuple>
+
+#include "base/coding.h"
+#include "base/log.h"
+#include "base/task_group.h"
+#include "net/rpc_connection.h"
+#include "net/stream_server.h"
+
+namespace tenantdb::net {
+namespace {
+
+constexpr Duration kConnectTimeout = 2s;
+constexpr Duration kIdleTimeout = 60s;
+constexpr std::size_t kBulkConnectionCount = 4;
+
+// The first bytes that the dialing side sends.
+struct Greeting {
+  std::array<char, 4> magic = {'T', 'D', 'B', 'R'};
+  std::uint8_t version = 1;
+  Lane lane = Lane::kControl;
+  std::uint16_t loop_index = 0;  // Spreads a peer's connections over the accepting side's loops.
+};
+
+// What open_stream() returns after stop().
+class FailedStream final : public RpcStream {
+ public:
+  Result<void> send(std::string_view, TimePoint) override { return get_error(); }
+  Result<std::string> receive(TimePoint) override { return get_error(); }
+  void interrupt_receive() override {}
+  void close() override {}
+  bool is_closed() const override { return true; }
+
+  static Error get_error() { return {ErrorCode::kUnavailable, "the RPC node has stopped"}; }
+};
+
+}  // namespace
+
+class RpcNode::Implementation {
+ public:
+  Implementation(Runtime& runtime, Network& network)
+      : runtime_(runtime), network_(network), tasks_(runtime) {}
+
+  void register_handler(const std::string& method, StreamHandler handler) {
+    const std::lock_guard guard(mutex_);
+    TDB_CHECK(handlers_.emplace(method, std::move(handler)).second, "duplicate method={}", method);
+  }
+
+  Result<std::string> listen(const std::string& address) {
+    TDB_ASSIGN(auto listener, network_.listen(address));
+    server_ = std::make_unique<StreamServer>(runtime_, std::move(listener), [this](Stream& peer) {
+      if (const Result<void> result = serve_peer(peer); !result.ok()) {
+        log_warning("refused an RPC connection: peer={}: {}", peer.get_peer_address(),
+                    result.error().message);
+      }
+    });
+    return server_->get_address();
+  }
+
+  void stop() {
+    {
+      const std::lock_guard guard(mutex_);
+      is_stopped_ = true;
+      for (const auto& [key, connection] : connections_) {
+        connection->fail_connection(FailedStream::get_error());
+      }
+    }
+    server_.reset();
+    tasks_.join();
+  }
+
+  std::unique_ptr<RpcStream> open_stream(const std::string& address, Lane lane,
+                                         std::string_view method) {
+    const std::lock_guard guard(mutex_);
+    if (is_stopped_) {
+      return std::make_unique<FailedStream>();
+    }
+    const std::size_t index = lane == Lane::kSession ? runtime_.get_current_loop_index()
+                                                     : lane == Lane::kBulk ? ++bulk_stream_count_ % kBulkConnectionCount : 0;
+    const Key key{address, lane, index};
+    if (const auto entry = connections_.find(key); entry != connections_.end()) {
+      if (auto stream = entry->second->open_stream(method)) {
+        return stream;
+      }
+    }
+    auto connection = std::make_shared<RpcConnection>(runtime_, lane);
+    auto stream = connection->open_stream(method);
+    start_connection(key, std::move(connection));
+    return stream;
+  }
+
+  void warm_up(const std::string& address, Lane lane) {
+    const std::lock_guard guard(mutex_);
+    for (std::size_t index = 0; index < count_connections(lane) && !is_stopped_; ++index) {
+      if (const Key key{address, lane, index}; !connections_.contains(key)) {
+        start_connection(key, std::make_shared<RpcConnection>(runtime_, lane));
+      }
+    }
+  }
+
+ private:
+  using Key = std::tuple<std::string, Lane, std::size_t>;
+
+  std::size_t count_connections(Lane lane) const {
+    if (lane == Lane::kSession) {
+      return runtime_.get_loop_count();
+    }
+    return lane == Lane::kBulk ? kBulkConnectionCount : 1;
+  }
+
+  void spawn_for_lane(TaskGroup& group, const Greeting& greeting, TaskFunction function) {
+    if (greeting.lane == Lane::kControl) {
+      group.spawn("rpc reader", std::move(function), Placement::kControlLoop);
+    } else {
+      group.spawn_on_loop(greeting.loop_index % runtime_.get_loop_count(), "rpc reader",
+                          std::move(function));
+    }
+  }
+
+  // Requires: `mutex_` is held.
+  void start_connection(const Key& key, std::shared_ptr<RpcConnection> connection) {
+    const Lane lane = std::get<Lane>(key);
+    const std::size_t loop_index =
+        lane == Lane::kSession ? std::get<std::size_t>(key) : next_loop_index_++;
+    const Greeting greeting{.lane = lane, .loop_index = static_cast<std::uint16_t>(loop_index)};
+    connections_[key] = connection;
+    spawn_for_lane(tasks_, greeting, [this, key, greeting, connection = std::move(connection)] {
+      if (const Result<void> result = dial_peer(std::get<std::string>(key), greeting, *connection);
+          !result.ok()) {
+        connection->fail_connection(result.error());
+      }
+      const std::lock_guard guard(mutex_);
+      if (const auto entry = connections_.find(key);
+          entry != connections_.end() && entry->second == connection) {
+        connections_.erase(entry);
+      }
+    });
+  }
+
+  Result<void> dial_peer(const std::string& address, Greeting greeting, RpcConnection& connection) {
+    const TimePoint deadline = runtime_.now() + kConnectTimeout;
+    TDB_ASSIGN(const auto transport, network_.connect(address, deadline));
+    std::string bytes;
+    append_fixed(bytes, greeting);
+    TDB_TRY(transport->write_all(bytes, deadline));
+    connection.serve_transport(*transport, kIdleTimeout, [](auto, auto) {});
+    return {};
+  }
+
+  Result<void> serve_peer(Stream& transport) {
+    std::array<char, sizeof(Greeting)> bytes;
+    TDB_TRY(read_exactly(transport, bytes, runtime_.now() + kConnectTimeout));
+    const auto greeting = load_fixed<Greeting>(bytes.data());
+    if (greeting.magic != Greeting{}.magic || greeting.version != Greeting{}.version) {
+      return make_error(ErrorCode::kInvalidArgument, "unsupported protocol: version={} expected={}",
+                        greeting.version, Greeting{}.version);
+    }
+    TaskGroup reader(runtime_);
+    spawn_for_lane(reader, greeting, [&] {
+      std::make_shared<RpcConnection>(runtime_, greeting.lane)
+          ->serve_transport(transport, Duration::max(), [this](std::string method, auto stream) {
+            tasks_.spawn(
+                "rpc handler",
+                [this, method = std::move(method), stream = std::move(stream)] {
+                  stream->close_with_result(run_handler(method, *stream));
+                },
+                Placement::kCurrentLoop);
+          });
+    });
+    return {};
+  }
+
+  Result<void> run_handler(const std::string& method, RpcStream& stream) {
+    std::unique_lock lock(mutex_);
+    const auto entry = handlers_.find(method);
+    if (entry == handlers_.end()) {
+      return make_error(ErrorCode::kUnavailable, "no RPC handler: method={}", method);
+    }
+    lock.unlock();
+    return entry->second(stream);
+  }
+
+  Runtime& runtime_;
+  Network& network_;
+  std::unique_ptr<StreamServer> server_;
+  std::mutex mutex_;  // Guards the members below, except `tasks_`.
+  std::map<std::string, StreamHandler> handlers_;
+  std::map<Key, std::shared_ptr<RpcConnection>> connections_;
+  std::size_t bulk_stream_count_ = 0;
+  std::size_t next_loop_index_ = runtime_.generate_random();
+  bool is_stopped_ = false;
+  TaskGroup tasks_;
+};
+
+RpcNode::RpcNode(Runtime& runtime, Network& network)
+    : implementation_(std::make_unique<Implementation>(runtime, network)) {}
+
+RpcNode::~RpcNode() { stop(); }
+
+void RpcNode::register_stream_handler(const std::string& method, StreamHandler handler) {
+  implementation_->register_handler(method, std::move(handler));
+}
+
+void RpcNode::register_call_handler(const std::string& method, CallHandler handler) {
+  register_stream_handler(method, [handler = std::move(handler)](RpcStream& stream) -> Result<void> {
+    TDB_ASSIGN(const std::string request, stream.receive());
+    TDB_ASSIGN(const std::string reply, handler(request));
+    return stream.send(reply);
+  });
+}
+
+Result<std::string> RpcNode::listen(const std::string& address) {
+  return implementation_->listen(address);
+}
+
+void RpcNode::stop() { implementation_->stop(); }
+
+std::unique_ptr<RpcStream> RpcNode::open_stream(const std::string& address, Lane lane,
+                                                std::string_view method) {
+  return implementation_->open_stream(address, lane, method);
+}
+
+Result<std::string> RpcNode::call(const std::string& address, Lane lane, std::string_view method,
+                                  std::string_view request, TimePoint deadline) {
+  const auto stream = open_stream(address, lane, method);
+  TDB_TRY(stream->send(request, deadline));
+  Result<std::string> reply = stream->receive(deadline);
+  if (reply.has_error(ErrorCode::kTimeout)) {
+    return make_error(ErrorCode::kTimeout, "{}: address={} method={}", reply.error().message,
+                      address, method);
+  }
+  return reply;
+}
+
+void RpcNode::warm_up(const std::string& address, Lane lane) {
+  implementation_->warm_up(address, lane);
+}
+
+}  // namespace tenantdb::net

@@ -1,0 +1,280 @@
+#include "net/rpc_connection.h"
+
+#include <array>
+#include <utility>
+#include <vector>
+
+#include "base/coding.h"
+#include "base/task_group.h"
+#include "base/wake_batch.h"
+
+namespace tenantdb::net {
+namespace {
+
+constexpr std::size_t kFrameHeaderBytes = 13;
+constexpr std::size_t kInputBufferBytes = 16 << 10;
+constexpr std::size_t kMaxRetainedOutputBytes = 8 << 20;
+constexpr Duration kBufferReleaseDelay = 1s;
+
+std::int64_t get_window_bytes(Lane lane) {
+  return lane == Lane::kBulk || lane == Lane::kReplication ? 4 << 20 : 256 << 10;
+}
+
+// The header counts, so that empty messages are limited too.
+std::int64_t get_message_cost(std::string_view message) {
+  return static_cast<std::int64_t>(kFrameHeaderBytes + message.size());
+}
+
+// Reads many small frames per system call, and large payloads straight into their destination.
+class BufferedReader {
+ public:
+  explicit BufferedReader(Stream& transport) : transport_(transport) {}
+
+  Result<void> read_into(std::span<char> destination) {
+    while (true) {
+      const std::size_t count = unread_.copy(destination.data(), destination.size());
+      unread_.remove_prefix(count);
+      destination = destination.subspan(count);
+      if (destination.empty()) {
+        return {};
+      }
+      yield_if_due();
+      if (destination.size() >= buffer_.size()) {
+        TDB_ASSIGN(const std::size_t direct_count, transport_.read_some(destination, kNoDeadline));
+        destination = destination.subspan(direct_count);
+      } else {
+        TDB_ASSIGN(const std::size_t buffered_count, transport_.read_some(buffer_, kNoDeadline));
+        unread_ = {buffer_.data(), buffered_count};
+      }
+    }
+  }
+
+ private:
+  Stream& transport_;
+  std::vector<char> buffer_ = std::vector<char>(kInputBufferBytes);
+  std::string_view unread_;
+};
+
+}  // namespace
+
+RpcConnection::RpcConnection(Runtime& runtime, Lane lane)
+    : runtime_(runtime), window_bytes_(get_window_bytes(lane)) {}
+
+std::unique_ptr<RpcStream> RpcConnection::open_stream(std::string_view method) {
+  const WakeBatch batch;
+  const std::lock_guard guard(mutex_);
+  if (!failure_.ok()) {
+    return nullptr;
+  }
+  queue_frame(FrameType::kOpen, ++last_stream_id_, method);
+  return std::make_unique<MessageStream>(shared_from_this(), last_stream_id_);
+}
+
+void RpcConnection::serve_transport(Stream& transport, Duration idle_timeout, OpenHandler on_open) {
+  {
+    const std::lock_guard guard(mutex_);
+    if (!failure_.ok()) {
+      return;
+    }
+    transport_ = &transport;
+  }
+  TaskGroup writer(runtime_);
+  writer.spawn(
+      "rpc writer", [&] { fail_connection(write_frames(transport, idle_timeout).error()); },
+      Placement::kCurrentLoop);
+  fail_connection(read_frames(transport, on_open).error());
+}
+
+void RpcConnection::fail_connection(const Error& cause) {
+  const WakeBatch batch;
+  const std::lock_guard guard(mutex_);
+  fail_streams(cause);
+}
+
+void RpcConnection::fail_streams(const Error& cause) {
+  if (!failure_.ok()) {
+    return;
+  }
+  failure_ = make_error(ErrorCode::kUnavailable, "RPC connection failed: {}", cause.message);
+  while (!streams_.empty()) {
+    streams_.begin()->second->end_stream(failure_.error());
+  }
+  if (transport_ != nullptr) {
+    std::exchange(transport_, nullptr)->shut_down();
+  }
+  output_ready_.notify_one();
+}
+
+void RpcConnection::queue_frame(FrameType type, std::uint64_t stream_id, std::string_view payload) {
+  if (output_.empty()) {
+    output_ready_.notify_one();
+  }
+  append_fixed(output_, static_cast<std::uint32_t>(payload.size()));
+  append_fixed(output_, type);
+  append_fixed(output_, stream_id);
+  output_.append(payload);
+}
+
+// Returns only with an error.
+Result<void> RpcConnection::write_frames(Stream& transport, Duration idle_timeout) {
+  std::string batch;
+  Duration idle_time = 0s;
+  while (true) {
+    std::unique_lock lock(mutex_);
+    // With no buffer to release, an idle connection wakes only to check its idle timeout.
+    const Duration timeout = idle_time == 0s ? kBufferReleaseDelay : Duration(10s);
+    const bool has_work = output_ready_.wait_until(
+        lock, runtime_.now() + timeout, [&] { return !output_.empty() || !failure_.ok(); });
+    idle_time = has_work ? 0s : idle_time + timeout;
+    if (streams_.empty() && idle_time >= idle_timeout) {
+      fail_streams({ErrorCode::kTimeout, "closed when idle"});
+    }
+    TDB_TRY(failure_);
+    batch.swap(output_);
+    lock.unlock();
+
+    TDB_TRY(transport.write_all(batch, kNoDeadline));
+    batch.clear();
+    if (!has_work || batch.capacity() > kMaxRetainedOutputBytes) {
+      batch.shrink_to_fit();
+    }
+  }
+}
+
+// Returns only with an error.
+Result<void> RpcConnection::read_frames(Stream& transport, OpenHandler on_open) {
+  BufferedReader reader(transport);
+  while (true) {
+    std::array<char, kFrameHeaderBytes> header;
+    TDB_TRY(reader.read_into(header));
+    ByteReader fields({header.data(), header.size()});
+    const auto payload_bytes = fields.read_fixed<std::uint32_t>();
+    const auto type = fields.read_fixed<FrameType>();
+    const auto stream_id = fields.read_fixed<std::uint64_t>();
+    if (payload_bytes > kMaxRpcMessageBytes) {
+      return make_error(ErrorCode::kCorruption, "frame is too large: bytes={}", payload_bytes);
+    }
+    std::string payload(payload_bytes, '\0');
+    TDB_TRY(reader.read_into(payload));
+    TDB_TRY(handle_frame(type, stream_id, std::move(payload), on_open));
+  }
+}
+
+Result<void> RpcConnection::handle_frame(FrameType type, std::uint64_t stream_id,
+                                         std::string payload, OpenHandler on_open) {
+  std::unique_lock lock(mutex_);
+  TDB_TRY(failure_);
+  if (type == FrameType::kOpen && stream_id > last_stream_id_) {
+    last_stream_id_ = stream_id;
+    auto stream = std::make_unique<MessageStream>(shared_from_this(), stream_id);
+    lock.unlock();
+    on_open(std::move(payload), std::move(stream));
+    return {};
+  }
+  const auto entry = streams_.find(stream_id);
+  if (entry == streams_.end()) {
+    return {};  // The frame crossed this side's close.
+  }
+  MessageStream& stream = *entry->second;
+  ByteReader fields(payload);
+  switch (type) {
+    case FrameType::kMessage:
+      stream.received_.push_back(std::move(payload));
+      stream.can_receive_.notify_one();
+      return {};
+    case FrameType::kCredit:
+      stream.send_credit_bytes_ += fields.read_fixed<std::int64_t>();
+      stream.can_send_.notify_all();
+      return {};
+    case FrameType::kClose: {
+      const auto code = fields.read_fixed<ErrorCode>();
+      stream.end_stream({code, std::string(fields.get_remaining())});
+      return {};
+    }
+    case FrameType::kOpen:
+      break;
+  }
+  return make_error(ErrorCode::kCorruption, "unexpected frame: type={} stream={}",
+                    static_cast<int>(type), stream_id);
+}
+
+RpcConnection::MessageStream::MessageStream(std::shared_ptr<RpcConnection> connection,
+                                            std::uint64_t id)
+    : connection_(std::move(connection)), id_(id), send_credit_bytes_(connection_->window_bytes_) {
+  connection_->streams_.emplace(id_, this);
+}
+
+Result<void> RpcConnection::MessageStream::send(std::string_view message, TimePoint deadline) {
+  if (message.size() > kMaxRpcMessageBytes) {
+    return make_error(ErrorCode::kResourceExhausted, "RPC message is too large: bytes={} limit={}",
+                      message.size(), kMaxRpcMessageBytes);
+  }
+  std::unique_lock lock(connection_->mutex_);
+  if (!can_send_.wait_until(lock, deadline,
+                            [&] { return send_credit_bytes_ > 0 || !end_reason_.ok(); })) {
+    return Error{ErrorCode::kTimeout, "RPC send timed out"};
+  }
+  TDB_TRY(end_reason_);
+  const WakeBatch batch;
+  send_credit_bytes_ -= get_message_cost(message);
+  connection_->queue_frame(FrameType::kMessage, id_, message);
+  lock.unlock();
+  return {};
+}
+
+Result<std::string> RpcConnection::MessageStream::receive(TimePoint deadline) {
+  std::unique_lock lock(connection_->mutex_);
+  if (!can_receive_.wait_until(lock, deadline, [&] {
+        return !received_.empty() || !end_reason_.ok() || is_interrupted_;
+      })) {
+    return Error{ErrorCode::kTimeout, "RPC receive timed out"};
+  }
+  if (received_.empty()) {
+    TDB_TRY(end_reason_);
+    is_interrupted_ = false;
+    return Error{ErrorCode::kCancelled, "interrupted"};
+  }
+  std::string message = std::move(received_.front());
+  received_.pop_front();
+  consumed_bytes_ += get_message_cost(message);
+  if (consumed_bytes_ >= connection_->window_bytes_ / 4 && end_reason_.ok()) {
+    std::string credit;
+    append_fixed(credit, std::exchange(consumed_bytes_, 0));
+    connection_->queue_frame(FrameType::kCredit, id_, credit);
+  }
+  return message;
+}
+
+void RpcConnection::MessageStream::interrupt_receive() {
+  const WakeBatch batch;
+  const std::lock_guard guard(connection_->mutex_);
+  is_interrupted_ = true;
+  can_receive_.notify_one();
+}
+
+bool RpcConnection::MessageStream::is_closed() const {
+  const std::lock_guard guard(connection_->mutex_);
+  return !end_reason_.ok();
+}
+
+void RpcConnection::MessageStream::close_with_result(const Result<void>& result) {
+  const WakeBatch batch;
+  const std::lock_guard guard(connection_->mutex_);
+  if (end_reason_.ok()) {
+    std::string payload;
+    append_fixed(payload, result.ok() ? ErrorCode::kEndOfStream : result.error().code);
+    payload += result.ok() ? "stream closed" : result.error().message;
+    connection_->queue_frame(FrameType::kClose, id_, payload);
+  }
+  received_.clear();
+  end_stream({ErrorCode::kCancelled, "stream closed"});
+}
+
+void RpcConnection::MessageStream::end_stream(Error reason) {
+  end_reason_ = std::move(reason);
+  connection_->streams_.erase(id_);
+  can_receive_.notify_all();
+  can_send_.notify_all();
+}
+
+}  // namespace tenantdb::net

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/sync.h"
+#include "net/rpc.h"
+
+namespace tenantdb::net {
+
+// Multiplexes message streams over one transport. Only the dialing side opens streams.
+//
+// A frame is a 4-byte payload length, a 1-byte type, an 8-byte stream identifier and the payload.
+class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
+ public:
+  class MessageStream;
+  using OpenHandler = absl::FunctionRef<void(std::string method, std::unique_ptr<MessageStream>)>;
+
+  RpcConnection(Runtime& runtime, Lane lane);
+
+  // Returns nullptr if the connection has failed.
+  std::unique_ptr<RpcStream> open_stream(std::string_view method);
+  // Exchanges frames on the caller's loop until the connection fails, or until it has had no
+  // streams for `idle_timeout`. `on_open` receives the streams that the peer opens.
+  void serve_transport(Stream& transport, Duration idle_timeout, OpenHandler on_open);
+  // Fails all streams with kUnavailable and ends serve_transport().
+  void fail_connection(const Error& cause);
+
+ private:
+  enum class FrameType : std::uint8_t { kOpen = 1, kMessage, kCredit, kClose };
+
+  Result<void> read_frames(Stream& transport, OpenHandler on_open);
+  Result<void> write_frames(Stream& transport, Duration idle_timeout);
+  Result<void> handle_frame(FrameType type, std::uint64_t stream_id, std::string payload,
+                            OpenHandler on_open);
+  // These require `mutex_`.
+  void queue_frame(FrameType type, std::uint64_t stream_id, std::string_view payload);
+  void fail_streams(const Error& cause);
+
+  Runtime& runtime_;
+  const std::int64_t window_bytes_;
+  std::mutex mutex_;  // Guards the members below and the state of all streams.
+  Result<void> failure_;
+  absl::btree_map<std::uint64_t, MessageStream*> streams_;
+  std::uint64_t last_stream_id_ = 0;
+  std::string output_;
+  ConditionVariable output_ready_;
+  Stream* transport_ = nullptr;
+};
+
+class RpcConnection::MessageStream final : public RpcStream {
+ public:
+  // Requires: the connection's mutex is held.
+  MessageStream(std::shared_ptr<RpcConnection> connection, std::uint64_t id);
+  ~MessageStream() override { close(); }
+
+  Result<void> send(std::string_view message, TimePoint deadline) override;
+  Result<std::string> receive(TimePoint deadline) override;
+  void interrupt_receive() override;
+  void close() override { close_with_result({}); }
+  bool is_closed() const override;
+  // The peer receives the error of `result`, or else kEndOfStream.
+  void close_with_result(const Result<void>& result);
+
+ private:
+  friend class RpcConnection;
+
+  // Requires: the connection's mutex is held.
+  void end_stream(Error reason);
+
+  const std::shared_ptr<RpcConnection> connection_;
+  const std::uint64_t id_;
+  std::list<std::string> received_;
+  std::int64_t send_credit_bytes_;
+  std::int64_t consumed_bytes_ = 0;  // Received, and not yet returned to the peer as credit.
+  bool is_interrupted_ = false;
+  Result<void> end_reason_;
+  ConditionVariable can_receive_;
+  ConditionVariable can_send_;
+};
+
+}  // namespace tenantdb::net

@@ -1,0 +1,236 @@
+#include "net/socket_network.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <optional>
+#include <system_error>
+
+#include "base/log.h"
+#include "net/polled_socket.h"
+#include "net/socket_address.h"
+
+namespace tenantdb::net {
+namespace {
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+// Bounds the retransmission back-off of outgoing connections, so that after a partition heals a new
+// connection replaces one that would stay silent for minutes.
+constexpr int kUnacknowledgedTimeoutMilliseconds = 3000;
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+Error make_socket_error(const char* operation, const std::string& address,
+                        int error_number = errno) {
+  return make_error(ErrorCode::kUnavailable, "{} failed: address={}: {}", operation, address,
+                    std::generic_category().message(error_number));
+}
+
+void set_socket_option(int descriptor, int level, int option, int value) {
+  setsockopt(descriptor, level, option, &value, sizeof value);
+}
+
+// Accepted sockets inherit these options from their listener.
+Result<Descriptor> create_socket(const SocketAddress& address) {
+  Descriptor descriptor(socket(address.get_family(), SOCK_STREAM | kSocketFlags, 0));
+  if (!descriptor.is_valid()) {
+    return make_socket_error("socket", address.to_string());
+  }
+  if (address.get_family() != AF_UNIX) {
+    set_socket_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+    set_socket_option(descriptor.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_KEEPIDLE, 10);
+    set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_KEEPINTVL, 5);
+    set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  }
+  return descriptor;
+}
+
+class SocketStream final : public Stream {
+ public:
+  SocketStream(SystemRuntime& runtime, Descriptor descriptor, const SocketAddress& peer)
+      : socket_(runtime, std::move(descriptor)), peer_(peer) {}
+
+  Result<void> connect_to_peer(TimePoint deadline) {
+    if (connect(socket_.get_descriptor(), peer_.get_pointer(), peer_.length) == 0) {
+      return {};
+    }
+    int error_number = errno;
+    if (error_number == EINPROGRESS) {
+      TDB_TRY(wait_for_edge(PolledSocket::kWrite, 0, deadline));
+      socklen_t length = sizeof error_number;
+      getsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_ERROR, &error_number, &length);
+    }
+    if (error_number != 0) {
+      return make_socket_error("connect", get_peer_address(), error_number);
+    }
+    return {};
+  }
+
+  Result<std::size_t> read_some(std::span<char> buffer, TimePoint deadline) override {
+    while (true) {
+      if (drained_edge_count_) {
+        TDB_TRY(wait_for_edge(PolledSocket::kRead, *drained_edge_count_, deadline));
+      }
+      const std::uint64_t edge_count = socket_.get_edge_count(PolledSocket::kRead);
+      const ssize_t count = socket_.is_shut_down()
+                                ? 0
+                                : recv(socket_.get_descriptor(), buffer.data(), buffer.size(), 0);
+      // A short read has emptied the socket, which saves the recv() that would report EAGAIN.
+      const bool is_drained = count < std::ssize(buffer);
+      drained_edge_count_ = is_drained ? std::optional(edge_count) : std::nullopt;
+      if (count > 0) {
+        return count;
+      }
+      if (count == 0) {
+        return make_closed_error();
+      }
+      if (errno != EAGAIN) {
+        return make_socket_error("receive", get_peer_address());
+      }
+    }
+  }
+
+  Result<void> write_all(std::string_view data, TimePoint deadline) override {
+    while (!data.empty()) {
+      const std::uint64_t edge_count = socket_.get_edge_count(PolledSocket::kWrite);
+      const ssize_t count = send(socket_.get_descriptor(), data.data(), data.size(), MSG_NOSIGNAL);
+      if (count >= 0) {
+        data.remove_prefix(count);
+      } else if (socket_.is_shut_down()) {
+        return make_closed_error();
+      } else if (errno == EAGAIN) {
+        TDB_TRY(wait_for_edge(PolledSocket::kWrite, edge_count, deadline));
+      } else {
+        return make_socket_error("send", get_peer_address());
+      }
+    }
+    return {};
+  }
+
+  void shut_down() override { socket_.shut_down(); }
+  void interrupt_read() override { socket_.interrupt_read(); }
+  bool is_closed() const override { return socket_.is_closed(); }
+  std::string get_peer_address() const override { return peer_.to_string(); }
+
+ private:
+  Result<void> wait_for_edge(PolledSocket::Direction direction, std::uint64_t edge_count,
+                             TimePoint deadline) {
+    Result<void> result = socket_.wait_for_edge(direction, edge_count, deadline);
+    if (result.has_error(ErrorCode::kTimeout)) {
+      return make_error(ErrorCode::kTimeout, "timed out: address={}", get_peer_address());
+    }
+    return result;
+  }
+
+  // Names no address, because formatting one would slow every ordinary disconnection.
+  static Error make_closed_error() { return {ErrorCode::kEndOfStream, "connection closed"}; }
+
+  PolledSocket socket_;
+  const SocketAddress peer_;
+  std::optional<std::uint64_t> drained_edge_count_;
+};
+
+class SocketListener final : public Listener {
+ public:
+  SocketListener(SystemRuntime& runtime, Descriptor descriptor)
+      : runtime_(runtime), socket_(runtime, std::move(descriptor)) {
+    getsockname(socket_.get_descriptor(), address_.get_pointer(), &address_.length);
+  }
+
+  ~SocketListener() override {
+    if (address_.get_family() == AF_UNIX) {
+      unlink(address_.get_unix_path());
+    }
+  }
+
+  Result<std::unique_ptr<Stream>> accept() override {
+    while (!socket_.is_shut_down()) {
+      const std::uint64_t edge_count = socket_.get_edge_count(PolledSocket::kRead);
+      SocketAddress peer;
+      Descriptor descriptor(
+          accept4(socket_.get_descriptor(), peer.get_pointer(), &peer.length, kSocketFlags));
+      if (descriptor.is_valid()) {
+        return std::make_unique<SocketStream>(runtime_, std::move(descriptor), peer);
+      }
+      if (const int error_number = errno; error_number == EAGAIN) {
+        TDB_TRY(socket_.wait_for_edge(PolledSocket::kRead, edge_count, kNoDeadline));
+      } else if (error_number != ECONNABORTED && !socket_.is_shut_down()) {
+        log_warning("{}", make_socket_error("accept", get_address(), error_number).message);
+        runtime_.sleep_for(kAcceptRetryDelay);
+      }
+    }
+    return make_error(ErrorCode::kCancelled, "listener is shut down: address={}", get_address());
+  }
+
+  void shut_down() override { socket_.shut_down(); }
+  std::string get_address() const override { return address_.to_string(); }
+
+ private:
+  SystemRuntime& runtime_;
+  PolledSocket socket_;
+  SocketAddress address_;
+};
+
+class SocketNetwork final : public Network {
+ public:
+  explicit SocketNetwork(SystemRuntime& runtime) : runtime_(runtime) {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
+    TDB_ASSIGN(const auto candidates, resolve_address(runtime_, address));
+    const SocketAddress& local = candidates.front();
+    const bool is_unix = local.get_family() == AF_UNIX;
+    if (is_unix) {
+      remove_stale_socket(local);
+    }
+    TDB_ASSIGN(Descriptor descriptor, create_socket(local));
+    // Any local user may connect to a Unix socket, as to a loopback port.
+    if (bind(descriptor.get(), local.get_pointer(), local.length) != 0 ||
+        (is_unix && chmod(local.get_unix_path(), 0666) != 0) ||
+        ::listen(descriptor.get(), SOMAXCONN) != 0) {
+      return make_socket_error("listen", address);
+    }
+    return std::make_unique<SocketListener>(runtime_, std::move(descriptor));
+  }
+
+  Result<std::unique_ptr<Stream>> connect(const std::string& address, TimePoint deadline) override {
+    TDB_ASSIGN(const auto candidates, resolve_address(runtime_, address));
+    for (std::size_t index = 0;; ++index) {
+      auto stream = connect_to_address(candidates[index], deadline);
+      if (stream.ok() || index + 1 == candidates.size()) {
+        return stream;
+      }
+    }
+  }
+
+ private:
+  Result<std::unique_ptr<Stream>> connect_to_address(const SocketAddress& peer,
+                                                     TimePoint deadline) {
+    TDB_ASSIGN(Descriptor descriptor, create_socket(peer));
+    set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_USER_TIMEOUT,
+                      kUnacknowledgedTimeoutMilliseconds);
+    auto stream = std::make_unique<SocketStream>(runtime_, std::move(descriptor), peer);
+    TDB_TRY(stream->connect_to_peer(deadline));
+    return stream;
+  }
+
+  // A killed process leaves its socket file behind.
+  void remove_stale_socket(const SocketAddress& address) {
+    struct stat status {};
+    if (stat(address.get_unix_path(), &status) == 0 && S_ISSOCK(status.st_mode) &&
+        !connect_to_address(address, runtime_.now()).ok()) {
+      unlink(address.get_unix_path());
+    }
+  }
+
+  SystemRuntime& runtime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Network> make_socket_network(SystemRuntime& runtime) {
+  return std::make_unique<SocketNetwork>(runtime);
+}
+
+}  // namespace tenantdb::net

@@ -1,0 +1,267 @@
+#include "net/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <vector>
+
+#include "base/sync.h"
+
+namespace tenantdb::net {
+namespace {
+
+constexpr std::size_t kMinReadBytes = 4 << 10;
+constexpr std::size_t kMaxTransferBytes = 128 << 10;
+
+// Reads and clears the calling thread's OpenSSL error queue.
+std::string take_tls_error() {
+  std::array<char, 256> text{};
+  ERR_error_string_n(ERR_get_error(), text.data(), text.size());
+  ERR_clear_error();
+  return text.data();
+}
+
+// OpenSSL works on memory buffers here, so it never suspends, and a reader and a writer can share
+// the session under a plain mutex.
+class TlsStream final : public Stream {
+ public:
+  enum class Side { kClient, kServer };
+
+  TlsStream(const TlsContext& context, Stream& transport, Side side, std::string_view received = {})
+      : transport_(transport), session_(SSL_new(context.get_handle()), SSL_free) {
+    SSL_set_bio(session_.get(), input_, output_);
+    if (side == Side::kClient) {
+      SSL_set_connect_state(session_.get());
+    } else {
+      SSL_set_accept_state(session_.get());
+    }
+    BIO_write(input_, received.data(), static_cast<int>(received.size()));
+  }
+
+  TlsStream(const TlsContext& context, std::unique_ptr<Stream> transport, Side side)
+      : TlsStream(context, *transport, side) {
+    owned_transport_ = std::move(transport);
+  }
+
+  Result<std::size_t> read_some(std::span<char> buffer, TimePoint deadline) override {
+    TDB_TRY(complete_handshake(deadline));
+    while (true) {
+      TDB_ASSIGN(const std::size_t byte_count, decrypt_input(buffer));
+      if (byte_count > 0) {
+        return byte_count;
+      }
+      TDB_TRY(receive_input(deadline));
+    }
+  }
+
+  Result<void> write_all(std::string_view data, TimePoint deadline) override {
+    TDB_TRY(complete_handshake(deadline));
+    while (!data.empty()) {
+      const std::string_view chunk = data.substr(0, kMaxTransferBytes);
+      data.remove_prefix(chunk.size());
+      if (const std::lock_guard guard(session_mutex_);
+          SSL_write(session_.get(), chunk.data(), static_cast<int>(chunk.size())) <= 0) {
+        return make_tls_error(ErrorCode::kUnavailable);
+      }
+      TDB_TRY(send_output(deadline));
+      if (!data.empty()) {
+        yield_if_due();
+      }
+    }
+    return {};
+  }
+
+  void shut_down() override { transport_.shut_down(); }
+  void interrupt_read() override { transport_.interrupt_read(); }
+  bool is_closed() const override { return transport_.is_closed(); }
+  std::string get_peer_address() const override { return transport_.get_peer_address(); }
+
+  Result<std::string> authenticate_peer(TimePoint deadline) override {
+    TDB_TRY(complete_handshake(deadline));
+    const std::lock_guard guard(session_mutex_);
+    std::array<char, 256> name{};
+    if (const X509* certificate = SSL_get0_peer_certificate(session_.get())) {
+      X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
+                                name.size());
+    }
+    return std::string(name.data());
+  }
+
+  Result<void> complete_handshake(TimePoint deadline) {
+    if (is_established_) {
+      return {};
+    }
+    const std::lock_guard guard(handshake_mutex_);
+    while (!is_established_) {
+      ERR_clear_error();
+      const int status = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
+      if (status != SSL_ERROR_NONE && status != SSL_ERROR_WANT_READ) {
+        const Error error = make_tls_error(ErrorCode::kPermissionDenied);
+        std::ignore = send_output(deadline);  // The alert tells the peer why.
+        return error;
+      }
+      TDB_TRY(send_output(deadline));
+      if (status == SSL_ERROR_NONE) {
+        is_established_ = true;
+      } else {
+        TDB_TRY(receive_input(deadline));
+      }
+    }
+    return {};
+  }
+
+ private:
+  Error make_tls_error(ErrorCode code) const {
+    return make_error(code, "TLS failed: peer={}: {}", get_peer_address(), take_tls_error());
+  }
+
+  // Returns 0 if more input is needed.
+  Result<std::size_t> decrypt_input(std::span<char> buffer) {
+    const std::lock_guard guard(session_mutex_);
+    std::size_t total = 0;
+    while (total < buffer.size() && (BIO_pending(input_) > 0 || SSL_pending(session_.get()) > 0)) {
+      std::size_t count = 0;
+      ERR_clear_error();
+      if (SSL_read_ex(session_.get(), buffer.data() + total, buffer.size() - total, &count) == 1) {
+        total += count;
+        continue;
+      }
+      const int status = SSL_get_error(session_.get(), 0);
+      if (status == SSL_ERROR_ZERO_RETURN) {
+        input_error_ = Error{ErrorCode::kEndOfStream, "connection closed"};
+      } else if (status != SSL_ERROR_WANT_READ) {
+        // In TLS 1.3 a client learns only here, from an alert, that its certificate was refused.
+        const bool is_alert = ERR_GET_REASON(ERR_peek_error()) >= SSL_AD_REASON_OFFSET;
+        input_error_ =
+            make_tls_error(is_alert ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable);
+      }
+      break;
+    }
+    if (total == 0) {
+      TDB_TRY(input_error_);
+    }
+    return total;
+  }
+
+  Result<void> receive_input(TimePoint deadline) {
+    TDB_ASSIGN(const std::size_t count, transport_.read_some(read_buffer_, deadline));
+    const std::lock_guard guard(session_mutex_);
+    BIO_write(input_, read_buffer_.data(), static_cast<int>(count));
+    if (count == read_buffer_.size() && count < kMaxTransferBytes) {
+      read_buffer_.resize(2 * count);
+    }
+    return {};
+  }
+
+  Result<void> send_output(TimePoint deadline) {
+    std::unique_lock lock(session_mutex_);
+    const int count = BIO_pending(output_);
+    write_buffer_.resize(std::max<std::size_t>(write_buffer_.size(), count));
+    BIO_read(output_, write_buffer_.data(), count);
+    lock.unlock();
+    return transport_.write_all(std::string_view(write_buffer_.data(), count), deadline);
+  }
+
+  std::unique_ptr<Stream> owned_transport_;
+  Stream& transport_;
+  Mutex handshake_mutex_;  // Its holder is the only user of the session until it is established.
+  std::atomic<bool> is_established_ = false;
+  std::mutex session_mutex_;  // Guards `session_` and the two buffers that it owns.
+  const std::unique_ptr<SSL, decltype(&SSL_free)> session_;
+  BIO* const input_ = BIO_new(BIO_s_mem());
+  BIO* const output_ = BIO_new(BIO_s_mem());
+  Result<void> input_error_;
+  std::vector<char> read_buffer_ = std::vector<char>(kMinReadBytes);
+  std::vector<char> write_buffer_;
+};
+
+class TlsListener final : public Listener {
+ public:
+  TlsListener(std::unique_ptr<Listener> transport, std::shared_ptr<TlsContext> context)
+      : transport_(std::move(transport)), context_(std::move(context)) {}
+
+  Result<std::unique_ptr<Stream>> accept() override {
+    TDB_ASSIGN(auto stream, transport_->accept());
+    return std::make_unique<TlsStream>(*context_, std::move(stream), TlsStream::Side::kServer);
+  }
+  void shut_down() override { transport_->shut_down(); }
+  std::string get_address() const override { return transport_->get_address(); }
+
+ private:
+  const std::unique_ptr<Listener> transport_;
+  const std::shared_ptr<TlsContext> context_;
+};
+
+class TlsNetwork final : public Network {
+ public:
+  TlsNetwork(Network& transport, std::shared_ptr<TlsContext> context)
+      : transport_(transport), context_(std::move(context)) {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
+    TDB_ASSIGN(auto listener, transport_.listen(address));
+    return std::make_unique<TlsListener>(std::move(listener), context_);
+  }
+
+  Result<std::unique_ptr<Stream>> connect(const std::string& address, TimePoint deadline) override {
+    TDB_ASSIGN(auto transport, transport_.connect(address, deadline));
+    auto stream =
+        std::make_unique<TlsStream>(*context_, std::move(transport), TlsStream::Side::kClient);
+    TDB_TRY(stream->complete_handshake(deadline));
+    return stream;
+  }
+
+ private:
+  Network& transport_;
+  const std::shared_ptr<TlsContext> context_;
+};
+
+Result<void> check_loaded(int status, const char* kind, const std::string& path) {
+  if (status != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot load {}: path={}: {}", kind, path,
+                      take_tls_error());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
+  auto context = std::make_shared<TlsContext>(SSL_CTX_new(TLS_method()));
+  SSL_CTX* handle = context->get_handle();
+  SSL_CTX_set_min_proto_version(handle, TLS1_2_VERSION);
+  SSL_CTX_set_ciphersuites(
+      handle, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_options(handle, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(handle, 0);
+  TDB_TRY(check_loaded(SSL_CTX_use_certificate_chain_file(handle, files.certificate.c_str()),
+                       "certificate", files.certificate));
+  TDB_TRY(check_loaded(
+      SSL_CTX_use_PrivateKey_file(handle, files.private_key.c_str(), SSL_FILETYPE_PEM),
+      "private key", files.private_key));
+  if (!files.authority.empty()) {
+    TDB_TRY(check_loaded(SSL_CTX_load_verify_file(handle, files.authority.c_str()),
+                         "certificate authority", files.authority));
+    SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  }
+  return context;
+}
+
+TlsContext::~TlsContext() { SSL_CTX_free(context_); }
+
+std::unique_ptr<Stream> accept_tls(const TlsContext& context, Stream& transport,
+                                   std::string_view received) {
+  return std::make_unique<TlsStream>(context, transport, TlsStream::Side::kServer, received);
+}
+
+std::unique_ptr<Network> make_tls_network(Network& transport, std::shared_ptr<TlsContext> context) {
+  TDB_CHECK(SSL_CTX_get_verify_mode(context->get_handle()) != SSL_VERIFY_NONE,
+            "mutual TLS requires a certificate authority");
+  return std::make_unique<TlsNetwork>(transport, std::move(context));
+}
+
+}  // namespace tenantdb::net

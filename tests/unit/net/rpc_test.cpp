@@ -1,0 +1,111 @@
+#include "net/rpc.h"
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "base/file_system.h"
+#include "base/task_group.h"
+#include "net/socket_network.h"
+#include "net/tls.h"
+
+namespace tenantdb::net {
+namespace {
+
+// Returns a context whose self-signed certificate is also its authority.
+std::shared_ptr<TlsContext> create_context() {
+  std::string directory = testing::TempDir() + "rpc-test-XXXXXX";
+  EXPECT_NE(mkdtemp(directory.data()), nullptr);
+  const TlsFiles files{directory + "/certificate", directory + "/certificate", directory + "/key"};
+  const std::string command = fmt::format(
+      "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -out '{}' -keyout '{}' 2>/dev/null",
+      files.certificate, files.private_key);
+  EXPECT_EQ(std::system(command.c_str()), 0);
+  auto context = TlsContext::load(files).value();
+  remove_tree(get_posix_file_system(), directory).value();
+  return context;
+}
+
+class RpcTest : public testing::Test {
+ protected:
+  RpcTest() {
+    server_.register_call_handler("echo", [](std::string_view request) -> Result<std::string> {
+      return std::string(request);
+    });
+    address_ = server_.listen("127.0.0.1:0").value();
+  }
+
+  TimePoint get_deadline() const { return runtime_.now() + 60s; }
+
+  SystemRuntime runtime_{3};
+  std::unique_ptr<Network> sockets_ = make_socket_network(runtime_);
+  std::unique_ptr<Network> network_ = make_tls_network(*sockets_, create_context());
+  RpcNode server_{runtime_, *network_};
+  RpcNode client_{runtime_, *network_};
+  std::string address_;
+};
+
+TEST_F(RpcTest, ConcurrentCallsOnEveryLaneGetTheirOwnReplies) {
+  run_in_parallel(runtime_, 2000, 50, [&](std::size_t index) {
+    const std::string request(index % 100 == 0 ? 3'000'000 : index, static_cast<char>(index));
+    const auto lane = static_cast<Lane>(index / 100 % 4);
+    EXPECT_TRUE(client_.call(address_, lane, "echo", request, get_deadline()).value() == request);
+  });
+}
+
+TEST_F(RpcTest, HandlerErrorFollowsItsMessages) {
+  server_.register_stream_handler("fail", [](RpcStream& stream) -> Result<void> {
+    TDB_TRY(stream.send("last"));
+    return Error{ErrorCode::kStaleEpoch, "epoch=3"};
+  });
+  const auto stream = client_.open_stream(address_, Lane::kSession, "fail");
+  EXPECT_EQ(stream->receive().value(), "last");
+  EXPECT_TRUE(stream->receive().has_error(ErrorCode::kStaleEpoch));
+}
+
+TEST_F(RpcTest, SlowReceiverBlocksOnlyItsOwnStream) {
+  Event may_receive;
+  server_.register_stream_handler("drain", [&](RpcStream& stream) {
+    may_receive.wait();
+    while (stream.receive().ok()) {
+    }
+    return Result<void>();
+  });
+  const auto stream = client_.open_stream(address_, Lane::kControl, "drain");
+  const std::string message(1 << 20, 'x');
+  EXPECT_TRUE(stream->send(message).ok());
+  EXPECT_TRUE(stream->send(message, runtime_.now() + 20ms).has_error(ErrorCode::kTimeout));
+  EXPECT_TRUE(client_.call(address_, Lane::kControl, "echo", "", get_deadline()).ok());
+  may_receive.set();
+  EXPECT_TRUE(stream->send(message, get_deadline()).ok());
+}
+
+TEST_F(RpcTest, InterruptLeavesTheStreamUsable) {
+  const auto stream = client_.open_stream(address_, Lane::kSession, "echo");
+  stream->interrupt_receive();
+  EXPECT_TRUE(stream->receive().has_error(ErrorCode::kCancelled));
+  stream->send("after").value();
+  EXPECT_EQ(stream->receive().value(), "after");
+}
+
+TEST_F(RpcTest, StreamsFailWhenThePeerStopsAndCallsReachItsSuccessor) {
+  const auto stream = client_.open_stream(address_, Lane::kControl, "echo");
+  server_.stop();
+  EXPECT_TRUE(stream->receive().has_error(ErrorCode::kUnavailable));
+  RpcNode successor(runtime_, *network_);
+  successor.register_call_handler("name", [](auto) -> Result<std::string> { return "successor"; });
+  successor.listen(address_).value();
+  EXPECT_EQ(client_.call(address_, Lane::kControl, "name", "", get_deadline()).value(), "successor");
+}
+
+TEST_F(RpcTest, CallersWithoutTheClusterCertificateAreRefused) {
+  const auto foreign_network = make_tls_network(*sockets_, create_context());
+  for (Network* network : {foreign_network.get(), sockets_.get()}) {
+    RpcNode caller(runtime_, *network);
+    EXPECT_TRUE(caller.call(address_, Lane::kControl, "echo", "", get_deadline())
+                    .has_error(ErrorCode::kUnavailable));
+  }
+}
+
+}  // namespace
+}  // namespace tenantdb::net
