@@ -31,6 +31,7 @@ class FailedStream final : public RpcStream {
   Result<void> send(std::string_view, TimePoint) override { return get_error(); }
   Result<std::string> receive(TimePoint) override { return get_error(); }
   void interrupt_receive() override {}
+  void set_idle_callback(std::function<void()> callback) override { callback(); }
   void close() override {}
   bool is_closed() const override { return true; }
 

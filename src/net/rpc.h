@@ -41,6 +41,10 @@ class RpcStream {
   // Makes the current or next receive() that finds no message return kCancelled, once. The stream
   // remains usable. Callable from any task.
   virtual void interrupt_receive() = 0;
+  // `callback` runs when a message or the end of the stream is pending and no receive() is about
+  // to return it. It must not suspend or use any RpcStream, and does not run after
+  // close().
+  virtual void set_idle_callback(std::function<void()> callback) = 0;
   // Makes current and later calls fail with kCancelled. Callable from any task.
   virtual void close() = 0;
   // Whether either side has closed the stream or the connection is lost. Callable from any task.

@@ -180,7 +180,7 @@ Result<void> RpcConnection::handle_frame(FrameType type, std::uint64_t stream_id
   switch (type) {
     case FrameType::kMessage:
       stream.received_.push_back(std::move(payload));
-      stream.can_receive_.notify_one();
+      stream.notify_receiver();
       return {};
     case FrameType::kCredit:
       stream.send_credit_bytes_ += fields.read_fixed<std::int64_t>();
@@ -224,10 +224,15 @@ Result<void> RpcConnection::MessageStream::send(std::string_view message, TimePo
 
 Result<std::string> RpcConnection::MessageStream::receive(TimePoint deadline) {
   std::unique_lock lock(connection_->mutex_);
-  if (!can_receive_.wait_until(lock, deadline, [&] {
-        return !received_.empty() || !end_reason_.ok() || is_interrupted_;
-      })) {
+  is_receiving_ = true;
+  const bool is_ready = can_receive_.wait_until(
+      lock, deadline, [&] { return !received_.empty() || !end_reason_.ok() || is_interrupted_; });
+  is_receiving_ = false;
+  if (!is_ready) {
     return Error{ErrorCode::kTimeout, "RPC receive timed out"};
+  }
+  if (idle_callback_ && !received_.empty() && (received_.size() > 1 || !end_reason_.ok())) {
+    idle_callback_();  // More arrived than this call returns.
   }
   if (received_.empty()) {
     TDB_TRY(end_reason_);
@@ -252,6 +257,22 @@ void RpcConnection::MessageStream::interrupt_receive() {
   can_receive_.notify_one();
 }
 
+void RpcConnection::MessageStream::set_idle_callback(std::function<void()> callback) {
+  const std::lock_guard guard(connection_->mutex_);
+  idle_callback_ = std::move(callback);
+  if (!received_.empty() || !end_reason_.ok()) {
+    notify_receiver();
+  }
+}
+
+void RpcConnection::MessageStream::notify_receiver() {
+  if (is_receiving_) {
+    can_receive_.notify_one();
+  } else if (idle_callback_) {
+    idle_callback_();
+  }
+}
+
 bool RpcConnection::MessageStream::is_closed() const {
   const std::lock_guard guard(connection_->mutex_);
   return !end_reason_.ok();
@@ -267,13 +288,14 @@ void RpcConnection::MessageStream::close_with_result(const Result<void>& result)
     connection_->queue_frame(FrameType::kClose, id_, payload);
   }
   received_.clear();
+  idle_callback_ = nullptr;
   end_stream({ErrorCode::kCancelled, "stream closed"});
 }
 
 void RpcConnection::MessageStream::end_stream(Error reason) {
   end_reason_ = std::move(reason);
   connection_->streams_.erase(id_);
-  can_receive_.notify_all();
+  notify_receiver();
   can_send_.notify_all();
 }
 

@@ -63,6 +63,7 @@ class RpcConnection::MessageStream final : public RpcStream {
   Result<void> send(std::string_view message, TimePoint deadline) override;
   Result<std::string> receive(TimePoint deadline) override;
   void interrupt_receive() override;
+  void set_idle_callback(std::function<void()> callback) override;
   void close() override { close_with_result({}); }
   bool is_closed() const override;
   // The peer receives the error of `result`, or else kEndOfStream.
@@ -71,7 +72,8 @@ class RpcConnection::MessageStream final : public RpcStream {
  private:
   friend class RpcConnection;
 
-  // Requires: the connection's mutex is held.
+  // These require the connection's mutex.
+  void notify_receiver();
   void end_stream(Error reason);
 
   const std::shared_ptr<RpcConnection> connection_;
@@ -80,6 +82,8 @@ class RpcConnection::MessageStream final : public RpcStream {
   std::int64_t send_credit_bytes_;
   std::int64_t consumed_bytes_ = 0;  // Received, and not yet returned to the peer as credit.
   bool is_interrupted_ = false;
+  bool is_receiving_ = false;
+  std::function<void()> idle_callback_;
   Result<void> end_reason_;
   ConditionVariable can_receive_;
   ConditionVariable can_send_;
