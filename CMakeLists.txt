@@ -14,7 +14,7 @@ add_module(base PUBLIC fmt::fmt spdlog::spdlog absl::flat_hash_map absl::flat_ha
   protobuf::libprotobuf Threads::Threads Boost::context PkgConfig::xxhash)
 add_module(net PUBLIC tenantdb_base OpenSSL::SSL Boost::json)
 add_module(wal PUBLIC tenantdb_base)
-add_module(changelog PUBLIC tenantdb_base PkgConfig::zstd)
+add_module(changelog PUBLIC tenantdb_base PkgConfig::libzstd)
 add_module(engine PUBLIC tenantdb_base RocksDB::rocksdb-shared)
 add_module(txn PUBLIC tenantdb_wal tenantdb_changelog tenantdb_engine)
 add_module(cluster PUBLIC tenantdb_txn tenantdb_net)

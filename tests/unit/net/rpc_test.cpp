@@ -2,29 +2,12 @@
 
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
-#include "base/file_system.h"
 #include "base/task_group.h"
 #include "net/socket_network.h"
-#include "net/tls.h"
+#include "unit/net/test_tls.h"
 
 namespace tenantdb::net {
 namespace {
-
-// Returns a context whose self-signed certificate is also its authority.
-std::shared_ptr<TlsContext> create_context() {
-  std::string directory = testing::TempDir() + "rpc-test-XXXXXX";
-  EXPECT_NE(mkdtemp(directory.data()), nullptr);
-  const TlsFiles files{directory + "/certificate", directory + "/certificate", directory + "/key"};
-  const std::string command = fmt::format(
-      "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -out '{}' -keyout '{}' 2>/dev/null",
-      files.certificate, files.private_key);
-  EXPECT_EQ(std::system(command.c_str()), 0);
-  auto context = TlsContext::load(files).value();
-  remove_tree(get_posix_file_system(), directory).value();
-  return context;
-}
 
 class RpcTest : public testing::Test {
  protected:
@@ -39,7 +22,7 @@ class RpcTest : public testing::Test {
 
   SystemRuntime runtime_{3};
   std::unique_ptr<Network> sockets_ = make_socket_network(runtime_);
-  std::unique_ptr<Network> network_ = make_tls_network(*sockets_, create_context());
+  std::unique_ptr<Network> network_ = make_tls_network(*sockets_, create_tls_context());
   RpcNode server_{runtime_, *network_};
   RpcNode client_{runtime_, *network_};
   std::string address_;
@@ -95,11 +78,12 @@ TEST_F(RpcTest, StreamsFailWhenThePeerStopsAndCallsReachItsSuccessor) {
   RpcNode successor(runtime_, *network_);
   successor.register_call_handler("name", [](auto) -> Result<std::string> { return "successor"; });
   successor.listen(address_).value();
-  EXPECT_EQ(client_.call(address_, Lane::kControl, "name", "", get_deadline()).value(), "successor");
+  EXPECT_EQ(client_.call(address_, Lane::kControl, "name", "", get_deadline()).value(),
+            "successor");
 }
 
 TEST_F(RpcTest, CallersWithoutTheClusterCertificateAreRefused) {
-  const auto foreign_network = make_tls_network(*sockets_, create_context());
+  const auto foreign_network = make_tls_network(*sockets_, create_tls_context());
   for (Network* network : {foreign_network.get(), sockets_.get()}) {
     RpcNode caller(runtime_, *network);
     EXPECT_TRUE(caller.call(address_, Lane::kControl, "echo", "", get_deadline())
