@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+
+namespace tenantdb::net {
+class TlsContext;
+}
+
+namespace tenantdb::mysql {
+
+// A request that ran on this server. The views are valid during the hook's call.
+struct SlowQuery {
+  std::string_view account;
+  std::string_view user;
+  std::string_view database;
+  // With its literals replaced by "?", so that it holds no password or customer data.
+  std::string_view statement;
+  Duration duration;
+};
+
+struct ServerOptions {
+  // "host:port" or "unix:path".
+  std::vector<std::string> listen_addresses;
+  // Clients may start TLS if this is set.
+  std::shared_ptr<net::TlsContext> tls_context;
+  // Refuses logins without TLS, except on Unix sockets.
+  bool require_tls = false;
+
+  // Client sockets of this process, logged in or not.
+  std::size_t max_connections = 20000;
+  // Sessions of one account on its owner, through all gateways, unless the account sets a limit.
+  std::size_t max_account_connections = 2000;
+  // One command. Also bounds a connection's long data, and the text of its prepared statements.
+  std::size_t max_packet_bytes = 64 << 20;
+  // Per connection.
+  std::size_t max_prepared_statements = 16382;
+
+  Duration handshake_timeout = 10s;
+  // For a client that stops in the middle of a packet, or stops reading a reply.
+  Duration read_timeout = 30s;
+  Duration write_timeout = 60s;
+  // How long a login or a statement is held while its account has no reachable owner.
+  Duration routing_timeout = 30s;
+  // A gateway pings the owners on which it has sessions, and consults the directory about the
+  // accounts of one that leaves a ping unanswered for `owner_ping_timeout`.
+  Duration owner_ping_interval = 100ms;
+  Duration owner_ping_timeout = 200ms;
+  // How long stop() waits for running statements and open transactions.
+  Duration drain_timeout = 5s;
+
+  Duration slow_query_threshold = 1s;
+  // Called on the statement's fiber; must be thread-safe and must not block.
+  std::function<void(const SlowQuery&)> slow_query_hook;
+};
+
+}  // namespace tenantdb::mysql
