@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace tenantdb::cluster {
+
+// The directory-wide counter value at which a key was last written (etcd's mod_revision).
+enum class Revision : std::int64_t {};
+// The revision of a key that does not exist.
+inline constexpr Revision kAbsent{0};
+
+// The most keys in one get_entries() call, and the most conditions or writes in one transaction.
+inline constexpr std::size_t kMaxDirectoryOperations = 128;
+
+struct DirectoryEntry {
+  std::string key;
+  std::string value;
+  Revision revision = kAbsent;
+};
+
+struct DirectoryPage {
+  std::vector<DirectoryEntry> entries;  // In key order.
+  bool has_more = false;
+};
+
+// Applies all writes if each condition's key is at its revision, and otherwise none.
+struct DirectoryTransaction {
+  struct Condition {
+    std::string key;
+    Revision revision = kAbsent;
+  };
+  struct Write {
+    std::string key;                   // At most one write per key.
+    std::optional<std::string> value;  // Empty deletes the key.
+  };
+
+  std::vector<Condition> conditions;
+  std::vector<Write> writes;
+};
+
+struct DirectoryOutcome {
+  bool applied = false;
+  // If applied: the revision of every key that was put.
+  Revision revision = kAbsent;
+  // If not applied: the entry of each condition's key, in order, read by the same transaction.
+  std::vector<DirectoryEntry> current_entries;
+};
+
+// A linearizable key-value store. Thread-safe. Every call returns by its deadline.
+class Directory {
+ public:
+  virtual ~Directory() = default;
+
+  // Returns one entry per key, in order, from one point in time. A missing key has the revision
+  // kAbsent. Fails with kUnavailable or kTimeout.
+  virtual Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>& keys,
+                                                          TimePoint deadline) = 0;
+  // Returns at most `limit` entries with `begin_key` <= key < `end_key`. Separate pages are read at
+  // separate points in time. Fails with kUnavailable or kTimeout.
+  virtual Result<DirectoryPage> get_range(const std::string& begin_key, const std::string& end_key,
+                                          std::size_t limit, TimePoint deadline) = 0;
+  // After kOutcomeUnknown the transaction may have applied, or may apply at any later time while
+  // its conditions hold. Any other error means that it never applies. An implementation may resend
+  // the request, so `applied == false` can also be the result of the transaction's own writes.
+  virtual Result<DirectoryOutcome> commit(const DirectoryTransaction& transaction,
+                                          TimePoint deadline) = 0;
+};
+
+}  // namespace tenantdb::cluster

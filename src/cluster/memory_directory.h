@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "cluster/directory.h"
+
+namespace tenantdb::cluster {
+
+// A Directory in this process's memory, for tests and as the state of a simulated one. Calls never
+// suspend and never fail within the limits of directory.h.
+class MemoryDirectory final : public Directory {
+ public:
+  Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>& keys,
+                                                  TimePoint deadline) override;
+  Result<DirectoryPage> get_range(const std::string& begin_key, const std::string& end_key,
+                                  std::size_t limit, TimePoint deadline) override;
+  Result<DirectoryOutcome> commit(const DirectoryTransaction& transaction,
+                                  TimePoint deadline) override;
+
+ private:
+  // Requires: `mutex_` is held.
+  DirectoryEntry find_entry(const std::string& key) const;
+
+  std::mutex mutex_;
+  std::map<std::string, DirectoryEntry> entries_;
+  Revision revision_ = kAbsent;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/runtime.h"
+#include "cluster/directory.h"
+#include "cluster/options.h"
+#include "cluster/records.h"
+#include "cluster/router.h"
+#include "cluster/status.h"
+#include "net/rpc.h"
+
+namespace tenantdb::txn {
+class Account;
+class Store;
+}  // namespace tenantdb::txn
+
+namespace tenantdb::cluster {
+
+// One server's part in the cluster: it gives each copy in the Store the role that the directory
+// assigns, replicates, fails over and moves accounts. Thread-safe.
+//
+// Start: open the Store, construct the Node, RpcNode::listen(), start().
+// Stop: optionally hand_over_accounts(), then stop(), RpcNode::stop(), destroy, stop the Store.
+//
+// Calls that name an account fail with kNotOwner unless this server owns it; Registry finds the
+// owner.
+class Node {
+ public:
+  // Registers the RPC handlers. The references must outlive the node.
+  Node(Runtime& runtime, Directory& directory, net::RpcNode& rpc, txn::Store& store,
+       ServerIdentity identity, ClusterOptions options);
+  ~Node();
+
+  // Registers the server and confirms the records that name it. Retries while the directory is
+  // unavailable, until `deadline` or stop(). An account with a standby starts serving slightly
+  // later, once the two logs have been compared.
+  Result<void> start(TimePoint deadline);
+  // Stops serving and joins all tasks. Idempotent.
+  void stop();
+
+  Router& get_router();
+
+  // Fills a new account before it becomes visible, by committing transactions to it.
+  using AccountInitializer = std::function<Result<void>(const std::shared_ptr<txn::Account>&)>;
+  // Creates the account on this server and claims the login `name`. Waits for its standby if it can
+  // have one. Fails with kAlreadyExists if the account or the login exists.
+  Result<AccountRecord> create_account(const std::string& name,
+                                       const AccountInitializer& initialize, TimePoint deadline);
+  Result<void> drop_account(const std::string& name, TimePoint deadline);
+
+  // Reserves a fleet-wide login name; call it before committing CREATE USER. Succeeds if the
+  // account holds the name already, and fails with kAlreadyExists if another one does.
+  Result<void> claim_login(AccountId account_id, const std::string& login, TimePoint deadline);
+  // Call it after committing DROP USER. Succeeds if the account does not hold the name.
+  Result<void> release_login(AccountId account_id, const std::string& login, TimePoint deadline);
+
+  // Records a move in the directory, or attaches to the account's move to the same destination.
+  // The move then runs by itself, also after a restart. A move to this server is complete at once.
+  Result<MoveStatus> start_move(const std::string& account_name, const std::string& destination,
+                                TimePoint deadline);
+  // Returns the status of the account's current or latest move from this server, once it has ended
+  // or at `deadline`. Works after the ownership has changed. Fails with kNotFound if this process
+  // knows of no such move.
+  Result<MoveStatus> wait_for_move(const std::string& account_name, TimePoint deadline);
+  // Returns the final status, which is kCompleted if the switch came first.
+  Result<MoveStatus> cancel_move(const std::string& account_name, TimePoint deadline);
+  // The moves from this server that have not ended, in account name order.
+  std::vector<MoveStatus> list_moves() const;
+
+  // A draining server receives no copies, moves its accounts away and has its standbys replaced, by
+  // itself and across restarts. It is drained when list_copies() is empty.
+  Result<void> set_draining(bool draining, TimePoint deadline);
+  // Before a planned stop: switches each account that has a standby over to it, and has this
+  // server's standbys removed. Fails with kTimeout if some remain.
+  Result<void> hand_over_accounts(TimePoint deadline);
+
+  // Makes this server's copy the only one and its server the owner, whatever its role. For an
+  // account whose other copy is gone for good: commits that this copy lacks are lost.
+  Result<AccountRecord> recover_account(const std::string& name, TimePoint deadline);
+
+  // In account name order.
+  std::vector<CopyStatus> list_copies() const;
+  // For any role; fails with kNotFound if this server has no copy.
+  Result<CopyStatus> get_copy_status(const std::string& account_name) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace tenantdb::cluster {
+
+// The defaults keep the write stall after any single failure below 2 s; docs/replication.md adds up
+// the worst cases.
+struct ClusterOptions {
+  // 1 or 2. With 2, an account has a standby whenever another server can hold one.
+  int copy_count = 2;
+  // The number of servers over which a server spreads its accounts' standbys.
+  std::size_t peer_count = 8;
+
+  Duration heartbeat_interval = 50ms;
+  // How long an owner may serve after sending a heartbeat that its standby answered.
+  Duration lease_duration = 800ms;
+  // An owner removes a standby that has been silent, or has left a record unacknowledged, for this
+  // long. Below `lease_duration`, so that the owner wins when the two cannot reach each other.
+  Duration standby_timeout = 600ms;
+  // How long an owner waits for a lost standby to return before it copies to another server.
+  Duration rebuild_delay = 10s;
+  // The timeout of one directory request.
+  Duration directory_timeout = 500ms;
+
+  // How long a fence waits for running statements before it is released and retried later.
+  Duration fence_drain_timeout = 10ms;
+  // How long a fenced source waits for the switch before it aborts it in the directory.
+  Duration switch_timeout = 400ms;
+  // A move fails after its destination has been unreachable for this long.
+  Duration move_stall_timeout = 60s;
+
+  // Snapshot transfers that a server sends, and that it receives, at a time. Others queue.
+  std::size_t max_transfer_count = 4;
+  // The bytes that snapshots and change log tails of outgoing transfers may pin on this server.
+  std::uint64_t pinned_bytes_budget = std::uint64_t{64} << 30;
+  // A cap on the combined rate of outgoing snapshot transfers; 0 leaves only the pacing by commit
+  // latency.
+  std::uint64_t transfer_bytes_per_second = 0;
+};
+
+}  // namespace tenantdb::cluster

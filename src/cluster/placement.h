@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/records.h"
+
+// Placement policy, as pure functions of server registrations.
+namespace tenantdb::cluster {
+
+// A running server rewrites its registration at least this often.
+inline constexpr Duration kMaxRegistrationInterval = 20s;
+
+// Whether `server` is running, is not draining and has disk space for further copies.
+bool accepts_copies(const ServerRecord& server, WallTime now);
+
+// Draws a server that accepts copies, favouring free disk space and low load. Registrations lag, so
+// a draw spreads a burst of placements that always taking the best server would concentrate.
+std::optional<std::string> choose_server(std::span<const ServerRecord> servers, WallTime now,
+                                         std::uint64_t random);
+
+// The at most `peer_count` servers on which a server in `zone` places standbys: the first of its
+// `ring_successors` that accept copies, in other zones if there are any.
+std::vector<ServerRecord> select_peers(const std::string& zone,
+                                       std::span<const ServerRecord> ring_successors,
+                                       std::size_t peer_count, WallTime now);
+
+}  // namespace tenantdb::cluster

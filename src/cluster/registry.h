@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "cluster/directory.h"
+#include "cluster/records.h"
+
+namespace tenantdb::cluster {
+
+struct AccountPage {
+  std::vector<AccountRecord> accounts;  // In name order.
+  // The `start_after` of the next page; empty on the last page.
+  std::optional<std::string> next_start_after;
+};
+
+// Typed reads of the directory, for servers, gateways and the command line. Thread-safe. A result
+// is a hint for routing and display, and never grants ownership.
+class Registry {
+ public:
+  explicit Registry(Directory& directory) : directory_(directory) {}
+
+  // These fail with kNotFound if there is no such record.
+  Result<AccountRecord> get_account(const std::string& name, TimePoint deadline) const;
+  Result<LoginRecord> get_login(const std::string& login, TimePoint deadline) const;
+  Result<ServerRecord> get_server(const std::string& name, TimePoint deadline) const;
+
+  // One element per name, empty for an account that does not exist.
+  Result<std::vector<std::optional<AccountRecord>>> get_accounts(
+      const std::vector<std::string>& names, TimePoint deadline) const;
+  // `start_after` is "" for the first page.
+  Result<AccountPage> list_accounts(const std::string& start_after, std::size_t limit,
+                                    TimePoint deadline) const;
+  // The accounts whose record places a copy on `server`, in any role.
+  Result<std::vector<AccountRecord>> list_accounts_on_server(const std::string& server,
+                                                             TimePoint deadline) const;
+  // The whole fleet, in name order.
+  Result<std::vector<ServerRecord>> list_servers(TimePoint deadline) const;
+  // The first `limit` servers that follow `name` on a hash ring, excluding `name` itself, which
+  // need not be a server.
+  Result<std::vector<ServerRecord>> list_ring_successors(const std::string& name, std::size_t limit,
+                                                         TimePoint deadline) const;
+
+  // Deletes the registration of a stopped server. Fails with kFailedPrecondition while it is the
+  // owner or standby of an account.
+  Result<void> remove_server(const std::string& name, TimePoint deadline) const;
+
+ private:
+  Directory& directory_;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/runtime.h"
+#include "cluster/directory.h"
+#include "net/rpc.h"
+
+namespace tenantdb::txn {
+class Account;
+}
+
+namespace tenantdb::cluster {
+
+// Where an account's statements run. It may be out of date, in which case they fail with kNotOwner
+// or the connection to `peer_address` fails.
+struct Route {
+  // Rises whenever the account's route is replaced; meaningful only within one AccountRoute.
+  std::uint64_t version = 0;
+  std::string server;
+  std::string peer_address;
+  // Set if and only if `server` is this process.
+  std::shared_ptr<txn::Account> local_account;
+};
+
+// Destroying it ends the subscription, and waits for a running callback.
+class RouteSubscription {
+ public:
+  virtual ~RouteSubscription() = default;
+};
+
+// The routing state of one account, shared by its sessions in this process. Thread-safe. It must
+// not outlive its Router.
+class AccountRoute {
+ public:
+  virtual ~AccountRoute() = default;
+
+  virtual const std::string& get_account_name() const = 0;
+  virtual AccountId get_account_id() const = 0;
+
+  // Returns the current route, normally without suspending. Waits while this process is about to
+  // become the owner, or while no owner is known. Fails with kNotFound once the account has been
+  // dropped, and with kUnavailable at `deadline`.
+  virtual Result<std::shared_ptr<const Route>> get_route(TimePoint deadline) = 0;
+  // Call this after `failed_route` answered kNotOwner or was unreachable. Returns as soon as there
+  // is a newer route. Otherwise it consults the directory, and after a short back-off returns the
+  // same owner for another attempt. Errors are those of get_route().
+  virtual Result<std::shared_ptr<const Route>> get_next_route(const Route& failed_route,
+                                                              TimePoint deadline) = 0;
+  // The version of the current route. One atomic load.
+  virtual std::uint64_t get_version() const = 0;
+
+  // Calls `callback` after each rise of get_version(): a move, a failover (also from a paused or
+  // unreachable owner) or a drop. It runs on another task, must not suspend, and must not call this
+  // object. Use it to interrupt a session's blocking read.
+  virtual std::unique_ptr<RouteSubscription> subscribe(std::function<void()> callback) = 0;
+};
+
+enum class LoginLookup : std::uint8_t {
+  kCached,
+  // Use after an authentication failure, since the login may now belong to another account. Falls
+  // back to the cache while the directory is unavailable.
+  kRefreshed,
+};
+
+// Maps logins to accounts and accounts to owners. Lookups are cached, so known logins cost no
+// directory read and work while the directory is down. The router follows the owners of the
+// accounts in use: it learns of a move from the source and opens Lane::kSession connections to the
+// destination before the fence. Thread-safe.
+class Router {
+ public:
+  virtual ~Router() = default;
+
+  // Fails with kNotFound for an unknown login, or with kUnavailable.
+  virtual Result<std::shared_ptr<AccountRoute>> resolve_login(const std::string& login,
+                                                              LoginLookup lookup,
+                                                              TimePoint deadline) = 0;
+  virtual Result<std::shared_ptr<AccountRoute>> resolve_account(const std::string& account_name,
+                                                                TimePoint deadline) = 0;
+  // For the serving end of a forwarded session. Waits while this process is about to become the
+  // owner, and fails with kNotOwner if it is not. Never reads the directory.
+  virtual Result<std::shared_ptr<txn::Account>> get_local_account(AccountId account_id,
+                                                                  TimePoint deadline) = 0;
+  // Fails waiting and later calls, and joins the router's tasks.
+  virtual void stop() = 0;
+};
+
+// The router of a process that holds no data. A server uses Node::get_router() instead.
+std::unique_ptr<Router> make_gateway_router(Runtime& runtime, Directory& directory,
+                                            net::RpcNode& rpc);
+
+}  // namespace tenantdb::cluster

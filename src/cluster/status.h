@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "cluster/records.h"
+
+// What a server reports to operators about its moves and copies.
+namespace tenantdb::cluster {
+
+enum class MovePhase : std::uint8_t {
+  kQueued,
+  kCopying,
+  kCatchingUp,
+  kSwitching,
+  kCompleted,
+  kCancelled,
+  kFailed,
+};
+
+// "queued", "copying", "catching_up", "switching", "completed", "cancelled" or "failed".
+std::string_view get_phase_name(MovePhase phase);
+
+inline bool has_ended(MovePhase phase) {
+  return phase >= MovePhase::kCompleted;
+}
+
+struct MoveStatus {
+  MoveId id{};
+  std::string account_name;
+  std::string source;
+  std::string destination;
+  MovePhase phase = MovePhase::kQueued;
+  // What the move waits for, or why it failed. Empty while it makes progress.
+  std::string detail;
+  std::uint64_t copied_bytes = 0;
+  std::uint64_t total_bytes = 0;     // Of the snapshot and the change history.
+  std::uint64_t retained_bytes = 0;  // Pinned on the source for this move.
+  std::uint64_t lag_commits = 0;
+  // The account's limit in commits per second, while it is slowed so that the move converges.
+  std::optional<double> commit_rate_limit;
+  Duration duration{};
+  std::optional<Duration> estimated_remaining;
+  std::uint32_t fence_count = 0;
+  Duration write_pause{};  // The longest time for which the account was fenced.
+};
+
+enum class CopyRole : std::uint8_t {
+  kOwner,
+  kStandby,
+  kCandidate,
+  kRetired,  // No longer in the record; deleted once the account has all its copies.
+};
+
+// "owner", "standby", "candidate" or "retired".
+std::string_view get_role_name(CopyRole role);
+
+struct CopyStatus {
+  AccountRecord record;  // As this server last saw it.
+  CopyRole role = CopyRole::kRetired;
+  bool serving = false;
+  // Why an owner does not serve or lacks a standby, or why a replica is not current. Else empty.
+  std::string detail;
+  Sequence applied_sequence{};
+  std::uint64_t commits_per_second = 0;  // Over the last few seconds.
+};
+
+}  // namespace tenantdb::cluster
