@@ -1,0 +1,218 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <exception>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace tenantdb::sql {
+
+// MySQL error numbers in numeric order. SQLSTATEs other than HY000 are listed in error.cpp.
+enum class ErrorNumber : std::uint16_t {
+  kCannotCreateTable = 1005,
+  kDatabaseExists = 1007,
+  kCannotDropMissingDatabase = 1008,
+  kDiskFull = 1021,
+  kStorageError = 1030,
+  kOutOfMemory = 1037,
+  kTooManyConnections = 1040,
+  kBadHandshake = 1043,
+  kDatabaseAccessDenied = 1044,
+  kAccessDenied = 1045,
+  kNoDatabaseSelected = 1046,
+  kUnknownCommand = 1047,
+  kColumnCannotBeNull = 1048,
+  kUnknownDatabase = 1049,
+  kTableExists = 1050,
+  kUnknownTable = 1051,
+  kAmbiguousColumn = 1052,
+  kServerShutdown = 1053,
+  kUnknownColumn = 1054,
+  kColumnNotInGroupBy = 1055,
+  kCannotGroupOn = 1056,
+  kIdentifierTooLong = 1059,
+  kDuplicateColumnName = 1060,
+  kDuplicateKeyName = 1061,
+  kDuplicateEntry = 1062,
+  kWrongColumnSpecifier = 1063,
+  kSyntaxError = 1064,
+  kEmptyQuery = 1065,
+  kDuplicateTableAlias = 1066,
+  kInvalidDefault = 1067,
+  kMultiplePrimaryKeys = 1068,
+  kTooManyKeys = 1069,
+  kTooManyKeyParts = 1070,
+  kKeyTooLong = 1071,
+  kKeyColumnMissing = 1072,
+  kColumnTooLong = 1074,
+  kWrongAutoIncrementKey = 1075,
+  kWrongPrefixKey = 1089,
+  kCannotRemoveAllColumns = 1090,
+  kCannotDropColumnOrKey = 1091,
+  kUnknownThread = 1094,
+  kKillDenied = 1095,
+  kNoTablesUsed = 1096,
+  kTooManySetMembers = 1097,
+  kTableLockedForRead = 1099,
+  kTableNotLocked = 1100,
+  kWrongDatabaseName = 1102,
+  kWrongTableName = 1103,
+  kUnknownError = 1105,
+  kUnknownTableInClause = 1109,
+  kColumnSpecifiedTwice = 1110,
+  kInvalidGroupFunctionUse = 1111,
+  kTableMustHaveColumns = 1113,
+  kTableFull = 1114,
+  kUnknownCharset = 1115,
+  kTooManyTables = 1116,
+  kTooManyColumns = 1117,
+  kRowTooLarge = 1118,
+  kUnknownUser = 1133,
+  kColumnCountMismatch = 1136,
+  kRegexpError = 1139,
+  kMixOfGroupFunctionsAndColumns = 1140,
+  kNoSuchGrant = 1141,
+  kTableAccessDenied = 1142,
+  kNoSuchTable = 1146,
+  kPacketTooLarge = 1153,
+  kPacketsOutOfOrder = 1156,
+  kWrongColumnName = 1166,
+  kBlobKeyWithoutLength = 1170,
+  kTooManyRows = 1172,
+  kNoSuchKey = 1176,
+  kLockOrActiveTransaction = 1192,
+  kUnknownSystemVariable = 1193,
+  kLockWaitTimeout = 1205,
+  kWrongArguments = 1210,
+  kDeadlock = 1213,
+  kWrongUsage = 1221,
+  kUnionColumnCountMismatch = 1222,
+  kUserLimitReached = 1226,
+  kPrivilegeRequired = 1227,
+  kWrongValueForVariable = 1231,
+  kWrongTypeForVariable = 1232,
+  kNotSupported = 1235,
+  kReadOnlyVariable = 1238,
+  kOperandColumnCount = 1241,
+  kSubqueryReturnsManyRows = 1242,
+  kUnknownPreparedStatement = 1243,
+  kDerivedTableNeedsAlias = 1248,
+  kCollationCharsetMismatch = 1253,
+  kGroupConcatTruncated = 1260,
+  kNullToNotNull = 1263,
+  kOutOfRangeForColumn = 1264,
+  kDataTruncated = 1265,
+  kIllegalMixOfTwoCollations = 1267,
+  kIllegalMixOfThreeCollations = 1270,
+  kIllegalMixOfCollations = 1271,
+  kUnknownCollation = 1273,
+  kWrongIndexName = 1280,
+  kUnknownStorageEngine = 1286,
+  kNotUpdatable = 1288,
+  kDuplicateMember = 1291,
+  kTruncatedWrongValue = 1292,
+  kInvalidOnUpdate = 1294,
+  kUnknownTimeZone = 1298,
+  kInvalidCharacterString = 1300,
+  kResultExceedsPacket = 1301,
+  kRoutineOrSavepointMissing = 1305,
+  kQueryInterrupted = 1317,
+  kWrongObjectType = 1347,
+  kNoDefaultForColumn = 1364,
+  kDivisionByZero = 1365,
+  kWrongValueForColumn = 1366,
+  kIllegalValueForType = 1367,
+  kUserOperationFailed = 1396,
+  kDataTooLong = 1406,
+  kWrongValueForFunction = 1411,
+  kScaleTooBig = 1425,
+  kPrecisionTooBig = 1426,
+  kScaleExceedsPrecision = 1427,
+  kNestingTooDeep = 1436,
+  kDisplayWidthTooBig = 1439,
+  kDatetimeOverflow = 1441,
+  kRowIsReferenced = 1451,
+  kNoReferencedRow = 1452,
+  kTooManyPreparedStatements = 1461,
+  kAutoIncrementReadFailed = 1467,
+  kWrongValue = 1525,
+  kWrongParameterCount = 1582,
+  kValueOutOfRange = 1690,
+  kReadOnlyTransaction = 1792,
+  kMalformedPacket = 1835,
+  kDataOverflow = 1916,
+  kConnectionKilled = 1927,
+  kStatementTimeout = 1969,
+  kCannotConvertCharacter = 1977,
+  kConstraintFailed = 4025,
+  kJsonSyntax = 4038,
+  kJsonPathSyntax = 4042,
+};
+
+std::string_view get_sql_state(ErrorNumber number);
+
+// The only exception that sql/ throws. It is caught at the Session boundary.
+class SqlError : public std::exception {
+ public:
+  SqlError(ErrorNumber number, std::string message)
+      : number_(number), message_(std::move(message)) {}
+
+  ErrorNumber number() const { return number_; }
+  const std::string& message() const { return message_; }
+  const char* what() const noexcept override { return message_.c_str(); }
+
+ private:
+  ErrorNumber number_;
+  std::string message_;
+};
+
+[[noreturn]] void throw_formatted_error(ErrorNumber number, fmt::string_view format,
+                                        fmt::format_args arguments);
+
+template <typename... Arguments>
+[[noreturn]] void throw_error(ErrorNumber number, fmt::format_string<const Arguments&...> format,
+                              const Arguments&... arguments) {
+  throw_formatted_error(number, format, fmt::make_format_args(arguments...));
+}
+
+// Throws error 1235, which names `feature`.
+[[noreturn]] void throw_not_supported(std::string_view feature);
+
+enum class Severity : std::uint8_t { kNote, kWarning, kError };
+
+struct Condition {
+  Severity severity;
+  ErrorNumber number;
+  std::string message;
+};
+
+// The conditions that one statement raised, as SHOW WARNINGS lists them.
+class Diagnostics {
+ public:
+  static constexpr std::size_t kMaxStoredConditions = 64;
+
+  void add(Severity severity, ErrorNumber number, std::string message) {
+    if (conditions_.size() < kMaxStoredConditions) {
+      conditions_.push_back({severity, number, std::move(message)});
+    }
+    ++count_;
+  }
+  void clear() {
+    conditions_.clear();
+    count_ = 0;
+  }
+
+  const std::vector<Condition>& conditions() const { return conditions_; }
+  // Includes the conditions beyond kMaxStoredConditions.
+  std::uint64_t count() const { return count_; }
+
+ private:
+  std::vector<Condition> conditions_;
+  std::uint64_t count_ = 0;
+};
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/types/conversion.h"
+
+namespace tenantdb::sql {
+
+// The session state that functions read and change. Names are UTF-8. Methods may throw SqlError.
+class SessionAccess {
+ public:
+  virtual ~SessionAccess() = default;
+
+  virtual std::optional<std::string> get_current_database() const = 0;
+  virtual std::string get_user() const = 0;          // login@client_host
+  virtual std::string get_current_user() const = 0;  // login@%
+  virtual std::string get_version() const = 0;
+  virtual std::uint64_t get_connection_id() const = 0;
+  virtual std::uint64_t get_last_insert_id() const = 0;
+  virtual void set_last_insert_id(std::uint64_t id) = 0;
+  virtual std::uint64_t get_found_rows() const = 0;
+  virtual std::int64_t get_row_count() const = 0;
+  virtual std::uint64_t get_group_concat_max_length() const = 0;
+
+  virtual std::uint64_t generate_random() = 0;
+  // Lets other fibers run, and throws when the statement was killed or has timed out.
+  virtual void check_interrupt() = 0;
+  virtual void sleep(double seconds) = 0;
+
+  // Returns false on timeout.
+  virtual bool acquire_named_lock(std::string_view name, double timeout_seconds) = 0;
+  // Nullopt when nobody holds the lock; false when another session does.
+  virtual std::optional<bool> release_named_lock(std::string_view name) = 0;
+  virtual std::uint64_t release_all_named_locks() = 0;
+  // The holder's connection id.
+  virtual std::optional<std::uint64_t> find_named_lock_holder(std::string_view name) = 0;
+};
+
+class ExpressionStates;
+
+// Everything that changes during one execution of a statement. The executor may derive from it to
+// give its own nodes more.
+struct EvaluationContext : ConversionContext {
+  std::span<Value> slots;  // The current rows' columns, as the binder numbered them.
+  std::span<const Value> parameters;
+  SessionAccess* session = nullptr;
+  // Lives until the execution ends, and is not `arena` if that is rewound earlier.
+  Arena* statement_arena = nullptr;
+
+  // State that nodes keep for one execution, such as a compiled pattern. Created on demand in
+  // `statement_arena`; null at the start of each execution.
+  ExpressionStates* expression_states = nullptr;
+};
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sql/expression/context.h"
+#include "sql/types/type.h"
+
+namespace tenantdb::sql {
+
+// The node kinds that the planner distinguishes, with their arguments.
+//
+// The factory wraps an operand of a comparison, BETWEEN, IN or LIKE in a conversion unless the
+// operation orders it as its own type does. So where an operand is a bare column, that column's
+// index applies (see make_key_probe), and compare_values accepts the operands' values.
+enum class ExpressionKind : std::uint8_t {
+  kLiteral,
+  kColumn,     // Defined by the binder.
+  kParameter,  // Defined by the binder.
+  kSubquery,   // Defined by the binder.
+  kMatch,      // Defined by the binder.
+  kAnd,        // Two or more; nested ANDs are flattened.
+  kOr,         // Likewise.
+  kNot,
+  kEqual,
+  kNullSafeEqual,
+  kNotEqual,
+  kLess,
+  kLessOrEqual,
+  kGreater,
+  kGreaterOrEqual,
+  kBetween,  // Operand, lower bound, upper bound.
+  kIn,       // Operand, then the list.
+  kLike,     // Operand and pattern, with the escape character '\'. Others are kOther.
+  kIsNull,
+  kIsNotNull,
+  kOther,
+};
+
+// How often a value can change. A node is at least as volatile as its arguments.
+enum class Volatility : std::uint8_t {
+  kPerStatement,  // Literals, parameters, NOW().
+  kPerRow,
+  kPerCall,  // RAND(), and anything with a side effect.
+};
+
+class Expression;
+using ExpressionPtr = std::shared_ptr<const Expression>;
+using ExpressionList = std::vector<ExpressionPtr>;
+
+// A node of a typed, immutable tree, which any number of threads may evaluate at once.
+class Expression {
+ public:
+  Expression(const Expression&) = delete;
+  Expression& operator=(const Expression&) = delete;
+  virtual ~Expression() = default;
+
+  // Returns NULL or a value of type().get_value_kind(). It may refer to `context.arena`, a slot's
+  // or parameter's memory, or this tree. A decimal may carry more digits than type().scale;
+  // ExpressionFactory::make_result removes them.
+  virtual Value evaluate(EvaluationContext& context) const = 0;
+
+  // The value of a literal, for result types that depend on one, as that of ROUND(x, 2) does. A
+  // parameter node returns its current value and records that the plan is valid for it only.
+  virtual std::optional<Value> inspect_constant() const { return std::nullopt; }
+
+  // Evaluates a condition; NULL is false.
+  bool is_true(EvaluationContext& context) const {
+    const Value value = evaluate(context);
+    if (value.kind() == ValueKind::kInteger) return value.as_integer() != 0;
+    return !value.is_null() && to_boolean(value, type_, context);
+  }
+
+  ExpressionKind kind() const { return kind_; }
+  const Type& type() const { return type_; }
+  const ExpressionList& arguments() const { return arguments_; }
+  Volatility volatility() const { return volatility_; }
+  bool is_statement_constant() const { return volatility_ == Volatility::kPerStatement; }
+
+ protected:
+  // Throws error 1436 when the tree would be too deep to evaluate on a fiber's stack.
+  Expression(ExpressionKind kind, Type type, ExpressionList arguments = {},
+             Volatility volatility = Volatility::kPerStatement);
+
+ private:
+  ExpressionKind kind_;
+  Volatility volatility_;
+  std::uint16_t depth_ = 1;
+  Type type_;
+  ExpressionList arguments_;
+};
+
+}  // namespace tenantdb::sql

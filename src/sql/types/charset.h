@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/types/arena.h"
+
+namespace tenantdb::sql {
+
+// A string value holds bytes in the character set of its type.
+enum class Charset : std::uint8_t { kBinary, kAscii, kLatin1, kUtf8mb3, kUtf8mb4 };
+
+std::span<const Charset> list_charsets();
+// Ignores letter case; "utf8" is utf8mb3.
+std::optional<Charset> find_charset(std::string_view name);
+std::string_view get_charset_name(Charset charset);
+std::string_view get_charset_description(Charset charset);
+
+inline bool is_utf8(Charset charset) {
+  return charset >= Charset::kUtf8mb3;
+}
+inline std::uint32_t get_max_character_bytes(Charset charset) {
+  return charset == Charset::kUtf8mb4 ? 4 : charset == Charset::kUtf8mb3 ? 3 : 1;
+}
+
+struct DecodedCharacter {
+  char32_t code_point;  // The byte itself when the sequence is malformed.
+  std::uint8_t length;  // In bytes; 1 when the sequence is malformed.
+  bool is_valid;
+};
+
+// Requires: `text` is not empty.
+DecodedCharacter decode_character(std::string_view text, Charset charset);
+// Appends nothing and returns false when `charset` lacks the character.
+bool append_character(std::string& output, char32_t code_point, Charset charset);
+
+bool is_ascii(std::string_view text);
+// The length in bytes of the longest well-formed prefix.
+std::size_t get_valid_length(std::string_view text, Charset charset);
+// A malformed byte counts as one character in both.
+std::size_t count_characters(std::string_view text, Charset charset);
+std::string_view get_prefix(std::string_view text, std::size_t character_count, Charset charset);
+
+struct ConvertedText {
+  std::string_view text;
+  // The offset in the source of the first character that was replaced by '?'.
+  std::optional<std::size_t> error_offset;
+};
+
+// Returns `text` itself when no byte changes. Binary input is validated, not converted.
+ConvertedText convert_charset(std::string_view text, Charset from, Charset to, Arena& arena);
+
+}  // namespace tenantdb::sql

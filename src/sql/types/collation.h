@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/types/charset.h"
+
+namespace tenantdb::sql {
+
+struct WeightTable;
+
+// Collations are constants and compare by address. Their weights are part of the stored format.
+struct Collation {
+  std::uint16_t id;  // As in the client protocol.
+  std::string_view name;
+  Charset charset;
+  bool is_default;  // For its character set.
+  bool pads_with_spaces;
+  const WeightTable* weights;  // Null when strings order by their bytes.
+
+  bool is_case_sensitive() const { return weights == nullptr; }
+
+  // Returns a negative number, zero or a positive number.
+  int compare(std::string_view left, std::string_view right) const;
+  // Appends bytes that order as `compare` does. No key is a prefix of another.
+  void append_key(std::string& key, std::string_view text) const;
+  // Appends bytes that begin the key of every string that starts with `prefix`.
+  void append_key_prefix(std::string& key, std::string_view prefix) const;
+  // Evaluates `text` LIKE `pattern` ESCAPE `escape`.
+  bool matches_like(std::string_view text, std::string_view pattern, char32_t escape = '\\') const;
+};
+
+std::span<const Collation> list_collations();
+// Ignores letter case and accepts the prefix utf8_. Both return null for an unknown collation.
+const Collation* find_collation(std::string_view name);
+const Collation* find_collation(std::uint16_t id);
+const Collation& get_default_collation(Charset charset);
+// The collation named <charset>_bin, or binary.
+const Collation& get_bin_collation(Charset charset);
+
+// The characters of a LIKE pattern before its first wildcard, unescaped.
+std::string get_like_prefix(std::string_view pattern, Charset charset, char32_t escape = '\\');
+
+}  // namespace tenantdb::sql

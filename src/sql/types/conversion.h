@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "sql/error.h"
+#include "sql/sql_mode.h"
+#include "sql/types/temporal.h"
+#include "sql/types/time_zone.h"
+#include "sql/types/type.h"
+
+namespace tenantdb::sql {
+
+// What conversions need from the running statement. The pointers are never null in use.
+struct ConversionContext {
+  Arena* arena = nullptr;  // Receives results. The executor may rewind it between rows.
+  Diagnostics* diagnostics = nullptr;
+  const TimeZone* time_zone = nullptr;
+  SqlMode sql_mode;
+  // Set while INSERT, UPDATE or ALTER TABLE runs in strict mode without IGNORE.
+  bool are_warnings_errors = false;
+  std::int64_t start_time = 0;  // Of the statement, in microseconds since 1970.
+
+  // Records a warning, or throws it when `are_warnings_errors`.
+  void warn(ErrorNumber number, std::string message) const;
+  void note(ErrorNumber number, std::string message) const;
+};
+
+// Implicit conversions of a non-null value of `type`. They warn about text that is not consumed.
+// `to_integer` rounds, and saturates at the limits of BIGINT and BIGINT UNSIGNED together.
+__int128 to_integer(Value value, const Type& type, const ConversionContext& context);
+double to_double(Value value, const Type& type, const ConversionContext& context);
+Decimal to_decimal(Value value, const Type& type, const ConversionContext& context);
+bool to_boolean(Value value, const Type& type, const ConversionContext& context);
+// The text is in the type's character set, or ASCII when it has none.
+std::string_view to_text(Value value, const Type& type, const ConversionContext& context);
+// These return a packed value in the session's time zone, or warn and return nullopt.
+std::optional<std::int64_t> to_datetime(Value value, const Type& type,
+                                        const ConversionContext& context);
+std::optional<std::int64_t> to_time(Value value, const Type& type,
+                                    const ConversionContext& context);
+
+// Converts to the representation of `to`, without enforcing its length, range or scale. NULL stays
+// NULL, and an invalid date becomes NULL.
+Value convert_value(Value value, const Type& from, const Type& to,
+                    const ConversionContext& context);
+
+// The destination of an assignment, for messages.
+struct AssignmentTarget {
+  std::string_view column_name;
+  std::uint64_t row_number = 1;
+};
+
+// Converts a value for storage in a column of type `to`: rounds, clamps, truncates, pads and
+// validates, reporting each loss through `context.warn`. NULL stays NULL; the caller checks
+// NOT NULL.
+Value convert_for_assignment(Value value, const Type& from, const Type& to,
+                             const AssignmentTarget& target, const ConversionContext& context);
+
+// Parses the text of an unsigned numeric literal as BIGINT, BIGINT UNSIGNED, DECIMAL or DOUBLE.
+Value parse_numeric_literal(std::string_view text, Arena& arena);
+
+}  // namespace tenantdb::sql
