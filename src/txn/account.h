@@ -1,0 +1,240 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "changelog/reader.h"
+#include "changelog/record.h"
+#include "txn/transaction_manager.h"
+
+namespace tenantdb::txn {
+
+using changelog::Checksum;
+using changelog::Head;
+
+struct CopyKey {
+  AccountId account{};
+  CopyId copy{};
+
+  auto operator<=>(const CopyKey&) const = default;
+};
+
+// sequenced >= durable >= committed >= applied. All count complete commits only.
+struct Progress {
+  Head sequenced;        // The end of this copy's log.
+  Sequence durable{};    // Synced on this server.
+  Sequence committed{};  // Durable and known to be final. Later commits are in doubt.
+  Sequence applied{};    // Visible in the data and in the change logs.
+  // Totals of record bytes since the store was opened, for rates and lag.
+  std::uint64_t sequenced_bytes = 0;
+  std::uint64_t applied_bytes = 0;
+};
+
+class ProgressObserver {
+ public:
+  // Called after records were added, also parts of an incomplete commit, and after any member of
+  // `progress` has changed. Runs on any task, under the account's spin lock: set a flag and wake a
+  // task; never suspend or call the account.
+  virtual void on_progress(const Progress& progress) = 0;
+
+ protected:
+  ~ProgressObserver() = default;
+};
+
+// An account's records in order, from the change logs and then from memory, as one byte stream. It
+// pins the history that it has not read yet. Used by one task at a time.
+class CommitStream {
+ public:
+  virtual ~CommitStream() = default;
+
+  // Appends whole records to `output` until it has added `max_bytes` or more, and returns the
+  // number of bytes added: 0 at the current end. A call may end inside a commit. Suspends only
+  // while it lags so far that it reads from disk. kNotFound: the history has been removed.
+  // kAborted: the copy has discarded records since the stream was opened.
+  virtual Result<std::size_t> read_records(std::string& output, std::size_t max_bytes) = 0;
+  // The last commit that has been read completely.
+  virtual Sequence get_sequence() const = 0;
+};
+
+enum class StreamEnd : std::uint8_t {
+  kSequenced,  // For replicas: includes records that are not yet durable or committed.
+  kApplied,
+};
+
+// Keeps the commits after a sequence from retention, until destroyed. Not durable.
+class RetentionPin {
+ public:
+  virtual ~RetentionPin() = default;
+  virtual void advance(Sequence sequence) = 0;
+};
+
+struct DatabaseStatus {
+  DatabaseId id{};
+  LogPosition position{};
+  Checksum checksum;
+  LogPosition oldest_position{};  // The oldest that is retained; position + 1 if none is.
+  std::uint64_t data_bytes = 0;   // Keys and values, uncompressed.
+  std::uint64_t log_bytes = 0;
+  bool is_dropped = false;
+};
+
+// The state after one commit.
+struct AccountContents {
+  Head head;
+  WallTime time;
+  std::vector<DatabaseStatus> databases;  // Ascending by identifier.
+};
+
+struct SnapshotFile {
+  std::string name;  // Relative to the snapshot's directory, such as "log/3-1-7.log".
+  // Only this prefix belongs to the snapshot; a change log segment may be longer on disk.
+  std::uint64_t size = 0;
+};
+
+// The engine files and retained change logs as of one commit, as hard links in a directory that
+// the destructor removes. Every file carries checksums of its own, which installation checks. The
+// snapshot pins the history after it.
+class FileSnapshot {
+ public:
+  virtual ~FileSnapshot() = default;
+
+  virtual const AccountContents& get_contents() const = 0;
+  virtual const std::vector<SnapshotFile>& get_files() const = 0;
+  virtual const std::string& get_directory() const = 0;
+};
+
+struct OwnerOptions {
+  Epoch epoch{};
+  // If true, commits wait for acknowledge(), those in doubt included. If false, every complete
+  // commit that the copy holds is committed.
+  bool requires_acknowledgement = false;
+  TimePoint lease_deadline = kNoDeadline;
+  // From TransactionManager::export_transactions() on the previous owner.
+  std::string_view carried_transactions;
+};
+
+struct AccountStatistics {
+  bool is_open = false;
+  std::uint64_t commit_count = 0;  // Sequenced here as owner, since the store was opened.
+  std::uint64_t data_bytes = 0;    // Keys and values, uncompressed.
+  std::uint64_t engine_bytes = 0;  // On disk.
+  std::uint64_t log_bytes = 0;
+  std::uint64_t unapplied_bytes = 0;
+  // Record bytes after the oldest pin or stream, rounded up to whole change log segments.
+  std::uint64_t pinned_bytes = 0;
+  TransactionStatistics transactions;
+};
+
+// One copy of an account on this server. It starts as a replica, also after a restart. Its engine
+// and change logs open on demand and close when idle; functions that open them say so. Thread-safe.
+// After deletion or Store::stop(), functions fail with kNotOwner. It must not outlive its Store.
+class Account {
+ public:
+  virtual ~Account() = default;
+
+  virtual CopyKey get_key() const = 0;
+  virtual Progress get_progress() const = 0;
+  virtual AccountStatistics get_statistics() const = 0;
+  // No call is running or follows once remove_observer() has returned.
+  virtual void add_observer(ProgressObserver& observer) = 0;
+  virtual void remove_observer(ProgressObserver& observer) = 0;
+  // Both fail with kTimeout, or with the error that keeps the copy from advancing.
+  virtual Result<void> wait_until_durable(Sequence sequence, TimePoint deadline) = 0;
+  virtual Result<void> wait_until_applied(Sequence sequence, TimePoint deadline) = 0;
+
+  // Opaque bytes of the cluster layer. set_metadata() waits for one WAL sync, which concurrent
+  // calls share.
+  virtual std::string get_metadata() const = 0;
+  virtual Result<void> set_metadata(std::string_view metadata) = 0;
+
+  // The owner's side.
+
+  // The entry point for sessions, and for a fence. Opens the account and waits until inherited
+  // commits are applied; otherwise it costs a spin lock. The account stays open while the result or
+  // one of its transactions is held, so call it for each transaction. kNotOwner on a replica.
+  virtual Result<std::shared_ptr<TransactionManager>> get_transactions() = 0;
+
+  virtual bool is_owner() const = 0;
+  // Discards an incomplete last commit. Opens the account only for carried transactions, and then
+  // first waits for all commits to be applied. Requires: a replica.
+  virtual Result<void> become_owner(const OwnerOptions& options) = 0;
+  // Closes the TransactionManager. Commits that were acknowledged complete; the others report
+  // kOutcomeUnknown and stay in doubt. Nothing is sequenced after it returns.
+  virtual void become_replica() = 0;
+  // For later commits' records.
+  virtual void set_epoch(Epoch epoch) = 0;
+  // Past the deadline, statements wait for a renewal for StoreOptions::lease_timeout, then fail.
+  virtual void set_lease_deadline(TimePoint deadline) = 0;
+  // Turning it on affects the commits after the returned sequence, so publish a standby only once
+  // it is durable through that one. Turning it off commits everything that waits.
+  virtual Sequence set_acknowledgement_required(bool is_required) = 0;
+  // The standby holds the commits through `sequence` durably. Never suspends.
+  virtual void acknowledge(Sequence sequence) = 0;
+  // Delays commits so that they average at most this many record bytes; 0 removes the limit.
+  virtual void set_write_rate_limit(std::uint64_t bytes_per_second) = 0;
+  // Commits that take data_bytes beyond it fail with kResourceExhausted; 0 removes the limit. Not
+  // durable.
+  virtual void set_data_quota(std::uint64_t byte_count) = 0;
+
+  // The replica's side.
+
+  // Checks `records`, which are any number of whole records from a CommitStream, and adds them to
+  // the WAL without waiting for the sync. They must continue the log, or restart its incomplete
+  // last commit; otherwise kFailedPrecondition. Damage is kCorruption, a full disk kNoSpace. Never
+  // waits for replay: what is not applied overflows to disk.
+  virtual Result<void> append_records(std::string_view records) = 0;
+  // Passes on the owner's Progress::committed; it is capped at this copy's sequenced commit. Replay
+  // follows in the background. Never suspends.
+  virtual void commit_through(Sequence sequence) = 0;
+  // Durably removes the commits after `sequence`. kFailedPrecondition if one is committed.
+  virtual Result<void> discard_after(Sequence sequence) = 0;
+
+  // History.
+
+  // Returns this copy's head as of `sequence`, or kNotFound if it is beyond the log's end or no
+  // longer retained. Opens the account only for a sequence below the applied one.
+  virtual Result<Head> find_head(Sequence sequence) = 0;
+  // Starts with the commit after `after`. Opens the account only while it reads change logs.
+  virtual Result<std::unique_ptr<CommitStream>> open_stream(Sequence after, StreamEnd end) = 0;
+  // One database's change log, from `first` on. Keeps the account open.
+  virtual Result<std::unique_ptr<changelog::Reader>> open_log(DatabaseId database,
+                                                              LogPosition first) = 0;
+  virtual std::unique_ptr<RetentionPin> pin_history(Sequence after) = 0;
+  // As of the applied commit. Opens the account.
+  virtual Result<AccountContents> get_contents() = 0;
+  // As get_contents(), after it has checked the engine's files and compared every space's checksum
+  // with a full scan. Commits continue meanwhile. A mismatch is kCorruption, and quarantines.
+  virtual Result<AccountContents> verify_contents() = 0;
+
+  // Snapshots.
+
+  // Flushes and links; commits continue meanwhile.
+  virtual Result<std::unique_ptr<FileSnapshot>> create_snapshot() = 0;
+  // Whether the copy was created for a snapshot that has not been installed.
+  virtual bool is_awaiting_snapshot() const = 0;
+  // Opens or creates a file of the awaited snapshot, for the caller to write and sync.
+  // kInvalidArgument for a name that no snapshot has.
+  virtual Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name) = 0;
+  // Checks the head and every checksum in the received files, makes them durable as the copy's
+  // contents, and starts replay.
+  virtual Result<void> install_snapshot() = 0;
+
+  // Damage.
+
+  // Stops serving and replay until the copy is deleted or the store is reopened. Its files and its
+  // unapplied commits are kept.
+  virtual void quarantine(Error reason) = 0;
+  virtual std::optional<Error> get_quarantine_reason() const = 0;
+};
+
+}  // namespace tenantdb::txn

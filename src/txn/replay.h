@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+#include "txn/account.h"
+
+namespace tenantdb::txn {
+
+// Replays an account's history in scratch space to verify it. Used by one task at a time.
+class Replay {
+ public:
+  // Removes the scratch files. Suspends.
+  virtual ~Replay() = default;
+
+  // As of the last complete commit.
+  virtual AccountContents get_contents() = 0;
+  // Applies records from a CommitStream. Checks their order, their checksums, and each before image
+  // against the replayed data; a mismatch is kCorruption.
+  virtual Result<void> apply_records(std::string_view records) = 0;
+  // As Account::verify_contents().
+  virtual Result<AccountContents> verify_contents() = 0;
+};
+
+}  // namespace tenantdb::txn

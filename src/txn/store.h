@@ -1,0 +1,133 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/runtime.h"
+#include "engine/environment.h"
+#include "txn/account.h"
+#include "txn/transaction_manager.h"
+
+namespace tenantdb::txn {
+
+class Replay;
+
+struct StoreOptions {
+  std::string directory;  // Created if missing.
+
+  std::uint64_t wal_segment_bytes = std::uint64_t{16} << 20;
+  // A checkpoint starts when the WAL has grown by this much, or by 1/32 of the file system if that
+  // is less, and at the latest after the interval. This bounds recovery time and memory.
+  std::uint64_t checkpoint_wal_bytes = std::uint64_t{256} << 20;
+  Duration checkpoint_interval = std::chrono::seconds(30);
+  // An account flushes by itself when its memtable and change log buffers reach this size.
+  std::uint64_t account_flush_bytes = std::uint64_t{64} << 20;
+  // An account's unapplied records beyond this size overflow to disk.
+  std::uint64_t account_queue_bytes = std::uint64_t{8} << 20;
+  Duration idle_timeout = std::chrono::seconds(30);
+  Duration lease_timeout = std::chrono::seconds(1);
+
+  std::uint64_t log_segment_bytes = std::uint64_t{8} << 20;
+  std::uint64_t log_retention_bytes = std::uint64_t{1} << 30;  // For each database.
+  Duration log_retention_age = std::chrono::hours(7 * 24);
+  // For all change logs together; 0 selects a quarter of the file system.
+  std::uint64_t log_budget_bytes = 0;
+  // Writes are refused when they would leave less than this free, or less than a tenth of the file
+  // system if that is smaller.
+  std::uint64_t min_free_bytes = std::uint64_t{1} << 30;
+
+  engine::EnvironmentOptions engine;
+  TransactionLimits transactions;
+};
+
+// Lets the cluster layer detect an empty or an old disk.
+struct StoreIdentity {
+  std::uint64_t store_id = 0;     // Random, chosen when the directory was initialized.
+  std::uint64_t incarnation = 0;  // Rises durably with each open, from 1.
+  Lsn recovered_lsn{};            // At least every earlier incarnation's get_durable_lsn().
+};
+
+struct CopyOptions {
+  std::string metadata;
+  // If set, the copy takes the records after this head at once, and applies them after
+  // Account::install_snapshot(). Otherwise it starts empty.
+  std::optional<Head> snapshot_head;
+};
+
+// Disk space that commits and other reservations cannot use, until it is destroyed.
+class DiskReservation {
+ public:
+  virtual ~DiskReservation() = default;
+  // Gives up part of the reservation, as the holder writes its files.
+  virtual void release(std::uint64_t byte_count) = 0;
+};
+
+struct StoreStatistics {
+  std::uint64_t copy_count = 0;
+  std::uint64_t open_count = 0;
+  std::uint64_t quarantined_count = 0;
+  std::uint64_t commit_count = 0;
+  std::uint64_t wal_sync_count = 0;
+  std::uint64_t wal_written_bytes = 0;
+  Duration wal_sync_time{};  // The total time of writes and syncs.
+  std::uint64_t wal_bytes_since_checkpoint = 0;
+  std::uint64_t checkpoint_count = 0;
+  std::uint64_t log_bytes = 0;
+  std::uint64_t pinned_bytes = 0;
+  std::uint64_t disk_total_bytes = 0;
+  std::uint64_t disk_reserved_bytes = 0;
+  std::uint64_t disk_usable_bytes = 0;  // What commits and new reservations may still take.
+  engine::EnvironmentStatistics engine;
+};
+
+// The storage of one server: the shared WAL and the account copies. See docs/storage.md.
+// Thread-safe. Functions may suspend, so call them from any task that is allowed to.
+class Store {
+ public:
+  // Locks the directory and reads the WAL. Accounts redo their commits in the background, and each
+  // serves as soon as it has finished. A damaged WAL is kCorruption.
+  static Result<std::unique_ptr<Store>> open(Runtime& runtime, FileSystem& file_system,
+                                             StoreOptions options);
+  // Calls stop(). Requires: every object that came from the store has been destroyed.
+  virtual ~Store() = default;
+
+  // Fails all waiting and later calls and joins the background tasks. It does not checkpoint.
+  virtual void stop() = 0;
+  // Flushes every account and releases the WAL, so that the next open has nothing to redo.
+  virtual Result<void> run_checkpoint() = 0;
+
+  virtual StoreIdentity get_identity() const = 0;
+  virtual Lsn get_durable_lsn() const = 0;
+  // Visits every copy.
+  virtual StoreStatistics get_statistics() const = 0;
+
+  // Creation and deletion each wait for one WAL sync, which concurrent calls share.
+  virtual Result<std::shared_ptr<Account>> create_copy(CopyKey key, const CopyOptions& options) = 0;
+  // The files are removed in the background, once running reads have ended. Succeeds if the copy
+  // does not exist. Its key must not be used again.
+  virtual Result<void> delete_copy(CopyKey key) = 0;
+  // nullptr if there is none.
+  virtual std::shared_ptr<Account> find_copy(CopyKey key) const = 0;
+  // Ascending by key.
+  virtual std::vector<std::shared_ptr<Account>> list_copies() const = 0;
+  // `handler` runs on a task of its own whenever a copy is quarantined. Replacing it waits for
+  // running calls.
+  virtual void set_quarantine_handler(std::function<void(CopyKey)> handler) = 0;
+
+  // kNoSpace if fewer than `byte_count` bytes are usable.
+  virtual Result<std::unique_ptr<DiskReservation>> reserve_disk(std::uint64_t byte_count) = 0;
+
+  // Starts a replay (txn/replay.h) in scratch space, from a directory with a snapshot's files,
+  // which it does not change, or from the empty account if `snapshot_directory` is empty.
+  virtual Result<std::unique_ptr<Replay>> open_replay(const std::string& snapshot_directory) = 0;
+};
+
+}  // namespace tenantdb::txn
