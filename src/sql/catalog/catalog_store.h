@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/definitions.h"
+#include "txn/transaction.h"
+
+namespace tenantdb::sql {
+
+// Reads and writes the catalog through a transaction, without a cache. Throws SqlError.
+class CatalogStore {
+ public:
+  // With LockMode::kNone, reads see the transaction's snapshot. DDL passes kExclusive, and so reads
+  // the newest entries and locks their names, present or absent.
+  CatalogStore(txn::Transaction& transaction, txn::LockMode lock)
+      : transaction_(transaction), read_options_{.lock = lock} {}
+
+  std::optional<Database> find_database(std::string_view name);
+  std::vector<Database> list_databases();  // Ordered by name.
+  // Creates or replaces the entry. A new id comes from Transaction::create_database.
+  void put_database(const Database& database);
+  // Also removes its tables' references to parents in other databases, but drops no data.
+  void erase_database(const Database& database);
+
+  TablePtr find_table(const Database& database, std::string_view name);  // Null if absent.
+  std::vector<TablePtr> list_tables(const Database& database);           // Ordered by name.
+  // The tables whose foreign keys name `parent_table`, which need not exist.
+  std::vector<QualifiedName> list_child_tables(const Database& database,
+                                               std::string_view parent_table);
+  // Creates or replaces the entry of table.definition->name, retains it under table.version, which
+  // the caller raises, and records the table's foreign keys with their parents.
+  void put_table(const Table& table);
+  // Keeps the retained versions and the spaces. To rename, erase and then put.
+  void erase_table(const Table& table);
+
+ private:
+  void write_entry(DatabaseId database, std::string_view key,
+                   txn::Transaction::OptionalValue value);
+  void write_references(const Table& table, bool is_present);
+  TablePtr make_table(const Database& database, std::string_view bytes);
+
+  txn::Transaction& transaction_;
+  txn::ReadOptions read_options_;
+};
+
+}  // namespace tenantdb::sql

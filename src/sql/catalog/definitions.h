@@ -1,0 +1,173 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "sql/types/type.h"
+#include "txn/space.h"
+
+// Names and stored SQL text are UTF-8, in the default dialect. Database and table names are case
+// sensitive; column and index names are not.
+namespace tenantdb::sql {
+
+// The numeric values of the enumerations in this file are part of the stored format.
+enum class DefaultKind : std::uint8_t {
+  kNone,  // A nullable column then defaults to NULL.
+  kValue,
+  kCurrentTimestamp,
+  kExpression,
+};
+
+struct ColumnDefinition {
+  std::string name;
+  Type type;
+  // The column's position in stored rows. Until a table is rebuilt, an added column takes
+  // TableDefinition::field_count++ and a dropped one leaves a gap, so neither rewrites any row.
+  std::uint32_t field_index = 0;
+  // The column's value in rows that were stored before it was added.
+  OwnedValue absent_value;
+  DefaultKind default_kind = DefaultKind::kNone;
+  OwnedValue default_value;  // Already converted to `type`.
+  std::string default_expression;
+  bool updates_to_current_timestamp = false;
+  bool is_auto_increment = false;
+  // Empty unless the column is generated. VIRTUAL columns are stored too.
+  std::string generated_expression;
+  bool is_declared_stored = false;
+  std::string check_expression;
+  std::string comment;
+
+  bool is_generated() const { return !generated_expression.empty(); }
+};
+
+struct KeyPart {
+  std::uint32_t column_index = 0;
+  std::uint32_t prefix_length = 0;  // In characters; 0 for the whole value.
+  bool is_descending = false;
+
+  bool operator==(const KeyPart&) const = default;
+};
+
+enum class IndexKind : std::uint8_t { kPrimary, kUnique, kPlain, kFulltext };
+
+struct IndexDefinition {
+  std::string name;
+  IndexKind kind = IndexKind::kPlain;
+  std::vector<KeyPart> parts;
+  std::string comment;
+  bool is_implicit = false;  // Created for a foreign key.
+
+  bool is_unique() const { return kind == IndexKind::kPrimary || kind == IndexKind::kUnique; }
+};
+
+enum class ReferentialAction : std::uint8_t { kRestrict, kNoAction, kCascade, kSetNull };
+
+// Both tables must have an index that starts with the whole columns, in this order.
+struct ForeignKeyDefinition {
+  std::string name;
+  std::vector<std::uint32_t> column_indexes;
+  std::string parent_database;  // Empty for the table's own database.
+  std::string parent_table;
+  std::vector<std::string> parent_columns;
+  ReferentialAction on_delete = ReferentialAction::kRestrict;
+  ReferentialAction on_update = ReferentialAction::kRestrict;
+};
+
+struct CheckDefinition {
+  std::string name;
+  std::string expression;
+};
+
+struct ViewDefinition {
+  std::string query_text;
+  // The database of unqualified names in `query_text`; empty for the view's own.
+  std::string default_database;
+  std::string definer;
+  bool has_invoker_rights = false;
+};
+
+enum class TableKind : std::uint8_t {
+  kBase,
+  kView,     // `columns` holds the names, and the types as of the view's creation.
+  kVirtual,  // information_schema; rows come from StatementHost::scan_virtual_table.
+};
+
+// The structure of a table, without anything that identifies its database or its storage. Equal
+// definitions are one object in memory (intern_definition), and so share cached plans.
+struct TableDefinition {
+  std::string name;
+  TableKind kind = TableKind::kBase;
+  std::vector<ColumnDefinition> columns;
+  std::uint32_t field_count = 0;
+  // The primary key, if there is one, comes first. Otherwise rows are keyed by a hidden counter.
+  std::vector<IndexDefinition> indexes;
+  std::vector<ForeignKeyDefinition> foreign_keys;
+  std::vector<CheckDefinition> checks;
+  const Collation* collation = &get_default_collation(Charset::kUtf8mb4);
+  std::string engine;
+  std::string row_format;
+  std::string comment;
+  ViewDefinition view;
+
+  bool has_primary_key() const {
+    return !indexes.empty() && indexes.front().kind == IndexKind::kPrimary;
+  }
+  std::optional<std::uint32_t> find_column(std::string_view column_name) const;
+  std::optional<std::uint32_t> find_index(std::string_view index_name) const;
+  std::optional<std::uint32_t> find_auto_increment_column() const;
+  // Numbers the fields in column order, for a new or rebuilt table.
+  void reset_fields();
+};
+
+using TableDefinitionPtr = std::shared_ptr<const TableDefinition>;
+
+// Returns the process's one copy of `definition`. Thread-safe.
+TableDefinitionPtr intern_definition(const TableDefinition& definition);
+
+// Compares column, index or alias names.
+bool are_names_equal(std::string_view left, std::string_view right);
+
+struct QualifiedName {
+  std::string database;
+  std::string name;
+
+  bool operator==(const QualifiedName&) const = default;
+};
+
+// A table or view of one database.
+struct Table {
+  TableDefinitionPtr definition;
+  std::string database_name;
+  DatabaseId database{};  // txn::kTemporaryDatabase for a temporary table.
+  // Holds the rows by primary key and the auto-increment counter (the largest value used), and is
+  // the space that statements lock. Unused for a view.
+  SpaceId row_space{};
+  // One per index; that of the primary key is `row_space`. An entry holds the primary key too, so
+  // changing the primary key or a type in it rebuilds every index.
+  std::vector<SpaceId> index_spaces;
+  // Written into each row. Rises with each stored change of the table.
+  std::uint32_t version = 0;
+  std::int64_t creation_time = 0;  // In seconds since 1970.
+  // The tables whose foreign keys name this one. Filled in when the table is read.
+  std::vector<QualifiedName> child_tables;
+
+  bool is_temporary() const { return database == txn::kTemporaryDatabase; }
+  txn::Space get_row_space() const { return {database, row_space}; }
+  txn::Space get_index_space(std::size_t index) const { return {database, index_spaces[index]}; }
+};
+
+using TablePtr = std::shared_ptr<const Table>;
+
+struct Database {
+  std::string name;
+  DatabaseId id{};
+  const Collation* collation = &get_default_collation(Charset::kUtf8mb4);
+};
+
+}  // namespace tenantdb::sql

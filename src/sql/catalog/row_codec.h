@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/definitions.h"
+
+// The stored forms of rows and index entries; docs/sql.md gives the formats. A `row` has one value
+// per column of the definition, each of its column's type. Decoded strings refer to the input.
+// Decoders throw error 1030 for malformed bytes.
+namespace tenantdb::sql {
+
+void append_row(std::string& output, const Table& table, std::span<const Value> row);
+// The Table::version that wrote the row. Any version of the same row space can decode it.
+std::uint32_t get_row_version(std::string_view bytes);
+void decode_row(std::string_view bytes, const TableDefinition& definition, std::span<Value> row,
+                Arena& arena);
+
+// Decodes a fixed set of columns from rows or from the entries of one index.
+class RowDecoder {
+ public:
+  RowDecoder() = default;
+  // `definition` must outlive the decoder.
+  static RowDecoder for_rows(const TableDefinition& definition, const std::vector<bool>& columns);
+  // Requires: is_index_covering().
+  static RowDecoder for_index(const TableDefinition& definition, const IndexDefinition& index,
+                              const std::vector<bool>& columns);
+
+  // `bytes` is the value of a row or of an index entry. Other columns of `row` keep their values.
+  void decode(std::string_view bytes, Value* row, Arena& arena) const;
+
+ private:
+  struct Field {
+    std::uint32_t field_index;
+    std::uint32_t column_index;
+  };
+
+  const TableDefinition* definition_ = nullptr;
+  bool is_for_index_ = false;
+  std::vector<Field> fields_;  // In stored order.
+};
+
+// Whether the entries of the secondary `index` hold the whole value of each of `columns`.
+bool is_index_covering(const TableDefinition& definition, const IndexDefinition& index,
+                       const std::vector<bool>& columns);
+
+void append_key_part(std::string& key, Value value, const Type& type, const KeyPart& part);
+// Appends the key of `index`'s own columns. Returns false if one of them is NULL.
+bool append_index_key(std::string& key, const TableDefinition& definition,
+                      const IndexDefinition& index, std::span<const Value> row);
+
+// Encodes the entry of a unique or plain secondary index. `row_key` is the row's key in the row
+// space. Returns true if the key is unique by itself, and so must be checked for a duplicate.
+bool encode_index_entry(const TableDefinition& definition, const IndexDefinition& index,
+                        std::span<const Value> row, std::string_view row_key, std::string& key,
+                        std::string& value);
+// The row key in the value of such an entry.
+std::string_view get_entry_row_key(std::string_view entry_value);
+
+// Calls `visit` with the key and value of each entry that a row has in any secondary index.
+void visit_index_entries(const TableDefinition& definition, const IndexDefinition& index,
+                         std::span<const Value> row, std::string_view row_key,
+                         absl::FunctionRef<void(std::string_view, std::string_view)> visit);
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "sql/catalog/definitions.h"
+
+// The keys and values of the catalog spaces; docs/sql.md gives the formats. Decoders throw error
+// 1030 for malformed bytes or an unknown format version.
+namespace tenantdb::sql {
+
+// In the system database: the name follows.
+inline constexpr std::string_view kDatabaseKeyPrefix = "d";
+// In each other database: the name follows.
+inline constexpr std::string_view kTableKeyPrefix = "t";
+
+// The key of one retained version of a table, whose value is as for the current version. Versions
+// of one row space sort in order, after make_table_versions_prefix().
+std::string make_table_version_key(SpaceId row_space, std::uint32_t version);
+std::string make_table_versions_prefix(SpaceId row_space);
+
+// In the parent's database, one key with an empty value for each table that references it.
+std::string make_child_tables_prefix(std::string_view parent_table);
+std::string make_child_table_key(std::string_view parent_table, const QualifiedName& child);
+QualifiedName decode_child_table_key(std::string_view key);
+
+std::string encode_database(const Database& database);
+Database decode_database(std::string_view bytes);
+
+std::string encode_definition(const TableDefinition& definition);
+// Omits the database and the child tables. The decoded definition is interned.
+std::string encode_table(const Table& table);
+Table decode_table(std::string_view bytes, const Database& database);
+
+}  // namespace tenantdb::sql

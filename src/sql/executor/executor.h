@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/executor/statement_context.h"
+#include "sql/parser/ast.h"
+#include "sql/parser/normalizer.h"
+#include "sql/result_sink.h"
+
+namespace tenantdb::sql {
+
+struct ExecutionResult {
+  bool has_result_set = false;
+  std::uint64_t affected_rows = 0;
+  std::uint64_t insert_id = 0;              // For the OK packet.
+  std::uint64_t generated_id = 0;           // Unless 0, the new value of LAST_INSERT_ID().
+  std::optional<std::uint64_t> found_rows;  // The new value of FOUND_ROWS().
+  std::string info;                         // "Rows matched: 1  Changed: 1  Warnings: 0"
+};
+
+// Runs one session's queries and data changes. It locks the tables that a statement uses, and
+// leaves ending, committing or rolling back the statement to the caller. Every method throws
+// SqlError, and StorageError (sql/storage_error.h) for errors of the transaction. A statement that
+// fails with kNotOwner has sent no row. Cheap to construct. Calls must not nest.
+class Executor {
+ public:
+  Executor();
+  ~Executor();
+
+  // Runs a statement that normalize_statement() has accepted, through the plan cache; parses it on
+  // a miss. `parameters` are the values of the `?` markers, with text in the client's character
+  // set. SELECT ... INTO assigns its variables here. The result is valid until the next call.
+  const ExecutionResult& execute(const NormalizedStatement& statement,
+                                 std::span<const Value> parameters, const StatementContext& context,
+                                 ResultSink& sink);
+  // Runs SELECT, INSERT, UPDATE, DELETE or EXPLAIN without the cache.
+  const ExecutionResult& execute(const ast::Statement& statement, std::span<const Value> parameters,
+                                 const StatementContext& context, ResultSink& sink);
+
+  // Both bind without running, taking each `?` as NULL. Empty if there is no result set.
+  std::vector<ResultColumn> describe(const ast::Statement& statement,
+                                     const StatementContext& context);
+  std::vector<ResultColumn> describe(const ast::Query& query, const StatementContext& context);
+
+  // For SET, DO and DEFAULT; may contain subqueries. The value is valid until the next call.
+  TypedValue evaluate(const ast::Expression& expression, std::span<const Value> parameters,
+                      const StatementContext& context);
+
+  // The rest serves DDL, whose caller has locked the tables. They need not be in the catalog.
+
+  // Checks the default, generated and check expressions.
+  void validate_expressions(const TableDefinition& definition, const StatementContext& context);
+  // Inserts every row of `source` into the empty `target` in bounded memory, with the conversions
+  // and checks of INSERT except foreign keys, and returns their number. Column i of `target` takes
+  // column source_columns[i] of `source`, or else its default or implicit default.
+  std::uint64_t copy_rows(const Table& source, const Table& target,
+                          std::span<const std::optional<std::uint32_t>> source_columns,
+                          bool ignores_duplicates, const StatementContext& context);
+  // Fills the empty space of a secondary index from the table's rows.
+  void build_index(const Table& table, std::uint32_t index, const StatementContext& context);
+  // Throws error 1452 unless every row of `child` satisfies `foreign_key`.
+  void validate_foreign_key(const Table& child, const ForeignKeyDefinition& foreign_key,
+                            const Table& parent, const StatementContext& context);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <limits>
+#include <span>
+#include <string_view>
+
+#include "sql/catalog/definitions.h"
+#include "sql/expression/factory.h"
+#include "sql/parser/ast_expression.h"
+#include "sql/parser/dialect.h"
+#include "txn/transaction_manager.h"
+
+namespace tenantdb::sql {
+
+// What a statement does to a table: a set of bits.
+enum TableAccess : std::uint8_t {
+  kAccessSelect = 1,
+  kAccessInsert = 2,
+  kAccessUpdate = 4,
+  kAccessDelete = 8,
+  kAccessThroughDefiner = 16,  // Inside a view with definer's rights: grants do not apply.
+};
+
+struct TypedValue {
+  Value value;
+  Type type;
+};
+
+// `column` = `value` holds for every row that the statement needs. Text is UTF-8.
+struct VirtualTableFilter {
+  std::uint32_t column_index = 0;
+  std::string_view value;
+};
+
+// The session's services to the executor. Every method may throw SqlError.
+class StatementHost {
+ public:
+  virtual ~StatementHost() = default;
+
+  // Each returns a transaction on which begin_statement() has been called. The first is requested
+  // only by statements that use a base table, the second only for temporary tables.
+  virtual txn::Transaction& get_transaction() = 0;
+  virtual txn::Transaction& get_temporary_transaction() = 0;
+
+  // Returns a table that hides the catalog, or null: a temporary table, a virtual table, or the
+  // target of CREATE TABLE ... SELECT. It must stay valid until the statement ends.
+  virtual const Table* find_session_table(std::string_view database, std::string_view name) = 0;
+  // Checks grants, LOCK TABLES and READ ONLY. Called before the table is looked up.
+  virtual void check_table_access(std::string_view database, std::string_view name,
+                                  std::string_view alias, std::uint8_t access) = 0;
+  // Calls `consume` with each row. The filters are hints, which the executor applies again.
+  virtual void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
+                                  absl::FunctionRef<void(std::span<const Value>)> consume) = 0;
+
+  // The value stays valid until the variable changes. An unset user variable is NULL.
+  virtual TypedValue get_user_variable(std::string_view name) = 0;
+  virtual void set_user_variable(std::string_view name, Value value, const Type& type) = 0;
+  // The type must depend only on the name. Strings are allocated from `arena`.
+  virtual TypedValue get_system_variable(std::string_view name, ast::VariableScope scope,
+                                         Arena& arena) = 0;
+};
+
+struct StatementContext {
+  txn::TransactionManager& transactions;
+  StatementHost& host;
+  SessionAccess& session;
+  Diagnostics& diagnostics;
+  const TimeZone* time_zone = nullptr;
+
+  std::string_view database;  // Empty if none is selected.
+  TypingOptions typing;
+  Dialect dialect;  // Must follow from typing.sql_mode.
+  Charset client_charset = Charset::kUtf8mb4;
+  const Collation* result_collation = nullptr;
+  std::int64_t start_time = 0;  // In microseconds since 1970.
+
+  txn::Isolation isolation = txn::Isolation::kRepeatableRead;
+  bool locks_plain_reads = false;   // SERIALIZABLE outside autocommit.
+  bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
+  bool checks_foreign_keys = true;
+  std::uint64_t auto_increment_increment = 1;
+  std::uint64_t auto_increment_offset = 1;
+  std::uint64_t select_limit = std::numeric_limits<std::uint64_t>::max();  // @@sql_select_limit
+  std::uint64_t max_memory_bytes = std::uint64_t{256} << 20;
+};
+
+}  // namespace tenantdb::sql

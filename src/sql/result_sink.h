@@ -1,0 +1,47 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/types/time_zone.h"
+#include "sql/types/type.h"
+
+namespace tenantdb::sql {
+
+// Names are UTF-8. Those other than `name` are empty for a computed column.
+struct ResultColumn {
+  std::string name;
+  Type type;
+  std::string database;
+  std::string table;  // The alias, if there is one.
+  std::string original_table;
+  std::string original_name;
+  // Plans are shared between databases, so ResultFormat::default_database replaces `database`.
+  bool is_in_default_database = false;
+  bool is_primary_key = false;
+  bool is_unique_key = false;
+  bool is_multiple_key = false;
+  bool is_auto_increment = false;
+  bool has_no_default = false;
+};
+
+struct ResultFormat {
+  const Collation* collation = nullptr;  // Null when @@character_set_results is NULL.
+  const TimeZone* time_zone = nullptr;
+  std::string_view default_database;
+};
+
+// Receives the result set of one statement. Both calls may suspend, and may throw SqlError.
+class ResultSink {
+ public:
+  virtual ~ResultSink() = default;
+
+  // Called once, before any row. `columns` and what `format` points to stay valid until the last
+  // send_row() has returned.
+  virtual void send_columns(std::span<const ResultColumn> columns, const ResultFormat& format) = 0;
+  // The values are valid only during the call.
+  virtual void send_row(std::span<const Value> row) = 0;
+};
+
+}  // namespace tenantdb::sql
