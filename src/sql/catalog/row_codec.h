@@ -50,6 +50,8 @@ bool is_index_covering(const TableDefinition& definition, const IndexDefinition&
                        const std::vector<bool>& columns);
 
 void append_key_part(std::string& key, Value value, const Type& type, const KeyPart& part);
+// Inverts the bytes from `start` on, which reverses their order.
+void invert_key(std::string& key, std::size_t start);
 // Appends the key of `index`'s own columns. Returns false if one of them is NULL.
 bool append_index_key(std::string& key, const TableDefinition& definition,
                       const IndexDefinition& index, std::span<const Value> row);
@@ -59,8 +61,10 @@ bool append_index_key(std::string& key, const TableDefinition& definition,
 bool encode_index_entry(const TableDefinition& definition, const IndexDefinition& index,
                         std::span<const Value> row, std::string_view row_key, std::string& key,
                         std::string& value);
-// The row key in the value of such an entry.
+// The row key in the value of any index entry.
 std::string_view get_entry_row_key(std::string_view entry_value);
+// How often the word of a FULLTEXT entry occurs in its row.
+std::uint64_t get_entry_word_count(std::string_view entry_value);
 
 // Calls `visit` with the key and value of each entry that a row has in any secondary index.
 void visit_index_entries(const TableDefinition& definition, const IndexDefinition& index,

@@ -28,7 +28,6 @@ QualifiedName decode_child_table_key(std::string_view key);
 std::string encode_database(const Database& database);
 Database decode_database(std::string_view bytes);
 
-std::string encode_definition(const TableDefinition& definition);
 // Omits the database and the child tables. The decoded definition is interned.
 std::string encode_table(const Table& table);
 Table decode_table(std::string_view bytes, const Database& database);

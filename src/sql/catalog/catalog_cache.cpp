@@ -1,0 +1,70 @@
+#include "sql/catalog/catalog_cache.h"
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// Database names cannot contain NUL, so this scope differs from that of every table.
+constexpr std::string_view kDatabaseScope("\0", 1);
+
+struct CatalogAttachment final : txn::Attachment {
+  std::mutex mutex;
+  std::shared_ptr<CatalogCache> cache;  // Guarded by `mutex`.
+};
+
+}  // namespace
+
+std::shared_ptr<CatalogCache> CatalogCache::get_current(txn::TransactionManager& transactions) {
+  auto& attachment = static_cast<CatalogAttachment&>(
+      transactions.get_attachment([] { return std::make_unique<CatalogAttachment>(); }));
+  const std::lock_guard lock(attachment.mutex);
+  if (!attachment.cache || !attachment.cache->is_current()) {
+    attachment.cache =
+        std::make_shared<CatalogCache>(transactions, transactions.get_catalog_version());
+  }
+  return attachment.cache;
+}
+
+const Database* CatalogCache::find_database(std::string_view name) {
+  return static_cast<const Database*>(
+      find_untyped_entry(kDatabaseScope, name, [&](txn::Transaction& transaction) -> Entry {
+        auto database = CatalogStore(transaction, txn::LockMode::kNone).find_database(name);
+        return database ? std::make_shared<const Database>(std::move(*database)) : nullptr;
+      }));
+}
+
+const Table* CatalogCache::find_table(std::string_view database, std::string_view name) {
+  if (database.empty() || database == kDatabaseScope) return nullptr;
+  return static_cast<const Table*>(
+      find_untyped_entry(database, name, [&](txn::Transaction& transaction) -> Entry {
+        CatalogStore store(transaction, txn::LockMode::kNone);
+        const std::optional<Database> found = store.find_database(database);
+        return found ? store.find_table(*found, name) : nullptr;
+      }));
+}
+
+const void* CatalogCache::find_untyped_entry(std::string_view scope, std::string_view name,
+                                             absl::FunctionRef<Entry(txn::Transaction&)> load) {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto found = entries_.find(Key(scope, name));
+    if (found != entries_.end()) return found->second.entry.get();
+  }
+
+  const auto transaction = transactions_.begin({.is_single_statement = true});
+  get_or_throw(transaction->begin_statement({}));
+  Entry entry = load(*transaction);
+  get_or_throw(transaction->rollback());
+  if (!entry) return nullptr;
+
+  auto key_bytes = std::make_unique<const std::string>(std::string(scope).append(name));
+  const std::string_view bytes = *key_bytes;
+  const Key key(bytes.substr(0, scope.size()), bytes.substr(scope.size()));
+  const std::lock_guard lock(mutex_);
+  return entries_.try_emplace(key, OwnedEntry{std::move(key_bytes), std::move(entry)})
+      .first->second.entry.get();
+}
+
+}  // namespace tenantdb::sql

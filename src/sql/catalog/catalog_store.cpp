@@ -1,0 +1,132 @@
+#include "sql/catalog/catalog_store.h"
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/catalog/stored_form.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+txn::Space get_catalog_space(DatabaseId database) {
+  return {database, txn::kCatalogSpace};
+}
+
+std::string make_key(std::string_view prefix, std::string_view name) {
+  return std::string(prefix).append(name);
+}
+
+void scan_prefix(txn::Transaction& transaction, DatabaseId database, std::string_view prefix,
+                 txn::ReadOptions options, absl::FunctionRef<void(const txn::Cursor&)> visit) {
+  const std::string end = txn::get_prefix_end(prefix);
+  const auto cursor = transaction.open_cursor(get_catalog_space(database), {prefix, end},
+                                              txn::Direction::kForward, options);
+  while (get_or_throw(cursor->next())) visit(*cursor);
+}
+
+}  // namespace
+
+std::optional<Database> CatalogStore::find_database(std::string_view name) {
+  std::string buffer;
+  const auto value =
+      get_or_throw(transaction_.get(get_catalog_space(kSystemDatabase),
+                                    make_key(kDatabaseKeyPrefix, name), buffer, read_options_));
+  if (!value) return std::nullopt;
+  return decode_database(*value);
+}
+
+std::vector<Database> CatalogStore::list_databases() {
+  std::vector<Database> databases;
+  scan_prefix(
+      transaction_, kSystemDatabase, kDatabaseKeyPrefix, read_options_,
+      [&](const txn::Cursor& cursor) { databases.push_back(decode_database(cursor.value())); });
+  return databases;
+}
+
+void CatalogStore::put_database(const Database& database) {
+  write_entry(kSystemDatabase, make_key(kDatabaseKeyPrefix, database.name),
+              encode_database(database));
+}
+
+void CatalogStore::erase_database(const Database& database) {
+  for (const TablePtr& table : list_tables(database)) write_references(*table, false);
+  write_entry(kSystemDatabase, make_key(kDatabaseKeyPrefix, database.name), std::nullopt);
+}
+
+TablePtr CatalogStore::find_table(const Database& database, std::string_view name) {
+  std::string buffer;
+  const auto value = get_or_throw(transaction_.get(
+      get_catalog_space(database.id), make_key(kTableKeyPrefix, name), buffer, read_options_));
+  return value ? make_table(database, *value) : nullptr;
+}
+
+std::vector<TablePtr> CatalogStore::list_tables(const Database& database) {
+  std::vector<TablePtr> tables;
+  scan_prefix(
+      transaction_, database.id, kTableKeyPrefix, read_options_,
+      [&](const txn::Cursor& cursor) { tables.push_back(make_table(database, cursor.value())); });
+  return tables;
+}
+
+std::vector<QualifiedName> CatalogStore::list_child_tables(const Database& database,
+                                                           std::string_view parent_table) {
+  std::vector<QualifiedName> children;
+  scan_prefix(
+      transaction_, database.id, make_child_tables_prefix(parent_table), read_options_,
+      [&](const txn::Cursor& cursor) { children.push_back(decode_child_table_key(cursor.key())); });
+  return children;
+}
+
+void CatalogStore::put_table(const Table& table) {
+  erase_table(table);
+  const std::string bytes = encode_table(table);
+  write_entry(table.database, make_key(kTableKeyPrefix, table.definition->name), bytes);
+  if (table.definition->kind == TableKind::kBase) {
+    write_entry(table.database, make_table_version_key(table.row_space, table.version), bytes);
+  }
+  write_references(table, true);
+}
+
+void CatalogStore::erase_table(const Table& table) {
+  const std::string key = make_key(kTableKeyPrefix, table.definition->name);
+  std::string buffer;
+  const auto stored = get_or_throw(transaction_.get(get_catalog_space(table.database), key, buffer,
+                                                    {.lock = txn::LockMode::kExclusive}));
+  if (!stored) return;
+  write_references(decode_table(*stored, {table.database_name, table.database}), false);
+  write_entry(table.database, key, std::nullopt);
+}
+
+void CatalogStore::write_entry(DatabaseId database, std::string_view key,
+                               txn::Transaction::OptionalValue value) {
+  const txn::Space space = get_catalog_space(database);
+  std::string buffer;
+  const auto before =
+      get_or_throw(transaction_.get(space, key, buffer, {.lock = txn::LockMode::kExclusive}));
+  if (before != value) get_or_throw(transaction_.write(space, key, before, value));
+}
+
+void CatalogStore::write_references(const Table& table, bool is_present) {
+  const QualifiedName child{table.database_name, table.definition->name};
+  for (const ForeignKeyDefinition& foreign_key : table.definition->foreign_keys) {
+    DatabaseId parent_database = table.database;
+    if (!foreign_key.parent_database.empty()) {
+      const std::optional<Database> database = find_database(foreign_key.parent_database);
+      if (!database && is_present) {
+        throw_not_supported("a foreign key that references a missing database");
+      }
+      if (!database) continue;
+      parent_database = database->id;
+    }
+    write_entry(parent_database, make_child_table_key(foreign_key.parent_table, child),
+                is_present ? txn::Transaction::OptionalValue("") : std::nullopt);
+  }
+}
+
+TablePtr CatalogStore::make_table(const Database& database, std::string_view bytes) {
+  auto table = std::make_shared<Table>(decode_table(bytes, database));
+  table->child_tables = list_child_tables(database, table->definition->name);
+  return table;
+}
+
+}  // namespace tenantdb::sql
