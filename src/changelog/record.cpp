@@ -1,0 +1,161 @@
+#include "changelog/record.h"
+
+#include "base/coding.h"
+#include "base/hash.h"
+
+namespace tenantdb::changelog {
+namespace {
+
+constexpr std::uint16_t kRecordVersion = 1;
+
+// A mutation starts with one byte: its kind, and for a write, which images follow.
+constexpr std::uint8_t kKindMask = 0x3f;
+constexpr std::uint8_t kHasBefore = 0x40;
+constexpr std::uint8_t kHasAfter = 0x80;
+
+std::uint64_t compute_record_hash(const char* header, std::uint64_t body_hash) {
+  const std::string_view bytes(header, kRecordHeaderBytes);
+  return compute_hash64(bytes.substr(sizeof RecordHeader::hash), body_hash);
+}
+
+template <typename Visitor>
+void read_databases(ByteReader& reader, Visitor visitor) {
+  for (std::uint64_t count = reader.read_varint(); count > 0 && reader.ok(); --count) {
+    visitor(static_cast<DatabaseId>(reader.read_varint()));
+  }
+}
+
+Mutation read_mutation(ByteReader& reader) {
+  const auto tag = reader.read_fixed<std::uint8_t>();
+  Mutation mutation{.kind = static_cast<Mutation::Kind>(tag & kKindMask)};
+  switch (mutation.kind) {
+    case Mutation::Kind::kWrite:
+      mutation.space = static_cast<SpaceId>(reader.read_varint());
+      mutation.key = reader.read_length_prefixed();
+      if ((tag & kHasBefore) != 0) {
+        mutation.before = reader.read_length_prefixed();
+      }
+      if ((tag & kHasAfter) != 0) {
+        mutation.after = reader.read_length_prefixed();
+      }
+      break;
+    case Mutation::Kind::kDropSpace:
+      mutation.space = static_cast<SpaceId>(reader.read_varint());
+      break;
+    case Mutation::Kind::kDropDatabase:
+      break;
+    case Mutation::Kind::kRaiseCounter:
+      mutation.space = static_cast<SpaceId>(reader.read_varint());
+      mutation.counter = reader.read_varint();
+      break;
+    case Mutation::Kind::kAnnotation:
+      mutation.annotation = reader.read_length_prefixed();
+      break;
+    default:
+      reader.mark_failed();
+  }
+  return mutation;
+}
+
+}  // namespace
+
+std::vector<DatabaseId> Record::get_databases() const {
+  std::vector<DatabaseId> databases;
+  ByteReader reader(bytes.substr(kRecordHeaderBytes));
+  read_databases(reader, [&](DatabaseId database) { databases.push_back(database); });
+  return databases;
+}
+
+Result<void> Record::visit_mutations(
+    absl::FunctionRef<Result<void>(const Mutation&)> visitor) const {
+  ByteReader reader(bytes.substr(kRecordHeaderBytes));
+  read_databases(reader, [](DatabaseId) {});
+  while (!reader.empty()) {
+    const Mutation mutation = read_mutation(reader);
+    if (reader.ok()) {
+      TDB_TRY(visitor(mutation));
+    }
+  }
+  if (!reader.ok()) {
+    return make_error(ErrorCode::kCorruption, "malformed change record: database_id={} position={}",
+                      to_number(header.database), to_number(header.position));
+  }
+  return {};
+}
+
+Result<Record> parse_record(std::string_view& input) {
+  const auto header = ByteReader(input).read_fixed<RecordHeader>();
+  if (header.size < kRecordHeaderBytes || header.size > std::min(input.size(), kMaxRecordBytes)) {
+    return make_error(ErrorCode::kCorruption,
+                      "invalid change record size: size={} available_bytes={}", header.size,
+                      input.size());
+  }
+  const std::string_view bytes = input.substr(0, header.size);
+  if (header.hash != compute_record_hash(bytes.data(), hash_record_body(bytes))) {
+    return make_error(ErrorCode::kCorruption, "change record hash mismatch: sequence={} size={}",
+                      to_number(header.sequence), header.size);
+  }
+  if (header.version != kRecordVersion) {
+    return make_error(ErrorCode::kCorruption, "unknown change record version: version={}",
+                      header.version);
+  }
+  return take_record(input);
+}
+
+Record take_record(std::string_view& input) {
+  const auto header = load_fixed<RecordHeader>(input.data());
+  const Record record{header, input.substr(0, header.size)};
+  input.remove_prefix(header.size);
+  return record;
+}
+
+void begin_record(std::string& output, std::span<const DatabaseId> databases) {
+  output.append(kRecordHeaderBytes, '\0');
+  append_varint(output, databases.size());
+  for (const DatabaseId database : databases) {
+    append_varint(output, to_number(database));
+  }
+}
+
+void append_mutation(std::string& output, const Mutation& mutation) {
+  output.push_back(static_cast<char>(to_number(mutation.kind) | (mutation.before ? kHasBefore : 0) |
+                                     (mutation.after ? kHasAfter : 0)));
+  switch (mutation.kind) {
+    case Mutation::Kind::kWrite:
+      append_varint(output, to_number(mutation.space));
+      append_length_prefixed(output, mutation.key);
+      if (mutation.before) {
+        append_length_prefixed(output, *mutation.before);
+      }
+      if (mutation.after) {
+        append_length_prefixed(output, *mutation.after);
+      }
+      break;
+    case Mutation::Kind::kDropSpace:
+      append_varint(output, to_number(mutation.space));
+      break;
+    case Mutation::Kind::kDropDatabase:
+      break;
+    case Mutation::Kind::kRaiseCounter:
+      append_varint(output, to_number(mutation.space));
+      append_varint(output, mutation.counter);
+      break;
+    case Mutation::Kind::kAnnotation:
+      append_length_prefixed(output, mutation.annotation);
+      break;
+  }
+}
+
+std::uint64_t hash_record_body(std::string_view record) {
+  return compute_hash64(record.substr(kRecordHeaderBytes));
+}
+
+void seal_record(std::span<char> record, RecordHeader& header, std::uint64_t body_hash) {
+  header.size = record.size();
+  header.version = kRecordVersion;
+  store_fixed(record.data(), header);
+  header.hash = compute_record_hash(record.data(), body_hash);
+  store_fixed(record.data(), header.hash);
+}
+
+}  // namespace tenantdb::changelog

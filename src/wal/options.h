@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace tenantdb::wal {
+
+struct WalOptions {
+  std::string directory;  // Must exist.
+  // These two are fixed for the life of the directory. `segment_bytes` is a multiple of kBlockBytes.
+  std::uint64_t segment_bytes = 0;
+  std::uint64_t checksum_seed = 0;
+  // Higher than that of every earlier open, and durable before this one.
+  std::uint64_t incarnation = 0;
+  // Released segments are kept for reuse up to this size.
+  std::uint64_t max_spare_bytes = 0;
+};
+
+}  // namespace tenantdb::wal

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string_view>
+
+#include "base/file_system.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "wal/options.h"
+
+namespace tenantdb::wal {
+
+using EntryVisitor = absl::FunctionRef<Result<void>(std::string_view entry)>;
+
+// Syncs the WAL, visits its complete entries from `start` on, and returns the LSN at which writing
+// continues. An invalid last group is a torn write and ends the log. An invalid group before a valid
+// one had been durable: that is kCorruption, with the file and offset. Blocks.
+Result<Lsn> scan_entries(FileSystem& file_system, const WalOptions& options, Lsn start,
+                         EntryVisitor visitor);
+
+}  // namespace tenantdb::wal

@@ -1,0 +1,170 @@
+#include "wal/segment_pool.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "wal/group.h"
+
+namespace tenantdb::wal {
+namespace {
+
+constexpr std::string_view kSegmentSuffix = ".wal";
+// Small enough that a group queued behind one such write is not delayed noticeably.
+constexpr std::uint64_t kZeroWriteBytes = std::uint64_t{256} << 10;
+constexpr Duration kRetryInterval = 200ms;
+
+}  // namespace
+
+std::string get_segment_path(const WalOptions& options, std::uint64_t index) {
+  return fmt::format("{}/{:012}{}", options.directory, index, kSegmentSuffix);
+}
+
+Result<std::vector<std::uint64_t>> list_segments(FileSystem& file_system,
+                                                 const WalOptions& options) {
+  TDB_ASSIGN(const auto names, file_system.list_directory(options.directory));
+  std::vector<std::uint64_t> indexes;
+  for (const std::string& name : names) {
+    std::uint64_t index = 0;
+    const auto parsed = std::from_chars(name.data(), name.data() + name.size(), index);
+    if (parsed.ec == std::errc{} && parsed.ptr == kSegmentSuffix) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+Result<std::unique_ptr<File>> open_segment_file(FileSystem& file_system, const std::string& path,
+                                                OpenMode mode) {
+  Result<std::unique_ptr<File>> file = file_system.open_file(path, {.mode = mode, .direct = true});
+  if (file.has_error(ErrorCode::kIoError)) {
+    return file_system.open_file(path, {.mode = mode});
+  }
+  return file;
+}
+
+Result<std::unique_ptr<SegmentPool>> SegmentPool::open(Runtime& runtime, FileSystem& file_system,
+                                                       WalOptions options,
+                                                       std::uint64_t first_index) {
+  TDB_ASSIGN(const auto indexes, list_segments(file_system, options));
+  std::uint64_t end_index = first_index;
+  for (const std::uint64_t index : indexes) {
+    if (index == end_index) {
+      ++end_index;
+    } else {
+      TDB_TRY(file_system.remove_path(get_segment_path(options, index)));
+    }
+  }
+  // The previous process may have ended between a rename and its sync.
+  TDB_TRY(file_system.sync_directory(options.directory));
+  return std::make_unique<SegmentPool>(runtime, file_system, std::move(options), first_index,
+                                       end_index);
+}
+
+SegmentPool::SegmentPool(Runtime& runtime, FileSystem& file_system, WalOptions options,
+                         std::uint64_t first_index, std::uint64_t end_index)
+    : runtime_(runtime),
+      file_system_(file_system),
+      options_(std::move(options)),
+      first_index_(first_index),
+      end_index_(end_index),
+      released_index_(first_index),
+      active_index_(first_index),
+      tasks_(runtime) {
+  tasks_.spawn_thread("wal-segments", [this] { run_maintenance(); });
+}
+
+Result<std::unique_ptr<File>> SegmentPool::acquire_segment(std::uint64_t index) {
+  {
+    std::unique_lock lock(mutex_);
+    active_index_ = index;
+    changed_.notify_all();
+    changed_.wait(lock, [&] { return is_stopped_ || index < end_index_; });
+    if (index >= end_index_) {
+      return make_error(ErrorCode::kCancelled, "the WAL has stopped: segment_index={}", index);
+    }
+  }
+  return open_segment_file(file_system_, get_segment_path(options_, index), OpenMode::kWrite);
+}
+
+void SegmentPool::release_before(std::uint64_t index) {
+  const std::lock_guard guard(mutex_);
+  released_index_ = std::max(released_index_, index);
+  changed_.notify_all();
+}
+
+void SegmentPool::stop() {
+  {
+    const std::lock_guard guard(mutex_);
+    is_stopped_ = true;
+    changed_.notify_all();
+  }
+  tasks_.join();
+}
+
+void SegmentPool::run_maintenance() {
+  std::unique_lock lock(mutex_);
+  while (!is_stopped_) {
+    const bool has_released = first_index_ < released_index_;
+    const bool needs_segment = end_index_ < active_index_ + 2;
+    if (!has_released && !needs_segment) {
+      changed_.wait(lock);
+      continue;
+    }
+    const std::uint64_t spare_limit = options_.max_spare_bytes / options_.segment_bytes;
+    const bool adds_segment = needs_segment || end_index_ <= active_index_ + spare_limit;
+    const std::string first_path = get_segment_path(options_, first_index_);
+    const std::uint64_t new_index = end_index_;
+    lock.unlock();
+
+    Result<void> result;
+    if (!has_released) {
+      result = create_segment(new_index);
+    } else if (adds_segment) {
+      TDB_PROBE("wal.segment_recycled");
+      result = file_system_.rename_path(first_path, get_segment_path(options_, new_index));
+    } else {
+      result = file_system_.remove_path(first_path);
+    }
+    if (result.ok() && adds_segment) {
+      if (const auto synced = file_system_.sync_directory(options_.directory); !synced.ok()) {
+        runtime_.fail_process(synced.error().message);
+        return;
+      }
+    }
+
+    lock.lock();
+    if (result.ok()) {
+      first_index_ += has_released ? 1 : 0;
+      end_index_ += adds_segment ? 1 : 0;
+      changed_.notify_all();
+    } else {
+      log_warning("cannot prepare a WAL segment, will retry: {}", result.error().message);
+      changed_.wait_until(lock, runtime_.now() + kRetryInterval, [&] { return is_stopped_; });
+    }
+  }
+}
+
+Result<void> SegmentPool::create_segment(std::uint64_t index) {
+  const std::string temporary_path = options_.directory + "/segment.tmp";
+  if (Result<void> written = write_zeros(temporary_path); !written.ok()) {
+    TDB_TRY(remove_tree(file_system_, temporary_path));
+    return written;
+  }
+  return file_system_.rename_path(temporary_path, get_segment_path(options_, index));
+}
+
+Result<void> SegmentPool::write_zeros(const std::string& path) {
+  TDB_ASSIGN(auto file, open_segment_file(file_system_, path, OpenMode::kTruncate));
+  TDB_TRY(file->allocate(options_.segment_bytes));
+  BlockBuffer buffer(kZeroWriteBytes);
+  std::ranges::fill(buffer.get_span(), '\0');
+  for (std::uint64_t offset = 0; offset < options_.segment_bytes; offset += kZeroWriteBytes) {
+    const std::size_t byte_count = std::min(kZeroWriteBytes, options_.segment_bytes - offset);
+    TDB_TRY(file->write_at(offset, {buffer.get_span().data(), byte_count}));
+  }
+  return file->sync();
+}
+
+}  // namespace tenantdb::wal

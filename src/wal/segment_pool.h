@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/result.h"
+#include "base/runtime.h"
+#include "base/sync.h"
+#include "base/task_group.h"
+#include "wal/options.h"
+
+namespace tenantdb::wal {
+
+std::string get_segment_path(const WalOptions& options, std::uint64_t index);
+// Ascending.
+Result<std::vector<std::uint64_t>> list_segments(FileSystem& file_system,
+                                                 const WalOptions& options);
+// Uses direct I/O where the file system has it.
+Result<std::unique_ptr<File>> open_segment_file(FileSystem& file_system, const std::string& path,
+                                                OpenMode mode);
+
+// Keeps segment files ready ahead of the writer. Their blocks have been written before and their
+// names are durable, so a group's sync changes no file system metadata. Thread-safe.
+class SegmentPool {
+ public:
+  // Keeps the run of segments from `first_index` on and removes all other files. Blocks.
+  static Result<std::unique_ptr<SegmentPool>> open(Runtime& runtime, FileSystem& file_system,
+                                                   WalOptions options, std::uint64_t first_index);
+  SegmentPool(Runtime& runtime, FileSystem& file_system, WalOptions options,
+              std::uint64_t first_index, std::uint64_t end_index);
+  ~SegmentPool() { stop(); }
+
+  // Opens the segment for writing. Waits until it exists, also while the disk is full. Blocks.
+  Result<std::unique_ptr<File>> acquire_segment(std::uint64_t index);
+  // Recycles or removes the segments below `index`, in the background.
+  void release_before(std::uint64_t index);
+  void stop();
+
+ private:
+  void run_maintenance();
+  Result<void> create_segment(std::uint64_t index);
+  Result<void> write_zeros(const std::string& path);
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  const WalOptions options_;
+
+  Mutex mutex_;
+  ConditionVariable changed_;
+  // Guarded by `mutex_`. The segments in [first_index_, end_index_) exist.
+  std::uint64_t first_index_;
+  std::uint64_t end_index_;
+  std::uint64_t released_index_;
+  std::uint64_t active_index_;
+  bool is_stopped_ = false;
+
+  TaskGroup tasks_;
+};
+
+}  // namespace tenantdb::wal

@@ -1,0 +1,172 @@
+#include "wal/wal.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coding.h"
+#include "base/wake_batch.h"
+
+namespace tenantdb::wal {
+namespace {
+
+constexpr std::size_t kMaxGroupBytes = std::size_t{4} << 20;
+
+}  // namespace
+
+Result<std::unique_ptr<Wal>> Wal::open(Runtime& runtime, FileSystem& file_system,
+                                       WalOptions options, Lsn start, EntryVisitor visitor) {
+  TDB_ASSIGN(const Lsn end, scan_entries(file_system, options, start, visitor));
+  TDB_ASSIGN(auto segments, SegmentPool::open(runtime, file_system, options,
+                                              to_number(start) / options.segment_bytes));
+  return std::make_unique<Wal>(runtime, std::move(options), std::move(segments), end);
+}
+
+Wal::Wal(Runtime& runtime, WalOptions options, std::unique_ptr<SegmentPool> segments, Lsn end)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      segments_(std::move(segments)),
+      durable_lsn_(end),
+      end_offset_(to_number(end)),
+      buffer_(std::min<std::size_t>(kMaxGroupBytes, options_.segment_bytes)),
+      tasks_(runtime) {
+  tasks_.spawn_thread("wal-writer", [this] { run_writer(); });
+}
+
+void Wal::append(std::string_view prefix, std::string_view body, DurabilityListener* listener,
+                 std::uint64_t token) {
+  const WakeBatch wake_batch;
+  const std::lock_guard guard(lock_);
+  if (is_stopping_) {
+    return;
+  }
+  append_fixed<EntrySize>(open_batch_.entries, prefix.size() + body.size());
+  open_batch_.entries.append(prefix).append(body);
+  if (listener != nullptr) {
+    if (std::exchange(listener->batch_number_, open_batch_number_) == open_batch_number_) {
+      open_batch_.notifications[listener->notification_index_].token = token;
+    } else {
+      listener->notification_index_ = open_batch_.notifications.size();
+      open_batch_.notifications.push_back({listener, token});
+    }
+  }
+  idle_writer_.wake_one();
+}
+
+Result<void> Wal::sync() {
+  const std::lock_guard guard(lock_);
+  const std::uint64_t batch_number = open_batch_number_ - (open_batch_.entries.empty() ? 1 : 0);
+  while (durable_batch_number_ < batch_number && !has_writer_ended_) {
+    sync_waiters_.wait(lock_, kNoDeadline);
+  }
+  if (is_stopping_) {
+    return make_error(ErrorCode::kOutcomeUnknown, "the WAL has stopped: directory={}",
+                      options_.directory);
+  }
+  return {};
+}
+
+Result<void> Wal::limit_queue(std::size_t byte_count) {
+  if (const std::lock_guard guard(lock_); open_batch_.entries.size() <= byte_count) {
+    return {};
+  }
+  return sync();
+}
+
+void Wal::release_before(Lsn lsn) {
+  segments_->release_before(to_number(lsn) / options_.segment_bytes);
+}
+
+WalStatistics Wal::get_statistics() const {
+  const std::lock_guard guard(lock_);
+  return statistics_;
+}
+
+void Wal::stop() {
+  {
+    const std::lock_guard guard(lock_);
+    is_stopping_ = true;
+    idle_writer_.wake_one();
+  }
+  segments_->stop();
+  tasks_.join();
+}
+
+void Wal::run_writer() {
+  Batch batch;
+  std::unique_lock lock(lock_);
+  while (!is_stopping_) {
+    if (open_batch_.entries.empty()) {
+      idle_writer_.wait(lock_, kNoDeadline);
+      continue;
+    }
+    std::swap(batch, open_batch_);
+    const std::uint64_t batch_number = open_batch_number_++;
+    lock.unlock();
+
+    if (const Result<void> result = write_entries(batch.entries); !result.ok()) {
+      if (!result.has_error(ErrorCode::kCancelled)) {
+        runtime_.fail_process("cannot write the WAL: " + result.error().message);
+      }
+      lock.lock();
+      break;
+    }
+    durable_lsn_.store(Lsn{end_offset_}, std::memory_order_release);
+    notify_durable(batch, batch_number);
+    lock.lock();
+  }
+  is_stopping_ = true;
+  has_writer_ended_ = true;
+  sync_waiters_.wake_all();
+}
+
+void Wal::notify_durable(Batch& batch, std::uint64_t batch_number) {
+  const WakeBatch wake_batch;
+  for (const Notification& notification : batch.notifications) {
+    notification.listener->on_durable(notification.token);
+  }
+  batch.notifications.clear();
+  batch.entries.clear();
+  if (batch.entries.capacity() > kMaxGroupBytes) {
+    batch.entries.shrink_to_fit();
+  }
+  const std::lock_guard guard(lock_);
+  durable_batch_number_ = batch_number;
+  sync_waiters_.wake_all();
+}
+
+Result<void> Wal::write_entries(std::string_view entries) {
+  for (bool is_continuation = false; !entries.empty(); is_continuation = true) {
+    const std::uint64_t segment_room = options_.segment_bytes - end_offset_ % options_.segment_bytes;
+    const std::size_t group_bytes = std::min<std::size_t>(segment_room, buffer_.get_span().size());
+    const std::string_view payload = entries.substr(0, group_bytes - sizeof(GroupHeader));
+    TDB_TRY(write_group(payload, is_continuation));
+    entries.remove_prefix(payload.size());
+  }
+  return {};
+}
+
+Result<void> Wal::write_group(std::string_view payload, bool is_continuation) {
+  const std::uint64_t segment_offset = end_offset_ % options_.segment_bytes;
+  if (segment_ == nullptr || segment_offset == 0) {
+    TDB_ASSIGN(segment_, segments_->acquire_segment(end_offset_ / options_.segment_bytes));
+  }
+  const GroupHeader header{.lsn = Lsn{end_offset_},
+                           .incarnation = options_.incarnation,
+                           .is_continuation = is_continuation};
+  const std::string_view group =
+      encode_group(header, payload, options_.checksum_seed, buffer_.get_span());
+
+  const TimePoint start_time = runtime_.now();
+  TDB_TRY(segment_->write_at(segment_offset, group));
+  TDB_TRY(segment_->sync());
+  const Duration elapsed = runtime_.now() - start_time;
+  end_offset_ += group.size();
+
+  const std::lock_guard guard(lock_);
+  ++statistics_.sync_count;
+  statistics_.written_bytes += group.size();
+  statistics_.sync_time += elapsed;
+  return {};
+}
+
+}  // namespace tenantdb::wal

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/runtime.h"
+#include "base/sync.h"
+#include "base/task_group.h"
+#include "wal/group.h"
+#include "wal/options.h"
+#include "wal/scanner.h"
+#include "wal/segment_pool.h"
+
+namespace tenantdb::wal {
+
+// Learns when its entries are durable. It must live until a Wal::sync() that began after its last
+// append, or Wal::stop(), has returned.
+class DurabilityListener {
+ public:
+  // Called once for each batch, with the token of this listener's last entry in it. Runs on the
+  // writer's thread and delays the next sync, so it must be short and must not suspend.
+  virtual void on_durable(std::uint64_t token) = 0;
+
+ protected:
+  ~DurabilityListener() = default;
+
+ private:
+  friend class Wal;
+  // Where its pending notification is. Guarded by Wal::lock_.
+  std::uint64_t batch_number_ = 0;
+  std::size_t notification_index_ = 0;
+};
+
+struct WalStatistics {
+  std::uint64_t sync_count = 0;
+  std::uint64_t written_bytes = 0;
+  Duration sync_time{};
+};
+
+// A server's shared log of opaque entries, with group commit. Entries become durable in the order
+// of their appends. A failed write or sync ends the process. Thread-safe.
+class Wal {
+ public:
+  // Visits the entries from `start` on (see scan_entries), then starts the writer. Blocks.
+  static Result<std::unique_ptr<Wal>> open(Runtime& runtime, FileSystem& file_system,
+                                           WalOptions options, Lsn start, EntryVisitor visitor);
+  Wal(Runtime& runtime, WalOptions options, std::unique_ptr<SegmentPool> segments, Lsn end);
+  ~Wal() { stop(); }
+
+  // Queues the entry `prefix` + `body`. Never suspends. After stop() it has no effect.
+  void append(std::string_view prefix, std::string_view body,
+              DurabilityListener* listener = nullptr, std::uint64_t token = 0);
+  // Returns once all earlier entries are durable and their listeners have been called.
+  Result<void> sync();
+  // As sync(), but only if more than `byte_count` bytes are queued. Bulk writers call it so that
+  // the groups, and with them everyone's commit latency, stay small.
+  Result<void> limit_queue(std::size_t byte_count);
+
+  // An entry boundary; every entry before it is durable.
+  Lsn get_durable_lsn() const { return durable_lsn_.load(std::memory_order_acquire); }
+  // Lets the space before `lsn` be reused. Requires: no later open starts before `lsn`.
+  void release_before(Lsn lsn);
+  WalStatistics get_statistics() const;
+  // Finishes the batch that is being written and drops what is queued.
+  void stop();
+
+ private:
+  struct Notification {
+    DurabilityListener* listener;
+    std::uint64_t token;
+  };
+
+  struct Batch {
+    std::string entries;
+    std::vector<Notification> notifications;
+  };
+
+  void run_writer();
+  // Also empties `batch` for reuse.
+  void notify_durable(Batch& batch, std::uint64_t batch_number);
+  Result<void> write_entries(std::string_view entries);
+  Result<void> write_group(std::string_view payload, bool is_continuation);
+
+  Runtime& runtime_;
+  const WalOptions options_;
+  const std::unique_ptr<SegmentPool> segments_;
+  std::atomic<Lsn> durable_lsn_;
+
+  // Used by the writer only.
+  std::uint64_t end_offset_;
+  std::unique_ptr<File> segment_;
+  BlockBuffer buffer_;
+
+  // Every commit takes this lock, so it starts a cache line of its own.
+  alignas(64) mutable SpinLock lock_;
+  // Guarded by `lock_`.
+  Batch open_batch_;
+  std::uint64_t open_batch_number_ = 1;
+  std::uint64_t durable_batch_number_ = 0;
+  bool is_stopping_ = false;
+  bool has_writer_ended_ = false;
+  WaitQueue idle_writer_;
+  WaitQueue sync_waiters_;
+  WalStatistics statistics_;
+
+  TaskGroup tasks_;
+};
+
+}  // namespace tenantdb::wal
