@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file_system.h"
 #include "base/result.h"
 #include "base/runtime.h"
 #include "cluster/directory.h"
@@ -32,8 +33,8 @@ namespace tenantdb::cluster {
 class Node {
  public:
   // Registers the RPC handlers. The references must outlive the node.
-  Node(Runtime& runtime, Directory& directory, net::RpcNode& rpc, txn::Store& store,
-       ServerIdentity identity, ClusterOptions options);
+  Node(Runtime& runtime, FileSystem& file_system, Directory& directory, net::RpcNode& rpc,
+       txn::Store& store, ServerIdentity identity, ClusterOptions options);
   ~Node();
 
   // Registers the server and confirms the records that name it. Retries while the directory is
@@ -75,8 +76,8 @@ class Node {
   // A draining server receives no copies, moves its accounts away and has its standbys replaced, by
   // itself and across restarts. It is drained when list_copies() is empty.
   Result<void> set_draining(bool draining, TimePoint deadline);
-  // Before a planned stop: switches each account that has a standby over to it, and has this
-  // server's standbys removed. Fails with kTimeout if some remain.
+  // Before a planned stop: switches each account that has a standby over to it, and refuses
+  // further accounts. Fails with kTimeout if some remain.
   Result<void> hand_over_accounts(TimePoint deadline);
 
   // Makes this server's copy the only one and its server the owner, whatever its role. For an

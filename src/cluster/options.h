@@ -26,8 +26,10 @@ struct ClusterOptions {
   // The timeout of one directory request.
   Duration directory_timeout = 500ms;
 
-  // How long a fence waits for running statements before it is released and retried later.
-  Duration fence_drain_timeout = 10ms;
+  // How long a fence waits for commits being sequenced before it is released and retried later.
+  Duration fence_drain_timeout = 20ms;
+  // How long a move waits for transactions that are too large to carry, before it aborts them.
+  Duration large_transaction_timeout = 60s;
   // How long a fenced source waits for the switch before it aborts it in the directory.
   Duration switch_timeout = 400ms;
   // A move fails after its destination has been unreachable for this long.
@@ -36,8 +38,9 @@ struct ClusterOptions {
   // Snapshot transfers that a server sends, and that it receives, at a time. Others queue.
   std::size_t max_transfer_count = 4;
   // The bytes that snapshots and change log tails of outgoing transfers may pin on this server.
+  // A quarter of the file system applies instead if that is less.
   std::uint64_t pinned_bytes_budget = std::uint64_t{64} << 30;
-  // A cap on the combined rate of outgoing snapshot transfers; 0 leaves only the pacing by commit
+  // A cap on the combined rate of a server's snapshot transfers; 0 leaves only the pacing by WAL
   // latency.
   std::uint64_t transfer_bytes_per_second = 0;
 };

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -51,6 +52,9 @@ struct AccountRecord {
   bool operator==(const AccountRecord&) const = default;
 };
 
+// The servers on which `record` places a copy, the owner first.
+std::vector<std::string> list_servers(const AccountRecord& record);
+
 // Valid only while the account called `account_name` exists and has `account_id`.
 struct LoginRecord {
   std::string account_name;
@@ -84,6 +88,7 @@ struct ServerRecord {
   ServerLoad load;
   bool draining = false;
   WallTime update_time{};
+  std::uint64_t store_id = 0;  // Identifies the contents of its data directory.
   // The server's WAL was durable up to here, so a shorter one comes from an old or empty disk.
   Lsn wal_watermark{};
   // Such a disk was found, and not all account records reflect it yet.

@@ -41,8 +41,9 @@ struct MoveStatus {
   std::uint64_t total_bytes = 0;     // Of the snapshot and the change history.
   std::uint64_t retained_bytes = 0;  // Pinned on the source for this move.
   std::uint64_t lag_commits = 0;
-  // The account's limit in commits per second, while it is slowed so that the move converges.
-  std::optional<double> commit_rate_limit;
+  // The account's limit in change log bytes per second, while it is slowed so that the move
+  // converges.
+  std::optional<double> write_rate_limit;
   Duration duration{};
   std::optional<Duration> estimated_remaining;
   std::uint32_t fence_count = 0;

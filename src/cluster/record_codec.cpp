@@ -1,0 +1,201 @@
+#include "cluster/record_codec.h"
+
+#include <xxhash.h>
+
+#include <set>
+
+#include "cluster/directory.pb.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+
+template <typename Message>
+Result<Message> parse_entry(const DirectoryEntry& entry) {
+  if (entry.revision == kAbsent) {
+    return make_error(ErrorCode::kNotFound, "no directory record: key={}", entry.key);
+  }
+  Message message;
+  if (!message.ParseFromString(entry.value) || message.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kCorruption,
+                      "unreadable directory record: key={} format_version={} expected={}",
+                      entry.key, message.format_version(), kFormatVersion);
+  }
+  return message;
+}
+
+void encode_location(const CopyLocation& location, wire::CopyLocation& message) {
+  message.set_server(location.server);
+  message.set_copy_id(to_number(location.copy_id));
+}
+
+CopyLocation decode_location(const wire::CopyLocation& message) {
+  return {message.server(), CopyId{message.copy_id()}};
+}
+
+std::set<std::string> get_index_keys(const AccountRecord* record) {
+  std::set<std::string> keys;
+  if (record != nullptr) {
+    for (const std::string& server : list_servers(*record)) {
+      keys.insert(make_copy_index_prefix(server) + record->name);
+    }
+  }
+  return keys;
+}
+
+}  // namespace
+
+std::string make_account_key(std::string_view name) {
+  return fmt::format("{}{}", kAccountPrefix, name);
+}
+
+std::string make_login_key(std::string_view login) {
+  return fmt::format("logins/{}", login);
+}
+
+std::string make_server_key(std::string_view name) {
+  return fmt::format("{}{:08x}/{}", kServerPrefix, XXH32(name.data(), name.size(), 0), name);
+}
+
+std::string make_incarnation_key(std::string_view server) {
+  return fmt::format("incarnations/{}", server);
+}
+
+std::string make_copy_index_prefix(std::string_view server) {
+  return fmt::format("copies/{}/", server);
+}
+
+std::string get_prefix_end(std::string_view prefix) {
+  std::string end(prefix);
+  ++end.back();
+  return end;
+}
+
+std::string encode_record(const AccountRecord& record) {
+  wire::Account message;
+  message.set_format_version(kFormatVersion);
+  message.set_name(record.name);
+  message.set_id(to_number(record.id));
+  message.set_epoch(to_number(record.epoch));
+  encode_location(record.owner, *message.mutable_owner());
+  if (record.standby) {
+    encode_location(*record.standby, *message.mutable_standby());
+  }
+  if (record.candidate) {
+    encode_location(*record.candidate, *message.mutable_candidate());
+  }
+  if (record.move) {
+    message.set_move_id(to_number(record.move->id));
+    message.set_move_destination(record.move->destination);
+  }
+  message.set_needs_recovery(record.needs_recovery);
+  return message.SerializeAsString();
+}
+
+Result<AccountRecord> decode_account(const DirectoryEntry& entry) {
+  TDB_ASSIGN(const auto message, parse_entry<wire::Account>(entry));
+  AccountRecord record{.name = message.name(),
+                       .id = AccountId{message.id()},
+                       .epoch = Epoch{message.epoch()},
+                       .owner = decode_location(message.owner()),
+                       .needs_recovery = message.needs_recovery(),
+                       .revision = entry.revision};
+  if (message.has_standby()) {
+    record.standby = decode_location(message.standby());
+  }
+  if (message.has_candidate()) {
+    record.candidate = decode_location(message.candidate());
+  }
+  if (!message.move_destination().empty()) {
+    record.move = MoveRequest{MoveId{message.move_id()}, message.move_destination()};
+  }
+  return record;
+}
+
+Result<std::optional<AccountRecord>> decode_optional_account(const DirectoryEntry& entry) {
+  if (entry.revision == kAbsent) {
+    return std::nullopt;
+  }
+  TDB_ASSIGN(AccountRecord record, decode_account(entry));
+  return record;
+}
+
+std::string encode_record(const LoginRecord& record) {
+  wire::Login message;
+  message.set_format_version(kFormatVersion);
+  message.set_account_name(record.account_name);
+  message.set_account_id(to_number(record.account_id));
+  return message.SerializeAsString();
+}
+
+Result<LoginRecord> decode_login(const DirectoryEntry& entry) {
+  TDB_ASSIGN(const auto message, parse_entry<wire::Login>(entry));
+  return LoginRecord{message.account_name(), AccountId{message.account_id()}};
+}
+
+std::string encode_record(const ServerRecord& record) {
+  wire::Server message;
+  message.set_format_version(kFormatVersion);
+  message.set_name(record.identity.name);
+  message.set_zone(record.identity.zone);
+  message.set_sql_address(record.identity.sql_address);
+  message.set_peer_address(record.identity.peer_address);
+  message.set_admin_address(record.identity.admin_address);
+  message.set_data_directory(record.identity.data_directory);
+  message.set_pid(record.identity.pid);
+  message.set_total_disk_bytes(record.load.total_disk_bytes);
+  message.set_available_disk_bytes(record.load.available_disk_bytes);
+  message.set_owner_count(record.load.owner_count);
+  message.set_standby_count(record.load.standby_count);
+  message.set_commits_per_second(record.load.commits_per_second);
+  message.set_draining(record.draining);
+  message.set_update_time_us(record.update_time.time_since_epoch().count());
+  message.set_store_id(record.store_id);
+  message.set_wal_watermark(to_number(record.wal_watermark));
+  message.set_disk_rolled_back(record.disk_rolled_back);
+  return message.SerializeAsString();
+}
+
+Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
+  TDB_ASSIGN(const auto message, parse_entry<wire::Server>(entry));
+  return ServerRecord{.identity = {.name = message.name(),
+                                   .zone = message.zone(),
+                                   .sql_address = message.sql_address(),
+                                   .peer_address = message.peer_address(),
+                                   .admin_address = message.admin_address(),
+                                   .data_directory = message.data_directory(),
+                                   .pid = message.pid()},
+                      .load = {.total_disk_bytes = message.total_disk_bytes(),
+                               .available_disk_bytes = message.available_disk_bytes(),
+                               .owner_count = message.owner_count(),
+                               .standby_count = message.standby_count(),
+                               .commits_per_second = message.commits_per_second()},
+                      .draining = message.draining(),
+                      .update_time = WallTime(std::chrono::microseconds(message.update_time_us())),
+                      .store_id = message.store_id(),
+                      .wal_watermark = Lsn{message.wal_watermark()},
+                      .disk_rolled_back = message.disk_rolled_back()};
+}
+
+std::vector<DirectoryTransaction::Write> make_account_writes(const AccountRecord* before,
+                                                             const AccountRecord* after) {
+  std::vector<DirectoryTransaction::Write> writes;
+  if (after != nullptr) {
+    writes.push_back({make_account_key(after->name), encode_record(*after)});
+  } else {
+    writes.push_back({make_account_key(before->name), std::nullopt});
+  }
+  std::set<std::string> obsolete_keys = get_index_keys(before);
+  for (const std::string& key : get_index_keys(after)) {
+    if (obsolete_keys.erase(key) == 0) {
+      writes.push_back({key, std::string()});
+    }
+  }
+  for (const std::string& key : obsolete_keys) {
+    writes.push_back({key, std::nullopt});
+  }
+  return writes;
+}
+
+}  // namespace tenantdb::cluster

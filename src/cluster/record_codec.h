@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "cluster/directory.h"
+#include "cluster/records.h"
+
+// The directory's keys, and the encoding of its values.
+namespace tenantdb::cluster {
+
+inline constexpr std::string_view kAccountPrefix = "accounts/";
+inline constexpr std::string_view kServerPrefix = "servers/";
+
+std::string make_account_key(std::string_view name);
+std::string make_login_key(std::string_view login);
+// Starts with a hash of the name, so that key order is the order of the hash ring.
+std::string make_server_key(std::string_view name);
+// Rewritten by each start of the server. Every write by that server is conditional on its revision.
+std::string make_incarnation_key(std::string_view server);
+// Followed by an account's name, it is a key with an empty value for each copy on `server`.
+std::string make_copy_index_prefix(std::string_view server);
+// The first key after all those with `prefix`, which ends in '/'.
+std::string get_prefix_end(std::string_view prefix);
+
+std::string encode_record(const AccountRecord& record);
+std::string encode_record(const LoginRecord& record);
+std::string encode_record(const ServerRecord& record);
+
+// These fail with kNotFound for an absent entry, and with kCorruption for an unknown format.
+Result<AccountRecord> decode_account(const DirectoryEntry& entry);
+Result<LoginRecord> decode_login(const DirectoryEntry& entry);
+Result<ServerRecord> decode_server(const DirectoryEntry& entry);
+// Returns nullopt for an absent entry.
+Result<std::optional<AccountRecord>> decode_optional_account(const DirectoryEntry& entry);
+
+// The writes that replace the record `before` by `after` and maintain the copy index. nullptr
+// stands for no record.
+std::vector<DirectoryTransaction::Write> make_account_writes(const AccountRecord* before,
+                                                             const AccountRecord* after);
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,38 @@
+#include "cluster/records.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace tenantdb::cluster {
+
+std::vector<std::string> list_servers(const AccountRecord& record) {
+  std::vector<std::string> servers{record.owner.server};
+  if (record.standby) {
+    servers.push_back(record.standby->server);
+  }
+  if (record.candidate) {
+    servers.push_back(record.candidate->server);
+  }
+  return servers;
+}
+
+Result<void> validate_name(std::string_view kind, std::string_view name) {
+  const auto is_allowed = [](unsigned char character) {
+    return absl::ascii_isalnum(character) || character == '_' || character == '-' ||
+           character == '.';
+  };
+  if (name.empty() || name.size() > kMaxNameBytes || !std::ranges::all_of(name, is_allowed) ||
+      name.front() == '-' || name.front() == '.') {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid {} name '{}': expected 1 to {} ASCII letters, digits, '_', '-' or "
+                      "'.', not starting with '-' or '.'",
+                      kind, escape_control_characters(name.substr(0, 2 * kMaxNameBytes)),
+                      kMaxNameBytes);
+  }
+  return {};
+}
+
+}  // namespace tenantdb::cluster

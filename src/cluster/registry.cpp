@@ -1,0 +1,161 @@
+#include "cluster/registry.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "cluster/record_codec.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr std::size_t kPageSize = 1000;
+constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max();
+
+// Appends entries of the range until `entries` has `limit` elements.
+Result<void> read_range(Directory& directory, std::string begin_key, const std::string& end_key,
+                        std::size_t limit, TimePoint deadline,
+                        std::vector<DirectoryEntry>& entries) {
+  for (bool has_more = true; has_more && entries.size() < limit;) {
+    const std::size_t page_size = std::min(kPageSize, limit - entries.size());
+    TDB_ASSIGN(DirectoryPage page, directory.get_range(begin_key, end_key, page_size, deadline));
+    has_more = page.has_more && !page.entries.empty();
+    if (has_more) {
+      begin_key = page.entries.back().key + '\0';
+    }
+    std::ranges::move(page.entries, std::back_inserter(entries));
+  }
+  return {};
+}
+
+Result<DirectoryEntry> read_existing_entry(Directory& directory, const std::string& key,
+                                           std::string_view kind, const std::string& name,
+                                           TimePoint deadline) {
+  TDB_ASSIGN(auto entries, directory.get_entries({key}, deadline));
+  if (entries.front().revision == kAbsent) {
+    return make_error(ErrorCode::kNotFound, "no such {}: name={}", kind, name);
+  }
+  return std::move(entries.front());
+}
+
+Result<std::vector<ServerRecord>> decode_servers(const std::vector<DirectoryEntry>& entries) {
+  std::vector<ServerRecord> servers;
+  for (const DirectoryEntry& entry : entries) {
+    TDB_ASSIGN(servers.emplace_back(), decode_server(entry));
+  }
+  return servers;
+}
+
+}  // namespace
+
+Result<AccountRecord> Registry::get_account(const std::string& name, TimePoint deadline) const {
+  TDB_ASSIGN(const auto entry,
+             read_existing_entry(directory_, make_account_key(name), "account", name, deadline));
+  return decode_account(entry);
+}
+
+Result<LoginRecord> Registry::get_login(const std::string& login, TimePoint deadline) const {
+  TDB_ASSIGN(const auto entry,
+             read_existing_entry(directory_, make_login_key(login), "login", login, deadline));
+  return decode_login(entry);
+}
+
+Result<ServerRecord> Registry::get_server(const std::string& name, TimePoint deadline) const {
+  TDB_ASSIGN(const auto entry,
+             read_existing_entry(directory_, make_server_key(name), "server", name, deadline));
+  return decode_server(entry);
+}
+
+Result<std::vector<std::optional<AccountRecord>>> Registry::get_accounts(
+    const std::vector<std::string>& names, TimePoint deadline) const {
+  std::vector<std::optional<AccountRecord>> records;
+  while (records.size() < names.size()) {
+    std::vector<std::string> keys;
+    for (std::size_t index = records.size();
+         index < names.size() && keys.size() < kMaxDirectoryOperations; ++index) {
+      keys.push_back(make_account_key(names[index]));
+    }
+    TDB_ASSIGN(const auto entries, directory_.get_entries(keys, deadline));
+    for (const DirectoryEntry& entry : entries) {
+      TDB_ASSIGN(records.emplace_back(), decode_optional_account(entry));
+    }
+  }
+  return records;
+}
+
+Result<AccountPage> Registry::list_accounts(const std::string& start_after, std::size_t limit,
+                                            TimePoint deadline) const {
+  TDB_ASSIGN(const DirectoryPage entries,
+             directory_.get_range(make_account_key(start_after) + '\0',
+                                  get_prefix_end(kAccountPrefix), limit, deadline));
+  AccountPage page;
+  for (const DirectoryEntry& entry : entries.entries) {
+    TDB_ASSIGN(page.accounts.emplace_back(), decode_account(entry));
+  }
+  if (entries.has_more && !page.accounts.empty()) {
+    page.next_start_after = page.accounts.back().name;
+  }
+  return page;
+}
+
+Result<std::vector<AccountRecord>> Registry::list_accounts_on_server(const std::string& server,
+                                                                     TimePoint deadline) const {
+  const std::string prefix = make_copy_index_prefix(server);
+  std::vector<DirectoryEntry> entries;
+  TDB_TRY(read_range(directory_, prefix, get_prefix_end(prefix), kNoLimit, deadline, entries));
+  std::vector<std::string> names;
+  for (const DirectoryEntry& entry : entries) {
+    names.push_back(entry.key.substr(prefix.size()));
+  }
+  TDB_ASSIGN(auto records, get_accounts(names, deadline));
+  std::vector<AccountRecord> accounts;
+  for (auto& record : records) {
+    if (record && std::ranges::count(cluster::list_servers(*record), server) != 0) {
+      accounts.push_back(std::move(*record));
+    }
+  }
+  return accounts;
+}
+
+Result<std::vector<ServerRecord>> Registry::list_servers(TimePoint deadline) const {
+  std::vector<DirectoryEntry> entries;
+  TDB_TRY(read_range(directory_, std::string(kServerPrefix), get_prefix_end(kServerPrefix),
+                     kNoLimit, deadline, entries));
+  TDB_ASSIGN(auto servers, decode_servers(entries));
+  std::ranges::sort(servers, {}, [](const ServerRecord& server) { return server.identity.name; });
+  return servers;
+}
+
+Result<std::vector<ServerRecord>> Registry::list_ring_successors(const std::string& name,
+                                                                 std::size_t limit,
+                                                                 TimePoint deadline) const {
+  const std::string key = make_server_key(name);
+  std::vector<DirectoryEntry> entries;
+  TDB_TRY(
+      read_range(directory_, key + '\0', get_prefix_end(kServerPrefix), limit, deadline, entries));
+  TDB_TRY(read_range(directory_, std::string(kServerPrefix), key, limit, deadline, entries));
+  return decode_servers(entries);
+}
+
+Result<void> Registry::remove_server(const std::string& name, TimePoint deadline) const {
+  TDB_ASSIGN(const auto entry,
+             read_existing_entry(directory_, make_server_key(name), "server", name, deadline));
+  TDB_ASSIGN(const auto accounts, list_accounts_on_server(name, deadline));
+  for (const AccountRecord& account : accounts) {
+    if (!account.candidate || account.candidate->server != name) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the server still holds an account; drain it first: server={} account={}",
+                        name, account.name);
+    }
+  }
+  // Without its incarnation key, a process that still runs under this name can write nothing.
+  const DirectoryTransaction transaction{
+      .conditions = {{entry.key, entry.revision}},
+      .writes = {{entry.key, std::nullopt}, {make_incarnation_key(name), std::nullopt}}};
+  TDB_ASSIGN(const DirectoryOutcome outcome, directory_.commit(transaction, deadline));
+  if (!outcome.applied && outcome.current_entries.front().revision != kAbsent) {
+    return make_error(ErrorCode::kFailedPrecondition, "the server is running: server={}", name);
+  }
+  return {};
+}
+
+}  // namespace tenantdb::cluster
