@@ -1,0 +1,4 @@
+file(GLOB sources CONFIGURE_DEPENDS load/*.cpp)
+add_executable(tenantdb-load ${sources})
+target_include_directories(tenantdb-load PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(tenantdb-load PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_net PkgConfig::mariadb)

@@ -1,0 +1,172 @@
+#include "load/client.h"
+
+#include <algorithm>
+
+namespace tenantdb::load {
+namespace {
+
+constexpr Duration kRetryDelay = 10ms;
+constexpr std::size_t kPointReadsPerPage = 10;
+constexpr std::size_t kRowsPerRangeRead = 20;
+
+}  // namespace
+
+Client::Client(SystemRuntime& runtime, const Group& group, Ledger& ledger,
+               const DatabaseChoice& choice, std::uint64_t seed)
+    : runtime_(runtime), group_(group), ledger_(ledger), choice_(choice), random_(seed) {}
+
+void Client::connect_early() {
+  try {
+    if (group_.workload != Workload::kPage) {
+      connection_.emplace(runtime_, group_, choice_.first_index / group_.active_database_count);
+    }
+  } catch (const SqlFailure& failure) {
+    record_error(failure);
+  }
+}
+
+// Each client's intervals vary between 0.5 and 1.5 times their mean. Over hundreds of clients the
+// arrivals are close to a Poisson process, while a client rarely queues behind itself.
+ClientLog Client::run_until(const std::atomic<TimePoint>& end, double rate) {
+  const auto draw_interval = [&](double minimum) {
+    const double share = std::uniform_real_distribution(minimum, minimum + 1)(random_);
+    return std::chrono::duration_cast<Duration>(share / rate * 1.0s);
+  };
+  std::discrete_distribution<std::size_t> distribution;
+  TimePoint scheduled = runtime_.now() + (rate > 0 ? draw_interval(0) : 0s);
+  while (true) {
+    while (runtime_.now() < std::min(scheduled, end.load())) {
+      runtime_.sleep_until(std::min(scheduled, runtime_.now() + 1s));
+    }
+    const TimePoint start = runtime_.now();
+    if (start >= end.load()) {
+      break;
+    }
+    const std::size_t database_index = choice_.first_index + distribution(random_, choice_.weights);
+    think_time_ = 0s;
+    while (!try_operation(database_index) && runtime_.now() < end.load()) {
+      runtime_.sleep_for(kRetryDelay);
+    }
+    const TimePoint finish = runtime_.now();
+    log_.samples.push_back({start, static_cast<float>(to_milliseconds(start - scheduled)),
+                            static_cast<float>(to_milliseconds(finish - start - think_time_))});
+    scheduled = rate > 0 ? scheduled + draw_interval(0.5) : finish;
+  }
+  connection_.reset();
+  return std::move(log_);
+}
+
+bool Client::try_operation(std::size_t database_index) {
+  DatabaseLedger& database = ledger_.get_databases()[database_index];
+  writes_ = {};
+  is_committing_ = false;
+  try {
+    if (!connection_) {
+      connection_.emplace(runtime_, group_, database_index / group_.active_database_count);
+    }
+    if (group_.workload == Workload::kTransaction) {
+      run_transaction(database);
+    } else if (group_.workload == Workload::kPage) {
+      run_page(database);
+    } else {
+      run_autocommit(database);
+    }
+  } catch (const SqlFailure& failure) {
+    record_error(failure);
+    connection_.reset();
+    if (is_committing_ && failure.is_connection_lost()) {
+      const std::lock_guard guard(database.lock);
+      database.unknown.push_back(writes_);
+    }
+    return false;
+  }
+  if (is_committing_) {
+    const std::lock_guard guard(database.lock);
+    ++database.commit_count;
+    std::ranges::transform(database.acknowledged, writes_, database.acknowledged.begin(),
+                           std::plus());
+  }
+  return true;
+}
+
+void Client::run_autocommit(DatabaseLedger& database) {
+  is_committing_ = true;
+  if (group_.workload == Workload::kHotRow) {
+    update_row(database, 0);
+  } else if (choose_below(5) == 0) {
+    insert_row(database);
+  } else {
+    update_row(database, choose_below(kTableCount * group_.row_count));
+  }
+}
+
+// Locks rows in ascending order, so that a deadlock is a server's fault.
+void Client::run_transaction(DatabaseLedger& database) {
+  const std::size_t first_row = choose_below(kTableCount * group_.row_count);
+  const std::size_t second_row = choose_below(kTableCount * group_.row_count);
+  connection_->execute("BEGIN");
+  update_row(database, std::min(first_row, second_row));
+  update_row(database, std::max(first_row, second_row));
+  insert_row(database);
+  if (group_.think_time > 0s) {
+    const TimePoint start = runtime_.now();
+    runtime_.sleep_for(group_.think_time);
+    think_time_ += runtime_.now() - start;
+  }
+  is_committing_ = true;
+  connection_->execute("COMMIT");
+}
+
+void Client::run_page(DatabaseLedger& database) {
+  for (std::size_t index = 0; index < kPointReadsPerPage; ++index) {
+    read_rows(database, 1);
+  }
+  read_rows(database, std::min(kRowsPerRangeRead, group_.row_count));
+  if (choose_below(20) == 0) {
+    run_autocommit(database);
+  }
+  connection_.reset();
+}
+
+void Client::read_rows(const DatabaseLedger& database, std::size_t row_count) {
+  std::size_t id = 1 + choose_below(group_.row_count - row_count + 1);
+  const std::size_t end_id = id + row_count;
+  const std::string condition =
+      row_count == 1 ? fmt::format("id = {}", id)
+                     : fmt::format("id BETWEEN {} AND {} ORDER BY id", id, end_id - 1);
+  bool is_correct = true;
+  connection_->query_rows(fmt::format("SELECT id, k, pad FROM {}.t{} WHERE {}", database.name,
+                                      choose_below(kTableCount), condition),
+                          [&](const char* const* values) {
+                            is_correct &= values[0] == std::to_string(id) &&
+                                          values[2] == generate_pad(id);
+                            ++id;
+                          });
+  log_.wrong_answer_count += !is_correct || id != end_id;
+}
+
+void Client::update_row(const DatabaseLedger& database, std::size_t row_index) {
+  const std::size_t table_index = row_index / group_.row_count;
+  const std::uint64_t amount = 1 + (random_() >> 32);
+  writes_[table_index].amount += amount;
+  write_row(fmt::format("UPDATE {}.t{} SET k = {}, total = total + {} WHERE id = {}", database.name,
+                        table_index, random_() >> 33, amount, 1 + row_index % group_.row_count));
+}
+
+void Client::insert_row(const DatabaseLedger& database) {
+  const std::size_t table_index = choose_below(kTableCount);
+  const std::uint64_t amount = random_() >> 32;
+  writes_[table_index] = writes_[table_index] + Totals{1, amount};
+  write_row(fmt::format("INSERT INTO {}.t{} (k, total, pad) VALUES ({}, {}, '{}')", database.name,
+                        table_index, random_() >> 33, amount, generate_pad(random_())));
+}
+
+void Client::write_row(const std::string& statement) {
+  log_.wrong_answer_count += connection_->execute(statement) != 1;
+}
+
+void Client::record_error(const SqlFailure& failure) {
+  ++log_.error_counts[fmt::format("{}: {}", failure.get_error_number(), failure.what())];
+}
+
+}  // namespace tenantdb::load

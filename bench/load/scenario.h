@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace tenantdb::load {
+
+enum class Workload : std::uint8_t {
+  kAutocommit,   // 80% one-row UPDATE, 20% INSERT.
+  kTransaction,  // BEGIN, two UPDATEs, one INSERT and COMMIT, in five round trips.
+  kHotRow,       // Autocommit UPDATE of one row.
+  kPage,         // Connect, ten point reads, one range read, a write on 5% of pages, disconnect.
+};
+
+// Accounts of the same shape under the same traffic. Account `i` is named `name` + `i`.
+struct Group {
+  std::string name;
+  std::string password;
+  std::vector<std::string> addresses;  // Account `i` connects to address `i` modulo the count.
+  std::size_t account_count = 1;
+  std::size_t database_count = 1;         // Per account.
+  std::size_t active_database_count = 0;  // The databases per account that get traffic; 0 is all.
+  std::size_t row_count = 300;            // Preloaded per table.
+  std::size_t archive_bytes = 0;          // Random bytes per account that traffic does not touch.
+  Workload workload = Workload::kAutocommit;
+  std::size_t connection_count = 1;
+  double rate = 0;          // Operations per second in an open loop; 0 selects a closed loop.
+  Duration think_time = 0s;  // Before each COMMIT.
+
+  std::string get_account_name(std::size_t account_index) const;
+  // Unique across accounts, so that MariaDB can take the same statements.
+  std::string get_database_name(std::size_t account_index, std::size_t database_index) const;
+};
+
+struct Scenario {
+  std::vector<Group> groups;
+  std::size_t thread_count = 0;
+  std::uint64_t seed = 1;
+  Duration warmup = 1s;
+  Duration duration = 10s;  // Extended until the last event has ended.
+  // Shell commands, such as moves or faults, that run one after another under load. The command of
+  // event `i` is number `i` modulo their count.
+  std::vector<std::string> event_commands;
+  std::size_t event_count = 0;
+  Duration event_interval = 1s;
+  Duration timeline_step = 0s;  // 0 omits the timeline from the report.
+};
+
+// The JSON keys are the member names, with durations in seconds. Throws on invalid input.
+Scenario parse_scenario(const std::string& json);
+
+}  // namespace tenantdb::load
