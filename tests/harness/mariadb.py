@@ -46,6 +46,7 @@ class MariaDb:
                 ],
                 stdout=log_file, stderr=log_file,
             )
+        self.pid = self._process.pid
         try:
             wait_until(self.connect, "MariaDB accepts logins", ignored=(pymysql.Error,)).close()
         except TimeoutError:

@@ -1,0 +1,114 @@
+"""Benchmarks that run the same statements on each system in turn."""
+
+import dataclasses
+import random
+import re
+import subprocess
+import time
+from contextlib import ExitStack, closing
+from functools import partial
+from typing import Any, Callable
+
+from driver.cpus import get_cpu_seconds, use_cpus
+from driver.options import STANDARD_RATE, Figures, Options, Results
+from driver.systems import System, TenantDb, TunedMariaDb
+from harness.load import PASSWORD, make_group
+from harness.sql import open_connection, query_rows, query_value
+
+# Prepares a system's data and returns the function that measures one run.
+Preparation = Callable[[Options, System], Callable[[], Figures]]
+
+SETTLE_SECONDS = 3
+SYSBENCH_TABLE_COUNT = 8
+
+
+def compare_systems(prepare: Preparation, options: Options) -> Results:
+    with ExitStack() as stack:
+        measurements = {}
+        for name in options.systems:
+            environment = dataclasses.replace(
+                options.environment, directory=options.environment.directory / name
+            )
+            system = (
+                TunedMariaDb(environment, options.copies) if name == "mariadb"
+                else TenantDb(environment, options.copies, use_gateway=options.use_gateway)
+            )
+            measurements[name] = prepare(options, stack.enter_context(closing(system)))
+        results: Results = {name: [] for name in measurements}
+        for _ in range(options.repeat_count):
+            for name, measure in measurements.items():
+                time.sleep(SETTLE_SECONDS)
+                results[name].append(measure())
+        return results
+
+
+def prepare_load(options: Options, system: System, **fields: Any) -> Callable[[], Figures]:
+    """`fields` override those of the standard server."""
+    for key in fields.keys() & {"account_count", "connection_count", "rate"}:
+        fields[key] = options.scale_count(fields[key])
+    if options.connection_count:
+        fields["connection_count"] = options.connection_count
+    group = options.make_standard_group(system.port, **fields)
+    options.prepare_groups(system, group)
+
+    def measure() -> Figures:
+        start_cpu_seconds = get_cpu_seconds(system.get_pid())
+        report = options.run_load(group, warmup=1, seed=random.getrandbits(63))["groups"]["shop"]
+        cpu_seconds = get_cpu_seconds(system.get_pid()) - start_cpu_seconds
+        rate = report["operations_per_second"]
+        return {
+            "operations_per_second": rate,
+            **{f"{key}_ms": report["latency_ms"][key] for key in ("p50", "p99", "p999", "max")},
+            # Includes the two scans that check the data.
+            "server_cpu_us": 1e6 * cpu_seconds / (rate * (options.seconds + 1)),
+        }
+
+    return measure
+
+
+def prepare_sysbench(options: Options, system: System, test: str) -> Callable[[], Figures]:
+    system.create_accounts(make_group("sysbench", system.port))
+    connect = partial(open_connection, system.port, "sysbench0", PASSWORD)
+    with connect() as connection:
+        query_rows(connection, "CREATE DATABASE sysbench0_d0")
+    row_count = options.scale_count(100000)
+    command = [
+        "sysbench", test, "--mysql-host=127.0.0.1", f"--mysql-port={system.port}",
+        "--mysql-user=sysbench0", f"--mysql-password={PASSWORD}", "--mysql-db=sysbench0_d0",
+        f"--tables={SYSBENCH_TABLE_COUNT}", f"--table-size={row_count}", "--percentile=99",
+        f"--threads={options.connection_count or 64}", f"--time={round(options.seconds)}",
+    ]
+    subprocess.run([*command, "prepare"], check=True, stdout=subprocess.DEVNULL)
+
+    def measure() -> Figures:
+        with use_cpus(options.environment.cpu_plan.get_client_cpus()):
+            output = subprocess.check_output([*command, "run"], text=True)
+        with connect("sysbench0_d0") as connection:
+            for number in range(1, SYSBENCH_TABLE_COUNT + 1):
+                actual = query_value(connection, f"SELECT COUNT(*) FROM sbtest{number}")
+                assert actual == row_count, f"sbtest{number}: rows={actual} expected={row_count}"
+        return {
+            "operations_per_second": float(re.findall(r"transactions:.*\((\S+)", output)[0]),
+            "p99_ms": float(re.findall(r"99th percentile: *(\S+)", output)[0]),
+        }
+
+    return measure
+
+
+PREPARATIONS: dict[str, Preparation] = {
+    "autocommit": prepare_load,
+    "transactions": partial(prepare_load, workload="transaction"),
+    "latency": partial(prepare_load, rate=STANDARD_RATE),
+    "pages": partial(prepare_load, workload="page", connection_count=64),
+    "small-accounts": partial(
+        prepare_load, account_count=2500, database_count=1, connection_count=4096
+    ),
+    "hot-database": partial(
+        prepare_load, account_count=1, database_count=1, row_count=25000, connection_count=256
+    ),
+    "hot-row": partial(
+        prepare_load, account_count=1, database_count=1, workload="hot_row", connection_count=256
+    ),
+    "sysbench-read-write": partial(prepare_sysbench, test="oltp_read_write"),
+    "sysbench-read-only": partial(prepare_sysbench, test="oltp_read_only"),
+}

@@ -1,0 +1,43 @@
+"""CPU assignment for servers and clients."""
+
+import os
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Iterator
+
+
+@dataclass(frozen=True)
+class CpuPlan:
+    """Disjoint CPU sets where the machine has enough CPUs, and overlapping ones otherwise."""
+
+    cpus_per_server: int
+
+    def get_client_cpus(self) -> list[int]:
+        return self._get_cpus(0, max(self.cpus_per_server, min(8, len(ALL_CPUS) // 2)))
+
+    def get_server_cpus(self, server_index: int) -> list[int]:
+        first_index = len(self.get_client_cpus()) + server_index * self.cpus_per_server
+        return self._get_cpus(first_index, self.cpus_per_server)
+
+    @staticmethod
+    def _get_cpus(first_index: int, count: int) -> list[int]:
+        return [ALL_CPUS[(first_index + step) % len(ALL_CPUS)] for step in range(count)]
+
+
+ALL_CPUS = sorted(os.sched_getaffinity(0))
+
+
+@contextmanager
+def use_cpus(cpus: list[int]) -> Iterator[None]:
+    """Processes that this thread starts inside the block stay on `cpus`."""
+    os.sched_setaffinity(0, cpus)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, ALL_CPUS)
+
+
+def get_cpu_seconds(pid: int) -> float:
+    with open(f"/proc/{pid}/stat") as stat_file:
+        fields = stat_file.read().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")

@@ -1,0 +1,100 @@
+"""Moves of busy accounts."""
+
+import json
+import shlex
+import statistics
+import sys
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+from driver.options import STANDARD_RATE, Figures, Options, get_quantile
+from driver.systems import TenantDb
+from harness import Account
+from harness.commands import REPOSITORY, make_command
+from harness.load import PASSWORD, Group, format_event, make_group
+
+MOVER_RATE = 3000
+
+
+def make_mover_group(options: Options, port: int) -> Group:
+    """Returns the account of the standard move."""
+    return make_group(
+        "mover", port, database_count=40, active_database_count=1, row_count=25000,
+        archive_bytes=options.scale_count(options.mover_megabytes * 10**6), workload="transaction",
+        connection_count=options.connection_count or 32, rate=options.scale_count(MOVER_RATE),
+        think_time=options.think_seconds,
+    )
+
+
+def get_log_position(account: Account, database: str) -> int:
+    databases = account.get_status()["databases"]
+    return int(next(entry["position"] for entry in databases if entry["name"] == database))
+
+
+def measure_moves(options: Options) -> Figures:
+    """Repeats the standard move, then checks the data, the change log and every copy."""
+    with closing(TenantDb(options.environment, options.copies, server_count=3)) as system:
+        neighbours = options.make_standard_group(
+            system.port, rate=options.scale_count(STANDARD_RATE - MOVER_RATE),
+            connection_count=options.scale_count(1024),
+        )
+        mover = make_mover_group(options, system.port)
+        options.prepare_groups(system, neighbours, mover)
+        account = Account(system.cluster, "mover0", PASSWORD)
+        first_position = get_log_position(account, "mover0_d0")
+        move_command = shlex.join([
+            sys.executable, "-S", str(REPOSITORY / "bench/move_account.py"), account.name,
+            *make_command("--cluster", system.cluster.directory),
+        ])
+        report = options.run_load(
+            neighbours, mover, event_commands=[move_command], event_count=options.move_count,
+            duration=0, timeline_step=0.005 if options.report_path else 0,
+        )
+        if options.report_path:
+            Path(options.report_path).write_text(json.dumps(report))
+        logged = get_log_position(account, "mover0_d0") - first_position
+        acknowledged = report["groups"]["mover"]["databases"]["mover0_d0"]["acknowledged_commits"]
+        assert logged == acknowledged, f"logged_commits={logged} acknowledged={acknowledged}"
+        account.verify()
+        return summarize_moves(report) | {"verified_commits": logged}
+
+
+def summarize_moves(report: Any) -> Figures:
+    mover, neighbours = report["groups"]["mover"], report["groups"]["shop"]
+    moves = [json.loads(event["output"]) for event in report["events"]]
+    copying_moves = [move for move in moves if move["bytes_copied"] > 0]
+    return {
+        "stall_p50_ms": statistics.median(mover["event_stalls_ms"]),
+        "stall_p99_ms": get_quantile(mover["event_stalls_ms"], 0.99),
+        "stall_max_ms": max(mover["event_stalls_ms"]),
+        "no_move_stall_p50_ms": statistics.median(mover["idle_stalls_ms"]),
+        "no_move_stall_p99_ms": get_quantile(mover["idle_stalls_ms"], 0.99),
+        "write_pause_p50_ms": statistics.median(move["write_pause_ms"] for move in moves),
+        "copying_move_count": len(copying_moves),
+        "first_duration_ms": moves[0]["duration_ms"],
+        "duration_p50_ms": statistics.median(move["duration_ms"] for move in copying_moves),
+        "copied_p50_mb": statistics.median(move["bytes_copied"] for move in copying_moves) / 1e6,
+        "neighbour_p99_ms": neighbours["event_latency_ms"]["p99"],
+        "no_move_neighbour_p99_ms": neighbours["latency_ms"]["p99"],
+    }
+
+
+def measure_drain(options: Options) -> Figures:
+    """Drains a standard server that holds 2 GB, under full load."""
+    with closing(TenantDb(options.environment, options.copies, server_count=3)) as system:
+        group = options.make_standard_group(
+            system.port, rate=options.scale_count(STANDARD_RATE), archive_bytes=6_500_000
+        )
+        options.prepare_groups(system, group)
+        report = options.run_load(
+            group, event_commands=[format_event(system.cluster, "drain", "s0")], event_count=1,
+            duration=0, event_interval=3,
+        )
+        clients = report["groups"]["shop"]
+        return {
+            "duration_ms": report["events"][0]["duration_ms"],
+            "stall_max_ms": clients["event_stalls_ms"][0],
+            "p99_ms": clients["event_latency_ms"]["p99"],
+            "no_drain_p99_ms": clients["latency_ms"]["p99"],
+        }

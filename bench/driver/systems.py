@@ -1,0 +1,140 @@
+"""The servers under test, behind one interface."""
+
+import os
+import resource
+import shutil
+import subprocess
+from abc import ABC, abstractmethod
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from driver.cpus import CpuPlan, use_cpus
+from harness import Cluster, MariaDb
+from harness.load import PASSWORD, Group, create_accounts, list_account_names
+from harness.polling import wait_until
+from harness.sql import query_rows
+
+
+@dataclass(frozen=True)
+class Environment:
+    directory: Path
+    cpu_plan: CpuPlan
+    settings: dict[str, Any]
+
+
+class System(ABC):
+    """A server that holds the accounts, with a synchronous standby if it has two copies."""
+
+    port: int
+
+    @abstractmethod
+    def get_pid(self) -> int:
+        pass
+
+    @abstractmethod
+    def create_accounts(self, group: Group) -> None:
+        pass
+
+    @abstractmethod
+    def close(self) -> None:
+        pass
+
+
+class TenantDb(System):
+    """Accounts start on s0. Clients connect to s0, or with `use_gateway` to a separate gateway."""
+
+    def __init__(
+        self, environment: Environment, copies: int, server_count: int = 0,
+        use_gateway: bool = False, etcd_member_count: int = 1,
+    ) -> None:
+        self.cpu_plan = environment.cpu_plan
+        self.cluster = Cluster(
+            environment.directory, server_count=server_count or copies, copies=copies,
+            etcd_member_count=etcd_member_count, gateway_count=int(use_gateway),
+            settings={"threads": self.cpu_plan.cpus_per_server} | environment.settings,
+        )
+        self.cluster.start()
+        for index, member in enumerate([*self.cluster.servers, *self.cluster.gateways]):
+            cpus = ",".join(map(str, self.cpu_plan.get_server_cpus(index)))
+            subprocess.run(
+                ["taskset", "--all-tasks", "--cpu-list", "--pid", cpus, str(member.pid)],
+                check=True, stdout=subprocess.DEVNULL,
+            )
+        self.port = self.cluster.get_member("g0" if use_gateway else "s0").sql_port
+
+    def get_pid(self) -> int:
+        return self.cluster.servers[0].pid
+
+    def create_accounts(self, group: Group) -> None:
+        create_accounts(self.cluster, group)
+
+    def close(self) -> None:
+        self.cluster.close()
+        shutil.rmtree(self.cluster.directory)
+
+
+class TunedMariaDb(System):
+    """MariaDB with a durable row binlog, and with two copies a semi-synchronous replica."""
+
+    def __init__(self, environment: Environment, copies: int) -> None:
+        _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        options = [
+            "--log-bin=binlog", "--binlog-format=ROW", "--sync-binlog=1",
+            "--innodb-flush-log-at-trx-commit=1", "--innodb-flush-method=O_DIRECT",
+            f"--innodb-buffer-pool-size={min(8 << 30, memory_bytes // 4)}",
+            "--innodb-log-file-size=2G", "--innodb-autoinc-lock-mode=2",
+            "--innodb-stats-auto-recalc=OFF", "--performance-schema=OFF",
+            "--max-connections=5000", "--thread-cache-size=1024", "--back-log=4096",
+            f"--open-files-limit={descriptor_limit}", "--table-definition-cache=20000",
+            "--innodb-open-files=12000", "--max-prepared-stmt-count=1000000",
+        ]
+        self.directory = environment.directory
+        self.servers: list[MariaDb] = []
+        for index in range(copies):
+            with use_cpus(environment.cpu_plan.get_server_cpus(index)):
+                server = MariaDb(self.directory / str(index), *options, f"--server-id={index + 1}")
+            self.servers.append(server)
+            # Start-up lowers this setting to fit the descriptor limit, below the table count.
+            self._execute(index, "SET GLOBAL table_open_cache = 200000")
+        self.port = self.servers[0].port
+        if copies == 2:
+            self._start_replication()
+
+    def get_pid(self) -> int:
+        return self.servers[0].pid
+
+    def create_accounts(self, group: Group) -> None:
+        self._execute(0, *(
+            f"GRANT ALL ON `{name}\\_%`.* TO {name}@'%' IDENTIFIED BY '{PASSWORD}'"
+            for name in list_account_names(group)
+        ))
+
+    def close(self) -> None:
+        for server in self.servers:
+            server.close()
+        shutil.rmtree(self.directory)
+
+    def _execute(self, server_index: int, *statements: str) -> list[Any]:
+        with self.servers[server_index].connect() as connection:
+            return [query_rows(connection, statement) for statement in statements][-1]
+
+    def _start_replication(self) -> None:
+        """The replica acknowledges from its relay log, which it does not sync: a weaker promise."""
+        self._execute(
+            0, "RESET MASTER", "SET GLOBAL rpl_semi_sync_master_enabled = ON",
+            "SET GLOBAL rpl_semi_sync_master_wait_point = AFTER_SYNC",
+            "SET GLOBAL rpl_semi_sync_master_timeout = 3600000",
+        )
+        self._execute(
+            1, "SET GLOBAL rpl_semi_sync_slave_enabled = ON",
+            "SET GLOBAL slave_parallel_threads = 16", "SET GLOBAL innodb_flush_log_at_trx_commit = 2",
+            f"CHANGE MASTER TO master_host = '127.0.0.1', master_port = {self.port},"
+            f" master_user = '{MariaDb.user}', master_password = '{MariaDb.password}'",
+            "START SLAVE",
+        )
+        wait_until(
+            lambda: self._execute(0, "SHOW STATUS LIKE 'Rpl_semi_sync_master_clients'")[0][1] == "1",
+            "the replica is semi-synchronous",
+        )

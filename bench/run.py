@@ -1,0 +1,99 @@
+"""Runs benchmarks and prints each figure's median and range. See bench/README.md."""
+
+import argparse
+import json
+import statistics
+import sys
+import tempfile
+from functools import partial
+from pathlib import Path
+from typing import Callable
+
+from driver.comparisons import PREPARATIONS, compare_systems
+from driver.cpus import ALL_CPUS, CpuPlan
+from driver.failures import measure_failover, measure_idle_cost, measure_restart
+from driver.moves import measure_drain, measure_moves
+from driver.options import Figures, Options, Results
+from driver.systems import Environment
+
+# Each run of these starts from a new cluster.
+CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
+    "move": measure_moves,
+    "drain": measure_drain,
+    "restart": measure_restart,
+    "failover-kill": partial(measure_failover, signal_name="KILL"),
+    "failover-pause": partial(measure_failover, signal_name="STOP"),
+    "idle": measure_idle_cost,
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
+    add("benchmarks", nargs="+", choices=[*PREPARATIONS, *CLUSTER_BENCHMARKS])
+    add("--systems", nargs="+", choices=["tenantdb", "mariadb"], default=["tenantdb", "mariadb"],
+        help="the systems to compare")
+    add("--copies", type=int, choices=[1, 2], default=2, help="2 adds a synchronous standby")
+    add("--gateway", action="store_true", help="connect to tenantdb through a separate gateway")
+    add("--cpus", type=int, default=max(1, min(8, len(ALL_CPUS) // 2)), help="CPUs per server")
+    add("--repeats", type=int, default=3, help="runs per system")
+    add("--seconds", type=float, default=30, help="duration of each run")
+    add("--scale", type=float, default=1, help="factor for account counts, sizes and rates")
+    add("--connections", type=int, default=0, help="0 selects the benchmark's own count")
+    add("--moves", type=int, default=200, help="moves per run")
+    add("--think-seconds", type=float, default=0, help="pause in the mover's transactions")
+    add("--mover-megabytes", type=int, default=300, help="size of the moving account")
+    add("--set", action="append", default=[], metavar="NAME=JSON", help="a tenantdb setting")
+    add("--directory", type=Path, default=Path("/var/tmp"), help="where to keep the data")
+    add("--report", default="", metavar="PATH", help="save the full report of the last move run")
+    add("--json", action="store_true", help="print every run's figures as JSON")
+    return parser.parse_args()
+
+
+def run_benchmark(name: str, options: Options) -> Results:
+    if name in PREPARATIONS:
+        return compare_systems(PREPARATIONS[name], options)
+    return {"tenantdb": [CLUSTER_BENCHMARKS[name](options) for _ in range(options.repeat_count)]}
+
+
+def format_number(value: float) -> str:
+    return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def print_results(benchmark: str, results: Results) -> None:
+    for system, runs in results.items():
+        for figure in runs[0]:
+            values = [run[figure] for run in runs]
+            spread = f" ({format_number(min(values))}-{format_number(max(values))})"
+            print(
+                f"{benchmark} {system} {figure} {format_number(statistics.median(values))}"
+                + (spread if len(runs) > 1 else "")
+            )
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    settings = {
+        name: json.loads(value) for name, value in (entry.split("=", 1) for entry in arguments.set)
+    }
+    for benchmark in arguments.benchmarks:
+        with tempfile.TemporaryDirectory(prefix="tenantdb-", dir=arguments.directory) as directory:
+            results = run_benchmark(benchmark, Options(
+                environment=Environment(Path(directory) / "data", CpuPlan(arguments.cpus), settings),
+                systems=arguments.systems, copies=arguments.copies, use_gateway=arguments.gateway,
+                repeat_count=arguments.repeats, seconds=arguments.seconds, scale=arguments.scale,
+                connection_count=arguments.connections, move_count=arguments.moves,
+                think_seconds=arguments.think_seconds, mover_megabytes=arguments.mover_megabytes,
+                report_path=arguments.report,
+            ))
+        if arguments.json:
+            print(json.dumps({"benchmark": benchmark, "results": results}))
+        else:
+            print_results(benchmark, results)
+        sys.stdout.flush()
+
+
+if __name__ == "__main__":
+    main()
