@@ -80,8 +80,9 @@ def main() -> None:
     }
     for benchmark in arguments.benchmarks:
         with tempfile.TemporaryDirectory(prefix="tenantdb-", dir=arguments.directory) as directory:
+            environment = Environment(Path(directory) / "data", CpuPlan(arguments.cpus), settings)
             results = run_benchmark(benchmark, Options(
-                environment=Environment(Path(directory) / "data", CpuPlan(arguments.cpus), settings),
+                environment=environment,
                 systems=arguments.systems, copies=arguments.copies, use_gateway=arguments.gateway,
                 repeat_count=arguments.repeats, seconds=arguments.seconds, scale=arguments.scale,
                 connection_count=arguments.connections, move_count=arguments.moves,

@@ -39,7 +39,7 @@ def compare_systems(prepare: Preparation, options: Options) -> Results:
             for name, measure in measurements.items():
                 time.sleep(SETTLE_SECONDS)
                 results[name].append(measure())
-        return results
+    return results
 
 
 def prepare_load(options: Options, system: System, **fields: Any) -> Callable[[], Figures]:

@@ -129,12 +129,11 @@ class TunedMariaDb(System):
         )
         self._execute(
             1, "SET GLOBAL rpl_semi_sync_slave_enabled = ON",
-            "SET GLOBAL slave_parallel_threads = 16", "SET GLOBAL innodb_flush_log_at_trx_commit = 2",
+            "SET GLOBAL slave_parallel_threads = 16",
+            "SET GLOBAL innodb_flush_log_at_trx_commit = 2",
             f"CHANGE MASTER TO master_host = '127.0.0.1', master_port = {self.port},"
             f" master_user = '{MariaDb.user}', master_password = '{MariaDb.password}'",
             "START SLAVE",
         )
-        wait_until(
-            lambda: self._execute(0, "SHOW STATUS LIKE 'Rpl_semi_sync_master_clients'")[0][1] == "1",
-            "the replica is semi-synchronous",
-        )
+        query = "SHOW STATUS LIKE 'Rpl_semi_sync_master_clients'"
+        wait_until(lambda: int(self._execute(0, query)[0][1]), "the replica is semi-synchronous")

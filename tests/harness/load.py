@@ -58,6 +58,5 @@ def run_generator(command: str, scenario: dict[str, Any]) -> str:
         name: {key: group[key] for key in ("wrong_answer_count", "mismatches", "errors")}
         for name, group in report["groups"].items()
     }
-    raise LoadError(
-        f"exit_code={result.returncode} {result.stderr} {details} last_event={report['events'][-1:]}"
-    )
+    last_event = report["events"][-1:]
+    raise LoadError(f"exit_code={result.returncode} {result.stderr} {details} {last_event=}")
