@@ -1,0 +1,207 @@
+#include "changelog/log_readers.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/coding.h"
+
+namespace tenantdb::changelog {
+namespace {
+
+constexpr std::size_t kMaxReadBytes = std::size_t{512} << 10;
+// A merged reader divides this among its databases.
+constexpr std::size_t kMergeBufferBytes = std::size_t{8} << 20;
+
+// Steps through one database's log, published or not.
+class LogCursor {
+ public:
+  LogCursor(const LogSet& logs, DatabaseId database, LogOffset offset, std::size_t read_bytes)
+      : logs_(logs), database_(database), read_bytes_(read_bytes), buffer_offset_(offset) {}
+
+  // nullopt at the log's end. Valid until the next read_next().
+  const std::optional<Record>& get_record() const { return record_; }
+
+  Result<void> read_next() {
+    record_.reset();
+    TDB_TRY(fill_buffer(kRecordHeaderBytes));
+    if (get_unread_bytes().empty()) {
+      return {};
+    }
+    const auto header = ByteReader(get_unread_bytes()).read_fixed<RecordHeader>();
+    TDB_TRY(fill_buffer(std::min<std::size_t>(header.size, kMaxRecordBytes)));
+
+    std::string_view input = get_unread_bytes();
+    const Result<Record> record = parse_record(input);
+    if (!record.ok()) {
+      return make_damage_error(record.error().message);
+    }
+    if (!follows_previous(header)) {
+      return make_damage_error(fmt::format("unexpected record: database_id={} position={}",
+                                           to_number(header.database), to_number(header.position)));
+    }
+    consumed_bytes_ += header.size;
+    previous_ = header;
+    record_ = *record;
+    return {};
+  }
+
+ private:
+  std::string_view get_unread_bytes() const {
+    return std::string_view(buffer_).substr(consumed_bytes_);
+  }
+
+  // Reads until `byte_count` bytes are unread or the log ends.
+  Result<void> fill_buffer(std::size_t byte_count) {
+    while (get_unread_bytes().size() < byte_count) {
+      buffer_.erase(0, consumed_bytes_);
+      buffer_offset_ += std::exchange(consumed_bytes_, 0);
+      const std::size_t old_size = buffer_.size();
+      TDB_TRY(logs_.read_bytes(database_, buffer_offset_ + old_size,
+                               std::max(read_bytes_, byte_count - old_size), buffer_));
+      if (buffer_.size() == old_size) {
+        break;
+      }
+    }
+    return {};
+  }
+
+  bool follows_previous(const RecordHeader& header) const {
+    if (!previous_.has_value() || header.database != database_) {
+      return header.database == database_;
+    }
+    const bool is_same_commit = header.sequence == previous_->sequence;
+    return header.get_index() > previous_->get_index() &&
+           header.position ==
+               (is_same_commit ? previous_->position : get_successor(previous_->position));
+  }
+
+  Error make_damage_error(std::string_view reason) const {
+    return make_error(ErrorCode::kCorruption, "a change log is damaged: {}: {}",
+                      logs_.describe_location(database_, buffer_offset_ + consumed_bytes_), reason);
+  }
+
+  const LogSet& logs_;
+  const DatabaseId database_;
+  const std::size_t read_bytes_;
+  LogOffset buffer_offset_;
+  std::string buffer_;
+  std::size_t consumed_bytes_ = 0;
+  std::optional<Record> record_;
+  std::optional<RecordHeader> previous_;
+};
+
+class DatabaseReader final : public Reader {
+ public:
+  DatabaseReader(std::shared_ptr<const LogSet> logs, DatabaseId database, LogOffset offset,
+                 LogPosition first)
+      : logs_(std::move(logs)), cursor_(*logs_, database, offset, kMaxReadBytes), first_(first) {}
+
+  Result<std::optional<Record>> read_next() override {
+    // Read before the log's end is, so that all parts of a published commit are found.
+    const Sequence published = logs_->get_published_sequence();
+    while (!is_record_pending_) {
+      TDB_TRY(cursor_.read_next());
+      if (!cursor_.get_record().has_value()) {
+        return std::nullopt;
+      }
+      is_record_pending_ = cursor_.get_record()->header.position >= first_;
+    }
+    if (cursor_.get_record()->header.sequence > published) {
+      return std::nullopt;
+    }
+    is_record_pending_ = false;
+    return cursor_.get_record();
+  }
+
+ private:
+  const std::shared_ptr<const LogSet> logs_;
+  LogCursor cursor_;
+  const LogPosition first_;
+  bool is_record_pending_ = false;  // The cursor's record has not been returned yet.
+};
+
+// Merges in rounds, each through the commit that was published when it began.
+class MergedReader final : public Reader {
+ public:
+  MergedReader(std::shared_ptr<const LogSet> logs, Sequence after)
+      : logs_(std::move(logs)), next_index_(RecordIndex::get_first_after(after)) {}
+
+  Result<std::optional<Record>> read_next() override {
+    Result<std::optional<Record>> record = merge_next();
+    if (!record.ok()) {
+      round_end_ = Sequence{0};  // The next call seeks again.
+    }
+    return record;
+  }
+
+ private:
+  static bool is_later(const std::unique_ptr<LogCursor>& left,
+                       const std::unique_ptr<LogCursor>& right) {
+    return left->get_record()->header.get_index() > right->get_record()->header.get_index();
+  }
+
+  Result<std::optional<Record>> merge_next() {
+    if (next_index_.sequence <= round_end_) {
+      std::ranges::pop_heap(heap_, is_later);
+      TDB_TRY(advance_last_cursor());
+    } else if (next_index_.sequence <= logs_->get_published_sequence()) {
+      TDB_TRY(begin_round());
+    } else {
+      return std::nullopt;
+    }
+    if (heap_.empty() || heap_.front()->get_record()->header.get_index() != next_index_) {
+      return make_error(ErrorCode::kCorruption,
+                        "the change logs lack a record: sequence={} part={}",
+                        to_number(next_index_.sequence), next_index_.part);
+    }
+    next_index_ = heap_.front()->get_record()->header.get_next_index();
+    return heap_.front()->get_record();
+  }
+
+  Result<void> begin_round() {
+    round_end_ = logs_->get_published_sequence();
+    TDB_ASSIGN(const auto offsets,
+               logs_->seek_after(Sequence{to_number(next_index_.sequence) - 1}));
+    const std::size_t read_bytes =
+        std::clamp(kMergeBufferBytes / (offsets.size() + 1), kBlockBytes, kMaxReadBytes);
+    heap_.clear();
+    for (const auto& [database, offset] : offsets) {
+      heap_.push_back(std::make_unique<LogCursor>(*logs_, database, offset, read_bytes));
+      TDB_TRY(advance_last_cursor());
+    }
+    return {};
+  }
+
+  // Moves the cursor at the back to its first record not yet returned, and restores the heap.
+  Result<void> advance_last_cursor() {
+    LogCursor& cursor = *heap_.back();
+    do {
+      TDB_TRY(cursor.read_next());
+    } while (cursor.get_record() && cursor.get_record()->header.get_index() < next_index_);
+    if (cursor.get_record().has_value()) {
+      std::ranges::push_heap(heap_, is_later);
+    } else {
+      heap_.pop_back();
+    }
+    return {};
+  }
+
+  const std::shared_ptr<const LogSet> logs_;
+  RecordIndex next_index_;
+  Sequence round_end_{};
+  std::vector<std::unique_ptr<LogCursor>> heap_;  // Its front holds the last record returned.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Reader>> open_database_reader(std::shared_ptr<const LogSet> logs,
+                                                     DatabaseId database, LogPosition first) {
+  TDB_ASSIGN(const LogOffset offset, logs->seek_position(database, first));
+  return std::make_unique<DatabaseReader>(std::move(logs), database, offset, first);
+}
+
+std::unique_ptr<Reader> open_merged_reader(std::shared_ptr<const LogSet> logs, Sequence after) {
+  return std::make_unique<MergedReader>(std::move(logs), after);
+}
+
+}  // namespace tenantdb::changelog

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "changelog/log_set.h"
+#include "changelog/reader.h"
+
+// Readers check every record's hash and order, and see published commits only.
+namespace tenantdb::changelog {
+
+Result<std::unique_ptr<Reader>> open_database_reader(std::shared_ptr<const LogSet> logs,
+                                                     DatabaseId database, LogPosition first);
+// All databases' records in the account's order, from the commit after `after`.
+std::unique_ptr<Reader> open_merged_reader(std::shared_ptr<const LogSet> logs, Sequence after);
+
+}  // namespace tenantdb::changelog

@@ -1,0 +1,379 @@
+#include "changelog/log_set.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace tenantdb::changelog {
+namespace {
+
+// Bounds the dirty pages that a WAL sync can find queued ahead of it on the device.
+constexpr std::uint64_t kWriteBackBytes = std::uint64_t{1} << 20;
+// This many files are written before any of them is synced, so that they share a journal commit.
+constexpr std::size_t kMaxOpenFiles = 32;
+
+std::string get_segment_name(DatabaseId database, const Segment& segment) {
+  return fmt::format("{}-{}.log", to_number(database), to_number(segment.first_position));
+}
+
+Result<void> write_blocks(File& file, const LogFlush::Write& write) {
+  std::uint64_t dirty_offset = write.blocks.front().offset - write.segment.offset;
+  for (const Block& block : write.blocks) {
+    const std::uint64_t offset = block.offset - write.segment.offset;
+    const std::uint64_t end = offset + block.bytes->size();
+    TDB_TRY(file.write_at(offset, *block.bytes));
+    if (end - dirty_offset >= kWriteBackBytes || end == write.segment.size) {
+      TDB_TRY(file.write_back(dirty_offset, end - dirty_offset));
+      dirty_offset = end;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LogSet>> LogSet::open(Runtime& runtime, FileSystem& file_system,
+                                             std::string directory, SegmentLimits limits,
+                                             std::string_view manifest) {
+  auto logs = std::make_unique<LogSet>(runtime, file_system, std::move(directory), limits);
+  if (!manifest.empty()) {
+    TDB_TRY(logs->decode_manifest(manifest));
+    TDB_TRY(runtime.run_blocking([&] { return logs->reconcile_files(); }));
+  }
+  return logs;
+}
+
+LogSet::LogSet(Runtime& runtime, FileSystem& file_system, std::string directory,
+               SegmentLimits limits)
+    : runtime_(runtime),
+      file_system_(file_system),
+      directory_(std::move(directory)),
+      limits_(limits) {}
+
+Result<void> LogSet::decode_manifest(std::string_view manifest) {
+  ByteReader reader(manifest);
+  removed_sequence_ = Sequence{reader.read_varint()};
+  while (!reader.empty()) {
+    const auto database = static_cast<DatabaseId>(reader.read_varint());
+    logs_[database] = DatabaseLog::decode(reader);
+  }
+  if (!reader.ok()) {
+    return make_error(ErrorCode::kCorruption, "malformed change log manifest: directory={}",
+                      directory_);
+  }
+  return {};
+}
+
+Result<void> LogSet::reconcile_files() {
+  absl::flat_hash_set<std::string> expected_names;
+  for (const SegmentFile& file : list_files()) {
+    const std::string path = directory_ + "/" + file.name;
+    const Result<FileStatus> status = file_system_.get_status(path);
+    if (!status.has_error(ErrorCode::kNotFound)) {
+      TDB_TRY(status);
+    }
+    if (const std::uint64_t size = status.ok() ? status->size : 0; size < file.size) {
+      return make_error(ErrorCode::kCorruption,
+                        "a change log segment is missing or truncated: path={} size={} "
+                        "expected_size={}",
+                        path, size, file.size);
+    }
+    expected_names.insert(file.name);
+  }
+  const Result<std::vector<std::string>> names = file_system_.list_directory(directory_);
+  if (names.has_error(ErrorCode::kNotFound)) {
+    return {};
+  }
+  TDB_TRY(names);
+  for (const std::string& name : *names) {
+    if (!expected_names.contains(name)) {
+      TDB_PROBE("changelog.unlisted_segment_removed");
+      TDB_TRY(file_system_.remove_path(directory_ + "/" + name));
+    }
+  }
+  return {};
+}
+
+std::string LogSet::get_path(DatabaseId database, const Segment& segment) const {
+  return directory_ + "/" + get_segment_name(database, segment);
+}
+
+void LogSet::append(std::string_view records) {
+  const std::lock_guard guard(mutex_);
+  std::uint64_t byte_count = 0;
+  while (!records.empty()) {
+    const Record record = take_record(records);
+    DatabaseLog& log = logs_[record.header.database];
+    if (record.header.get_index() > log.get_last_index()) {
+      log.append(record, limits_);
+      byte_count += record.bytes.size();
+    }
+  }
+  unsynced_bytes_ += byte_count;
+}
+
+std::uint64_t LogSet::get_total_bytes() const {
+  return get_bytes_after(Sequence{0});
+}
+
+std::uint64_t LogSet::get_bytes_after(Sequence sequence) const {
+  const std::lock_guard guard(mutex_);
+  std::uint64_t byte_count = 0;
+  for (const auto& [database, log] : logs_) {
+    const std::vector<Segment>& segments = log.get_segments();
+    const auto first = std::ranges::upper_bound(segments, sequence, {}, &Segment::last_sequence);
+    byte_count += first == segments.end() ? 0 : log.get_end() - first->offset;
+  }
+  return byte_count;
+}
+
+WallTime LogSet::get_oldest_time() const {
+  const std::lock_guard guard(mutex_);
+  WallTime oldest_time = WallTime::max();
+  for (const auto& [database, log] : logs_) {
+    if (!log.get_segments().empty()) {
+      oldest_time = std::min(oldest_time, log.get_segments().front().last_time);
+    }
+  }
+  return oldest_time;
+}
+
+LogExtent LogSet::get_extent(DatabaseId database) const {
+  const std::lock_guard guard(mutex_);
+  const auto entry = logs_.find(database);
+  if (entry == logs_.end()) {
+    return {};
+  }
+  const DatabaseLog& log = entry->second;
+  return {log.get_oldest_position(), log.get_end() - log.get_start()};
+}
+
+std::vector<SegmentFile> LogSet::list_files() const {
+  const std::lock_guard guard(mutex_);
+  std::vector<SegmentFile> files;
+  for (const auto& [database, log] : logs_) {
+    const LogOffset synced_end = log.get_synced_end();
+    for (const Segment& segment : log.get_segments()) {
+      if (segment.offset < synced_end) {
+        files.push_back({get_segment_name(database, segment),
+                         std::min(segment.get_end(), synced_end) - segment.offset});
+      }
+    }
+  }
+  return files;
+}
+
+Sequence LogSet::get_removed_sequence() const {
+  const std::lock_guard guard(mutex_);
+  return removed_sequence_;
+}
+
+bool LogSet::apply_retention(const RetentionPolicy& policy) {
+  const Sequence last_removable = std::min(policy.pinned_after, get_published_sequence());
+  const auto is_removable = [&](const Segment& segment) {
+    return segment.last_sequence <= last_removable;
+  };
+  const std::size_t expired_count = expired_paths_.size();
+  const std::lock_guard guard(mutex_);
+
+  std::uint64_t total_bytes = 0;
+  std::vector<std::pair<Sequence, DatabaseId>> candidates;
+  for (auto& [database, log] : logs_) {
+    const std::vector<Segment>& segments = log.get_segments();
+    while (!segments.empty() && is_removable(segments.front()) &&
+           (log.get_end() - log.get_start() > policy.max_database_bytes ||
+            segments.front().last_time < policy.oldest_time)) {
+      expire_first_segment(database, log);
+    }
+    total_bytes += log.get_end() - log.get_start();
+    for (std::size_t index = 0; index < segments.size() && is_removable(segments[index]); ++index) {
+      candidates.emplace_back(segments[index].last_sequence, database);
+    }
+  }
+  std::ranges::sort(candidates);
+  for (auto candidate = candidates.begin();
+       candidate != candidates.end() && total_bytes > policy.max_total_bytes; ++candidate) {
+    DatabaseLog& log = logs_[candidate->second];
+    total_bytes -= log.get_segments().front().size;
+    expire_first_segment(candidate->second, log);
+  }
+  count_unsynced_bytes();
+  return expired_paths_.size() > expired_count;
+}
+
+void LogSet::expire_first_segment(DatabaseId database, DatabaseLog& log) {
+  TDB_PROBE("changelog.segment_expired");
+  const Segment& segment = log.get_segments().front();
+  removed_sequence_ = std::max(removed_sequence_, segment.last_sequence);
+  expired_paths_.push_back(get_path(database, segment));
+  log.remove_first_segment();
+}
+
+void LogSet::count_unsynced_bytes() {
+  std::uint64_t byte_count = 0;
+  for (const auto& [database, log] : logs_) {
+    byte_count += log.get_end() - log.get_synced_end();
+  }
+  unsynced_bytes_ = byte_count;
+}
+
+LogFlush LogSet::begin_flush() {
+  const std::lock_guard guard(mutex_);
+  LogFlush flush;
+  append_varint(flush.manifest, to_number(removed_sequence_));
+  for (auto& [database, log] : logs_) {
+    append_varint(flush.manifest, to_number(database));
+    log.encode(flush.manifest);
+    LogOffset segment_end = 0;
+    for (const Block& block : log.freeze_blocks()) {
+      if (block.offset >= segment_end) {
+        flush.writes.push_back({database, log.find_segment(block.offset), {}});
+        segment_end = flush.writes.back().segment.get_end();
+      }
+      flush.writes.back().blocks.push_back(block);
+    }
+  }
+  return flush;
+}
+
+Result<void> LogSet::write_flush(const LogFlush& flush) {
+  if (flush.writes.empty()) {
+    return {};
+  }
+  TDB_TRY(runtime_.run_blocking([&] { return write_segments(flush); }));
+  const std::lock_guard guard(mutex_);
+  for (const LogFlush::Write& write : flush.writes) {
+    logs_[write.database].mark_synced(write.segment.get_end());
+  }
+  count_unsynced_bytes();
+  return {};
+}
+
+Result<void> LogSet::write_segments(const LogFlush& flush) {
+  const bool creates_file = std::ranges::any_of(flush.writes, [](const LogFlush::Write& write) {
+    return write.blocks.front().offset == write.segment.offset;
+  });
+  if (creates_file) {
+    TDB_TRY(file_system_.create_directory(directory_));
+  }
+  std::vector<std::unique_ptr<File>> files;
+  for (const LogFlush::Write& write : flush.writes) {
+    TDB_ASSIGN(files.emplace_back(), file_system_.open_file(get_path(write.database, write.segment),
+                                                            {.mode = OpenMode::kOpenOrCreate}));
+    TDB_TRY(write_blocks(*files.back(), write));
+    if (files.size() == kMaxOpenFiles || &write == &flush.writes.back()) {
+      for (const std::unique_ptr<File>& file : files) {
+        TDB_TRY(file->sync());
+      }
+      files.clear();
+    }
+  }
+  if (creates_file) {
+    TDB_TRY(file_system_.sync_directory(directory_));
+    TDB_TRY(file_system_.sync_directory(get_parent_path(directory_)));
+  }
+  return {};
+}
+
+Result<void> LogSet::remove_expired_files() {
+  if (expired_paths_.empty()) {
+    return {};
+  }
+  return runtime_.run_blocking([&]() -> Result<void> {
+    for (; !expired_paths_.empty(); expired_paths_.pop_back()) {
+      TDB_TRY(remove_tree(file_system_, expired_paths_.back()));
+    }
+    return {};
+  });
+}
+
+Error LogSet::make_removed_error(DatabaseId database, const DatabaseLog& log) const {
+  return make_error(ErrorCode::kNotFound,
+                    "retention has removed the change log position: database_id={} "
+                    "oldest_position={}",
+                    to_number(database), to_number(log.get_oldest_position()));
+}
+
+Result<LogOffset> LogSet::seek_position(DatabaseId database, LogPosition position) const {
+  const std::lock_guard guard(mutex_);
+  const auto entry = logs_.find(database);
+  if (entry == logs_.end()) {
+    return LogOffset{0};
+  }
+  if (std::max(position, LogPosition{1}) < entry->second.get_oldest_position()) {
+    return make_removed_error(database, entry->second);
+  }
+  return entry->second.seek_position(position);
+}
+
+Result<std::vector<std::pair<DatabaseId, LogOffset>>> LogSet::seek_after(Sequence sequence) const {
+  const std::lock_guard guard(mutex_);
+  if (sequence < removed_sequence_) {
+    return make_error(ErrorCode::kNotFound,
+                      "retention has removed the commit: sequence={} oldest_sequence={}",
+                      to_number(sequence) + 1, to_number(removed_sequence_) + 1);
+  }
+  std::vector<std::pair<DatabaseId, LogOffset>> offsets;
+  for (const auto& [database, log] : logs_) {
+    if (log.get_last_index().sequence > sequence) {
+      offsets.emplace_back(database, log.seek_sequence(get_successor(sequence)));
+    }
+  }
+  return offsets;
+}
+
+Result<void> LogSet::read_bytes(DatabaseId database, LogOffset offset, std::size_t max_bytes,
+                                std::string& output) const {
+  std::unique_lock lock(mutex_);
+  const auto entry = logs_.find(database);
+  if (entry == logs_.end() || offset >= entry->second.get_end()) {
+    return {};
+  }
+  const DatabaseLog& log = entry->second;
+  if (offset < log.get_start()) {
+    return make_removed_error(database, log);
+  }
+  if (offset >= log.get_synced_end()) {
+    output.append(log.get_unsynced_bytes(offset).substr(0, max_bytes));
+    return {};
+  }
+  const Segment segment = log.find_segment(offset);
+  const std::size_t byte_count =
+      std::min<std::size_t>(max_bytes, std::min(segment.get_end(), log.get_synced_end()) - offset);
+  lock.unlock();
+
+  const std::size_t old_size = output.size();
+  const Result<std::size_t> result = runtime_.run_blocking([&]() -> Result<std::size_t> {
+    TDB_ASSIGN(auto file, file_system_.open_file(get_path(database, segment), {}));
+    output.resize(old_size + byte_count);
+    return file->read_at(offset - segment.offset, std::span(output).subspan(old_size));
+  });
+  if (result.ok() && *result == byte_count) {
+    return {};
+  }
+  output.resize(old_size);
+  if (!result.ok() && !result.has_error(ErrorCode::kNotFound)) {
+    return result.error();
+  }
+  lock.lock();
+  if (const DatabaseLog& current_log = logs_.at(database); offset < current_log.get_start()) {
+    return make_removed_error(database, current_log);
+  }
+  return make_error(ErrorCode::kCorruption,
+                    "a change log segment is missing or truncated: path={} offset={}",
+                    get_path(database, segment), offset - segment.offset);
+}
+
+std::string LogSet::describe_location(DatabaseId database, LogOffset offset) const {
+  const std::lock_guard guard(mutex_);
+  const DatabaseLog& log = logs_.at(database);
+  if (offset < log.get_start() || offset >= log.get_end()) {
+    return fmt::format("directory={} database_id={}", directory_, to_number(database));
+  }
+  const Segment& segment = log.find_segment(offset);
+  return fmt::format("path={} offset={}", get_path(database, segment), offset - segment.offset);
+}
+
+}  // namespace tenantdb::changelog

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <atomic>
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/result.h"
+#include "base/runtime.h"
+#include "base/sync.h"
+#include "changelog/database_log.h"
+#include "changelog/record.h"
+
+namespace tenantdb::changelog {
+
+// Whole segments are removed, oldest first, while any limit is exceeded.
+struct RetentionPolicy {
+  std::uint64_t max_database_bytes = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t max_total_bytes = std::numeric_limits<std::uint64_t>::max();
+  WallTime oldest_time = WallTime::min();
+  // The commits after this one stay, whatever the limits.
+  Sequence pinned_after{};
+};
+
+struct LogExtent {
+  LogPosition oldest_position{1};
+  std::uint64_t byte_count = 0;
+};
+
+struct SegmentFile {
+  std::string name;
+  std::uint64_t size = 0;
+};
+
+// The logs' contents at one moment, to be made durable.
+struct LogFlush {
+  struct Write {
+    DatabaseId database{};
+    Segment segment;
+    std::vector<Block> blocks;
+  };
+
+  // Opens the logs in this state, once LogSet::write_flush() has succeeded.
+  std::string manifest;
+  std::vector<Write> writes;
+};
+
+// The change logs of one account, in one directory. Appends only touch memory. Records are kept
+// there until a flush has synced them, so a failed write or sync is repeated from memory, and no
+// file stays open. Thread-safe; one task at a time may run the retention and flush functions.
+class LogSet {
+ public:
+  // `manifest` is empty for new logs. Bytes and files that it does not name were written after it:
+  // they are ignored or removed, and the caller appends their records again. A file that is shorter
+  // than it says is kCorruption. Suspends.
+  static Result<std::unique_ptr<LogSet>> open(Runtime& runtime, FileSystem& file_system,
+                                              std::string directory, SegmentLimits limits,
+                                              std::string_view manifest);
+  LogSet(Runtime& runtime, FileSystem& file_system, std::string directory, SegmentLimits limits);
+
+  // Skips the records that the logs already hold. Requires: they are checked and committed.
+  void append(std::string_view records);
+  // Lets readers see the commits through `sequence`.
+  void publish(Sequence sequence) { published_.store(sequence, std::memory_order_release); }
+  Sequence get_published_sequence() const { return published_.load(std::memory_order_acquire); }
+
+  std::uint64_t get_unsynced_bytes() const { return unsynced_bytes_; }
+  std::uint64_t get_total_bytes() const;
+  // The size of the segments that hold commits after `sequence`.
+  std::uint64_t get_bytes_after(Sequence sequence) const;
+  // When the first segment to expire was last written; WallTime::max() if there is none.
+  WallTime get_oldest_time() const;
+  LogExtent get_extent(DatabaseId database) const;
+  std::vector<SegmentFile> list_files() const;
+  // Every commit after this one is retained in full.
+  Sequence get_removed_sequence() const;
+
+  // Returns whether it has removed a segment. The files stay until remove_expired_files().
+  bool apply_retention(const RetentionPolicy& policy);
+  LogFlush begin_flush();
+  // Suspends. After an error, the next flush writes the same records again.
+  Result<void> write_flush(const LogFlush& flush);
+  // Requires: a manifest from after the last apply_retention() is durable. Suspends.
+  Result<void> remove_expired_files();
+
+  // For readers.
+
+  Result<LogOffset> seek_position(DatabaseId database, LogPosition position) const;
+  // Where each database's commits after `sequence` are, for the databases that have any.
+  Result<std::vector<std::pair<DatabaseId, LogOffset>>> seek_after(Sequence sequence) const;
+  // Appends from 1 to `max_bytes` bytes to `output`, or none at the log's end. Suspends.
+  Result<void> read_bytes(DatabaseId database, LogOffset offset, std::size_t max_bytes,
+                          std::string& output) const;
+  // "path=... offset=...", for error messages.
+  std::string describe_location(DatabaseId database, LogOffset offset) const;
+
+ private:
+  std::string get_path(DatabaseId database, const Segment& segment) const;
+  Result<void> decode_manifest(std::string_view manifest);
+  Result<void> reconcile_files();
+  Result<void> write_segments(const LogFlush& flush);
+  void expire_first_segment(DatabaseId database, DatabaseLog& log);
+  void count_unsynced_bytes();
+  Error make_removed_error(DatabaseId database, const DatabaseLog& log) const;
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  const std::string directory_;
+  const SegmentLimits limits_;
+  std::atomic<Sequence> published_{};
+  std::atomic<std::uint64_t> unsynced_bytes_ = 0;
+  std::vector<std::string> expired_paths_;  // Used by the flushing task only.
+
+  mutable Mutex mutex_;
+  // Guarded by `mutex_`.
+  absl::btree_map<DatabaseId, DatabaseLog> logs_;
+  Sequence removed_sequence_{};
+};
+
+}  // namespace tenantdb::changelog
