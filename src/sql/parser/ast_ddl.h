@@ -179,7 +179,6 @@ struct CreateView : NodeOf<Statement, StatementKind::kCreateView> {
   bool has_invoker_rights = false;
   List<std::string_view> column_names;
   const Query* query = nullptr;
-  std::string_view query_text;
 };
 
 struct MaintainTable : NodeOf<Statement, StatementKind::kMaintainTable> {

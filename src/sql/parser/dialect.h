@@ -2,15 +2,18 @@
 
 #include <cstdint>
 
+#include "sql/types/charset.h"
+
 namespace tenantdb::sql {
 
-// The bits of sql_mode that change how text is parsed.
+// The bits of sql_mode that change how text is parsed, and the character set of the text.
 struct Dialect {
   bool ansi_quotes = false;
   bool no_backslash_escapes = false;
   bool pipes_as_concat = false;
   bool high_not_precedence = false;
   bool real_as_float = false;
+  Charset charset = Charset::kUtf8mb4;
 };
 
 // Executable comments for later versions are skipped.

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <memory_resource>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "sql/parser/ast_expression.h"
 #include "sql/parser/dialect.h"
+#include "sql/types/arena.h"
 
 namespace tenantdb::sql {
 
@@ -32,7 +32,7 @@ struct NormalizedStatement {
 // Scans the first statement of `text` without parsing it, reusing the buffers of `output`. Returns
 // false if the statement is not worth a cache lookup: it is too long, is malformed, or is not a
 // SELECT, INSERT, REPLACE, UPDATE or DELETE. Unescaped strings are allocated from `arena`.
-bool normalize_statement(std::string_view text, Dialect dialect, std::pmr::memory_resource& arena,
+bool normalize_statement(std::string_view text, Dialect dialect, Arena& arena,
                          NormalizedStatement& output);
 
 }  // namespace tenantdb::sql

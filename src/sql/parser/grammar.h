@@ -1,0 +1,150 @@
+#pragma once
+
+#include <optional>
+
+#include "sql/parser/ast.h"
+#include "sql/parser/token_stream.h"
+
+// The productions that the parser's files share. A statement's production starts after the
+// keywords that select it, unless its comment says otherwise.
+namespace tenantdb::sql::grammar {
+
+// Binding strength, from the loosest.
+enum class Precedence : std::uint8_t {
+  kOr,
+  kXor,
+  kAnd,
+  kNot,
+  kComparison,
+  kBetween,
+  kPredicate,
+  kBitOr,
+  kBitAnd,
+  kShift,
+  kAdditive,
+  kMultiplicative,
+  kBitXor,
+  kConcatenation,
+  kUnary,
+  kPrimary,
+};
+
+inline Precedence get_next_tighter(Precedence precedence) {
+  return static_cast<Precedence>(static_cast<int>(precedence) + 1);
+}
+
+// operators.cpp
+// Of the binary operator whose ast::Call has this name.
+std::optional<Precedence> find_operator_precedence(std::string_view name);
+const ast::Expression* parse_expression(TokenStream& tokens);
+// Stops before an operator that binds more loosely than `minimum`.
+const ast::Expression* parse_operand(TokenStream& tokens, Precedence minimum);
+// Sets the node's text, and its height to one more than anything parsed in the current Level.
+const ast::Expression* finish_expression(TokenStream& tokens, ast::Expression& node,
+                                         const char* start);
+const ast::Expression* make_call(TokenStream& tokens, const char* start, std::string_view name,
+                                 std::initializer_list<const ast::Expression*> arguments);
+
+// primaries.cpp
+const ast::Expression* parse_primary(TokenStream& tokens);
+// Returns null, having consumed nothing, if no literal is next.
+const ast::Expression* try_parse_literal(TokenStream& tokens);
+const ast::Expression* make_literal(TokenStream& tokens, const char* start, ast::LiteralType type,
+                                    std::string_view value);
+const ast::Column* parse_column(TokenStream& tokens);
+const ast::Expression* parse_value_or_default(TokenStream& tokens);
+// After "@@".
+const ast::SystemVariable* parse_system_variable(TokenStream& tokens, const char* start);
+// Between parentheses, which it does not consume: a subquery or a list of expressions. Sets either
+// `query` or `expressions`.
+struct ParenthesizedContents {
+  const ast::Query* query = nullptr;
+  ast::ExpressionList expressions;
+};
+ParenthesizedContents parse_parenthesized_contents(TokenStream& tokens);
+
+// functions.cpp
+// Returns null, having consumed nothing, if the next word does not start a call.
+const ast::Expression* try_parse_function(TokenStream& tokens);
+const ast::Expression* parse_interval_unit(TokenStream& tokens);
+const ast::Window* parse_window(TokenStream& tokens);
+
+// data_types.cpp
+ast::DataType parse_column_type(TokenStream& tokens);
+ast::DataType parse_cast_type(TokenStream& tokens);
+bool accept_character_set_keyword(TokenStream& tokens);
+
+// queries.cpp
+bool is_at_query(const TokenStream& tokens);
+const ast::Query* parse_query(TokenStream& tokens);
+// Continues a query whose first operand was parenthesized and has been parsed.
+const ast::Query* parse_query_continuation(TokenStream& tokens, const ast::Query* first);
+// From its first token.
+ast::Statement& parse_select_statement(TokenStream& tokens);
+ast::List<ast::SelectItem> parse_select_items(TokenStream& tokens);
+ast::List<ast::ExpressionList> parse_value_rows(TokenStream& tokens);
+// Each of these parses an optional clause with its keywords.
+const ast::Expression* parse_where(TokenStream& tokens);
+ast::List<ast::OrderItem> parse_order_by(TokenStream& tokens);
+ast::Limit parse_limit(TokenStream& tokens);
+std::optional<std::uint32_t> parse_lock_timeout(TokenStream& tokens);
+
+// table_references.cpp
+const ast::TableReference* parse_table_references(TokenStream& tokens);
+std::string_view parse_table_alias(TokenStream& tokens);
+
+// data_changes.cpp
+ast::Statement& parse_insert(TokenStream& tokens, bool is_replace);
+ast::Statement& parse_update(TokenStream& tokens);
+ast::Statement& parse_delete(TokenStream& tokens);
+
+// table_elements.cpp
+using TableChanges = ListBuilder<ast::TableChange>;
+bool accept_if_exists(TokenStream& tokens);
+bool accept_if_not_exists(TokenStream& tokens);
+// Completes `change` with a column and appends it, then the keys that the column declares.
+void parse_column_definition(TokenStream& tokens, ast::TableChange change, TableChanges& changes);
+// Returns false, having consumed nothing, if no key or constraint is next.
+bool try_parse_constraint(TokenStream& tokens, TableChanges& changes);
+const ast::Expression* parse_default_value(TokenStream& tokens);
+// The key parts and index options.
+void parse_index_body(TokenStream& tokens, ast::IndexDefinition& index);
+void skip_index_algorithm(TokenStream& tokens);
+bool try_parse_character_set_option(TokenStream& tokens, ast::CharacterSetClause& clause);
+bool try_parse_table_option(TokenStream& tokens, ast::TableOptions& options);
+
+// definitions.cpp
+ast::Statement& parse_create(TokenStream& tokens);
+ast::Statement& parse_alter(TokenStream& tokens);
+ast::Statement& parse_drop(TokenStream& tokens);
+ast::Statement& parse_rename(TokenStream& tokens);
+ast::Statement& parse_truncate(TokenStream& tokens);
+ast::Statement& parse_maintenance(TokenStream& tokens, ast::MaintainTable::Operation operation);
+
+// alterations.cpp
+ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore);
+// From [UNIQUE | FULLTEXT] INDEX.
+ast::Statement& parse_create_index(TokenStream& tokens, bool or_replace);
+ast::Statement& parse_drop_index(TokenStream& tokens);
+
+// access_control.cpp
+ast::UserName parse_user_name(TokenStream& tokens);
+ast::Statement& parse_create_user(TokenStream& tokens, bool or_replace);
+ast::Statement& parse_alter_user(TokenStream& tokens);
+ast::Statement& parse_drop_user(TokenStream& tokens);
+ast::Statement& parse_set_password(TokenStream& tokens);
+ast::Statement& parse_grant(TokenStream& tokens, bool is_revoke);
+
+// show.cpp
+ast::Statement& parse_show(TokenStream& tokens);
+ast::Statement& parse_describe(TokenStream& tokens);
+
+// commands.cpp
+// From its first token. Returns null if that does not start a session or transaction command.
+ast::Statement* try_parse_command(TokenStream& tokens);
+
+// parser.cpp
+// From its first token.
+const ast::Statement& parse_any_statement(TokenStream& tokens);
+
+}  // namespace tenantdb::sql::grammar

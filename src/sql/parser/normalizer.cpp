@@ -1,0 +1,56 @@
+#include "sql/parser/normalizer.h"
+
+#include "sql/parser/lexer.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::size_t kMaxKeyBytes = 8192;
+constexpr std::size_t kMaxLiteralCount = 512;
+
+bool starts_cacheable_statement(const Token& token) {
+  return token.matches("SELECT") || token.matches("UPDATE") || token.matches("INSERT") ||
+         token.matches("DELETE") || token.matches("REPLACE") || token.matches("WITH") ||
+         token.matches("(");
+}
+
+}  // namespace
+
+bool normalize_statement(std::string_view text, Dialect dialect, Arena& arena,
+                         NormalizedStatement& output) {
+  Lexer lexer(text, dialect);
+  Token token = lexer.read_token();
+  if (!starts_cacheable_statement(token)) {
+    return false;
+  }
+  output.key.clear();
+  output.literals.clear();
+  const char* const start = token.text.data();
+  const char* copied_end = start;
+  const char* end = start;
+  for (; token.type != TokenType::kEnd && !token.matches(";"); token = lexer.read_token()) {
+    if (token.type == TokenType::kInvalid ||
+        output.key.size() + (token.text.data() - copied_end) > kMaxKeyBytes) {
+      return false;
+    }
+    end = token.text.data() + token.text.size();
+    if (token.is_plain_literal()) {
+      if (output.literals.size() == kMaxLiteralCount) {
+        return false;
+      }
+      // A backslash and a digit is an invalid token, so no statement can imitate a marker.
+      const ast::LiteralType type = token.get_literal_type();
+      output.key.append(copied_end, token.text.data() - copied_end);
+      output.key.push_back('\\');
+      output.key.push_back(static_cast<char>('0' + static_cast<int>(type)));
+      output.literals.push_back({type, decode_token(token, dialect, arena), token.text});
+      copied_end = end;
+    }
+  }
+  output.key.append(copied_end, end - copied_end);
+  output.text = {start, static_cast<std::size_t>(end - start)};
+  output.remaining_text = lexer.get_remaining_text();
+  return output.key.size() <= kMaxKeyBytes;
+}
+
+}  // namespace tenantdb::sql
