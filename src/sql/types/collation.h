@@ -20,7 +20,7 @@ struct Collation {
   bool pads_with_spaces;
   const WeightTable* weights;  // Null when strings order by their bytes.
 
-  bool is_case_sensitive() const { return weights == nullptr; }
+  bool is_case_sensitive() const { return !name.ends_with("_ci"); }
 
   // Returns a negative number, zero or a positive number.
   int compare(std::string_view left, std::string_view right) const;

@@ -7,7 +7,7 @@
 
 #include "sql/error.h"
 #include "sql/sql_mode.h"
-#include "sql/types/temporal.h"
+#include "sql/types/temporal_parser.h"
 #include "sql/types/time_zone.h"
 #include "sql/types/type.h"
 
@@ -41,6 +41,19 @@ std::optional<std::int64_t> to_datetime(Value value, const Type& type,
                                         const ConversionContext& context);
 std::optional<std::int64_t> to_time(Value value, const Type& type,
                                     const ConversionContext& context);
+
+// Reads any value as a date, datetime or time, without a warning. `prefers_time` decides how
+// strings and numbers are read. Returns nullopt for a day that its month does not have.
+std::optional<ParsedTemporal> read_temporal(Value value, const Type& type, bool prefers_time,
+                                            const ConversionContext& context);
+// The packed datetime of `temporal`; a time counts from the start of the current day.
+std::int64_t get_packed_datetime(const ParsedTemporal& temporal, const ConversionContext& context);
+// Whether NO_ZERO_DATE or NO_ZERO_IN_DATE forbids the date.
+bool is_forbidden_date(const CivilTime& time, SqlMode mode);
+// The integer, decimal or double that a value of a type other than a string is in arithmetic.
+Value to_number(Value value, const Type& type, const ConversionContext& context);
+// A value's text for a message: at most 128 characters of valid UTF-8.
+std::string describe_value(Value value, const Type& type, const ConversionContext& context);
 
 // Converts to the representation of `to`, without enforcing its length, range or scale. NULL stays
 // NULL, and an invalid date becomes NULL.

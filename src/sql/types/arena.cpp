@@ -1,0 +1,64 @@
+#include "sql/types/arena.h"
+
+#include <algorithm>
+
+#include "sql/error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::size_t kMinBlockSize = 4096;
+constexpr std::size_t kMaxGrowthSize = std::size_t{1} << 20;
+constexpr std::size_t kMaxSpareSize = 16384;
+
+}  // namespace
+
+struct Arena::Block {
+  Block* previous;
+  std::size_t size;  // Includes this header.
+
+  char* get_end() { return reinterpret_cast<char*>(this) + size; }
+};
+
+Arena::~Arena() {
+  reset();
+  ::operator delete(spare_block_);
+}
+
+void Arena::add_block(std::size_t minimum_size) {
+  if (minimum_size > byte_limit_ - std::min(allocated_bytes_, byte_limit_)) {
+    throw_error(ErrorNumber::kOutOfMemory,
+                "Out of memory: the statement needs more than its limit of {} bytes", byte_limit_);
+  }
+  const std::size_t required_size = minimum_size + sizeof(Block);
+  Block* block = nullptr;
+  if (spare_block_ != nullptr && spare_block_->size >= required_size) {
+    block = std::exchange(spare_block_, nullptr);
+  } else {
+    const std::size_t size =
+        std::max(required_size, std::clamp(allocated_bytes_, kMinBlockSize, kMaxGrowthSize));
+    block = new (::operator new(size)) Block{nullptr, size};
+  }
+  block->previous = std::exchange(block_, block);
+  allocated_bytes_ += block->size;
+  cursor_ = reinterpret_cast<char*>(block + 1);
+  end_ = block->get_end();
+}
+
+void Arena::release_after(const Mark& mark) {
+  while (finalizers_ != mark.finalizer) {
+    const Finalizer* finalizer = std::exchange(finalizers_, finalizers_->previous);
+    finalizer->destroy(finalizer->object);
+  }
+  while (block_ != mark.block) {
+    Block* block = std::exchange(block_, block_->previous);
+    allocated_bytes_ -= block->size;
+    if (block->size <= kMaxSpareSize && (!spare_block_ || block->size > spare_block_->size)) {
+      std::swap(block, spare_block_);
+    }
+    ::operator delete(block);
+  }
+  end_ = block_ != nullptr ? block_->get_end() : nullptr;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,379 @@
+#include <algorithm>
+#include <cfloat>
+#include <charconv>
+#include <cmath>
+
+#include "sql/types/ascii.h"
+#include "sql/types/comparison.h"
+#include "sql/types/conversion.h"
+#include "sql/types/format.h"
+#include "sql/types/numeric.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::int64_t kMaxTimestampSeconds = 0x7FFFFFFF;
+
+// The conversion of one non-null value for one column.
+class Assignment {
+ public:
+  Assignment(Value value, const Type& from, const Type& to, const AssignmentTarget& target,
+             const ConversionContext& context)
+      : value_(value), from_(from), to_(to), target_(target), context_(context) {}
+
+  Value convert() const {
+    if (to_.is_integer()) return convert_to_integer();
+    if (to_.is_string()) return convert_to_string();
+    if (to_.is_floating()) return convert_to_floating();
+    switch (to_.id) {
+      case TypeId::kNull:
+        return {};
+      case TypeId::kDecimal:
+        return convert_to_decimal();
+      case TypeId::kBit:
+        return convert_to_bit();
+      case TypeId::kYear:
+        return convert_to_year();
+      case TypeId::kTime:
+        return convert_to_time();
+      case TypeId::kEnum:
+        return convert_to_enum();
+      case TypeId::kSet:
+        return convert_to_set();
+      default:
+        return convert_to_datetime();
+    }
+  }
+
+ private:
+  std::string describe(std::string_view problem) const {
+    return fmt::format("{} for column '{}' at row {}", problem, target_.column_name,
+                       target_.row_number);
+  }
+
+  void warn_out_of_range() const {
+    context_.warn(ErrorNumber::kOutOfRangeForColumn, describe("Out of range value"));
+  }
+  void warn_truncated() const {
+    context_.warn(ErrorNumber::kDataTruncated, describe("Data truncated"));
+  }
+  void note_truncated() const {
+    context_.note(ErrorNumber::kDataTruncated, describe("Data truncated"));
+  }
+  void warn_incorrect(ErrorNumber number, std::string_view type_name) const {
+    context_.warn(number, describe(fmt::format("Incorrect {} value: '{}'", type_name,
+                                               describe_value(value_, from_, context_))));
+  }
+  // Strict mode has more specific errors than the warning 1265.
+  void warn_too_long() const {
+    if (!context_.are_warnings_errors) return warn_truncated();
+    context_.warn(ErrorNumber::kDataTooLong, describe("Data too long"));
+  }
+  void warn_invalid_temporal() const {
+    if (!context_.are_warnings_errors) return warn_truncated();
+    warn_incorrect(ErrorNumber::kTruncatedWrongValue,
+                   to_.id == TypeId::kTimestamp ? "datetime" : get_type_name(to_));
+  }
+
+  bool is_text() const { return from_.is_string() && !from_.is_hex_literal; }
+
+  // Checks that a number which took `length` bytes is all of the source string.
+  void check_consumed(std::size_t length, std::string_view type_name) const {
+    if (!is_text()) return;
+    if (length == 0) return warn_incorrect(ErrorNumber::kWrongValueForColumn, type_name);
+    const std::string_view rest = value_.as_string().substr(length);
+    if (!rest.empty()) ascii::skip_spaces(rest).empty() ? note_truncated() : warn_truncated();
+  }
+
+  Decimal::ParseResult read_decimal() const {
+    if (is_text()) return Decimal::parse(value_.as_string());
+    return {to_decimal(value_, from_, context_)};
+  }
+
+  __int128 read_integer(const IntegerRange& range) const {
+    __int128 number = 0;
+    std::size_t length = 0;
+    if (value_.is_integral() || from_.is_temporal()) {
+      number = to_integer(value_, from_, context_);
+    } else if (value_.kind() == ValueKind::kDouble) {
+      number = round_to_integer(value_.as_double());
+    } else {
+      const Decimal::ParseResult parsed = read_decimal();
+      const bool is_negative_fraction = !is_text() && parsed.number.is_negative();
+      number = is_negative_fraction && range.minimum == 0 ? -1 : parsed.number.to_integer();
+      length = parsed.length;
+    }
+    range.contains(number) ? check_consumed(length, "integer") : warn_out_of_range();
+    return number;
+  }
+
+  Value convert_to_integer() const {
+    const IntegerRange range = get_integer_range(to_);
+    return make_integer_value(std::clamp(read_integer(range), range.minimum, range.maximum),
+                              to_.is_unsigned);
+  }
+
+  Value convert_to_decimal() const {
+    const Decimal::ParseResult parsed = read_decimal();
+    check_consumed(parsed.length, "decimal");
+    Decimal number = parsed.number.round(to_.scale);
+    const int precision = static_cast<int>(to_.length);
+    if (parsed.number.is_negative() && to_.is_unsigned) {
+      warn_out_of_range();
+      number = Decimal().round(to_.scale);
+    } else if (number.count_integer_digits() > precision - to_.scale) {
+      warn_out_of_range();
+      const Decimal maximum = Decimal::get_maximum(precision, to_.scale);
+      number = number.is_negative() ? maximum.negate() : maximum;
+    } else if (parsed.number.scale() > to_.scale && Decimal::compare(number, parsed.number) != 0) {
+      note_truncated();
+    }
+    return Value::from_decimal(number, *context_.arena);
+  }
+
+  Value convert_to_floating() const {
+    ParsedDouble parsed;
+    if (is_text()) {
+      parsed = parse_double(value_.as_string());
+    } else {
+      parsed.number = to_double(value_, from_, context_);
+    }
+    check_consumed(parsed.length, "double");
+    double number = parsed.number;
+    double maximum = to_.id == TypeId::kFloat ? FLT_MAX : DBL_MAX;
+    if (to_.scale < kFloatingScale) {
+      const double factor = std::pow(10.0, to_.scale);
+      maximum = std::min(maximum, std::pow(10.0, to_.length - to_.scale) - 1 / factor);
+      number = std::floor(number) + std::rint((number - std::floor(number)) * factor) / factor;
+    }
+    const double minimum = to_.is_unsigned ? 0 : -maximum;
+    if (parsed.has_overflowed || number < minimum || number > maximum ||
+        (to_.is_unsigned && parsed.number < 0)) {
+      warn_out_of_range();
+      number = std::clamp(number, minimum, maximum);
+    }
+    return Value::from_double(to_.id == TypeId::kFloat ? static_cast<float>(number) : number);
+  }
+
+  Value convert_to_bit() const {
+    const __int128 maximum = (__int128{1} << to_.length) - 1;
+    __int128 number = 0;
+    if (from_.is_string() || from_.is_temporal()) {
+      for (char byte : to_text(value_, from_, context_)) {
+        number = std::min(number << 8 | static_cast<std::uint8_t>(byte), maximum + 1);
+      }
+    } else {
+      number = static_cast<std::uint64_t>(to_integer(value_, from_, context_));
+    }
+    if (number > maximum) context_.are_warnings_errors ? warn_too_long() : warn_out_of_range();
+    return make_integer_value(std::min(number, maximum), true);
+  }
+
+  Value convert_to_year() const {
+    constexpr int kMinYear = 1901;
+    constexpr int kMaxYear = 2155;
+    __int128 year = 0;
+    if (from_.is_temporal()) {
+      year = unpack_datetime(*to_datetime(value_, from_, context_)).year;
+    } else if (value_.kind() == ValueKind::kDouble) {
+      year = round_to_integer(std::trunc(value_.as_double()));
+    } else {
+      year = read_integer({kMinSigned, kMaxUnsigned});
+    }
+    // The number 0 and the string '0000' are the zero year, but '0' and '00' are 2000.
+    const bool is_short_zero = is_text() && value_.as_string().size() != 4 &&
+                               Decimal::parse(value_.as_string()).length != 0;
+    if (year == 0 && !is_short_zero) return Value::from_unsigned(0);
+    if (year >= 0 && year < 100) year = expand_two_digit_year(static_cast<int>(year));
+    if (year < kMinYear || year > kMaxYear) {
+      warn_out_of_range();
+      year = 0;
+    }
+    return make_integer_value(year, true);
+  }
+
+  Value convert_to_time() const {
+    const auto temporal = read_temporal(value_, from_, true, context_);
+    if (!temporal || temporal->has_trailing_text || temporal->is_clamped) warn_invalid_temporal();
+    if (!temporal) return Value::from_time(0);
+    if (temporal->id != TypeId::kTime && temporal->time.month != 0) note_truncated();
+    return Value::from_time(truncate_fraction(pack_time(temporal->time), to_.scale));
+  }
+
+  Value convert_to_datetime() const {
+    if (from_.id == TypeId::kTimestamp && to_.id == TypeId::kTimestamp &&
+        value_.as_integer() != 0) {
+      return Value::from_datetime(truncate_fraction(value_.as_integer(), to_.scale));
+    }
+    const auto temporal = read_temporal(value_, from_, false, context_);
+    std::optional<std::int64_t> packed;
+    if (temporal) packed = fit_datetime(get_packed_datetime(*temporal, context_));
+    if (!packed || temporal->has_trailing_text) warn_invalid_temporal();
+    return Value::from_datetime(packed.value_or(0));
+  }
+
+  // Nullopt when the column cannot hold the packed datetime `local`.
+  std::optional<std::int64_t> fit_datetime(std::int64_t local) const {
+    const CivilTime time = unpack_datetime(local);
+    if (is_forbidden_date(time, context_.sql_mode)) return std::nullopt;
+    if (to_.id == TypeId::kDate) {
+      if (truncate_to_date(local) != local) note_truncated();
+      return truncate_to_date(local);
+    }
+    local = truncate_fraction(local, to_.scale);
+    if (to_.id == TypeId::kDatetime || local == 0) return local;
+    if (time.has_zero_in_date() || time.day > get_days_in_month(time.year, time.month)) {
+      return std::nullopt;
+    }
+    const std::int64_t utc = context_.time_zone->to_utc(local);
+    const std::int64_t instant = to_unix_microseconds(utc);
+    const bool is_in_range =
+        instant > 0 && instant / kMicrosecondsPerSecond <= kMaxTimestampSeconds;
+    return is_in_range ? std::optional(utc) : std::nullopt;
+  }
+
+  // The source's text in the column's character set. Only the first `length` characters must be
+  // convertible.
+  std::string_view read_text(std::size_t length = -1) const {
+    const std::string_view source = to_text(value_, from_, context_);
+    const ConvertedText converted =
+        convert_charset(source, from_.get_charset(), to_.get_charset(), *context_.arena);
+    if (converted.error_offset &&
+        *converted.error_offset < get_prefix(source, length, from_.get_charset()).size()) {
+      std::string bytes;
+      for (char byte : source.substr(*converted.error_offset, 6)) {
+        bytes += fmt::format("\\x{:02X}", static_cast<std::uint8_t>(byte));
+      }
+      context_.warn(ErrorNumber::kWrongValueForColumn,
+                    describe(fmt::format("Incorrect string value: '{}'", bytes)));
+    }
+    return converted.text;
+  }
+
+  // A double loses digits, without a warning, to fit in a short column.
+  std::string_view format_double_to_fit() const {
+    std::string text;
+    for (int digit_count = from_.id == TypeId::kFloat ? FLT_DIG : 17; digit_count > 0;
+         --digit_count) {
+      text = format_double(value_.as_double(), digit_count);
+      if (text.size() <= to_.length) return context_.arena->copy(text);
+    }
+    return read_text();
+  }
+
+  std::string_view get_fitting_prefix(std::string_view text) const {
+    if (!to_.is_large_object()) return get_prefix(text, to_.length, to_.get_charset());
+    if (text.size() <= to_.get_display_length()) return text;
+    text = text.substr(0, to_.get_display_length());
+    return text.substr(0, get_valid_length(text, to_.get_charset()));
+  }
+
+  Value convert_to_string() const {
+    const bool is_binary = to_.get_charset() == Charset::kBinary;
+    const bool is_rounded =
+        from_.is_floating() && from_.scale == kFloatingScale && !to_.is_large_object();
+    const std::string_view text =
+        is_rounded ? format_double_to_fit() : read_text(to_.get_display_length());
+    std::string_view stored = get_fitting_prefix(text);
+    if (stored.size() < text.size()) {
+      if (is_binary || ascii::trim_padding(text).size() > stored.size()) {
+        warn_too_long();
+      } else if (to_.id != TypeId::kChar) {
+        note_truncated();
+      }
+    }
+    if (to_.id == TypeId::kChar && !is_binary) stored = ascii::trim_padding(stored);
+    if (to_.id == TypeId::kChar && is_binary && stored.size() < to_.length) {
+      const std::span<char> padded = context_.arena->create_array<char>(to_.length);
+      std::ranges::copy(stored, padded.begin());
+      stored = {padded.data(), padded.size()};
+    }
+    return Value::from_string(stored);
+  }
+
+  std::optional<std::uint64_t> find_member_index(std::string_view name) const {
+    const std::vector<std::string>& members = *to_.members;
+    const auto member = std::ranges::find_if(members, [&](const std::string& candidate) {
+      return to_.collation->compare(candidate, name) == 0;
+    });
+    if (member == members.end()) return std::nullopt;
+    return member - members.begin();
+  }
+
+  std::string_view read_member_text() const {
+    const std::string_view text = to_text(value_, from_, context_);
+    return ascii::trim_padding(
+        convert_charset(text, from_.get_charset(), to_.get_charset(), *context_.arena).text);
+  }
+
+  static std::optional<std::uint64_t> parse_unsigned(std::string_view text) {
+    std::uint64_t number = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+    return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+  }
+
+  std::uint64_t read_member_number() const {
+    return static_cast<std::uint64_t>(
+        to_decimal(value_, from_, context_).to_integer(Rounding::kTowardZero));
+  }
+
+  Value convert_to_enum() const {
+    if (from_.id == TypeId::kEnum && value_.as_unsigned() == 0) return value_;
+    std::uint64_t ordinal = 0;
+    if (from_.is_numeric()) {
+      ordinal = read_member_number();
+    } else {
+      const std::string_view text = read_member_text();
+      const auto index = find_member_index(text);
+      ordinal = index ? *index + 1 : parse_unsigned(text).value_or(0);
+    }
+    if (ordinal == 0 || ordinal > to_.members->size()) {
+      warn_truncated();
+      ordinal = 0;
+    }
+    return Value::from_unsigned(ordinal);
+  }
+
+  Value convert_to_set() const {
+    const std::uint64_t all_members = ~0ULL >> (64 - to_.members->size());
+    if (from_.is_numeric()) {
+      const std::uint64_t mask = read_member_number();
+      if (mask > all_members) warn_truncated();
+      return Value::from_unsigned(mask & all_members);
+    }
+    const std::string_view text = read_member_text();
+    std::uint64_t mask = 0;
+    bool has_unknown_member = false;
+    for (std::size_t start = 0; !text.empty() && start <= text.size();) {
+      const std::size_t end = std::min(text.find(',', start), text.size());
+      const auto index = find_member_index(text.substr(start, end - start));
+      has_unknown_member = has_unknown_member || !index;
+      if (index) mask |= 1ULL << *index;
+      start = end + 1;
+    }
+    const auto number = mask == 0 ? parse_unsigned(text) : std::nullopt;
+    if (number && *number <= all_members) return Value::from_unsigned(*number);
+    if (has_unknown_member) warn_truncated();
+    return Value::from_unsigned(mask);
+  }
+
+  const Value value_;
+  const Type& from_;
+  const Type& to_;
+  const AssignmentTarget& target_;
+  const ConversionContext& context_;
+};
+
+}  // namespace
+
+Value convert_for_assignment(Value value, const Type& from, const Type& to,
+                             const AssignmentTarget& target, const ConversionContext& context) {
+  if (value.is_null()) return value;
+  if (to.is_integer() && value.is_integral() &&
+      get_integer_range(to).contains(value.as_wide_integer())) {
+    return make_integer_value(value.as_wide_integer(), to.is_unsigned);
+  }
+  return Assignment(value, from, to, target, context).convert();
+}
+
+}  // namespace tenantdb::sql

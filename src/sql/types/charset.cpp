@@ -1,0 +1,158 @@
+#include "sql/types/charset.h"
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "sql/types/ascii.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr Charset kCharsets[] = {Charset::kBinary, Charset::kAscii, Charset::kLatin1,
+                                 Charset::kUtf8mb3, Charset::kUtf8mb4};
+
+// MySQL's latin1 is Windows-1252, which differs from Unicode in the bytes 0x80 to 0x9F.
+constexpr char32_t kWindows1252[] = {
+    0x20AC, 0x0081, 0x201A, 0x0192, 0x201E, 0x2026, 0x2020, 0x2021, 0x02C6, 0x2030, 0x0160,
+    0x2039, 0x0152, 0x008D, 0x017D, 0x008F, 0x0090, 0x2018, 0x2019, 0x201C, 0x201D, 0x2022,
+    0x2013, 0x2014, 0x02DC, 0x2122, 0x0161, 0x203A, 0x0153, 0x009D, 0x017E, 0x0178};
+
+std::size_t get_ascii_length(std::string_view text) {
+  std::size_t length = 0;
+  while (length + 8 <= text.size() &&
+         (load_fixed<std::uint64_t>(text.data() + length) & 0x8080808080808080) == 0) {
+    length += 8;
+  }
+  while (length < text.size() && static_cast<std::uint8_t>(text[length]) < 0x80) ++length;
+  return length;
+}
+
+DecodedCharacter decode_utf8(std::string_view text, std::size_t max_length) {
+  static constexpr char32_t kMinCodePoints[] = {0, 0, 0x80, 0x800, 0x10000};
+  const auto lead = static_cast<std::uint8_t>(text.front());
+  const DecodedCharacter malformed{lead, 1, false};
+  const auto length = static_cast<std::uint8_t>(std::countl_one(lead));
+  if (length < 2 || length > std::min(max_length, text.size())) return malformed;
+  char32_t code_point = lead & (0x7F >> length);
+  for (char byte : text.substr(1, length - 1)) {
+    if ((byte & 0xC0) != 0x80) return malformed;
+    code_point = code_point << 6 | (byte & 0x3F);
+  }
+  if (code_point < kMinCodePoints[length] || code_point > 0x10FFFF) return malformed;
+  return {code_point, length, true};
+}
+
+bool append_utf8(std::string& output, char32_t code_point, std::uint32_t max_length) {
+  const std::uint32_t length = code_point < 0x800 ? 2 : code_point < 0x10000 ? 3 : 4;
+  if (length > max_length) return false;
+  output += static_cast<char>((0xF00 >> length) | (code_point >> (6 * (length - 1))));
+  for (std::uint32_t index = length - 1; index-- > 0;) {
+    output += static_cast<char>(0x80 | ((code_point >> (6 * index)) & 0x3F));
+  }
+  return true;
+}
+
+}  // namespace
+
+std::span<const Charset> list_charsets() {
+  return kCharsets;
+}
+
+std::optional<Charset> find_charset(std::string_view name) {
+  if (ascii::equals_ignoring_case(name, "utf8")) return Charset::kUtf8mb3;
+  for (Charset charset : kCharsets) {
+    if (ascii::equals_ignoring_case(name, get_charset_name(charset))) return charset;
+  }
+  return std::nullopt;
+}
+
+std::string_view get_charset_name(Charset charset) {
+  static constexpr std::string_view kNames[] = {"binary", "ascii", "latin1", "utf8mb3", "utf8mb4"};
+  return kNames[static_cast<int>(charset)];
+}
+
+std::string_view get_charset_description(Charset charset) {
+  static constexpr std::string_view kDescriptions[] = {"Binary pseudo charset", "US ASCII",
+                                                       "cp1252 West European", "UTF-8 Unicode",
+                                                       "UTF-8 Unicode"};
+  return kDescriptions[static_cast<int>(charset)];
+}
+
+DecodedCharacter decode_character(std::string_view text, Charset charset) {
+  const auto byte = static_cast<std::uint8_t>(text.front());
+  if (byte < 0x80) return {byte, 1, true};
+  if (is_utf8(charset)) return decode_utf8(text, get_max_character_bytes(charset));
+  if (charset == Charset::kLatin1 && byte < 0xA0) return {kWindows1252[byte - 0x80], 1, true};
+  return {byte, 1, charset != Charset::kAscii};
+}
+
+bool append_character(std::string& output, char32_t code_point, Charset charset) {
+  if (code_point >= 0x80) {
+    if (is_utf8(charset)) return append_utf8(output, code_point, get_max_character_bytes(charset));
+    if (charset == Charset::kLatin1 && (code_point < 0xA0 || code_point > 0xFF)) {
+      const char32_t* entry = std::ranges::find(kWindows1252, code_point);
+      if (entry == std::end(kWindows1252)) return false;
+      code_point = 0x80 + (entry - kWindows1252);
+    }
+    if (charset == Charset::kAscii || code_point > 0xFF) return false;
+  }
+  output += static_cast<char>(code_point);
+  return true;
+}
+
+bool is_ascii(std::string_view text) {
+  return get_ascii_length(text) == text.size();
+}
+
+std::size_t get_valid_length(std::string_view text, Charset charset) {
+  if (charset == Charset::kBinary || charset == Charset::kLatin1) return text.size();
+  std::size_t length = get_ascii_length(text);
+  while (length < text.size()) {
+    const DecodedCharacter character = decode_character(text.substr(length), charset);
+    if (!character.is_valid) break;
+    length += character.length;
+    length += get_ascii_length(text.substr(length));
+  }
+  return length;
+}
+
+std::size_t count_characters(std::string_view text, Charset charset) {
+  if (!is_utf8(charset)) return text.size();
+  std::size_t count = get_ascii_length(text);
+  for (text.remove_prefix(count); !text.empty(); ++count) {
+    text.remove_prefix(decode_character(text, charset).length);
+  }
+  return count;
+}
+
+std::string_view get_prefix(std::string_view text, std::size_t character_count, Charset charset) {
+  if (!is_utf8(charset) || character_count >= text.size()) return text.substr(0, character_count);
+  std::size_t length = get_ascii_length(text.substr(0, character_count));
+  for (std::size_t count = length; count < character_count && length < text.size(); ++count) {
+    length += decode_character(text.substr(length), charset).length;
+  }
+  return text.substr(0, length);
+}
+
+ConvertedText convert_charset(std::string_view text, Charset from, Charset to, Arena& arena) {
+  if (to == Charset::kBinary) return {text};
+  if (from == Charset::kBinary) from = to;
+  const bool shares_encoding = from == to || (is_utf8(from) && is_utf8(to));
+  const std::size_t unchanged_length =
+      shares_encoding ? get_valid_length(text, std::min(from, to)) : get_ascii_length(text);
+  if (unchanged_length == text.size()) return {text};
+
+  std::string output(text.substr(0, unchanged_length));
+  std::optional<std::size_t> error_offset;
+  for (std::size_t offset = unchanged_length; offset < text.size();) {
+    const DecodedCharacter character = decode_character(text.substr(offset), from);
+    if (!character.is_valid || !append_character(output, character.code_point, to)) {
+      output += '?';
+      error_offset = error_offset.value_or(offset);
+    }
+    offset += character.length;
+  }
+  return {arena.copy(output), error_offset};
+}
+
+}  // namespace tenantdb::sql

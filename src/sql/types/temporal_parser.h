@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "sql/types/decimal.h"
+#include "sql/types/temporal.h"
+#include "sql/types/type.h"
+
+namespace tenantdb::sql {
+
+struct ParsedTemporal {
+  TypeId id = TypeId::kDatetime;  // kDate, kDatetime or kTime, by the form of the input.
+  CivilTime time;
+  int scale = 0;  // The number of fractional digits in the input, up to 6.
+  bool has_trailing_text = false;
+  bool is_clamped = false;  // A time exceeded 838:59:59.
+};
+
+// These check each field's range, but not the day against the month's length.
+std::optional<ParsedTemporal> parse_datetime(std::string_view text);
+std::optional<ParsedTemporal> parse_datetime(const Decimal& number);
+// These also accept a whole datetime, and return it as such.
+std::optional<ParsedTemporal> parse_time(std::string_view text);
+std::optional<ParsedTemporal> parse_time(const Decimal& number);
+
+// Maps 0 to 69 to the years from 2000, and 70 to 99 to the years from 1970.
+inline int expand_two_digit_year(int year) {
+  return year + (year < 70 ? 2000 : 1900);
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,101 @@
+#include "sql/types/time_zone.h"
+
+#include <absl/time/time.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <filesystem>
+
+#include "sql/types/ascii.h"
+#include "sql/types/temporal.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr int kMaxOffsetMinutes = 13 * 60;
+constexpr std::string_view kZoneDirectory = "/usr/share/zoneinfo/";
+
+std::optional<int> parse_offset_seconds(std::string_view text) {
+  const std::size_t colon = text.find(':');
+  if (colon == std::string_view::npos) return std::nullopt;
+  std::uint8_t hours = 0;
+  std::uint8_t minutes = 0;
+  const auto parse_field = [](std::string_view digits, std::uint8_t& field) {
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), field);
+    return error == std::errc() && end == digits.end();
+  };
+  if (!parse_field(text.substr(1, colon - 1), hours) ||
+      !parse_field(text.substr(colon + 1), minutes) || minutes > 59) {
+    return std::nullopt;
+  }
+  const int offset = (hours * 60 + minutes) * (text.front() == '-' ? -1 : 1);
+  if (offset <= -kMaxOffsetMinutes || offset > kMaxOffsetMinutes) return std::nullopt;
+  return offset * 60;
+}
+
+// Abseil would open any path, and remembers each name that it was asked for.
+bool is_installed_zone(std::string_view name) {
+  const bool is_plain = std::ranges::all_of(name, [](char byte) {
+    return ascii::is_letter(byte) || ascii::is_digit(byte) ||
+           std::string_view("/_+-").find(byte) != std::string_view::npos;
+  });
+  std::error_code error;
+  return is_plain && ascii::is_letter(name.front()) && name.find("//") == std::string_view::npos &&
+         name != "localtime" &&
+         std::filesystem::is_regular_file(fmt::format("{}{}", kZoneDirectory, name), error);
+}
+
+std::int64_t shift_datetime(std::int64_t packed, std::int64_t seconds) {
+  if (seconds == 0 || unpack_datetime(packed).has_zero_in_date()) return packed;
+  return from_unix_microseconds(to_unix_microseconds(packed) + seconds * kMicrosecondsPerSecond);
+}
+
+}  // namespace
+
+struct TimeZone::NamedZone {
+  absl::TimeZone rules;
+};
+
+std::optional<TimeZone> TimeZone::parse(std::string_view name) {
+  TimeZone zone;
+  if (name.empty()) return std::nullopt;
+  if (ascii::equals_ignoring_case(name, "SYSTEM")) return zone;
+  if (name.front() == '+' || name.front() == '-') {
+    zone.offset_seconds_ = parse_offset_seconds(name);
+    return zone.offset_seconds_ ? std::optional(zone) : std::nullopt;
+  }
+  absl::TimeZone rules = absl::UTCTimeZone();
+  if (!ascii::equals_ignoring_case(name, "UTC") &&
+      !(is_installed_zone(name) && absl::LoadTimeZone(std::string(name), &rules))) {
+    return std::nullopt;
+  }
+  zone.named_zone_ = std::make_shared<const NamedZone>(NamedZone{rules});
+  return zone;
+}
+
+std::string TimeZone::get_name() const {
+  if (named_zone_) return named_zone_->rules.name();
+  if (!offset_seconds_) return "SYSTEM";
+  const int minutes = std::abs(*offset_seconds_) / 60;
+  return fmt::format("{}{:02}:{:02}", *offset_seconds_ < 0 ? '-' : '+', minutes / 60, minutes % 60);
+}
+
+std::int64_t TimeZone::to_local(std::int64_t utc) const {
+  if (!named_zone_) return shift_datetime(utc, offset_seconds_.value_or(0));
+  const absl::Time instant = absl::FromUnixMicros(to_unix_microseconds(utc));
+  return shift_datetime(utc, named_zone_->rules.At(instant).offset);
+}
+
+std::int64_t TimeZone::to_utc(std::int64_t local) const {
+  if (!named_zone_) return shift_datetime(local, -offset_seconds_.value_or(0));
+  const CivilTime time = unpack_datetime(local);
+  if (time.has_zero_in_date()) return local;
+  // A skipped time maps to the transition, and a repeated time to its first occurrence.
+  const absl::Time instant = absl::FromCivil(
+      absl::CivilSecond(time.year, time.month, time.day, time.hour, time.minute, time.second),
+      named_zone_->rules);
+  return from_unix_microseconds(absl::ToUnixMicros(instant) + time.microsecond);
+}
+
+}  // namespace tenantdb::sql

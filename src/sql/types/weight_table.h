@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+namespace tenantdb::sql {
+
+// The characters from `first_character` to the next run. A character's weights are a prefix that
+// the run shares, then `last_weight` + `step` * (character - `first_character`).
+struct WeightRun {
+  std::uint32_t first_character;
+  std::uint16_t last_weight = 0;
+  std::uint16_t prefix_offset : 15 = 0;
+  std::uint16_t step : 1 = 0;
+};
+
+struct CharacterWeights {
+  std::span<const std::uint16_t> prefix;
+  std::uint16_t last_weight;
+  bool is_ignorable;  // The character has no weight at all.
+
+  bool operator==(const CharacterWeights& other) const {
+    return last_weight == other.last_weight && is_ignorable == other.is_ignorable &&
+           prefix.data() == other.prefix.data();
+  }
+};
+
+// Maps code points, or the bytes of a single-byte character set, to weights.
+struct WeightTable {
+  static constexpr std::uint16_t kIgnorableOffset = 1;
+
+  std::span<const WeightRun> runs;  // Each ASCII character is a run of its own.
+  const std::uint16_t* prefixes;    // Each is a length, then the weights. No two are equal.
+
+  CharacterWeights get_weights(char32_t character) const {
+    const WeightRun& run =
+        character < 0x80
+            ? runs[character]
+            : *(std::ranges::upper_bound(runs, character, {}, &WeightRun::first_character) - 1);
+    return {
+        {prefixes + run.prefix_offset + 1, prefixes[run.prefix_offset]},
+        static_cast<std::uint16_t>(run.last_weight + run.step * (character - run.first_character)),
+        run.prefix_offset == kIgnorableOffset};
+  }
+};
+
+extern const WeightTable kAsciiGeneral, kLatin1Swedish, kLatin1General, kLatin1GeneralCs,
+    kLatin1German1, kLatin1German2, kLatin1Danish, kLatin1Spanish, kUnicodeGeneral, kUnicode400,
+    kUnicode520;
+
+// The simple case mappings of utf8mb4_general_ci.
+char32_t to_upper_case(char32_t code_point);
+char32_t to_lower_case(char32_t code_point);
+
+}  // namespace tenantdb::sql
