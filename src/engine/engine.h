@@ -12,7 +12,6 @@
 
 #include "base/ids.h"
 #include "base/result.h"
-#include "base/time.h"
 #include "engine/environment.h"
 #include "engine/key_range.h"
 #include "engine/snapshot.h"
@@ -47,6 +46,9 @@ struct SnapshotFiles {
 // A commit passes three states: staged (visible to get_latest()), published (visible to
 // get_snapshot()) and flushed (durable). Only published commits are ever flushed.
 //
+// The engine never flushes by itself: the caller watches get_unflushed_bytes(), and stores a blob
+// of its own metadata with each flush.
+//
 // Thread-safe, but the caller orders stage(), ingest() and discard_staged() among themselves.
 // Functions that touch the disk suspend the calling task and never block its thread.
 class Engine {
@@ -64,29 +66,29 @@ class Engine {
   virtual void publish(Sequence sequence) = 0;
   // Removes the commits that are staged and not published.
   virtual void discard_staged() = 0;
-  // Writes a commit of any size straight to SST files, in bounded memory, then flushes and
-  // publishes it atomically. `fill` may suspend; it writes keys in ascending order. After an error
-  // the commit is not visible and the call may be repeated. Requires: all staged commits are
-  // published.
-  virtual Result<void> ingest(Sequence sequence, absl::FunctionRef<Result<void>(Writer&)> fill) = 0;
+  // Writes a commit of any size straight to SST files, in bounded memory, and makes it durable and
+  // published atomically. `fill` may suspend; it writes keys in ascending order. After an error the
+  // commit is not visible, may be on disk, and may be repeated. Requires: all commits are flushed.
+  virtual Result<void> ingest(Sequence sequence, std::string_view metadata,
+                              absl::FunctionRef<Result<void>(Writer&)> fill) = 0;
 
   virtual Snapshot get_snapshot() const = 0;
   virtual Snapshot get_latest() const = 0;
   virtual Sequence get_staged_sequence() const = 0;
   virtual Sequence get_published_sequence() const = 0;
   virtual Sequence get_flushed_sequence() const = 0;
+  // Of the last flush or ingestion; empty if there has been none.
+  virtual std::string get_metadata() const = 0;
 
-  // Makes all published commits durable. After an error they remain in memory, and the next call
-  // rewrites them to new files.
-  virtual Result<void> flush() = 0;
-  // Suspends while flushes lag so far behind that the memtable is at twice its limit. Call it
-  // before stage(), outside critical sections. Fails with the flush's error or kTimeout.
-  virtual Result<void> wait_for_capacity(TimePoint deadline) = 0;
+  // Makes exactly the commits up to `through`, which must be published, and `metadata` durable,
+  // atomically. After an error they may be on disk, and the next call rewrites them to new files.
+  // What open() found may be only in the page cache, if a process was killed, until this succeeds.
+  virtual Result<void> flush(Sequence through, std::string_view metadata) = 0;
   virtual std::size_t get_unflushed_bytes() const = 0;
   virtual std::uint64_t get_disk_bytes() const = 0;
 
-  // Flushes, then creates `output_directory` with hard links to the SST files and copies of the
-  // small metadata files, unsynced. The directory, or a copy of it, opens as an Engine.
+  // Creates `output_directory` with the flushed state: hard links to the SST files and unsynced
+  // copies of the small files. The directory, or a copy of it, opens as an Engine.
   virtual Result<SnapshotFiles> create_snapshot_files(const std::string& output_directory) = 0;
   // Reads every SST block from disk. kCorruption names the damaged file.
   virtual Result<void> verify_files() = 0;

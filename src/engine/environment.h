@@ -14,10 +14,6 @@ struct SharedResources;
 struct EnvironmentOptions {
   std::size_t block_cache_bytes = std::size_t{512} << 20;
   std::size_t row_cache_bytes = std::size_t{256} << 20;
-  // An engine flushes in the background when its memtable reaches this size.
-  std::size_t memtable_bytes = std::size_t{64} << 20;
-  // Above this total, every engine whose memtable is larger than the average flushes.
-  std::size_t total_memtable_bytes = std::size_t{512} << 20;
   std::size_t sst_file_bytes = std::size_t{64} << 20;
   std::size_t max_concurrent_flushes = 4;
   std::size_t max_concurrent_compactions = 2;

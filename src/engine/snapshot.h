@@ -14,6 +14,15 @@ namespace tenantdb::engine {
 
 struct Generation;
 
+enum class ScanKind : std::uint8_t {
+  // Reads SST files in large batches outside the event loop, and leaves the block cache as it is.
+  kBulk,
+  // Reads cached blocks on the event loop. The range must not overlap an erased range, because the
+  // scan ignores flushed range tombstones: with them enabled, RocksDB 7.8's merging iterator can
+  // lose a child's "not cached" or error status and skip keys (journal/engine-choice.md).
+  kInteractive,
+};
+
 // Iterates over one range of a Snapshot, which it keeps alive. Used by one task at a time.
 class Cursor {
  public:
@@ -55,8 +64,8 @@ class Snapshot {
 
   // Suspends while it reads from disk.
   Result<Lookup> get(std::string_view key, std::string& buffer) const;
-  std::unique_ptr<Cursor> open_cursor(KeyRange range,
-                                      Direction direction = Direction::kForward) const;
+  std::unique_ptr<Cursor> open_cursor(KeyRange range, Direction direction = Direction::kForward,
+                                      ScanKind kind = ScanKind::kBulk) const;
   // Returns the view at an earlier sequence, unless a flush has merged away its versions.
   std::optional<Snapshot> rewind(Sequence sequence) const;
   // Returns false only if no key in `range` differs between this snapshot and `earlier`.

@@ -69,7 +69,7 @@ class CommitPipeline {
   virtual Result<void> wait_until_applied(Sequence sequence) = 0;
 
   virtual SpaceStatistics get_space_statistics(Space space) = 0;
-  // The counter as of the last sequenced commit.
+  // The counter as of the last applied commit.
   virtual std::uint64_t get_stored_counter(Space space) = 0;
   // Visits, from the change logs, the changes of the applied commits in (`after`, `through`], those
   // of each key in commit order, and the engine key prefix of each dropped space or database. Fails

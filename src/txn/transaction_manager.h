@@ -23,7 +23,7 @@ namespace tenantdb::txn {
 class CommitPipeline;
 
 struct TransactionLimits {
-  std::size_t write_set_memory_bytes = std::size_t{16} << 20;  // Beyond this, writes spill to disk.
+  std::size_t write_set_memory_bytes = std::size_t{8} << 20;  // Beyond this, writes spill to disk.
   std::uint64_t max_write_set_bytes = std::uint64_t{16} << 30;
   // At each multiple of this many key and gap locks, a transaction tries to replace them with
   // space locks. From eight times as many on, it waits for those.

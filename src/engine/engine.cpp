@@ -1,0 +1,375 @@
+#include "engine/engine.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "base/probe.h"
+#include "base/sync.h"
+#include "engine/generation.h"
+#include "engine/rocksdb/instance.h"
+#include "engine/rocksdb/sst_builder.h"
+
+namespace tenantdb::engine {
+namespace {
+
+class MemtableWriter final : public Writer {
+ public:
+  MemtableWriter(Memtable& memtable, Sequence sequence, std::uint64_t hash_seed)
+      : memtable_(memtable), number_(to_number(sequence)), hash_seed_(hash_seed) {}
+
+  void write(std::string_view key, std::optional<std::string_view> value) override {
+    memtable_.write(hash_key(key, hash_seed_), number_, value);
+  }
+  void erase_range(KeyRange range) override { memtable_.erase_range(range, number_); }
+
+ private:
+  Memtable& memtable_;
+  const std::uint64_t number_;
+  const std::uint64_t hash_seed_;
+};
+
+// Returns whether `directory` holds a RocksDB database. Blocks.
+Result<bool> has_database(FileSystem& file_system, const std::string& directory) {
+  const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+  if (names.has_error(ErrorCode::kNotFound)) {
+    return false;
+  }
+  TDB_TRY(names);
+  if (std::ranges::count(*names, "CURRENT") > 0) {
+    return true;
+  }
+  if (std::ranges::any_of(*names, [](const std::string& name) { return name.ends_with(".sst"); })) {
+    return make_error(ErrorCode::kCorruption, "file is missing: path={}/CURRENT", directory);
+  }
+  return false;
+}
+
+class LayeredEngine final : public Engine {
+ public:
+  LayeredEngine(SharedResources& resources, std::string directory)
+      : resources_(resources), directory_(std::move(directory)) {}
+
+  ~LayeredEngine() override {
+    if (instance_ != nullptr) {
+      instance_->retire();
+    }
+    set_unflushed_bytes(0);
+    resources_.runtime.run_blocking([&] {
+      generation_.reset();
+      instance_.reset();
+    });
+  }
+
+  // Blocks.
+  Result<void> load() {
+    Generation::Layers layers{.active = std::make_shared<Memtable>(),
+                              .cache_owner = resources_.row_cache.allocate_owner_id()};
+    TDB_ASSIGN(const bool has_data, has_database(resources_.file_system, directory_));
+    if (has_data) {
+      TDB_ASSIGN(instance_, Instance::open(resources_, directory_, Instance::Mode::kReadOnly));
+      TDB_ASSIGN(FlushedState state, instance_->read_state());
+      layers.disk_sequence = state.sequence;
+      metadata_ = std::move(state.metadata);
+      layers.disk = std::make_shared<DiskSnapshot>(instance_);
+    }
+    staged_sequence_ = published_sequence_ = layers.disk_sequence;
+    generation_ = std::make_shared<Generation>(resources_, std::move(layers));
+    return {};
+  }
+
+  void stage(Sequence sequence, absl::FunctionRef<void(Writer&)> fill) override {
+    const std::lock_guard guard(write_lock_);
+    TDB_CHECK(sequence > staged_sequence_, "sequence={} staged_sequence={}", to_number(sequence),
+              to_number(staged_sequence_.load()));
+    MemtableWriter writer(*generation_->layers.active, sequence, resources_.hash_seed);
+    fill(writer);
+    staged_sequence_.store(sequence, std::memory_order_release);
+    update_unflushed_bytes();
+  }
+
+  void publish(Sequence sequence) override {
+    TDB_CHECK(sequence <= staged_sequence_ && sequence >= published_sequence_,
+              "sequence={} staged_sequence={} published_sequence={}", to_number(sequence),
+              to_number(staged_sequence_.load()), to_number(published_sequence_.load()));
+    published_sequence_.store(sequence, std::memory_order_release);
+  }
+
+  void discard_staged() override {
+    const std::lock_guard guard(write_lock_);
+    staged_sequence_ = published_sequence_.load();
+    generation_->layers.active->truncate(to_number(staged_sequence_.load()));
+  }
+
+  Result<void> ingest(Sequence sequence, std::string_view metadata,
+                      absl::FunctionRef<Result<void>(Writer&)> fill) override {
+    const std::lock_guard guard(flush_mutex_);
+    Generation::Layers layers = generation_->layers;
+    TDB_CHECK(sequence > staged_sequence_ && staged_sequence_ == layers.disk_sequence,
+              "sequence={} staged_sequence={} flushed_sequence={}", to_number(sequence),
+              to_number(staged_sequence_.load()), to_number(layers.disk_sequence));
+    TDB_ASSIGN(layers.disk, write_to_disk(sequence, metadata, fill));
+    layers.disk_sequence = sequence;
+    layers.cache_owner = resources_.row_cache.allocate_owner_id();
+    install_generation(std::move(layers));
+    return {};
+  }
+
+  Snapshot get_snapshot() const override {
+    const std::lock_guard guard(generation_lock_);
+    return {generation_, published_sequence_.load(std::memory_order_acquire)};
+  }
+  Snapshot get_latest() const override {
+    const std::lock_guard guard(generation_lock_);
+    return {generation_, staged_sequence_.load(std::memory_order_acquire)};
+  }
+  Sequence get_staged_sequence() const override { return staged_sequence_; }
+  Sequence get_published_sequence() const override { return published_sequence_; }
+  Sequence get_flushed_sequence() const override {
+    const std::lock_guard guard(generation_lock_);
+    return generation_->layers.disk_sequence;
+  }
+  std::string get_metadata() const override {
+    const std::lock_guard guard(metadata_mutex_);
+    return metadata_;
+  }
+
+  Result<void> flush(Sequence through, std::string_view metadata) override {
+    const std::lock_guard guard(flush_mutex_);
+    TDB_CHECK(through >= get_flushed_sequence() && through <= published_sequence_,
+              "through={} flushed_sequence={} published_sequence={}", to_number(through),
+              to_number(get_flushed_sequence()), to_number(published_sequence_.load()));
+    resources_.flush_permits.acquire();
+    const absl::Cleanup release_permit = [&] { resources_.flush_permits.release(); };
+    TDB_TRY(ensure_writable());
+    freeze_memtable(through);
+    Result<void> status = flush_frozen_memtable(metadata);
+    if (!status.ok()) {
+      unfreeze_memtable();
+    }
+    return status;
+  }
+
+  std::size_t get_unflushed_bytes() const override {
+    return unflushed_bytes_.load(std::memory_order_relaxed);
+  }
+
+  std::uint64_t get_disk_bytes() const override {
+    const std::lock_guard guard(generation_lock_);
+    const DiskSnapshot* disk = generation_->layers.disk.get();
+    return disk == nullptr ? 0 : disk->get_instance().get_disk_bytes();
+  }
+
+  Result<SnapshotFiles> create_snapshot_files(const std::string& output_directory) override {
+    const std::lock_guard guard(flush_mutex_);
+    if (instance_ != nullptr) {
+      TDB_TRY(ensure_writable());
+    }
+    return resources_.runtime.run_blocking([&]() -> Result<SnapshotFiles> {
+      SnapshotFiles snapshot;
+      TDB_TRY(resources_.file_system.create_directory(output_directory));
+      if (instance_ != nullptr) {
+        TDB_ASSIGN(const FlushedState state, instance_->read_state());
+        snapshot.sequence = state.sequence;
+        TDB_ASSIGN(snapshot.files, instance_->link_files(output_directory));
+      }
+      return snapshot;
+    });
+  }
+
+  Result<void> verify_files() override {
+    std::unique_lock lock(flush_mutex_);
+    if (instance_ == nullptr) {
+      return {};
+    }
+    // Files are verified by name, and only the writable instance can keep them from being deleted.
+    TDB_TRY(ensure_writable());
+    const std::shared_ptr<Instance> instance = instance_;
+    lock.unlock();
+    return resources_.runtime.run_blocking(
+        [&] { return instance->check(instance->get_db().VerifyChecksum()); });
+  }
+
+ private:
+  // Requires: `write_lock_`.
+  void update_unflushed_bytes() {
+    const Generation::Layers& layers = generation_->layers;
+    set_unflushed_bytes(staged_sequence_ == layers.disk_sequence
+                            ? 0
+                            : layers.active->get_allocated_bytes() +
+                                  (layers.frozen ? layers.frozen->get_allocated_bytes() : 0));
+  }
+
+  void set_unflushed_bytes(std::size_t byte_count) {
+    if (const std::size_t old_count = get_unflushed_bytes(); byte_count != old_count) {
+      unflushed_bytes_ = byte_count;
+      resources_.unflushed_bytes += byte_count - old_count;
+    }
+  }
+
+  // Takes `write_lock_` without spinning for the length of a large stage().
+  std::unique_lock<SpinLock> lock_writes() {
+    while (!write_lock_.try_lock()) {
+      resources_.runtime.sleep_for(20us);
+    }
+    return {write_lock_, std::adopt_lock};
+  }
+
+  // Returns the previous generation, to be destroyed without locks.
+  // Requires: `flush_mutex_` and `write_lock_`.
+  std::shared_ptr<const Generation> replace_generation(Generation::Layers layers) {
+    std::shared_ptr<const Generation> generation =
+        std::make_shared<Generation>(resources_, std::move(layers));
+    generation_->is_current = false;
+    {
+      const std::lock_guard guard(generation_lock_);
+      generation_.swap(generation);
+      if (const Sequence ingested = generation_->layers.disk_sequence; ingested > staged_sequence_) {
+        published_sequence_ = staged_sequence_ = ingested;
+      }
+    }
+    update_unflushed_bytes();
+    return generation;
+  }
+
+  // The remaining functions require `flush_mutex_`.
+
+  void install_generation(Generation::Layers layers) {
+    std::shared_ptr<const Generation> previous;
+    const std::unique_lock lock = lock_writes();
+    previous = replace_generation(std::move(layers));
+  }
+
+  // Installs `layers` after adding the commits above `after` to their active memtable. Published
+  // commits are immutable, so most of the copying does not hold up stage().
+  void install_with_newer_commits(Generation::Layers layers, Sequence after) {
+    const Memtable& source = *generation_->layers.active;
+    const std::uint64_t published = to_number(published_sequence_.load());
+    if (published > to_number(after)) {
+      resources_.runtime.run_blocking(
+          [&] { source.copy_writes(to_number(after), published, *layers.active); });
+    }
+    std::shared_ptr<const Generation> previous;
+    const std::unique_lock lock = lock_writes();
+    source.copy_writes(published, Memtable::kNewest, *layers.active);
+    previous = replace_generation(std::move(layers));
+  }
+
+  void freeze_memtable(Sequence through) {
+    Generation::Layers layers = generation_->layers;
+    layers.frozen = std::exchange(layers.active, std::make_shared<Memtable>());
+    layers.frozen_sequence = through;
+    install_with_newer_commits(std::move(layers), through);
+  }
+
+  // Merges both memtables into a new active one.
+  void unfreeze_memtable() {
+    Generation::Layers layers = generation_->layers;
+    const Sequence through = layers.frozen_sequence;
+    layers.active = std::make_shared<Memtable>();
+    resources_.runtime.run_blocking(
+        [&] { layers.frozen->copy_writes(0, to_number(through), *layers.active); });
+    layers.frozen.reset();
+    install_with_newer_commits(std::move(layers), through);
+  }
+
+  Result<void> flush_frozen_memtable(std::string_view metadata) {
+    Generation::Layers layers = generation_->layers;
+    if (layers.frozen->get_newest_tombstone() != nullptr) {
+      layers.cache_owner = resources_.row_cache.allocate_owner_id();
+    }
+    TDB_ASSIGN(layers.disk, write_to_disk(layers.frozen_sequence, metadata, [&](Writer& writer) {
+                 write_frozen_memtable(layers, writer);
+                 return Result<void>();
+               }));
+    layers.disk_sequence = layers.frozen_sequence;
+    layers.frozen.reset();
+    install_generation(std::move(layers));
+    return {};
+  }
+
+  // Writes only the newest version of each key, and brings the row cache up to date with it.
+  void write_frozen_memtable(const Generation::Layers& layers, Writer& writer) {
+    const Memtable& memtable = *layers.frozen;
+    const std::uint64_t max_number = to_number(layers.frozen_sequence);
+    for (const Memtable::RangeTombstone* tombstone = memtable.get_newest_tombstone();
+         tombstone != nullptr; tombstone = tombstone->older) {
+      if (tombstone->number <= max_number) {
+        writer.erase_range(tombstone->range);
+      }
+    }
+    MemtableIterator iterator;
+    iterator.seek(&memtable, {}, Direction::kForward, max_number);
+    for (std::size_t key_count = 1; iterator.get_version() != nullptr; iterator.advance()) {
+      const Memtable::Version& version = *iterator.get_version();
+      if (version.get_number() >= memtable.find_tombstone(iterator.get_key(), max_number)) {
+        writer.write(iterator.get_key(), version.get_value());
+        resources_.row_cache.update(layers.cache_owner, version.get_node().get_hashed_key(),
+                                    layers.frozen_sequence, version.get_value());
+      }
+      if (++key_count % 64 == 0) {
+        yield_if_due();
+      }
+    }
+  }
+
+  Result<std::shared_ptr<const DiskSnapshot>> write_to_disk(
+      Sequence sequence, std::string_view metadata, absl::FunctionRef<Result<void>(Writer&)> fill) {
+    TDB_TRY(ensure_writable());
+    SstBuilder builder(*instance_, sequence, metadata);
+    TDB_TRY(fill(builder));
+    if (const Result<void> status = builder.finish(); !status.ok()) {
+      // The MANIFEST may hold a record whose sync failed. A new instance will rewrite it.
+      TDB_PROBE("engine.flush_failed");
+      instance_->retire();
+      return status.error();
+    }
+    ++resources_.flush_count;
+    const std::lock_guard guard(metadata_mutex_);
+    metadata_ = metadata;
+    return std::make_shared<const DiskSnapshot>(instance_);
+  }
+
+  Result<void> ensure_writable() {
+    if (instance_ != nullptr) {
+      if (instance_->is_writable()) {
+        return {};
+      }
+      instance_->retire();
+    }
+    return resources_.runtime.run_blocking([&]() -> Result<void> {
+      TDB_ASSIGN(instance_, Instance::open(resources_, directory_, Instance::Mode::kWritable));
+      return {};
+    });
+  }
+
+  SharedResources& resources_;
+  const std::string directory_;
+
+  // Lock order: `flush_mutex_`, `write_lock_`, `generation_lock_`. Replacing `generation_` takes
+  // all three, so any one of them suffices to read it.
+  Mutex flush_mutex_;
+  std::shared_ptr<Instance> instance_;  // Guarded by `flush_mutex_`. Null while there are no files.
+  SpinLock write_lock_;
+  std::atomic<std::size_t> unflushed_bytes_ = 0;
+  alignas(64) mutable SpinLock generation_lock_;
+  std::shared_ptr<const Generation> generation_;
+  std::atomic<Sequence> staged_sequence_{};
+  std::atomic<Sequence> published_sequence_{};
+
+  alignas(64) mutable Mutex metadata_mutex_;
+  std::string metadata_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Engine>> Engine::open(Environment& environment, std::string directory) {
+  SharedResources& resources = environment.get_resources();
+  auto engine = std::make_unique<LayeredEngine>(resources, std::move(directory));
+  TDB_TRY(resources.runtime.run_blocking([&] { return engine->load(); }));
+  return engine;
+}
+
+}  // namespace tenantdb::engine

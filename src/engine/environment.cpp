@@ -1,0 +1,61 @@
+#include "engine/environment.h"
+
+#include <rocksdb/cache.h>
+
+#include <mutex>
+
+#include "engine/shared_resources.h"
+
+namespace tenantdb::engine {
+
+bool CompactionLimiter::acquire(const std::atomic<bool>& cancelled) {
+  const std::lock_guard guard(lock_);
+  while (permit_count_ == 0 && !cancelled) {
+    waiters_.wait(lock_, kNoDeadline);
+  }
+  if (cancelled) {
+    waiters_.wake_one();  // This waiter may have consumed the wake-up of a release().
+    return false;
+  }
+  --permit_count_;
+  return true;
+}
+
+void CompactionLimiter::release() {
+  const std::lock_guard guard(lock_);
+  ++permit_count_;
+  waiters_.wake_one();
+}
+
+void CompactionLimiter::wake_waiters() {
+  const std::lock_guard guard(lock_);
+  waiters_.wake_all();
+}
+
+SharedResources::SharedResources(Runtime& runtime, FileSystem& file_system,
+                                 const EnvironmentOptions& options)
+    : row_cache(options.row_cache_bytes),
+      runtime(runtime),
+      file_system(file_system),
+      options(options),
+      hash_seed(runtime.generate_random()),
+      block_cache(rocksdb::NewLRUCache(options.block_cache_bytes)),
+      flush_permits(options.max_concurrent_flushes),
+      compaction_limiter(options.max_concurrent_compactions) {}
+
+Environment::Environment(Runtime& runtime, FileSystem& file_system,
+                         const EnvironmentOptions& options)
+    : resources_(std::make_unique<SharedResources>(runtime, file_system, options)) {}
+
+Environment::~Environment() = default;
+
+EnvironmentStatistics Environment::get_statistics() const {
+  return {.memtable_bytes = resources_->unflushed_bytes,
+          .block_cache_bytes = resources_->block_cache->GetUsage(),
+          .row_cache_bytes = resources_->row_cache.get_used_bytes(),
+          .flush_count = resources_->flush_count,
+          .compaction_count = resources_->compaction_count,
+          .disk_read_count = resources_->disk_read_count};
+}
+
+}  // namespace tenantdb::engine

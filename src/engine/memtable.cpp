@@ -1,0 +1,284 @@
+#include "engine/memtable.h"
+
+#include <algorithm>
+#include <bit>
+#include <new>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tenantdb::engine {
+namespace {
+
+constexpr std::size_t kMinBlockBytes = 2048;
+constexpr std::size_t kMaxBlockBytes = std::size_t{256} << 10;
+constexpr std::size_t kInitialSlotCount = 16;
+constexpr std::uint64_t kAddressMask = (std::uint64_t{1} << 48) - 1;
+// Readers scan the tombstones linearly. This charge makes a few hundred of them cause a flush.
+constexpr std::size_t kTombstoneChargeBytes = std::size_t{256} << 10;
+
+}  // namespace
+
+Memtable::Memtable() : head_(create_node({}, kMaxHeight)) {
+  resize_index(kInitialSlotCount);
+}
+
+char* Memtable::allocate(std::size_t byte_count) {
+  byte_count = (byte_count + 7) & ~std::size_t{7};
+  if (byte_count > free_bytes_.size()) [[unlikely]] {
+    const std::size_t regular_bytes =
+        std::clamp(std::bit_floor(get_allocated_bytes()), kMinBlockBytes, kMaxBlockBytes);
+    const bool needs_own_block = byte_count > regular_bytes / 2;
+    const std::size_t block_bytes = needs_own_block ? byte_count : regular_bytes;
+    char* block = blocks_.emplace_back(new char[block_bytes]).get();
+    allocated_bytes_.fetch_add(block_bytes, std::memory_order_relaxed);
+    if (needs_own_block) {
+      return block;
+    }
+    free_bytes_ = {block, block_bytes};
+  }
+  char* memory = free_bytes_.data();
+  free_bytes_ = free_bytes_.subspan(byte_count);
+  return memory;
+}
+
+std::string_view Memtable::copy_bytes(std::string_view bytes) {
+  char* copy = allocate(bytes.size());
+  std::ranges::copy(bytes, copy);
+  return {copy, bytes.size()};
+}
+
+Memtable::Node* Memtable::create_node(HashedKey key, int height) {
+  auto* node = new (allocate(sizeof(Node) + height * sizeof(Node::Link) + key.bytes.size())) Node;
+  node->hash_ = key.hash;
+  node->key_size_ = key.bytes.size();
+  node->height_ = height;
+  std::uninitialized_value_construct_n(node->get_links(), height);
+  std::ranges::copy(key.bytes, reinterpret_cast<char*>(node->get_links() + height));
+  return node;
+}
+
+void Memtable::find_predecessors(std::optional<std::string_view> key, Path& path) const {
+  path.fill(head_);
+  Node* node = head_;
+  const Node* known_successor = nullptr;
+  for (int level = height_.load(std::memory_order_relaxed) - 1; level >= 0; --level) {
+    Node* next = node->get_links()[level].load(std::memory_order_acquire);
+    while (next != nullptr && next != known_successor && (!key || next->get_key() < *key)) {
+      node = next;
+      next = node->get_links()[level].load(std::memory_order_acquire);
+    }
+    known_successor = next;
+    path[level] = node;
+  }
+}
+
+Memtable::Node* Memtable::insert_node(HashedKey key) {
+  // One node in four reaches the next level.
+  const int height = std::min(1 + std::countr_zero(key.hash >> 26) / 2, kMaxHeight);
+  Path path;
+  find_predecessors(key.bytes, path);
+  Node* node = create_node(key, height);
+  node->previous_.store(path[0] == head_ ? nullptr : path[0], std::memory_order_relaxed);
+  for (int level = 0; level < height; ++level) {
+    Node::Link& link = path[level]->get_links()[level];
+    node->get_links()[level].store(link.load(std::memory_order_relaxed), std::memory_order_relaxed);
+    link.store(node, std::memory_order_release);
+  }
+  if (Node* successor = node->get_links()[0].load(std::memory_order_relaxed)) {
+    successor->previous_.store(node, std::memory_order_release);
+  }
+  if (height > height_.load(std::memory_order_relaxed)) {
+    height_.store(height, std::memory_order_relaxed);
+  }
+
+  const std::size_t slot_count = index_.load(std::memory_order_relaxed)->size();
+  if (++node_count_ * 2 > slot_count) {
+    resize_index(slot_count * 4);
+  }
+  add_to_index(*index_.load(std::memory_order_relaxed), *node);
+  return node;
+}
+
+void Memtable::add_to_index(const HashIndex& index, const Node& node) {
+  std::size_t position = node.hash_ & (index.size() - 1);
+  while (index[position].load(std::memory_order_relaxed) != 0) {
+    position = (position + 1) & (index.size() - 1);
+  }
+  index[position].store((node.hash_ & ~kAddressMask) | reinterpret_cast<std::uintptr_t>(&node),
+                        std::memory_order_release);
+}
+
+// The old index stays allocated, because readers may be using it.
+void Memtable::resize_index(std::size_t slot_count) {
+  using Slot = HashIndex::element_type;
+  auto* slots = reinterpret_cast<Slot*>(allocate(slot_count * sizeof(Slot)));
+  std::uninitialized_value_construct_n(slots, slot_count);
+  const auto* index = new (allocate(sizeof(HashIndex))) HashIndex(slots, slot_count);
+  if (const HashIndex* old_index = index_.load(std::memory_order_relaxed)) {
+    for (const Slot& slot : *old_index) {
+      if (const std::uint64_t entry = slot.load(std::memory_order_relaxed)) {
+        add_to_index(*index, *reinterpret_cast<const Node*>(entry & kAddressMask));
+      }
+    }
+  }
+  index_.store(index, std::memory_order_release);
+}
+
+const Memtable::Node* Memtable::find_node(HashedKey key) const {
+  const HashIndex& index = *index_.load(std::memory_order_acquire);
+  for (std::size_t position = key.hash;; ++position) {
+    const std::uint64_t entry =
+        index[position & (index.size() - 1)].load(std::memory_order_acquire);
+    if (entry == 0) {
+      return nullptr;
+    }
+    const auto* node = reinterpret_cast<const Node*>(entry & kAddressMask);
+    if (((entry ^ key.hash) & ~kAddressMask) == 0 && node->get_key() == key.bytes) {
+      return node;
+    }
+  }
+}
+
+void Memtable::write(HashedKey key, std::uint64_t number, std::optional<std::string_view> value) {
+  const std::string_view bytes = value.value_or(std::string_view());
+  TDB_CHECK(bytes.size() < Version::kErased, "value is too large: size={}", bytes.size());
+  auto* node = const_cast<Node*>(find_node(key));
+  if (node == nullptr) {
+    node = insert_node(key);
+  }
+  auto* version = new (allocate(sizeof(Version) + bytes.size())) Version;
+  const Version* older = node->newest_.load(std::memory_order_relaxed);
+  version->number_ = number;
+  version->node_ = node;
+  version->older_ = older;
+  if (older == nullptr) {
+    version->depth_ = 0;
+    version->jump_ = version;
+  } else {
+    const Version* jump = older->jump_;
+    const bool has_equal_spans = older->depth_ - jump->depth_ == jump->depth_ - jump->jump_->depth_;
+    version->depth_ = older->depth_ + 1;
+    version->jump_ = has_equal_spans ? jump->jump_ : older;
+  }
+  version->previous_write_ = last_write_.load(std::memory_order_relaxed);
+  version->size_ = value ? bytes.size() : Version::kErased;
+  std::ranges::copy(bytes, reinterpret_cast<char*>(version + 1));
+  node->newest_.store(version, std::memory_order_release);
+  last_write_.store(version, std::memory_order_release);
+}
+
+void Memtable::erase_range(KeyRange range, std::uint64_t number) {
+  const KeyRange copy{copy_bytes(range.lower), copy_bytes(range.upper)};
+  tombstones_.store(new (allocate(sizeof(RangeTombstone)))
+                        RangeTombstone{copy, number, get_newest_tombstone()},
+                    std::memory_order_release);
+  allocated_bytes_.fetch_add(kTombstoneChargeBytes, std::memory_order_relaxed);
+}
+
+void Memtable::truncate(std::uint64_t number) {
+  const Version* version = last_write_.load(std::memory_order_relaxed);
+  for (; version != nullptr && version->number_ > number; version = version->previous_write_) {
+    version->node_->newest_.store(version->older_, std::memory_order_release);
+  }
+  last_write_.store(version, std::memory_order_release);
+  const RangeTombstone* tombstone = get_newest_tombstone();
+  while (tombstone != nullptr && tombstone->number > number) {
+    tombstone = tombstone->older;
+  }
+  tombstones_.store(tombstone, std::memory_order_release);
+}
+
+void Memtable::copy_writes(std::uint64_t after, std::uint64_t through,
+                           Memtable& destination) const {
+  std::vector<const Version*> versions;
+  for (const Version* version = last_write_.load(std::memory_order_acquire);
+       version != nullptr && version->number_ > after; version = version->previous_write_) {
+    if (version->number_ <= through) {
+      versions.push_back(version);
+    }
+  }
+  std::for_each(versions.rbegin(), versions.rend(), [&](const Version* version) {
+    destination.write(version->node_->get_hashed_key(), version->number_, version->get_value());
+  });
+
+  std::vector<const RangeTombstone*> tombstones;
+  for (const RangeTombstone* tombstone = get_newest_tombstone();
+       tombstone != nullptr && tombstone->number > after; tombstone = tombstone->older) {
+    if (tombstone->number <= through) {
+      tombstones.push_back(tombstone);
+    }
+  }
+  std::for_each(tombstones.rbegin(), tombstones.rend(), [&](const RangeTombstone* tombstone) {
+    destination.erase_range(tombstone->range, tombstone->number);
+  });
+}
+
+const Memtable::Node* Memtable::seek(KeyRange range, Direction direction) const {
+  Path path;
+  if (direction == Direction::kReverse) {
+    find_predecessors(range.upper.empty() ? std::nullopt : std::optional(range.upper), path);
+    return path[0] == head_ ? nullptr : path[0];
+  }
+  find_predecessors(range.lower, path);
+  // The writer may meanwhile have inserted lower keys after the predecessor.
+  const Node* node = path[0]->get_neighbor(direction);
+  while (node != nullptr && node->get_key() < range.lower) {
+    node = node->get_neighbor(direction);
+  }
+  return node;
+}
+
+std::uint64_t Memtable::find_tombstone(std::string_view key, std::uint64_t max_number) const {
+  for (const RangeTombstone* tombstone = get_newest_tombstone(); tombstone != nullptr;
+       tombstone = tombstone->older) {
+    if (tombstone->number <= max_number && tombstone->range.contains(key)) {
+      return tombstone->number;
+    }
+  }
+  return 0;
+}
+
+// Counts on the highest level that holds a large enough sample of the range.
+std::uint64_t Memtable::estimate_key_count(KeyRange range) const {
+  constexpr std::uint64_t kMinSampleCount = 16;
+  Path path;
+  find_predecessors(range.lower, path);
+  for (int level = kMaxHeight - 1;; --level) {
+    std::uint64_t count = 0;
+    for (const Node* node = path[level]->get_links()[level].load(std::memory_order_acquire);
+         node != nullptr && range.is_below_upper(node->get_key());
+         node = node->get_links()[level].load(std::memory_order_acquire)) {
+      ++count;
+    }
+    if (count >= kMinSampleCount || level == 0) {
+      return count << (2 * level);
+    }
+  }
+}
+
+void MemtableIterator::seek(const Memtable* memtable, KeyRange range, Direction direction,
+                            std::uint64_t max_number) {
+  range_ = range;
+  direction_ = direction;
+  max_number_ = max_number;
+  settle(memtable == nullptr ? nullptr : memtable->seek(range, direction));
+}
+
+void MemtableIterator::settle(const Memtable::Node* node) {
+  for (; node != nullptr; node = node->get_neighbor(direction_)) {
+    key_ = node->get_key();
+    if (direction_ == Direction::kForward ? !range_.is_below_upper(key_) : key_ < range_.lower) {
+      break;
+    }
+    version_ = node->find_version(max_number_);
+    if (version_ != nullptr) {
+      // Nodes and versions are scattered over the arena, so the next ones are cache misses.
+      __builtin_prefetch(node->get_neighbor(direction_));
+      return;
+    }
+  }
+  version_ = nullptr;
+}
+
+}  // namespace tenantdb::engine

@@ -1,0 +1,269 @@
+#include "engine/rocksdb/file_system_adapter.h"
+
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace tenantdb::engine {
+namespace {
+
+using rocksdb::FileOptions;
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+using rocksdb::Slice;
+
+// Large files are written back in steps, so that their final sync does not delay the WAL's.
+constexpr std::uint64_t kWriteBackBytes = std::uint64_t{1} << 20;
+
+template <typename T>
+IOStatus to_status(const Result<T>& result) {
+  if (result.ok()) {
+    return IOStatus::OK();
+  }
+  switch (result.error().code) {
+    case ErrorCode::kNotFound:
+      return IOStatus::PathNotFound(result.error().message);
+    case ErrorCode::kNoSpace:
+      return IOStatus::NoSpace(result.error().message);
+    default:
+      return IOStatus::IOError(result.error().message);
+  }
+}
+
+IOStatus read_slice(File& file, std::uint64_t offset, std::span<char> buffer, Slice* slice) {
+  const Result<std::size_t> byte_count = file.read_at(offset, buffer);
+  *slice = Slice(buffer.data(), byte_count.ok() ? *byte_count : 0);
+  return to_status(byte_count);
+}
+
+class SequentialFile final : public rocksdb::FSSequentialFile {
+ public:
+  explicit SequentialFile(std::unique_ptr<File> file) : file_(std::move(file)) {}
+
+  IOStatus Read(size_t size, const IOOptions&, Slice* slice, char* scratch,
+                IODebugContext*) override {
+    IOStatus status = read_slice(*file_, offset_, {scratch, size}, slice);
+    offset_ += slice->size();
+    return status;
+  }
+  IOStatus Skip(uint64_t byte_count) override {
+    offset_ += byte_count;
+    return IOStatus::OK();
+  }
+
+ private:
+  std::unique_ptr<File> file_;
+  std::uint64_t offset_ = 0;
+};
+
+class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
+ public:
+  explicit RandomAccessFile(std::unique_ptr<File> file) : file_(std::move(file)) {}
+
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions&, Slice* slice, char* scratch,
+                IODebugContext*) const override {
+    return read_slice(*file_, offset, {scratch, size}, slice);
+  }
+
+ private:
+  std::unique_ptr<File> file_;
+};
+
+class WritableFile final : public rocksdb::FSWritableFile {
+ public:
+  explicit WritableFile(std::unique_ptr<File> file) : file_(std::move(file)) {}
+
+  using FSWritableFile::Append;
+  IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
+    Result<void> result = file_->write_at(size_, data.ToStringView());
+    size_ += data.size();
+    if (result.ok() && size_ - written_back_size_ >= kWriteBackBytes) {
+      result = file_->write_back(written_back_size_, size_ - written_back_size_);
+      written_back_size_ = size_;
+    }
+    return to_status(result);
+  }
+  IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  IOStatus Sync(const IOOptions&, IODebugContext*) override { return to_status(file_->sync()); }
+  IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return size_; }
+
+ private:
+  std::unique_ptr<File> file_;
+  std::uint64_t size_ = 0;
+  std::uint64_t written_back_size_ = 0;
+};
+
+// Stands in for the WAL file that every writable open creates, and that stays empty.
+class DiscardedFile final : public rocksdb::FSWritableFile {
+ public:
+  using FSWritableFile::Append;
+  IOStatus Append(const Slice&, const IOOptions&, IODebugContext*) override {
+    return IOStatus::OK();
+  }
+  IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  IOStatus Sync(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return 0; }
+};
+
+class Directory final : public rocksdb::FSDirectory {
+ public:
+  Directory(FileSystem& file_system, std::string path)
+      : file_system_(file_system), path_(std::move(path)) {}
+
+  IOStatus Fsync(const IOOptions&, IODebugContext*) override {
+    return to_status(file_system_.sync_directory(path_));
+  }
+  IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+
+ private:
+  FileSystem& file_system_;
+  std::string path_;
+};
+
+class FileSystemAdapter final : public rocksdb::FileSystem {
+ public:
+  FileSystemAdapter(tenantdb::FileSystem& file_system, const std::atomic<bool>& is_read_only)
+      : file_system_(file_system), is_read_only_(is_read_only) {}
+
+  const char* Name() const override { return "TenantdbFileSystem"; }
+
+  IOStatus NewSequentialFile(const std::string& path, const FileOptions&,
+                             std::unique_ptr<rocksdb::FSSequentialFile>* file,
+                             IODebugContext*) override {
+    return open_file<SequentialFile>(path, OpenMode::kRead, *file);
+  }
+  IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
+                               std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                               IODebugContext*) override {
+    return open_file<RandomAccessFile>(path, OpenMode::kRead, *file);
+  }
+  // ReopenWritableFile stays unsupported: ingestion would use it to sync a synced file again.
+  IOStatus NewWritableFile(const std::string& path, const FileOptions&,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file,
+                           IODebugContext*) override {
+    const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
+    if (name.ends_with(".log")) {
+      *file = std::make_unique<DiscardedFile>();
+      return IOStatus::OK();
+    }
+    if (is_read_only_ || name.starts_with("OPTIONS-")) {
+      return refuse(path);
+    }
+    return open_file<WritableFile>(path, OpenMode::kTruncate, *file);
+  }
+  IOStatus NewDirectory(const std::string& path, const IOOptions&,
+                        std::unique_ptr<rocksdb::FSDirectory>* directory,
+                        IODebugContext*) override {
+    *directory = std::make_unique<Directory>(file_system_, path);
+    return IOStatus::OK();
+  }
+
+  IOStatus FileExists(const std::string& path, const IOOptions&, IODebugContext*) override {
+    const Result<FileStatus> status = file_system_.get_status(path);
+    return status.has_error(ErrorCode::kNotFound) ? IOStatus::NotFound() : to_status(status);
+  }
+  IOStatus GetChildren(const std::string& path, const IOOptions&, std::vector<std::string>* names,
+                       IODebugContext*) override {
+    Result<std::vector<std::string>> listing = file_system_.list_directory(path);
+    *names = listing.ok() ? std::move(*listing) : std::vector<std::string>();
+    return listing.has_error(ErrorCode::kNotFound) ? IOStatus::NotFound() : to_status(listing);
+  }
+  IOStatus GetFileSize(const std::string& path, const IOOptions&, uint64_t* size,
+                       IODebugContext*) override {
+    const Result<FileStatus> status = file_system_.get_status(path);
+    *size = status.ok() ? status->size : 0;
+    return to_status(status);
+  }
+  IOStatus IsDirectory(const std::string& path, const IOOptions&, bool* is_directory,
+                       IODebugContext*) override {
+    const Result<FileStatus> status = file_system_.get_status(path);
+    *is_directory = status.ok() && status->is_directory;
+    return to_status(status);
+  }
+  IOStatus GetAbsolutePath(const std::string& path, const IOOptions&, std::string* absolute_path,
+                           IODebugContext*) override {
+    *absolute_path = path;  // Used only to name an info log, which is disabled.
+    return IOStatus::OK();
+  }
+
+  IOStatus DeleteFile(const std::string& path, const IOOptions&, IODebugContext*) override {
+    return is_read_only_ ? refuse(path) : to_status(file_system_.remove_path(path));
+  }
+  IOStatus RenameFile(const std::string& old_path, const std::string& new_path, const IOOptions&,
+                      IODebugContext*) override {
+    return is_read_only_ ? refuse(new_path)
+                         : to_status(file_system_.rename_path(old_path, new_path));
+  }
+  IOStatus LinkFile(const std::string& old_path, const std::string& new_path, const IOOptions&,
+                    IODebugContext*) override {
+    return is_read_only_ ? refuse(new_path) : to_status(file_system_.link_file(old_path, new_path));
+  }
+  // An instance has one directory, which exists before it is opened.
+  IOStatus CreateDirIfMissing(const std::string&, const IOOptions&, IODebugContext*) override {
+    return IOStatus::OK();
+  }
+
+  // The server locks its whole data directory.
+  IOStatus LockFile(const std::string&, const IOOptions&, rocksdb::FileLock** lock,
+                    IODebugContext*) override {
+    *lock = &lock_;
+    return IOStatus::OK();
+  }
+  IOStatus UnlockFile(rocksdb::FileLock*, const IOOptions&, IODebugContext*) override {
+    return IOStatus::OK();
+  }
+
+  IOStatus CreateDir(const std::string& path, const IOOptions&, IODebugContext*) override {
+    return refuse(path);
+  }
+  IOStatus DeleteDir(const std::string& path, const IOOptions&, IODebugContext*) override {
+    return refuse(path);
+  }
+  IOStatus GetFileModificationTime(const std::string& path, const IOOptions&, uint64_t*,
+                                   IODebugContext*) override {
+    return refuse(path);
+  }
+  IOStatus GetTestDirectory(const IOOptions&, std::string*, IODebugContext*) override {
+    return IOStatus::NotSupported();
+  }
+
+ private:
+  static IOStatus refuse(const std::string& path) { return IOStatus::NotSupported(path); }
+
+  template <typename Adapter, typename Interface>
+  IOStatus open_file(const std::string& path, OpenMode mode, std::unique_ptr<Interface>& adapter) {
+    Result<std::unique_ptr<File>> file = file_system_.open_file(path, {.mode = mode});
+    if (file.ok()) {
+      adapter = std::make_unique<Adapter>(std::move(*file));
+    }
+    return to_status(file);
+  }
+
+  tenantdb::FileSystem& file_system_;
+  const std::atomic<bool>& is_read_only_;
+  rocksdb::FileLock lock_;
+};
+
+}  // namespace
+
+std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(
+    FileSystem& file_system, const std::atomic<bool>& is_read_only) {
+  return std::make_shared<FileSystemAdapter>(file_system, is_read_only);
+}
+
+Result<void> to_result(const rocksdb::Status& status, std::string_view directory) {
+  if (status.ok()) {
+    return {};
+  }
+  const bool is_damaged = status.IsCorruption() || status.IsPathNotFound();
+  const ErrorCode code = is_damaged           ? ErrorCode::kCorruption
+                         : status.IsNoSpace() ? ErrorCode::kNoSpace
+                                              : ErrorCode::kIoError;
+  return make_error(code, "storage engine failed: directory={} cause={}", directory,
+                    status.ToString());
+}
+
+}  // namespace tenantdb::engine

@@ -1,0 +1,293 @@
+#include "engine/rocksdb/instance.h"
+
+#include <rocksdb/convenience.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/snapshot.h>
+#include <rocksdb/table.h>
+
+#include <mutex>
+#include <utility>
+
+#include "base/coding.h"
+#include "base/log.h"
+#include "base/probe.h"
+#include "engine/rocksdb/file_system_adapter.h"
+
+namespace tenantdb::engine {
+namespace {
+
+constexpr std::size_t kMaxIdleIterators = 32;
+// A step that passes more deleted keys than this continues outside the event loop.
+constexpr std::uint64_t kMaxSkippedKeys = 2000;
+
+class NullLogger final : public rocksdb::Logger {
+ public:
+  NullLogger() : Logger(rocksdb::InfoLogLevel::HEADER_LEVEL) {}
+  void Logv(const char*, va_list) override {}
+  void Logv(rocksdb::InfoLogLevel, const char*, va_list) override {}
+};
+
+// Replaces RocksDB's automatic error recovery, which would retry a failed sync.
+class ErrorListener final : public rocksdb::EventListener {
+ public:
+  ErrorListener(const std::string& directory, std::atomic<bool>& has_failed)
+      : directory_(directory), has_failed_(has_failed) {}
+
+  void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
+    TDB_PROBE("engine.background_error");
+    log_warning("compaction failed: directory={} cause={}", directory_, status->ToString());
+    has_failed_ = true;
+  }
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status,
+                            bool* auto_recovery) override {
+    *auto_recovery = false;
+  }
+
+ private:
+  const std::string& directory_;
+  std::atomic<bool>& has_failed_;
+};
+
+rocksdb::BlockBasedTableOptions make_table_options(const SharedResources& resources) {
+  rocksdb::BlockBasedTableOptions options;
+  // Pinned, so that files move between servers built with any RocksDB from 7.8 on.
+  options.format_version = 5;
+  options.checksum = rocksdb::kXXH3;
+  options.block_size = 8192;
+  options.block_cache = resources.block_cache;
+  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  // Indexes and filters are paged through the cache, so memory does not grow with an account.
+  options.cache_index_and_filter_blocks = true;
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.partition_filters = true;
+  options.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
+  return options;
+}
+
+rocksdb::Options make_options(const SharedResources& resources) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.info_log = std::make_shared<NullLogger>();
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.fail_if_options_file_error = false;  // The file system adapter refuses that file.
+  options.max_bgerror_resume_count = 0;
+  options.max_open_files = -1;
+  options.max_file_opening_threads = 1;
+  options.table_cache_numshardbits = 0;
+  options.skip_stats_update_on_db_open = true;
+  options.avoid_unnecessary_blocking_io = true;  // Readers leave deletions to the job queue.
+  options.max_manifest_file_size = std::uint64_t{1} << 20;
+  options.max_background_jobs = 2;  // One compaction at a time.
+  options.compaction_readahead_size = std::size_t{256} << 10;
+  options.arena_block_size = 4096;  // The memtable stays empty.
+  options.compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.target_file_size_base = resources.options.sst_file_bytes;
+  options.max_bytes_for_level_base = 4 * resources.options.sst_file_bytes;
+  options.ttl = 0;
+  options.periodic_compaction_seconds = 0;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(resources)));
+  return options;
+}
+
+Result<void> write_new_file(FileSystem& file_system, const std::string& path,
+                            std::string_view contents) {
+  TDB_ASSIGN(const auto file, file_system.open_file(path, {.mode = OpenMode::kTruncate}));
+  return file->write_at(0, contents);
+}
+
+}  // namespace
+
+Instance::Instance(SharedResources& resources, std::string directory, Mode mode)
+    : resources_(resources),
+      directory_(std::move(directory)),
+      is_read_only_(mode == Mode::kReadOnly),
+      jobs_(resources,
+            rocksdb::NewCompositeEnv(make_file_system_adapter(resources.file_system, is_read_only_)),
+            [this] { handle_layout_change(); }),
+      options_(make_options(resources)) {
+  options_.env = &jobs_;
+  options_.listeners.push_back(std::make_shared<ErrorListener>(directory_, has_failed_));
+}
+
+Result<std::shared_ptr<Instance>> Instance::open(SharedResources& resources,
+                                                 const std::string& directory, Mode mode) {
+  auto instance = std::make_shared<Instance>(resources, directory, mode);
+  TDB_TRY(mode == Mode::kReadOnly ? instance->open_read_only() : instance->open_writable());
+  instance->handle_layout_change();
+  instance->jobs_.start();
+  return instance;
+}
+
+Result<void> Instance::open_read_only() {
+  // The overload without column families may return a CompactedDB, whose point reads do not apply
+  // range tombstones.
+  std::vector<rocksdb::ColumnFamilyHandle*> handles;
+  rocksdb::DB* db = nullptr;
+  TDB_TRY(check(rocksdb::DB::OpenForReadOnly(
+      options_, directory_, {{rocksdb::kDefaultColumnFamilyName, options_}}, &handles, &db)));
+  db_.reset(db);
+  return check(db_->DestroyColumnFamilyHandle(handles.front()));
+}
+
+Result<void> Instance::open_writable() {
+  FileSystem& file_system = resources_.file_system;
+  TDB_TRY(file_system.create_directory(directory_));
+  TDB_TRY(file_system.sync_directory(get_parent_path(directory_)));
+  TDB_ASSIGN(const std::vector<std::string> names, file_system.list_directory(directory_));
+  for (const std::string& name : names) {
+    if (name.ends_with(kStagingSuffix)) {
+      TDB_TRY(file_system.remove_path(directory_ + "/" + name));
+    }
+  }
+  // A failed open waits for the jobs that it has scheduled, so it must schedule none.
+  rocksdb::Options options = options_;
+  options.disable_auto_compactions = true;
+  rocksdb::DB* db = nullptr;
+  TDB_TRY(check(rocksdb::DB::Open(options, directory_, &db)));
+  db_.reset(db);
+  return check(db_->EnableAutoCompaction({db_->DefaultColumnFamily()}));
+}
+
+Instance::~Instance() {
+  is_read_only_ = true;
+  invalidate_iterators();
+  if (db_ != nullptr) {
+    rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/false);
+    jobs_.drain();
+  }
+}
+
+void Instance::retire() {
+  if (is_read_only_) {
+    return;
+  }
+  Runtime& runtime = resources_.runtime;
+  runtime.run_blocking([&] { rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/false); });
+  jobs_.stop();
+  runtime.run_blocking([&] {
+    invalidate_iterators();
+    jobs_.drain();
+  });
+  is_read_only_ = true;
+}
+
+Result<void> Instance::check(const rocksdb::Status& status) const {
+  return to_result(status, directory_);
+}
+
+void Instance::handle_layout_change() {
+  if (has_failed_) {
+    rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/false);
+  }
+  std::uint64_t byte_count = 0;
+  db_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &byte_count);
+  disk_bytes_ = byte_count;
+  invalidate_iterators();
+}
+
+Result<void> Instance::ingest_files(const std::vector<std::string>& paths) {
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.failed_move_fall_back_to_copy = false;
+  options.write_global_seqno = false;  // SST files are immutable; snapshots link to them.
+  // While a snapshot exists, an ingested file gets a new sequence number. Otherwise the first file
+  // would get 0, and a compaction drops such keys if a snapshot at sequence number 0 exists.
+  const rocksdb::ManagedSnapshot snapshot(db_.get());
+  TDB_TRY(check(db_->IngestExternalFile(paths, options)));
+  handle_layout_change();
+  return {};
+}
+
+Result<FlushedState> Instance::read_state() {
+  std::string value;
+  const rocksdb::Status status = db_->Get({}, kStateKey, &value);
+  if (status.IsNotFound()) {
+    return FlushedState{};
+  }
+  TDB_TRY(check(status));
+  if (value.size() < sizeof(Sequence)) {
+    return make_error(ErrorCode::kCorruption, "invalid stored sequence: directory={} size={}",
+                      directory_, value.size());
+  }
+  return FlushedState{load_fixed<Sequence>(value.data()), value.substr(sizeof(Sequence))};
+}
+
+Result<std::vector<SnapshotFile>> Instance::link_files(const std::string& output_directory) {
+  std::vector<SnapshotFile> files;
+  TDB_TRY(check(db_->DisableFileDeletions()));
+  const Result<void> result = link_live_files(output_directory, files);
+  TDB_TRY(check(db_->EnableFileDeletions()));
+  TDB_TRY(result);
+  return files;
+}
+
+Result<void> Instance::link_live_files(const std::string& output_directory,
+                                       std::vector<SnapshotFile>& files) {
+  FileSystem& file_system = resources_.file_system;
+  std::vector<std::string> suffixes;  // Each is a slash and a name.
+  std::uint64_t manifest_size = 0;
+  TDB_TRY(check(db_->GetLiveFiles(suffixes, &manifest_size, /*flush_memtable=*/false)));
+  for (const std::string& suffix : suffixes) {
+    const std::string name = suffix.substr(1);
+    if (name.ends_with(".sst")) {
+      TDB_TRY(file_system.link_file(directory_ + suffix, output_directory + suffix));
+      TDB_ASSIGN(const FileStatus status, file_system.get_status(output_directory + suffix));
+      files.push_back({name, status.size});
+    } else if (name.starts_with("MANIFEST-")) {
+      TDB_ASSIGN(std::string manifest, read_file(file_system, directory_ + suffix));
+      manifest.resize(manifest_size);  // A compaction may have appended to it since.
+      TDB_TRY(write_new_file(file_system, output_directory + suffix, manifest));
+      TDB_TRY(write_new_file(file_system, output_directory + "/CURRENT", name + "\n"));
+      files.push_back({name, manifest_size});
+      files.push_back({"CURRENT", name.size() + 1});
+    }
+  }
+  return {};
+}
+
+std::unique_ptr<CachedIterator> Instance::acquire_iterator(const void* reader,
+                                                           const rocksdb::Snapshot* snapshot) {
+  std::unique_lock lock(pool_lock_);
+  for (auto& idle : idle_iterators_) {
+    if (idle->reader == reader) {
+      std::unique_ptr<CachedIterator> reused = std::exchange(idle, nullptr);
+      std::swap(idle, idle_iterators_.back());
+      idle_iterators_.pop_back();
+      return reused;
+    }
+  }
+  const std::uint64_t layout_number = layout_number_;
+  lock.unlock();
+
+  auto created = std::make_unique<CachedIterator>();
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  options.read_tier = rocksdb::kBlockCacheTier;
+  options.ignore_range_deletions = true;  // See ScanKind::kInteractive.
+  options.max_skippable_internal_keys = kMaxSkippedKeys;
+  options.iterate_lower_bound = &created->lower_bound;
+  options.iterate_upper_bound = &created->upper_bound;
+  created->iterator.reset(db_->NewIterator(options));
+  created->reader = reader;
+  created->layout_number = layout_number;
+  return created;
+}
+
+void Instance::release_iterator(std::unique_ptr<CachedIterator> iterator) {
+  const std::lock_guard guard(pool_lock_);
+  if (iterator->layout_number == layout_number_ && idle_iterators_.size() < kMaxIdleIterators) {
+    idle_iterators_.push_back(std::move(iterator));
+  }
+}
+
+void Instance::invalidate_iterators() {
+  std::vector<std::unique_ptr<CachedIterator>> stale_iterators;  // Destroyed outside the lock.
+  const std::lock_guard guard(pool_lock_);
+  ++layout_number_;
+  stale_iterators.swap(idle_iterators_);
+}
+
+}  // namespace tenantdb::engine

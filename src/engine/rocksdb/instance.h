@@ -1,0 +1,105 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/sync.h"
+#include "engine/engine.h"
+#include "engine/rocksdb/job_queue.h"
+#include "engine/shared_resources.h"
+
+namespace tenantdb::engine {
+
+// What the empty key holds: the sequence as 8 little-endian bytes, then the metadata.
+struct FlushedState {
+  Sequence sequence{};
+  std::string metadata;
+};
+inline constexpr std::string_view kStateKey = "";
+// Ends the name of an SST file that is being written for ingestion.
+inline constexpr std::string_view kStagingSuffix = ".staging";
+
+// An iterator that fails with Status::Incomplete where it would read from disk. Its bounds may
+// change before each seek.
+struct CachedIterator {
+  rocksdb::Slice lower_bound;
+  rocksdb::Slice upper_bound;
+  std::unique_ptr<rocksdb::Iterator> iterator;
+  const void* reader = nullptr;
+  std::uint64_t layout_number = 0;
+};
+
+// One open RocksDB database. Data enters it only as ingested SST files, so it uses neither its WAL
+// nor its memtable, and never stalls a writer. Thread-safe. Functions marked "blocks" do I/O on the
+// calling thread.
+class Instance {
+ public:
+  enum class Mode : std::uint8_t {
+    kReadOnly,  // Writes and syncs nothing.
+    kWritable,  // Rewrites the MANIFEST, which makes all that it lists durable.
+  };
+
+  // Blocks.
+  static Result<std::shared_ptr<Instance>> open(SharedResources& resources,
+                                                const std::string& directory, Mode mode);
+  Instance(SharedResources& resources, std::string directory, Mode mode);
+  // Requires: the instance is read-only or retired.
+  ~Instance();
+
+  // Ends background work and all changes to the directory, so that another instance may open it.
+  // Reads go on, because every SST file is open. Suspends.
+  void retire();
+  // False once it is retired or a compaction has failed.
+  bool is_writable() const { return !is_read_only_ && !has_failed_; }
+
+  // Adds the files atomically and durably. After an error they may or may not have been added.
+  // Blocks.
+  Result<void> ingest_files(const std::vector<std::string>& paths);
+  // Blocks.
+  Result<FlushedState> read_state();
+  // Blocks. Requires: no concurrent ingestion.
+  Result<std::vector<SnapshotFile>> link_files(const std::string& output_directory);
+  std::uint64_t get_disk_bytes() const { return disk_bytes_; }
+
+  // Returns an iterator on `snapshot`, reusing one that `reader` has released if possible.
+  std::unique_ptr<CachedIterator> acquire_iterator(const void* reader,
+                                                   const rocksdb::Snapshot* snapshot);
+  void release_iterator(std::unique_ptr<CachedIterator> iterator);
+  // Destroys the idle iterators, and those in use on release; they pin the files that they read.
+  void invalidate_iterators();
+
+  rocksdb::DB& get_db() { return *db_; }
+  const rocksdb::Options& get_options() const { return options_; }
+  const std::string& get_directory() const { return directory_; }
+  SharedResources& get_resources() { return resources_; }
+  Result<void> check(const rocksdb::Status& status) const;
+
+ private:
+  Result<void> open_read_only();
+  Result<void> open_writable();
+  Result<void> link_live_files(const std::string& output_directory,
+                               std::vector<SnapshotFile>& files);
+  void handle_layout_change();
+
+  SharedResources& resources_;
+  const std::string directory_;
+  std::atomic<bool> is_read_only_;
+  std::atomic<bool> has_failed_ = false;
+  std::atomic<std::uint64_t> disk_bytes_ = 0;
+  JobQueue jobs_;
+  rocksdb::Options options_;
+  std::unique_ptr<rocksdb::DB> db_;
+
+  SpinLock pool_lock_;
+  std::uint64_t layout_number_ = 0;                               // Guarded by `pool_lock_`.
+  std::vector<std::unique_ptr<CachedIterator>> idle_iterators_;  // Guarded by `pool_lock_`.
+};
+
+}  // namespace tenantdb::engine

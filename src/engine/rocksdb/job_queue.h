@@ -1,0 +1,64 @@
+#pragma once
+
+#include <rocksdb/env.h>
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/sync.h"
+#include "base/task_group.h"
+#include "engine/shared_resources.h"
+
+namespace tenantdb::engine {
+
+// The rocksdb::Env of one instance. It runs the instance's compactions and file deletions one at a
+// time through Runtime::run_blocking, in place of RocksDB's thread pools, so that the simulator
+// controls them too.
+class JobQueue final : public rocksdb::EnvWrapper {
+ public:
+  // `base` provides the file system. `on_compaction` runs after each compaction, on its thread.
+  JobQueue(SharedResources& resources, std::unique_ptr<rocksdb::Env> base,
+           std::function<void()> on_compaction);
+
+  // Jobs are only queued until this call.
+  void start();
+  // Waits for the running job and starts no more.
+  void stop();
+  // Runs the queued jobs on the calling thread; closing an instance waits for them.
+  // Requires: not started, or stopped.
+  void drain();
+
+  void Schedule(void (*function)(void*), void* argument, Priority priority, void* tag,
+                void (*cancel)(void*)) override;
+  int UnSchedule(void*, Priority) override { return 0; }
+  void IncBackgroundThreadsIfNeeded(int, Priority) override {}
+  int GetBackgroundThreads(Priority priority) override { return priority == LOW ? 1 : 0; }
+  // RocksDB sleeps before it retries a failed compaction. Here a failure ends the instance.
+  void SleepForMicroseconds(int) override {}
+
+ private:
+  struct Job {
+    void (*function)(void*);
+    void* argument;
+    bool is_compaction;
+  };
+
+  // Requires: `lock_`.
+  void spawn_runner_if_needed();
+  std::optional<Job> peek_job();
+  void run_first_job();
+  void run_jobs();
+
+  SharedResources& resources_;
+  const std::function<void()> on_compaction_;
+  std::atomic<bool> is_stopped_ = true;
+  SpinLock lock_;
+  std::deque<Job> jobs_;     // Guarded by `lock_`.
+  bool has_runner_ = false;  // Guarded by `lock_`.
+  TaskGroup tasks_;
+};
+
+}  // namespace tenantdb::engine

@@ -1,0 +1,112 @@
+#include "engine/rocksdb/sst_builder.h"
+
+#include <rocksdb/sst_file_writer.h>
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "engine/rocksdb/instance.h"
+
+namespace tenantdb::engine {
+namespace {
+
+constexpr std::size_t kBufferBytes = std::size_t{1} << 20;
+
+}  // namespace
+
+SstBuilder::SstBuilder(Instance& instance, Sequence sequence, std::string_view metadata) : instance_(instance) {
+  std::string value;
+  append_fixed(value, sequence);
+  write(kStateKey, value.append(metadata));
+}
+
+SstBuilder::~SstBuilder() {
+  if (paths_.empty()) {
+    return;
+  }
+  SharedResources& resources = instance_.get_resources();
+  resources.runtime.run_blocking([&] {
+    file_.reset();
+    for (const std::string& path : paths_) {
+      // The next writable open removes what remains.
+      std::ignore = resources.file_system.remove_path(path);
+    }
+  });
+}
+
+void SstBuilder::write(std::string_view key, std::optional<std::string_view> value) {
+  if (!status_.ok()) {
+    return;
+  }
+  append_length_prefixed(buffer_, key);
+  append_fixed(buffer_, value.has_value());
+  append_length_prefixed(buffer_, value.value_or(std::string_view()));
+  if (buffer_.size() >= kBufferBytes) {
+    status_ = instance_.get_resources().runtime.run_blocking([&] { return write_buffer(); });
+  }
+}
+
+void SstBuilder::erase_range(KeyRange range) {
+  erased_ranges_.push_back({std::string(range.lower), std::string(range.upper)});
+}
+
+Result<void> SstBuilder::finish() {
+  TDB_TRY(status_);
+  return instance_.get_resources().runtime.run_blocking([&] { return ingest_files(); });
+}
+
+Result<void> SstBuilder::open_file() {
+  // A unique name, because a leftover file may be a hard link to a live one.
+  paths_.push_back(fmt::format("{}/{:016x}{}", instance_.get_directory(),
+                               instance_.get_resources().runtime.generate_random(),
+                               kStagingSuffix));
+  file_ = std::make_unique<rocksdb::SstFileWriter>(rocksdb::EnvOptions(), instance_.get_options(),
+                                                   nullptr, /*invalidate_page_cache=*/false);
+  return instance_.check(file_->Open(paths_.back()));
+}
+
+Result<void> SstBuilder::finish_file() {
+  const std::unique_ptr<rocksdb::SstFileWriter> file = std::move(file_);
+  return file == nullptr ? Result<void>() : instance_.check(file->Finish());
+}
+
+Result<void> SstBuilder::write_buffer() {
+  const std::size_t max_file_bytes = instance_.get_resources().options.sst_file_bytes;
+  for (ByteReader reader(buffer_); !reader.empty();) {
+    const std::string_view key = reader.read_length_prefixed();
+    const bool has_value = reader.read_fixed<bool>();
+    const std::string_view value = reader.read_length_prefixed();
+    if (file_ == nullptr) {
+      TDB_TRY(open_file());
+    }
+    TDB_TRY(instance_.check(has_value ? file_->Put(key, value) : file_->Delete(key)));
+    if (file_->FileSize() >= max_file_bytes) {
+      TDB_TRY(finish_file());
+    }
+  }
+  buffer_.clear();
+  return {};
+}
+
+// Of overlapping files in one ingestion, the later overrides the earlier, so this one goes first.
+Result<void> SstBuilder::write_tombstone_file() {
+  TDB_TRY(open_file());
+  for (const OwnedKeyRange& range : erased_ranges_) {
+    TDB_TRY(instance_.check(file_->DeleteRange(range.lower, range.upper)));
+  }
+  std::rotate(paths_.begin(), paths_.end() - 1, paths_.end());
+  return finish_file();
+}
+
+Result<void> SstBuilder::ingest_files() {
+  TDB_TRY(write_buffer());
+  TDB_TRY(finish_file());
+  if (!erased_ranges_.empty()) {
+    TDB_TRY(write_tombstone_file());
+  }
+  TDB_TRY(instance_.ingest_files(paths_));
+  paths_.clear();
+  return {};
+}
+
+}  // namespace tenantdb::engine

@@ -1,0 +1,177 @@
+#include "engine/row_cache.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdlib>
+#include <memory>
+#include <mutex>
+#include <new>
+#include <utility>
+
+#include "base/check.h"
+#include "base/sync.h"
+
+namespace tenantdb::engine {
+namespace {
+
+constexpr int kWayCount = 7;
+constexpr std::size_t kExpectedEntryBytes = 160;
+constexpr std::size_t kMaxRowBytes = std::size_t{16} << 10;
+
+// Never 0, which marks an empty way.
+std::uint8_t get_tag(HashedKey key) {
+  return std::max<std::uint8_t>(key.hash >> 56, 1);
+}
+
+}  // namespace
+
+// The key and the value follow it in memory.
+struct RowCache::Entry {
+  OwnerId owner;
+  Sequence sequence;
+  std::uint16_t key_size;
+  std::uint16_t value_size;
+  bool is_referenced;
+
+  // Returns null if the row is too large to cache.
+  static Entry* create(OwnerId owner, Sequence sequence, std::string_view key,
+                       std::string_view value) {
+    if (key.size() + value.size() > kMaxRowBytes) {
+      return nullptr;
+    }
+    auto* entry = new (::operator new(sizeof(Entry) + key.size() + value.size()))
+        Entry{owner, sequence, static_cast<std::uint16_t>(key.size()),
+              static_cast<std::uint16_t>(value.size()), false};
+    std::ranges::copy(value, std::ranges::copy(key, reinterpret_cast<char*>(entry + 1)).out);
+    return entry;
+  }
+
+  std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
+  std::string_view get_value() const { return {get_key().data() + key_size, value_size}; }
+  std::size_t get_bytes() const { return sizeof(Entry) + key_size + value_size; }
+};
+
+// All zero bytes are an empty, unlocked set.
+struct alignas(64) RowCache::Set {
+  SpinLock lock;
+  std::array<std::uint8_t, kWayCount> tags;
+  std::array<Entry*, kWayCount> entries;
+
+  std::optional<int> find_way(OwnerId owner, HashedKey key) const {
+    for (int way = 0; way < kWayCount; ++way) {
+      if (tags[way] == get_tag(key) && entries[way]->owner == owner &&
+          entries[way]->get_key() == key.bytes) {
+        return way;
+      }
+    }
+    return std::nullopt;
+  }
+
+  int choose_victim(HashedKey key) {
+    if (const auto* empty = std::ranges::find(tags, 0); empty != tags.end()) {
+      return static_cast<int>(empty - tags.begin());
+    }
+    int way = static_cast<int>((key.hash >> 32) % kWayCount);
+    while (std::exchange(entries[way]->is_referenced, false)) {
+      way = (way + 1) % kWayCount;
+    }
+    return way;
+  }
+};
+
+RowCache::RowCache(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {
+  const std::size_t set_count = std::bit_ceil(capacity_bytes / kExpectedEntryBytes / kWayCount);
+  // calloc leaves fresh pages untouched, so an idle server does not pay for the table.
+  std::size_t byte_count = (set_count + 1) * sizeof(Set);
+  memory_ = std::calloc(byte_count, 1);
+  TDB_CHECK(memory_ != nullptr, "cannot allocate the row cache: bytes={}", byte_count);
+  void* start = memory_;
+  sets_ = {static_cast<Set*>(std::align(alignof(Set), set_count * sizeof(Set), start, byte_count)),
+           set_count};
+}
+
+RowCache::~RowCache() {
+  for (std::size_t index = 0; get_used_bytes() > 0; ++index) {
+    for (int way = 0; way < kWayCount; ++way) {
+      if (sets_[index].entries[way] != nullptr) {
+        replace_entry(sets_[index], way, nullptr);
+      }
+    }
+  }
+  std::free(memory_);
+}
+
+RowCache::Set& RowCache::get_set(OwnerId owner, HashedKey key) {
+  constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  return sets_[(key.hash + to_number(owner) * kGoldenRatio) & (sets_.size() - 1)];
+}
+
+void RowCache::replace_entry(Set& set, int way, Entry* entry) {
+  Entry* old_entry = std::exchange(set.entries[way], entry);
+  used_bytes_.fetch_add((entry ? entry->get_bytes() : 0) - (old_entry ? old_entry->get_bytes() : 0),
+                        std::memory_order_relaxed);
+  ::operator delete(old_entry);
+  if (entry == nullptr) {
+    set.tags[way] = 0;
+  }
+}
+
+bool RowCache::find(OwnerId owner, HashedKey key, Sequence flushed_sequence, std::string& value) {
+  Set& set = get_set(owner, key);
+  const std::lock_guard guard(set.lock);
+  const std::optional<int> way = set.find_way(owner, key);
+  if (!way || set.entries[*way]->sequence > flushed_sequence) {
+    return false;
+  }
+  Entry& entry = *set.entries[*way];
+  if (!entry.is_referenced) {
+    entry.is_referenced = true;
+  }
+  value.assign(entry.get_value());
+  return true;
+}
+
+void RowCache::insert(OwnerId owner, HashedKey key, Sequence flushed_sequence,
+                      std::string_view value, absl::FunctionRef<bool()> is_current) {
+  Set& set = get_set(owner, key);
+  {
+    const std::lock_guard guard(set.lock);
+    if (!is_current() || set.find_way(owner, key)) {
+      return;
+    }
+    if (Entry* entry = Entry::create(owner, flushed_sequence, key.bytes, value)) {
+      const int way = set.choose_victim(key);
+      replace_entry(set, way, entry);
+      set.tags[way] = get_tag(key);
+    }
+  }
+  evict_excess();
+}
+
+void RowCache::update(OwnerId owner, HashedKey key, Sequence flushed_sequence,
+                      std::optional<std::string_view> value) {
+  Set& set = get_set(owner, key);
+  {
+    const std::lock_guard guard(set.lock);
+    if (const std::optional<int> way = set.find_way(owner, key)) {
+      replace_entry(set, *way,
+                    value ? Entry::create(owner, flushed_sequence, key.bytes, *value) : nullptr);
+    }
+  }
+  evict_excess();
+}
+
+void RowCache::evict_excess() {
+  while (get_used_bytes() > capacity_bytes_) {
+    Set& set = sets_[clock_hand_.fetch_add(1, std::memory_order_relaxed) & (sets_.size() - 1)];
+    const std::lock_guard guard(set.lock);
+    for (int way = 0; way < kWayCount; ++way) {
+      if (set.entries[way] != nullptr && !std::exchange(set.entries[way]->is_referenced, false)) {
+        replace_entry(set, way, nullptr);
+      }
+    }
+  }
+}
+
+}  // namespace tenantdb::engine

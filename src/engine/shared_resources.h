@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+#include "base/sync.h"
+#include "engine/environment.h"
+#include "engine/row_cache.h"
+
+namespace rocksdb {
+class Cache;
+}
+
+namespace tenantdb::engine {
+
+// Limits how many compactions run at once. Unlike a Semaphore's, its waits can be cancelled.
+class CompactionLimiter {
+ public:
+  explicit CompactionLimiter(std::size_t permit_count) : permit_count_(permit_count) {}
+
+  // Returns false, without a permit, if `cancelled` is true; set it before wake_waiters().
+  bool acquire(const std::atomic<bool>& cancelled);
+  void release();
+  void wake_waiters();
+
+ private:
+  SpinLock lock_;
+  std::size_t permit_count_;
+  WaitQueue waiters_;
+};
+
+// The contents of an Environment.
+struct SharedResources {
+  SharedResources(Runtime& runtime, FileSystem& file_system, const EnvironmentOptions& options);
+
+  RowCache row_cache;
+  Runtime& runtime;
+  FileSystem& file_system;
+  const EnvironmentOptions options;
+  const std::uint64_t hash_seed;
+  const std::shared_ptr<rocksdb::Cache> block_cache;
+
+  alignas(64) Semaphore flush_permits;
+  CompactionLimiter compaction_limiter;
+  std::atomic<std::size_t> unflushed_bytes = 0;
+  std::atomic<std::uint64_t> flush_count = 0;
+  std::atomic<std::uint64_t> compaction_count = 0;
+  std::atomic<std::uint64_t> disk_read_count = 0;
+};
+
+}  // namespace tenantdb::engine

@@ -1,0 +1,234 @@
+#include "engine/snapshot.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/task.h"
+#include "engine/generation.h"
+
+namespace tenantdb::engine {
+namespace {
+
+constexpr int kStepsPerYieldCheck = 256;
+
+// A memtable as one snapshot sees it.
+struct MemoryLayer {
+  const Memtable* memtable;  // May be null.
+  std::uint64_t max_number;
+};
+
+std::array<MemoryLayer, 2> get_memory_layers(const Generation& generation, Sequence sequence) {
+  const Generation::Layers& layers = generation.layers;
+  return {{{layers.active.get(), to_number(sequence)},
+           {layers.frozen.get(), to_number(std::min(sequence, layers.frozen_sequence))}}};
+}
+
+// The number of the newest range tombstone in `layer` that overlaps `range`, or 0.
+std::uint64_t find_overlapping_tombstone(const MemoryLayer& layer, KeyRange range) {
+  const Memtable::RangeTombstone* tombstone =
+      layer.memtable == nullptr ? nullptr : layer.memtable->get_newest_tombstone();
+  for (; tombstone != nullptr; tombstone = tombstone->older) {
+    if (tombstone->number <= layer.max_number && tombstone->range.overlaps(range)) {
+      return tombstone->number;
+    }
+  }
+  return 0;
+}
+
+// Merges the two memtables and the SST files. For equal keys the newest layer wins.
+class MergingCursor final : public Cursor {
+ public:
+  MergingCursor(std::shared_ptr<const Generation> generation, Sequence sequence, ScanKind kind)
+      : generation_(std::move(generation)),
+        layers_(get_memory_layers(*generation_, sequence)),
+        disk_(generation_->layers.disk.get(), kind) {}
+
+  void reset(KeyRange range, Direction direction) override {
+    range_.lower.assign(range.lower);
+    range_.upper.assign(range.upper);
+    direction_ = direction;
+    has_tombstones_ = false;
+    for (std::size_t index = 0; index < layers_.size(); ++index) {
+      const MemoryLayer& layer = layers_[index];
+      iterators_[index].seek(layer.memtable, range_.view(), direction, layer.max_number);
+      has_tombstones_ |= find_overlapping_tombstone(layer, range_.view()) != 0;
+    }
+    disk_.reset(range_.view(), direction);
+    is_disk_consumed_ = true;
+  }
+
+  Result<bool> next() override {
+    while (true) {
+      if (++step_count_ % kStepsPerYieldCheck == 0) {
+        yield_if_due();
+      }
+      if (is_disk_consumed_) {
+        TDB_TRY(disk_.advance());
+        is_disk_consumed_ = false;
+      }
+      const MemtableIterator* memory = find_first_memory_iterator();
+      if (memory == nullptr && !disk_.is_valid()) {
+        return false;
+      }
+      if (consume_first_key(memory)) {
+        return true;
+      }
+    }
+  }
+
+  Sequence get_newest_sequence() const override { return Sequence{newest_number_}; }
+
+ private:
+  // Negative if `left` comes first in the direction of iteration.
+  int compare(std::string_view left, std::string_view right) const {
+    return direction_ == Direction::kForward ? left.compare(right) : right.compare(left);
+  }
+
+  const MemtableIterator* find_first_memory_iterator() const {
+    const auto& [active, frozen] = iterators_;
+    if (frozen.get_version() == nullptr) {
+      return active.get_version() == nullptr ? nullptr : &active;
+    }
+    return active.get_version() != nullptr && compare(active.get_key(), frozen.get_key()) <= 0
+               ? &active
+               : &frozen;
+  }
+
+  // Passes the first key in every layer. Returns whether it exists in the snapshot.
+  bool consume_first_key(const MemtableIterator* memory) {
+    const int order = memory == nullptr  ? 1
+                      : disk_.is_valid() ? compare(memory->get_key(), disk_.get_key())
+                                         : -1;
+    is_disk_consumed_ = order >= 0;
+    if (order > 0) {
+      key_ = disk_.get_key();
+      value_ = disk_.get_value();
+      return !is_range_erased(0);
+    }
+    const Memtable::Version& version = *memory->get_version();
+    key_ = memory->get_key();
+    for (MemtableIterator& iterator : iterators_) {
+      if (iterator.get_version() != nullptr && (&iterator == memory || iterator.get_key() == key_)) {
+        iterator.advance();
+      }
+    }
+    newest_number_ = std::max(newest_number_, version.get_number());
+    const std::optional<std::string_view> value = version.get_value();
+    value_ = value.value_or(std::string_view());
+    return value && !is_range_erased(version.get_number());
+  }
+
+  bool is_range_erased(std::uint64_t version_number) const {
+    return has_tombstones_ && std::ranges::any_of(layers_, [&](const MemoryLayer& layer) {
+             return layer.memtable != nullptr &&
+                    layer.memtable->find_tombstone(key_, layer.max_number) > version_number;
+           });
+  }
+
+  const std::shared_ptr<const Generation> generation_;
+  const std::array<MemoryLayer, 2> layers_;
+  std::array<MemtableIterator, 2> iterators_;
+  DiskCursor disk_;
+  OwnedKeyRange range_;
+  Direction direction_ = Direction::kForward;
+  bool has_tombstones_ = false;
+  // The disk cursor advances lazily, because that invalidates the value that it has returned.
+  bool is_disk_consumed_ = true;
+  std::uint64_t newest_number_ = 0;
+  std::uint64_t step_count_ = 0;
+};
+
+// `is_cacheable` is false if the running flush may write `key`.
+Result<Snapshot::Lookup> get_from_disk(const Generation& generation, HashedKey key,
+                                       bool is_cacheable, std::string& buffer) {
+  const Generation::Layers& layers = generation.layers;
+  RowCache& cache = generation.resources.row_cache;
+  if (layers.disk == nullptr) {
+    return Snapshot::Lookup{};
+  }
+  if (!cache.find(layers.cache_owner, key, layers.disk_sequence, buffer)) {
+    TDB_ASSIGN(const bool exists, layers.disk->get(key.bytes, buffer));
+    if (!exists) {
+      return Snapshot::Lookup{};
+    }
+    cache.insert(layers.cache_owner, key, layers.disk_sequence, buffer,
+                 [&] { return is_cacheable && generation.is_current; });
+  }
+  return Snapshot::Lookup{.value = buffer};
+}
+
+}  // namespace
+
+Result<Snapshot::Lookup> Snapshot::get(std::string_view key, std::string& buffer) const {
+  const HashedKey hashed_key = hash_key(key, generation_->resources.hash_seed);
+  bool is_in_memory = false;
+  for (const MemoryLayer& layer : get_memory_layers(*generation_, sequence_)) {
+    if (layer.memtable == nullptr) {
+      break;
+    }
+    const Memtable::Node* node = layer.memtable->find_node(hashed_key);
+    const Memtable::Version* version = node ? node->find_version(layer.max_number) : nullptr;
+    const std::uint64_t tombstone = layer.memtable->find_tombstone(key, layer.max_number);
+    if (version != nullptr && version->get_number() >= tombstone) {
+      return Lookup{version->get_value(), Sequence{version->get_number()}};
+    }
+    if (tombstone != 0) {
+      return Lookup{std::nullopt, Sequence{tombstone}};
+    }
+    is_in_memory |= node != nullptr;
+  }
+  return get_from_disk(*generation_, hashed_key, !is_in_memory, buffer);
+}
+
+std::unique_ptr<Cursor> Snapshot::open_cursor(KeyRange range, Direction direction,
+                                              ScanKind kind) const {
+  auto cursor = std::make_unique<MergingCursor>(generation_, sequence_, kind);
+  cursor->reset(range, direction);
+  return cursor;
+}
+
+std::optional<Snapshot> Snapshot::rewind(Sequence sequence) const {
+  if (sequence < generation_->layers.disk_sequence || sequence > sequence_) {
+    return std::nullopt;
+  }
+  return Snapshot(generation_, sequence);
+}
+
+bool Snapshot::may_differ_from(const Snapshot& earlier, KeyRange range) const {
+  if (sequence_ == earlier.sequence_) {
+    return false;
+  }
+  if (generation_ != earlier.generation_) {
+    return true;
+  }
+  const MemoryLayer active = get_memory_layers(*generation_, sequence_).front();
+  MemtableIterator iterator;
+  for (iterator.seek(active.memtable, range, Direction::kForward, active.max_number);
+       iterator.get_version() != nullptr; iterator.advance()) {
+    if (iterator.get_version()->get_number() > to_number(earlier.sequence_)) {
+      return true;
+    }
+  }
+  return find_overlapping_tombstone(active, range) > to_number(earlier.sequence_);
+}
+
+double Snapshot::estimate_fraction(KeyRange part, KeyRange whole) const {
+  constexpr double kAssumedBytesPerKey = 32;
+  double part_bytes = 0;
+  double whole_bytes = 0;
+  for (const MemoryLayer& layer : get_memory_layers(*generation_, sequence_)) {
+    if (layer.memtable != nullptr) {
+      part_bytes += kAssumedBytesPerKey * layer.memtable->estimate_key_count(part);
+      whole_bytes += kAssumedBytesPerKey * layer.memtable->estimate_key_count(whole);
+    }
+  }
+  if (const DiskSnapshot* disk = generation_->layers.disk.get()) {
+    generation_->resources.runtime.run_blocking([&] {
+      part_bytes += disk->estimate_bytes(part);
+      whole_bytes += disk->estimate_bytes(whole);
+    });
+  }
+  return part_bytes >= whole_bytes ? 1 : part_bytes / whole_bytes;
+}
+
+}  // namespace tenantdb::engine

@@ -1,0 +1,286 @@
+#include "engine/engine.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <map>
+#include <random>
+
+#include "base/system_runtime.h"
+#include "base/task_group.h"
+
+namespace tenantdb::engine {
+namespace {
+
+using Contents = std::map<std::string, std::string>;
+using Entries = std::vector<std::pair<std::string, std::string>>;
+
+Entries scan_range(const Snapshot& snapshot, KeyRange range, Direction direction, ScanKind kind) {
+  Entries entries;
+  const auto cursor = snapshot.open_cursor(range, direction, kind);
+  while (cursor->next().value()) {
+    entries.emplace_back(cursor->key(), cursor->value());
+  }
+  if (direction == Direction::kReverse) {
+    std::ranges::reverse(entries);
+  }
+  return entries;
+}
+
+Contents read_contents(const Snapshot& snapshot) {
+  const Entries entries = scan_range(snapshot, {}, Direction::kForward, ScanKind::kBulk);
+  return {entries.begin(), entries.end()};
+}
+
+std::optional<std::string> read_value(const Snapshot& snapshot, std::string_view key) {
+  std::string buffer;
+  const auto value = snapshot.get(key, buffer)->value;
+  return value ? std::optional<std::string>(*value) : std::nullopt;
+}
+
+class EngineTest : public testing::Test {
+ protected:
+  EngineTest() : root_(testing::TempDir() + "engine_test_XXXXXX") {
+    TDB_CHECK(mkdtemp(root_.data()) != nullptr, "path={}", root_);
+    reopen_engine();
+  }
+  ~EngineTest() override {
+    engine_.reset();
+    std::filesystem::remove_all(root_);
+  }
+
+  void reopen_engine() {
+    engine_.reset();
+    engine_ = Engine::open(environment_, root_ + "/data").value();
+  }
+
+  Sequence stage_write(std::string_view key, std::optional<std::string_view> value) {
+    const Sequence sequence = get_successor(engine_->get_staged_sequence());
+    engine_->stage(sequence, [&](Writer& writer) { writer.write(key, value); });
+    return sequence;
+  }
+
+  void flush_published() { engine_->flush(engine_->get_published_sequence(), "").value(); }
+
+  std::string root_;
+  SystemRuntime runtime_{2};
+  // Caches this small make reads alternate between the cached and the blocking path.
+  Environment environment_{
+      runtime_,
+      get_posix_file_system(),
+      {.block_cache_bytes = 64 << 10, .row_cache_bytes = 16 << 10, .sst_file_bytes = 32 << 10}};
+  std::unique_ptr<Engine> engine_;
+};
+
+TEST_F(EngineTest, StagedCommitIsVisibleOnlyToLatestReadsUntilPublished) {
+  const Sequence sequence = stage_write("key", "value");
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "key"), std::nullopt);
+  std::string buffer;
+  EXPECT_EQ(engine_->get_latest().get("key", buffer)->sequence, sequence);
+  engine_->publish(sequence);
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "key"), "value");
+}
+
+TEST_F(EngineTest, ReopensAtExactlyTheFlushedCommit) {
+  stage_write("a", "1");
+  engine_->publish(stage_write("b", "2"));
+  ASSERT_TRUE(engine_->flush(Sequence{1}, "first").ok());
+  ASSERT_TRUE(engine_->flush(Sequence{1}, "second").ok());
+  reopen_engine();
+  EXPECT_EQ(engine_->get_published_sequence(), Sequence{1});
+  EXPECT_EQ(engine_->get_metadata(), "second");
+  EXPECT_EQ(read_contents(engine_->get_snapshot()), (Contents{{"a", "1"}}));
+}
+
+TEST_F(EngineTest, OpeningAndReadingCreatesNoFiles) {
+  engine_->publish(stage_write("a", "1"));
+  EXPECT_TRUE(std::filesystem::is_empty(root_));
+  flush_published();
+  engine_.reset();
+  const auto names = get_posix_file_system().list_directory(root_ + "/data").value();
+  reopen_engine();
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "a"), "1");
+  EXPECT_EQ(get_posix_file_system().list_directory(root_ + "/data").value(), names);
+}
+
+TEST_F(EngineTest, SnapshotFilesOpenAsAnEngine) {
+  engine_->publish(stage_write("a", "1"));
+  flush_published();
+  engine_->publish(stage_write("a", "2"));
+  EXPECT_EQ(engine_->create_snapshot_files(root_ + "/copy")->sequence, Sequence{1});
+  flush_published();
+  const auto copy = Engine::open(environment_, root_ + "/copy").value();
+  EXPECT_EQ(read_contents(copy->get_snapshot()), (Contents{{"a", "1"}}));
+  EXPECT_TRUE(copy->verify_files().ok());
+}
+
+TEST_F(EngineTest, CompactionKeepsTheFirstFlushWhileItsSnapshotIsHeld) {
+  engine_->publish(stage_write("a", "1"));
+  flush_published();
+  const Snapshot snapshot = engine_->get_snapshot();
+  while (environment_.get_statistics().compaction_count == 0) {
+    flush_published();
+  }
+  EXPECT_EQ(read_contents(engine_->get_snapshot()), (Contents{{"a", "1"}}));
+}
+
+TEST_F(EngineTest, FailedIngestionLeavesNothingVisible) {
+  const auto write_rows = [](Writer& writer) {
+    for (int index = 0; index < 20'000; ++index) {
+      writer.write(fmt::format("{:08}", index), std::string(100, 'x'));
+    }
+    return Result<void>();
+  };
+  const Result<void> failed = engine_->ingest(Sequence{1}, "", [&](Writer& writer) {
+    write_rows(writer).value();
+    return Result<void>(make_error(ErrorCode::kIoError, "source failed"));
+  });
+  EXPECT_TRUE(failed.has_error(ErrorCode::kIoError));
+  EXPECT_THAT(read_contents(engine_->get_latest()), testing::IsEmpty());
+  ASSERT_TRUE(engine_->ingest(Sequence{1}, "", write_rows).ok());
+  EXPECT_EQ(read_contents(engine_->get_snapshot()).size(), 20'000);
+  EXPECT_NEAR(engine_->get_snapshot().estimate_fraction({"0", "00005000"}, {"0", "1"}), 0.25, 0.05);
+}
+
+TEST_F(EngineTest, DamagedFileIsNamed) {
+  for (int index = 0; index < 1000; ++index) {
+    engine_->publish(stage_write(std::to_string(index), std::to_string(index * 7919)));
+  }
+  flush_published();
+  const SnapshotFile sst = engine_->create_snapshot_files(root_ + "/copy")->files.front();
+  const auto file =
+      get_posix_file_system().open_file(root_ + "/data/" + sst.name, {.mode = OpenMode::kWrite});
+  (*file)->write_at(100, "damage").value();
+  const Result<void> status = engine_->verify_files();
+  ASSERT_TRUE(status.has_error(ErrorCode::kCorruption));
+  EXPECT_THAT(status.error().message, testing::HasSubstr(sst.name));
+}
+
+TEST_F(EngineTest, ConcurrentReadersSeeWholeCommitsDuringFlushes) {
+  constexpr int kKeyCount = 50;
+  std::atomic<bool> is_done = false;
+  TaskGroup tasks(runtime_);
+  tasks.spawn_thread("flusher", [&] {
+    while (!is_done) {
+      flush_published();
+    }
+  });
+  for (const Direction direction : {Direction::kForward, Direction::kReverse}) {
+    tasks.spawn("reader", [&, direction] {
+      while (!is_done) {
+        const Snapshot snapshot = engine_->get_snapshot();
+        const std::uint64_t sequence = to_number(snapshot.get_sequence());
+        const Entries entries = scan_range(snapshot, {"k", "l"}, direction, ScanKind::kInteractive);
+        ASSERT_EQ(entries.size(), std::min<std::uint64_t>(sequence, kKeyCount));
+        for (const auto& [key, value] : entries) {
+          ASSERT_GT(std::stoull(value) + kKeyCount, sequence);
+          ASSERT_EQ(read_value(snapshot, key), value);
+        }
+        get_current_task().yield();
+      }
+    });
+  }
+  for (int sequence = 1; environment_.get_statistics().flush_count < 40; ++sequence) {
+    engine_->publish(
+        stage_write(fmt::format("k{}", sequence % kKeyCount), std::to_string(sequence)));
+    runtime_.sleep_for(10us);
+  }
+  is_done = true;
+}
+
+// Applies random operations to the engine and to a std::map, and compares all retained snapshots.
+class EngineModelTest : public EngineTest, public testing::WithParamInterface<int> {
+ protected:
+  struct View {
+    Snapshot snapshot;
+    Contents expected;
+  };
+
+  int draw(int limit) { return static_cast<int>(random_() % limit); }
+  std::string draw_key() { return fmt::format("{:03}/{}", first_prefix_ + draw(3), draw(400)); }
+
+  void stage_commit() {
+    engine_->stage(get_successor(engine_->get_staged_sequence()), [&](Writer& writer) {
+      if (draw(100) == 0) {
+        const std::string prefix = fmt::format("{:03}/", first_prefix_++);
+        writer.erase_range({prefix, get_prefix_end(prefix)});
+        std::erase_if(latest_, [&](const auto& entry) { return entry.first.starts_with(prefix); });
+      }
+      for (int count = draw(30); count > 0; --count) {
+        const std::string key = draw_key();
+        if (draw(4) == 0) {
+          writer.write(key, std::nullopt);
+          latest_.erase(key);
+        } else {
+          latest_[key] = std::to_string(random_()) + std::string(draw(200), 'v');
+          writer.write(key, latest_[key]);
+        }
+      }
+    });
+  }
+
+  void check_view(const View& view) {
+    for (int count = 0; count < 20; ++count) {
+      const std::string key = draw_key();
+      const auto entry = view.expected.find(key);
+      ASSERT_EQ(read_value(view.snapshot, key),
+                entry == view.expected.end() ? std::nullopt : std::optional(entry->second));
+    }
+    const std::string lower = draw_key();
+    const std::string upper = std::max(lower, draw_key());
+    const int direction = draw(2);
+    const int kind = draw(2);
+    const Entries expected(view.expected.lower_bound(lower), view.expected.lower_bound(upper));
+    const Entries actual = scan_range(view.snapshot, {lower, upper},
+                                      static_cast<Direction>(direction), static_cast<ScanKind>(kind));
+    ASSERT_TRUE(actual == expected)
+        << fmt::format("lower={} upper={} direction={} kind={} expected_count={} actual_count={}",
+                       lower, upper, direction, kind, expected.size(), actual.size());
+  }
+
+  void run_operation() {
+    const int choice = draw(100);
+    if (choice < 50) {
+      stage_commit();
+    } else if (choice < 80) {
+      engine_->publish(engine_->get_staged_sequence());
+      published_ = latest_;
+    } else if (choice < 83) {
+      engine_->discard_staged();
+      latest_ = published_;
+    } else if (choice < 91) {
+      flush_published();
+    } else if (choice < 93) {
+      flush_published();
+      reopen_engine();
+      latest_ = published_;
+      ASSERT_EQ(read_contents(engine_->get_snapshot()), published_);
+    } else {
+      views_.resize(3, {engine_->get_snapshot(), published_});
+      views_[draw(3)] = {engine_->get_snapshot(), published_};
+    }
+  }
+
+  std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
+  int first_prefix_ = 0;
+  Contents latest_;
+  Contents published_;
+  std::vector<View> views_;
+};
+
+TEST_P(EngineModelTest, MatchesOrderedMap) {
+  for (int step = 0; step < 1200 && !HasFailure(); ++step) {
+    run_operation();
+    check_view({engine_->get_latest(), latest_});
+    for (const View& view : views_) {
+      check_view(view);
+    }
+  }
+  EXPECT_GT(environment_.get_statistics().compaction_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, EngineModelTest, testing::Range(0, 3));
+
+}  // namespace
+}  // namespace tenantdb::engine
