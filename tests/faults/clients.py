@@ -1,0 +1,156 @@
+"""Clients that record every request and reply."""
+
+import itertools
+import random
+import threading
+import time
+from contextlib import suppress
+
+import pymysql
+
+from faults.history import COUNTER_COUNT, DATABASES, Operation, Outcome
+from harness.load import PASSWORD
+from harness.sql import query_rows, query_value
+
+RETRY_DELAY_SECONDS = 0.02
+
+
+def connect_to_server(address: str, account: str, timeout: float = 15):
+    host, _, port = address.rpartition(":")
+    return pymysql.connect(
+        host=host, port=int(port), user=account, password=PASSWORD, autocommit=True,
+        connect_timeout=2, read_timeout=timeout, write_timeout=timeout,
+    )
+
+
+def create_schema(connection, archive_bytes: int) -> None:
+    """The archive only makes copies take longer."""
+    for database in DATABASES:
+        query_rows(connection, f"CREATE DATABASE {database}")
+        query_rows(
+            connection,
+            f"CREATE TABLE {database}.events (token VARCHAR(40) PRIMARY KEY, counter INT,"
+            " value INT, KEY (counter, value))",
+        )
+    query_rows(connection, "CREATE TABLE shop.counters (id INT PRIMARY KEY, value INT NOT NULL)")
+    for counter in range(COUNTER_COUNT):
+        query_rows(connection, "INSERT INTO shop.counters VALUES (%s, 0)", counter)
+    query_rows(connection, "CREATE DATABASE archive")
+    query_rows(connection, "CREATE TABLE archive.files (id INT PRIMARY KEY, payload MEDIUMBLOB)")
+    for index in range(archive_bytes // 100_000):
+        payload = random.randbytes(100_000).hex()
+        query_rows(connection, f"INSERT INTO archive.files VALUES ({index}, x'{payload}')")
+
+
+class Client:
+    """Stays with one server, so that it keeps asking a former owner that is cut off."""
+
+    def __init__(self, name: str, address: str, account: str, seed: str) -> None:
+        self._address = address
+        self._account = account
+        self._random = random.Random(seed)
+        self._tokens = (f"{name}-{number}" for number in itertools.count())
+        self._connection = None
+        self._is_committing = False
+        self.history: list[Operation] = []
+
+    def run_until(self, stop_event, actions) -> None:
+        while not stop_event.is_set():
+            operation = Operation(start=time.monotonic())
+            self._is_committing = False
+            try:
+                if self._connection is None:
+                    self._connection = connect_to_server(self._address, self._account)
+                operation.outcome = self._random.choice(actions)(self, operation)
+            except pymysql.Error as error:
+                self._record_error(operation, error)
+            operation.end = time.monotonic()
+            self.history.append(operation)
+            if operation.error:
+                time.sleep(RETRY_DELAY_SECONDS)
+        self._close_connection()
+
+    def insert_token(self, operation: Operation) -> Outcome:
+        operation.token = next(self._tokens)
+        operation.databases = (self._random.choice(DATABASES),)
+        self._is_committing = True
+        self._execute(f"INSERT INTO {operation.databases[0]}.events (token) VALUES (%s)",
+                      operation.token)
+        return Outcome.OK
+
+    def increment_counter(self, operation: Operation) -> Outcome:
+        operation.token = next(self._tokens)
+        operation.databases = DATABASES
+        counter = self._random.randrange(COUNTER_COUNT)
+        self._execute("BEGIN")
+        self._execute("UPDATE shop.counters SET value = value + 1 WHERE id = %s", counter)
+        value = query_value(
+            self._connection, "SELECT value FROM shop.counters WHERE id = %s", counter
+        )
+        operation.counters = {counter: value}
+        for database in DATABASES:
+            self._execute(
+                f"INSERT INTO {database}.events VALUES (%s, %s, %s)",
+                (operation.token, counter, value),
+            )
+        if self._random.random() < 0.1:
+            self._execute("ROLLBACK")
+            return Outcome.FAILED
+        self._is_committing = True
+        self._execute("COMMIT")
+        return Outcome.OK
+
+    def read_counters(self, operation: Operation) -> Outcome:
+        operation.counters = dict(self._execute("SELECT id, value FROM shop.counters"))
+        return Outcome.OK
+
+    def read_snapshot(self, operation: Operation) -> Outcome:
+        counter = self._random.randrange(COUNTER_COUNT)
+        self._execute("BEGIN")
+        self.read_counters(operation)
+        time.sleep(0.005)  # Leaves time for a commit or a cutover inside the snapshot.
+        rows = self._execute(
+            "SELECT value FROM ledger.events WHERE counter = %s ORDER BY value DESC LIMIT 1",
+            counter,
+        )
+        operation.ledger_counters = {counter: rows[0][0] if rows else 0}
+        self._execute("COMMIT")
+        return Outcome.OK
+
+    def _execute(self, statement: str, parameters=None):
+        return query_rows(self._connection, statement, parameters)
+
+    def _record_error(self, operation: Operation, error: pymysql.Error) -> None:
+        """An error that the server sent promises that the operation did not commit."""
+        operation.error = str(error)
+        is_server_reply = isinstance(error.args[0], int) and 1000 <= error.args[0] < 2000
+        if self._is_committing and not is_server_reply:
+            operation.outcome = Outcome.UNKNOWN
+        self._close_connection()
+
+    def _close_connection(self) -> None:
+        if self._connection is not None:
+            with suppress(pymysql.Error):
+                self._connection.close()
+        self._connection = None
+
+
+# Inserts and plain reads never wait for a lock that a client of a paused server holds, so those
+# clients keep probing the owner throughout a fault.
+ROLES = [
+    [Client.insert_token],
+    [Client.read_counters, Client.read_counters, Client.read_snapshot],
+    [Client.increment_counter],
+]
+
+
+def record_history(account: str, addresses: list[str], seed: int, stop_event) -> list[Operation]:
+    """Runs one client per role and address until `stop_event` is set."""
+    clients, threads = [], []
+    for index, (address, actions) in enumerate(itertools.product(addresses, ROLES)):
+        clients.append(Client(f"c{index}", address, account, f"{seed}/{account}/{index}"))
+        threads.append(threading.Thread(target=clients[-1].run_until, args=(stop_event, actions)))
+        threads[-1].start()
+    for thread in threads:
+        thread.join()
+    return [operation for client in clients for operation in client.history]

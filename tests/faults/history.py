@@ -1,0 +1,43 @@
+"""What clients sent and received, and what the cluster holds afterwards.
+
+An account has the databases `shop` and `ledger`, each with a table events(token, counter, value),
+and the table shop.counters(id, value). An increment raises one counter and inserts the new value
+under a unique token into both databases. An insert adds a token to one database.
+"""
+
+from dataclasses import dataclass, field
+from enum import Enum
+from typing import Any, Optional
+
+DATABASES = ("shop", "ledger")
+COUNTER_COUNT = 4
+
+
+class Outcome(Enum):
+    OK = "ok"
+    FAILED = "failed"  # An error reply, a rollback, or a connection lost before the commit.
+    UNKNOWN = "unknown"  # The connection was lost during the commit.
+
+
+@dataclass
+class Operation:
+    """A write if it has a token, and otherwise a read. Times are from the monotonic clock."""
+
+    start: float
+    end: float = 0
+    outcome: Outcome = Outcome.FAILED
+    error: str = ""
+    token: Optional[str] = None
+    databases: tuple[str, ...] = ()
+    # The counter values that an increment produced or a read saw.
+    counters: dict[int, int] = field(default_factory=dict)
+    # The highest value per counter in ledger.events, where a read saw it in the same snapshot.
+    ledger_counters: dict[int, int] = field(default_factory=dict)
+
+
+@dataclass
+class AccountState:
+    """Both members are keyed by database. Rows are in the text form of `log show`."""
+
+    logs: dict[str, list[Any]]
+    tables: dict[str, dict[str, list[dict[str, Optional[str]]]]]

@@ -1,0 +1,185 @@
+"""Faults on a local cluster."""
+
+import random
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import Iterator, Optional
+
+from faults.admin import wait_until_healthy
+from faults.partitions import Firewall
+from harness import Cluster
+from harness.commands import make_command
+
+# With two copies, writes must resume within 2 s of the start of any of these.
+SINGLE_FAULTS = [
+    "kill_server", "restart_server", "pause_server", "isolate_server", "mute_server",
+    "deafen_server", "cut_link", "kill_etcd", "pause_etcd", "isolate_etcd", "erase_disk",
+    "restore_disk",
+]
+MULTIPLE_FAULTS = ["kill_two_servers", "kill_everything", "kill_during_recovery", "stop_etcd"]
+NETWORK_FAULTS = ["isolate_server", "mute_server", "deafen_server", "cut_link", "isolate_etcd"]
+DISK_FAULTS = ["erase_disk", "restore_disk"]
+
+
+class FaultInjector:
+    """Each fault is a context manager that undoes it on exit."""
+
+    def __init__(self, cluster: Cluster, seed: int, use_firewall: bool) -> None:
+        self._cluster = cluster
+        self._random = random.Random(seed)
+        self._members = [*cluster.etcd_members, *cluster.servers]
+        self._firewall: Optional[Firewall] = (
+            Firewall([member.name for member in self._members]) if use_firewall else None
+        )
+        self.kill_count = 0
+
+    def start_members(self) -> None:
+        """Starts the processes that are not running, all at once."""
+        with ThreadPoolExecutor(len(self._members)) as executor:
+            list(executor.map(self._start_member, self._members))
+
+    @contextmanager
+    def kill_server(self) -> Iterator[None]:
+        with self._kill_members(self._choose_server()):
+            yield
+
+    @contextmanager
+    def restart_server(self) -> Iterator[None]:
+        """The restart races the failover."""
+        with self.kill_server():
+            time.sleep(self._random.uniform(0, 0.8))
+        yield
+
+    @contextmanager
+    def kill_two_servers(self) -> Iterator[None]:
+        first, second = self._random.sample(self._cluster.servers, 2)
+        with self._kill_members(first):
+            time.sleep(self._random.uniform(0, 1.5))
+            with self._kill_members(second):
+                yield
+
+    @contextmanager
+    def kill_everything(self) -> Iterator[None]:
+        with self._kill_members(*self._members):
+            yield
+
+    @contextmanager
+    def kill_during_recovery(self) -> Iterator[None]:
+        server = self._choose_server()
+        with self._kill_members(server):
+            for _ in range(3):
+                launcher = self._spawn_launcher(server)
+                time.sleep(self._random.uniform(0.02, 0.3))
+                if server.is_running():
+                    server.kill()
+                    self.kill_count += 1
+                launcher.communicate()
+                if server.is_running():
+                    break
+        yield
+
+    @contextmanager
+    def erase_disk(self) -> Iterator[None]:
+        server = self._choose_server()
+        with self._kill_members(server):
+            shutil.rmtree(server.data_directory)
+            yield
+
+    @contextmanager
+    def restore_disk(self) -> Iterator[None]:
+        """The server returns with an image of its disk from about a second before it died."""
+        server = self._choose_server()
+        image = server.directory / "image"
+        with self._pause_member(server):
+            subprocess.run(["cp", "--archive", server.data_directory, image], check=True)
+        time.sleep(1)
+        wait_until_healthy(self._cluster.directory)
+        with self._kill_members(server):
+            shutil.rmtree(server.data_directory)
+            image.rename(server.data_directory)
+            yield
+
+    def kill_etcd(self):
+        return self._kill_members(self._choose_etcd_member())
+
+    def stop_etcd(self):
+        return self._kill_members(*self._cluster.etcd_members)
+
+    def pause_server(self):
+        return self._pause_member(self._choose_server())
+
+    def pause_etcd(self):
+        return self._pause_member(self._choose_etcd_member())
+
+    def isolate_server(self):
+        return self._partition_member(self._choose_server(), drop_sent=True, drop_received=True)
+
+    def mute_server(self):
+        return self._partition_member(self._choose_server(), drop_sent=True, drop_received=False)
+
+    def deafen_server(self):
+        return self._partition_member(self._choose_server(), drop_sent=False, drop_received=True)
+
+    def isolate_etcd(self):
+        return self._partition_member(
+            self._choose_etcd_member(), drop_sent=True, drop_received=self._random.random() < 0.7
+        )
+
+    @contextmanager
+    def cut_link(self) -> Iterator[None]:
+        """Two servers lose each other, and both still reach etcd."""
+        first, second = ([server.name] for server in self._random.sample(self._cluster.servers, 2))
+        self._firewall.drop_packets(first, second)
+        self._firewall.drop_packets(second, first)
+        yield
+        self._firewall.heal_partitions()
+
+    def _choose_server(self):
+        return self._random.choice(self._cluster.servers)
+
+    def _choose_etcd_member(self):
+        return self._random.choice(self._cluster.etcd_members)
+
+    def _spawn_launcher(self, member) -> subprocess.Popen:
+        return subprocess.Popen(
+            make_command("cluster", "start-server", member.name, "--data-dir",
+                         self._cluster.directory),
+            group=self._firewall.group_ids[member.name] if self._firewall else None,
+            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
+        )
+
+    def _start_member(self, member) -> None:
+        if member.is_running():
+            return
+        launcher = self._spawn_launcher(member)
+        output, _ = launcher.communicate()
+        assert launcher.returncode == 0, f"{member.name} did not start: {output}"
+        if self._firewall:
+            self._firewall.record_listening_ports(member.name, member.pid)
+
+    @contextmanager
+    def _kill_members(self, *members) -> Iterator[None]:
+        for member in members:
+            member.kill()
+            self.kill_count += 1
+        yield
+        self.start_members()
+
+    @contextmanager
+    def _pause_member(self, member) -> Iterator[None]:
+        member.pause()
+        yield
+        member.resume()
+
+    @contextmanager
+    def _partition_member(self, member, drop_sent: bool, drop_received: bool) -> Iterator[None]:
+        others = [other.name for other in self._members if other is not member]
+        if drop_sent:
+            self._firewall.drop_packets([member.name], others)
+        if drop_received:
+            self._firewall.drop_packets(others, [member.name])
+        yield
+        self._firewall.heal_partitions()

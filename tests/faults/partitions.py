@@ -1,0 +1,58 @@
+"""Packet loss between the processes of a local cluster, by nftables.
+
+All processes share loopback, so each runs under its own group ID, which identifies the sender of a
+packet. The receiver is known from its listening ports or from the flows that it has sent on.
+Requires: root, in a private network namespace.
+"""
+
+import subprocess
+from typing import Iterable
+
+FIRST_GROUP_ID = 61000
+
+
+def run_nft(script: str) -> None:
+    subprocess.run(["nft", "--file", "-"], input=script, text=True, check=True)
+
+
+class Firewall:
+    def __init__(self, member_names: list[str]) -> None:
+        self.group_ids = {name: FIRST_GROUP_ID + index for index, name in enumerate(member_names)}
+        self._listening_ports: dict[str, list[str]] = {}
+        sets = "".join(
+            f"set {name} {{ type inet_service . inet_service; flags dynamic; timeout 20s; }}\n"
+            for name in member_names
+        )
+        records = "".join(
+            f"meta skgid {group_id} update @{name} {{ tcp sport . tcp dport }}\n"
+            for name, group_id in self.group_ids.items()
+        )
+        senders = "".join(
+            f"meta skgid {group_id} meta mark set {group_id}\n"
+            for group_id in self.group_ids.values()
+        )
+        # Dropping on input keeps the loss silent: on output, the sender's stack would see it.
+        run_nft(
+            f"table inet faults {{\n{sets}"
+            f"chain output {{ type filter hook output priority 0;\n{records}{senders}}}\n"
+            "chain input { type filter hook input priority 0; }\n}\n"
+        )
+
+    def record_listening_ports(self, name: str, pid: int) -> None:
+        lines = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
+        self._listening_ports[name] = [
+            line.split()[3].rpartition(":")[2] for line in lines if f"pid={pid}," in line
+        ]
+
+    def drop_packets(self, senders: Iterable[str], receivers: Iterable[str]) -> None:
+        """Clients still reach every process."""
+        marks = ",".join(str(self.group_ids[name]) for name in senders)
+        prefix = f"add rule inet faults input meta mark {{ {marks} }}"
+        run_nft("".join(
+            f"{prefix} tcp dport . tcp sport @{name} drop\n"
+            f"{prefix} tcp dport {{ {','.join(self._listening_ports[name])} }} drop\n"
+            for name in receivers
+        ))
+
+    def heal_partitions(self) -> None:
+        run_nft("flush chain inet faults input\n")
