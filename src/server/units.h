@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/time.h"
+
+// The text forms of sizes, durations and times in settings, options and output.
+namespace tenantdb::server {
+
+// An integer with an optional unit of B, KiB, MiB, GiB, TiB, kB, MB, GB or TB, in any letter case.
+Result<std::uint64_t> parse_byte_count(std::string_view text);
+// The exact inverse of parse_byte_count(), such as "64MiB".
+std::string format_exact_byte_count(std::uint64_t byte_count);
+// Rounded for reading, such as "1.4 GiB".
+std::string format_byte_count(std::uint64_t byte_count);
+
+// A non-negative duration such as "500ms", "1.5s" or "2h30m".
+Result<Duration> parse_duration(std::string_view text);
+std::string format_duration(Duration duration);
+
+// RFC 3339, or "YYYY-MM-DD HH:MM[:SS]" followed by Z or an offset.
+Result<WallTime> parse_time(std::string_view text);
+// RFC 3339 in UTC, with microseconds.
+std::string format_time(WallTime time);
+
+}  // namespace tenantdb::server
