@@ -36,10 +36,6 @@ struct ServerOptions {
 
   // Client sockets of this process, logged in or not.
   std::size_t max_connections = 20000;
-  // Sessions of one account on its owner, through all gateways, unless the account sets a limit.
-  std::size_t max_account_connections = 2000;
-  // One command. Also bounds a connection's long data, and the text of its prepared statements.
-  std::size_t max_packet_bytes = 64 << 20;
   // Per connection.
   std::size_t max_prepared_statements = 16382;
 
@@ -49,10 +45,8 @@ struct ServerOptions {
   Duration write_timeout = 60s;
   // How long a login or a statement is held while its account has no reachable owner.
   Duration routing_timeout = 30s;
-  // A gateway pings the owners on which it has sessions, and consults the directory about the
-  // accounts of one that leaves a ping unanswered for `owner_ping_timeout`.
-  Duration owner_ping_interval = 100ms;
-  Duration owner_ping_timeout = 200ms;
+  // A gateway gives up on a request to a former owner once a ping stays unanswered for this long.
+  Duration owner_ping_timeout = 250ms;
   // How long stop() waits for running statements and open transactions.
   Duration drain_timeout = 5s;
 

@@ -13,8 +13,9 @@
 #include "sql/session.h"
 
 namespace tenantdb::cluster {
+class Node;
 class Router;
-}
+}  // namespace tenantdb::cluster
 
 namespace tenantdb::mysql {
 
@@ -29,18 +30,20 @@ class Server {
     net::Network& client_network;  // Plain sockets.
     net::RpcNode& rpc;
     cluster::Router& router;
+    cluster::Node* node = nullptr;  // Null in a process without storage.
   };
 
-  // Registers the RPC handlers.
-  Server(Dependencies dependencies, ServerOptions options, sql::SessionOptions session_options);
+  // Registers the RPC handlers. Of `sql_options`, max_connections limits each account's sessions,
+  // and max_allowed_packet limits a command, and a connection's prepared texts and long data.
+  Server(Dependencies dependencies, ServerOptions options, sql::SqlOptions sql_options);
   // Requires: RpcNode::stop() has returned.
   ~Server();
 
   // Opens the listeners. Returns the bound addresses, in the order of the options.
   Result<std::vector<std::string>> start();
-  // Stops accepting, and closes each client connection once it is idle outside a transaction, or
-  // after `drain_timeout`. Call it before stopping the router and the RPC node; forwarded sessions
-  // are served until then.
+  // Stops accepting, and closes each client connection once it is idle outside a transaction. If
+  // any remain after `drain_timeout`, it closes them and cancels all statements. Call it before
+  // stopping the router and the RPC node; forwarded sessions are served until then.
   void stop();
 
   ServerStatistics get_statistics() const;

@@ -19,14 +19,23 @@ void StreamServer::stop_accepting() {
   }
 }
 
+void StreamServer::interrupt_reads() {
+  const std::lock_guard guard(mutex_);
+  for (const auto& stream : streams_) {
+    stream->interrupt_read();
+  }
+}
+
+void StreamServer::shut_down_streams() {
+  const std::lock_guard guard(mutex_);
+  for (const auto& stream : streams_) {
+    stream->shut_down();
+  }
+}
+
 void StreamServer::stop() {
   stop_accepting();
-  {
-    const std::lock_guard guard(mutex_);
-    for (const auto& stream : streams_) {
-      stream->shut_down();
-    }
-  }
+  shut_down_streams();
   handlers_.join();
 }
 

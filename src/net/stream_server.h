@@ -22,6 +22,9 @@ class StreamServer {
   std::string get_address() const { return address_; }
   // Closes the listener and leaves the open streams alone.
   void stop_accepting();
+  // Calls interrupt_read() on every open stream.
+  void interrupt_reads();
+  void shut_down_streams();
   // Closes the listener, shuts down all streams and joins their handlers.
   void stop();
 

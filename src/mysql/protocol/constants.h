@@ -35,6 +35,8 @@ enum StatusFlag : std::uint16_t {
   kStatusAutocommit = 1U << 1,
   kStatusMoreResults = 1U << 3,
   kStatusNoBackslashEscapes = 1U << 9,
+  kStatusReadOnlyTransaction = 1U << 13,
+  kStatusAnsiQuotes = 1U << 15,
 };
 
 enum class Command : std::uint8_t {

@@ -37,6 +37,13 @@ void append_null_terminated(std::string& output, std::string_view text) {
   output.push_back('\0');
 }
 
+void clear_buffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kMaxRetainedBytes) {
+    buffer.shrink_to_fit();
+  }
+}
+
 std::string& PacketWriter::begin_packet() {
   packet_offset_ = buffer_.size();
   append_fixed(buffer_, std::uint32_t{0});
@@ -49,13 +56,6 @@ void PacketWriter::end_packet() {
     write_frame_header(packet_offset_, payload_bytes);
   } else {
     split_into_frames(payload_bytes);
-  }
-}
-
-void PacketWriter::clear() {
-  buffer_.clear();
-  if (buffer_.capacity() > kMaxRetainedBytes) {
-    buffer_.shrink_to_fit();
   }
 }
 

@@ -12,6 +12,8 @@ namespace tenantdb::mysql {
 void append_length_encoded_integer(std::string& output, std::uint64_t value);
 void append_length_encoded_string(std::string& output, std::string_view bytes);
 void append_null_terminated(std::string& output, std::string_view text);
+// Empties a reusable buffer, and frees its memory after an unusually large use.
+void clear_buffer(std::string& buffer);
 
 // Accumulates packets in wire form, so that a whole reply takes one write.
 class PacketWriter {
@@ -27,9 +29,15 @@ class PacketWriter {
   // Completes the packet, splitting it into frames where the protocol requires that.
   void end_packet();
 
+  // Adds packets that another writer has framed.
+  void append_packets(std::string_view bytes, std::uint8_t next_sequence_id) {
+    buffer_.append(bytes);
+    sequence_id_ = next_sequence_id;
+  }
+
   std::string_view get_bytes() const { return buffer_; }
   // Drops the accumulated bytes, keeping the sequence id.
-  void clear();
+  void clear() { clear_buffer(buffer_); }
 
   // The sequence id of the next frame.
   std::uint8_t get_sequence_id() const { return sequence_id_; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "sql/types/charset.h"
 
@@ -16,6 +17,8 @@ struct Dialect {
   Charset charset = Charset::kUtf8mb4;
 };
 
+// Applications choose features by this text, so it names the MariaDB release that is imitated.
+inline constexpr std::string_view kServerVersion = "10.11.19-MariaDB-tenantdb";
 // Executable comments for later versions are skipped.
 inline constexpr std::uint32_t kServerVersionId = 101119;
 

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "mysql/owner/session_registry.h"
+#include "mysql/server.h"
+
+namespace tenantdb::mysql {
+
+// Totals of ServerStatistics, kept per event loop so that counting shares no cache line.
+class Counters {
+ public:
+  using Field = std::uint64_t ServerStatistics::*;
+
+  explicit Counters(const Runtime& runtime)
+      : runtime_(runtime), shards_(runtime.get_loop_count()) {}
+
+  void increment(Field field) {
+    std::atomic_ref(shards_[runtime_.get_current_loop_index()].*field)
+        .fetch_add(1, std::memory_order_relaxed);
+  }
+
+  std::uint64_t get_total(Field field) const {
+    std::uint64_t total = 0;
+    for (Shard& shard : shards_) {
+      total += std::atomic_ref(shard.*field).load(std::memory_order_relaxed);
+    }
+    return total;
+  }
+
+ private:
+  struct alignas(64) Shard : ServerStatistics {};
+
+  const Runtime& runtime_;
+  mutable std::vector<Shard> shards_;  // std::atomic_ref needs a mutable object.
+};
+
+// What the connections and sessions of one Server share.
+struct Context : Server::Dependencies {
+  const ServerOptions options;
+  const sql::SqlOptions sql_options;
+  const TimePoint start_time = runtime.now();
+  Counters counters{runtime};
+  SessionRegistry registry;
+  std::atomic<bool> is_stopping = false;
+};
+
+}  // namespace tenantdb::mysql

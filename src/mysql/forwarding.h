@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "mysql/backend.h"
+
+// The messages of a forwarded session, which is one RPC stream. The gateway sends the header and
+// then requests. The owner answers each request with any number of partial replies and one final
+// reply. Encoders replace `message`; decoded views refer to it. Decoders fail with kCorruption.
+namespace tenantdb::mysql {
+
+// The suffix is the version of these messages.
+inline constexpr std::string_view kSessionMethod = "mysql.session.v1";
+inline constexpr std::string_view kPingMethod = "mysql.ping";
+
+void encode_header(const SessionHeader& header, std::string& message);
+Result<SessionHeader> decode_header(std::string_view message);
+
+struct ForwardedRequest {
+  Request request;
+  std::uint8_t sequence_id = 0;  // Of the reply's first packet.
+};
+
+void encode_request(const ForwardedRequest& forwarded, std::string& message);
+// The result points to `statement`, which kExecute overwrites.
+Result<ForwardedRequest> decode_request(std::string_view message,
+                                        sql::PreparedStatement& statement);
+
+struct ForwardedReply {
+  std::string_view packets;
+  std::uint8_t next_sequence_id = 0;
+  // The remaining members are set only in a final reply.
+  std::optional<Response> response;
+  std::optional<std::string_view> settings;  // If they have changed.
+  std::string_view progress;
+  std::optional<sql::PreparedStatement> statement;  // After a successful kPrepare.
+};
+
+void encode_reply(const ForwardedReply& reply, std::string& message);
+Result<ForwardedReply> decode_reply(std::string_view message);
+
+}  // namespace tenantdb::mysql

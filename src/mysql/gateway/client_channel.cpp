@@ -1,0 +1,62 @@
+#include "mysql/gateway/client_channel.h"
+
+#include "mysql/protocol/replies.h"
+#include "net/tls.h"
+
+namespace tenantdb::mysql {
+
+ClientChannel::ClientChannel(const Context& context, net::Stream& socket)
+    : context_(context),
+      socket_(socket),
+      reader_(context.runtime, socket, context.options.read_timeout) {
+  const std::string address = socket.get_peer_address();
+  is_unix_socket_ = address.starts_with("unix:");
+  if (is_unix_socket_) {
+    client_host_ = "localhost";
+  } else if (auto parts = net::split_address(address)) {
+    client_host_ = std::move(parts->host);
+  }
+}
+
+Result<std::string_view> ClientChannel::read_packet(std::uint8_t sequence_id, std::size_t max_bytes,
+                                                    TimePoint deadline) {
+  auto payload = reader_.read_packet(sequence_id, max_bytes, deadline);
+  const bool is_oversized = payload.has_error(ErrorCode::kResourceExhausted);
+  if (is_oversized) {
+    TDB_TRY(reader_.skip_oversized_packet(
+        std::min(deadline, context_.runtime.now() + context_.options.read_timeout)));
+  }
+  get_writer().set_sequence_id(reader_.get_reply_sequence_id());
+  if (is_oversized) {
+    write_error(get_writer(), kPacketTooLarge,
+                fmt::format("Got a packet bigger than 'max_allowed_packet' bytes ({})", max_bytes));
+    TDB_TRY(flush());
+  } else if (payload.has_error(ErrorCode::kInvalidArgument)) {
+    write_error(get_writer(), kPacketsOutOfOrder, "Got " + payload.error().message);
+    TDB_TRY(flush());
+  }
+  return payload;
+}
+
+Result<void> ClientChannel::flush() {
+  PacketWriter& writer = get_writer();
+  if (writer.get_bytes().empty()) {
+    return {};
+  }
+  net::Stream& stream = tls_stream_ != nullptr ? *tls_stream_ : socket_;
+  Result<void> result =
+      stream.write_all(writer.get_bytes(), context_.runtime.now() + context_.options.write_timeout);
+  writer.clear();
+  if (!result) {
+    socket_.shut_down();
+  }
+  return result;
+}
+
+void ClientChannel::start_tls() {
+  tls_stream_ =
+      net::accept_tls(*context_.options.tls_context, socket_, reader_.get_buffered_bytes());
+  reader_.switch_stream(*tls_stream_);
+}
+
+}  // namespace tenantdb::mysql

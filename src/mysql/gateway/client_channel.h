@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "mysql/backend.h"
+#include "mysql/context.h"
+#include "mysql/protocol/packet_reader.h"
+#include "net/network.h"
+
+namespace tenantdb::mysql {
+
+// Packets to and from one client, with or without TLS.
+class ClientChannel final : public ReplyChannel {
+ public:
+  ClientChannel(const Context& context, net::Stream& socket);
+
+  Result<void> wait_for_packet(TimePoint deadline) { return reader_.wait_for_packet(deadline); }
+  // As PacketReader::read_packet(), and sets the writer's sequence id for the reply. On a protocol
+  // violation it also sends the error packet.
+  Result<std::string_view> read_packet(std::uint8_t sequence_id, std::size_t max_bytes,
+                                       TimePoint deadline = kNoDeadline);
+  Result<void> flush() override;
+
+  // Requires: the server has a TLS context.
+  void start_tls();
+  // Whether nobody else can read the traffic.
+  bool is_private() const { return tls_stream_ != nullptr || is_unix_socket_; }
+  net::Stream& get_socket() const { return socket_; }
+  // An IP address, or "localhost" for a Unix socket.
+  const std::string& get_client_host() const { return client_host_; }
+
+ private:
+  const Context& context_;
+  net::Stream& socket_;
+  std::string client_host_;
+  bool is_unix_socket_ = false;
+  std::unique_ptr<net::Stream> tls_stream_;
+  PacketReader reader_;
+};
+
+}  // namespace tenantdb::mysql

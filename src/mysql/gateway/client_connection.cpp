@@ -1,0 +1,212 @@
+#include "mysql/gateway/client_connection.h"
+
+#include "mysql/gateway/authenticator.h"
+#include "mysql/gateway/client_channel.h"
+#include "mysql/gateway/routed_session.h"
+#include "mysql/gateway/statement_table.h"
+#include "mysql/protocol/constants.h"
+#include "mysql/protocol/replies.h"
+
+namespace tenantdb::mysql {
+namespace {
+
+// A stopping server closes a connection that has been idle this long outside a transaction, so that
+// a page that is being built can finish.
+constexpr Duration kDrainIdleTime = 250ms;
+constexpr std::uint16_t kMultiStatementsOn = 0;
+constexpr std::uint16_t kMultiStatementsOff = 1;
+
+// The command phase. Functions that return bool return whether the connection stays open.
+class ClientConnection {
+ public:
+  ClientConnection(Context& context, net::Stream& socket)
+      : context_(context),
+        channel_(context, socket),
+        authenticator_(context, channel_),
+        statements_(context.options.max_prepared_statements,
+                    context.sql_options.max_allowed_packet) {}
+
+  void serve_commands() {
+    session_ = authenticator_.perform_handshake();
+    allows_multiple_statements_ = (authenticator_.get_capabilities() & kClientMultiStatements) != 0;
+    while (channel_.flush() && session_ != nullptr && wait_for_command()) {
+      const auto packet = channel_.read_packet(0, context_.sql_options.max_allowed_packet);
+      if (!packet) {
+        return;
+      }
+      if (!handle_command(ByteReader(*packet))) {
+        session_.reset();
+      }
+    }
+  }
+
+ private:
+  bool wait_for_command() {
+    yield_if_due();  // A client that pipelines commands never makes this fiber wait.
+    const TimePoint idle_start = context_.runtime.now();
+    while (const std::optional<TimePoint> follow_time = session_->follow_owner(channel_)) {
+      const bool is_draining = context_.is_stopping && !session_->get_status().is_in_transaction;
+      const TimePoint idle_deadline =
+          idle_start + (is_draining ? kDrainIdleTime : session_->get_wait_timeout());
+      const Result<void> result = channel_.wait_for_packet(std::min(idle_deadline, *follow_time));
+      const bool is_follow_time =
+          result.has_error(ErrorCode::kTimeout) && *follow_time < idle_deadline;
+      if (!is_follow_time && !result.has_error(ErrorCode::kCancelled)) {
+        return result.ok();
+      }
+    }
+    return false;
+  }
+
+  bool handle_command(ByteReader packet) {
+    const auto command = packet.read_fixed<Command>();
+    const std::string_view arguments = packet.get_remaining();
+    ++command_count_;
+    switch (command) {
+      case Command::kQuit:
+        return false;
+      case Command::kQuery:
+        return run_query(arguments);
+      case Command::kInitDatabase:
+        return run_request({RequestKind::kUseDatabase, arguments});
+      case Command::kFieldList: {
+        const std::string_view table = read_null_terminated(packet);
+        return run_request({RequestKind::kListFields, table, read_null_terminated(packet)});
+      }
+      case Command::kProcessInfo:
+        return run_query("SHOW PROCESSLIST");
+      case Command::kProcessKill:
+        return run_query(fmt::format("KILL {}", packet.read_fixed<std::uint32_t>()));
+      case Command::kPing:
+        return reply_with_ok();
+      case Command::kStatistics:
+        return reply_with_statistics();
+      case Command::kSetOption:
+        return set_option(packet);
+      case Command::kResetConnection:
+        statements_.clear();
+        return run_request({RequestKind::kReset});
+      case Command::kChangeUser:
+        statements_.clear();
+        session_.reset();
+        session_ = authenticator_.change_user(arguments);
+        return session_ != nullptr;
+      case Command::kPrepare:
+        return prepare_statement(arguments);
+      case Command::kExecute:
+      case Command::kResetStatement:
+      case Command::kFetch:
+        return handle_statement_command(command, packet);
+      case Command::kSendLongData: {
+        const auto id = packet.read_fixed<std::uint32_t>();
+        const auto parameter_index = packet.read_fixed<std::uint16_t>();
+        statements_.append_long_data(id, parameter_index, packet.get_remaining());
+        return packet.ok();
+      }
+      case Command::kCloseStatement:
+        statements_.remove_statement(packet.read_fixed<std::uint32_t>());
+        return true;
+    }
+    return reply_with_error(kUnknownCommand,
+                            fmt::format("Unknown command: code={}", static_cast<int>(command)));
+  }
+
+  bool run_request(const Request& request) {
+    return session_->execute(request, channel_).completion == Completion::kAnswered;
+  }
+
+  bool run_query(std::string_view text) {
+    return run_request({.kind = RequestKind::kQuery,
+                        .text = text,
+                        .allows_multiple_statements = allows_multiple_statements_});
+  }
+
+  bool prepare_statement(std::string_view text) {
+    const auto id = statements_.allocate_id(text.size());
+    if (!id) {
+      return reply_with_error(kTooManyStatements, id.error().message);
+    }
+    sql::PreparedStatement statement;
+    const Response response = session_->execute(
+        {.kind = RequestKind::kPrepare, .text = text, .statement_id = *id, .statement = &statement},
+        channel_);
+    if (response.error_code == 0) {
+      statements_.add_statement(*id, std::move(statement));
+    }
+    return response.completion == Completion::kAnswered;
+  }
+
+  bool handle_statement_command(Command command, ByteReader packet) {
+    const auto id = packet.read_fixed<std::uint32_t>();
+    sql::PreparedStatement* const statement = statements_.find_statement(id);
+    if (statement == nullptr) {
+      return reply_with_error(kUnknownStatement,
+                              fmt::format("Unknown prepared statement handler ({})", id));
+    }
+    if (command == Command::kResetStatement) {
+      statements_.discard_long_data(id);
+      return reply_with_ok();
+    }
+    if (command == Command::kFetch) {
+      // A server may decline a cursor and send all rows at once, as this one always does.
+      return reply_with_error(kNoOpenCursor,
+                              fmt::format("The statement ({}) has no open cursor", id));
+    }
+    const Result<void> bound = statements_.bind_parameters(id, packet.get_remaining(), parameters_);
+    const bool is_open =
+        bound ? run_request(
+                    {.kind = RequestKind::kExecute, .data = parameters_, .statement = statement})
+              : reply_with_error(kWrongArguments, "Incorrect arguments to COM_STMT_EXECUTE: " +
+                                                      bound.error().message);
+    clear_buffer(parameters_);
+    return is_open;
+  }
+
+  bool set_option(ByteReader packet) {
+    const auto option = packet.read_fixed<std::uint16_t>();
+    if (!packet.ok() || (option != kMultiStatementsOn && option != kMultiStatementsOff)) {
+      return reply_with_error(kUnknownCommand, fmt::format("Unknown option: code={}", option));
+    }
+    allows_multiple_statements_ = option == kMultiStatementsOn;
+    write_end_of_rows(channel_.get_writer(), authenticator_.get_capabilities(),
+                      get_status_flags(session_->get_status()), 0);
+    return true;
+  }
+
+  // Reports this connection only: server-wide figures would describe other accounts.
+  bool reply_with_statistics() {
+    PacketWriter& writer = channel_.get_writer();
+    writer.begin_packet().append(fmt::format("Uptime: {}  Threads: 1  Questions: {}",
+                                             (context_.runtime.now() - context_.start_time) / 1s,
+                                             command_count_));
+    writer.end_packet();
+    return true;
+  }
+
+  bool reply_with_ok() {
+    write_ok(channel_.get_writer(), {.status_flags = get_status_flags(session_->get_status())});
+    return true;
+  }
+
+  bool reply_with_error(ErrorNumber number, std::string_view message) {
+    write_error(channel_.get_writer(), number, message);
+    return true;
+  }
+
+  Context& context_;
+  ClientChannel channel_;
+  Authenticator authenticator_;
+  std::unique_ptr<RoutedSession> session_;
+  StatementTable statements_;
+  std::string parameters_;
+  bool allows_multiple_statements_ = false;
+  std::uint64_t command_count_ = 0;
+};
+
+}  // namespace
+
+void serve_client(Context& context, net::Stream& socket) {
+  ClientConnection(context, socket).serve_commands();
+}
+
+}  // namespace tenantdb::mysql

@@ -1,0 +1,110 @@
+#include "mysql/gateway/remote_backend.h"
+
+namespace tenantdb::mysql {
+namespace {
+
+// How often a waiting request checks its route and its client.
+constexpr Duration kCheckInterval = 50ms;
+
+}  // namespace
+
+RemoteBackend::RemoteBackend(Dependencies dependencies, std::shared_ptr<const cluster::Route> route,
+                             const SessionHeader& header, SessionState state,
+                             std::function<void()> on_stream_end)
+    : context_(dependencies.context),
+      account_(dependencies.account),
+      client_(dependencies.client),
+      route_(std::move(route)),
+      state_(std::move(state)),
+      stream_(context_.rpc.open_stream(route_->peer_address, net::Lane::kSession, kSessionMethod)) {
+  stream_->set_idle_callback(std::move(on_stream_end));
+  encode_header(header, message_);
+  // A new stream has room for it, and the first request reports a broken one.
+  static_cast<void>(stream_->send(message_));
+}
+
+template <typename Operation>
+auto RemoteBackend::wait_for_owner(TimePoint deadline, Operation operation) {
+  while (true) {
+    const TimePoint now = context_.runtime.now();
+    auto result = operation(now + kCheckInterval);
+    if (!result.has_error(ErrorCode::kTimeout)) {
+      return result;
+    }
+    if (stream_->is_closed() || now >= deadline || client_.is_closed() || is_owner_lost()) {
+      return operation(now);  // It may have become possible during the checks.
+    }
+  }
+}
+
+Response RemoteBackend::execute(const Request& request, ReplyChannel& channel) {
+  const TimePoint deadline = opens_session(request.kind)
+                                 ? context_.runtime.now() + context_.options.routing_timeout
+                                 : kNoDeadline;
+  encode_request({request, channel.get_writer().get_sequence_id()}, message_);
+  const Result<void> sent =
+      wait_for_owner(deadline, [&](TimePoint until) { return stream_->send(message_, until); });
+  clear_buffer(message_);
+  if (!sent) {
+    return {.completion = classify_failure(sent.error(), Completion::kNotOwner)};
+  }
+  context_.counters.increment(&ServerStatistics::forwarded_request_count);
+  return receive_response(request, channel, deadline);
+}
+
+Completion RemoteBackend::check_health() {
+  if (!stream_->is_closed()) {
+    return Completion::kAnswered;
+  }
+  const auto message = stream_->receive();
+  return message ? Completion::kNotOwner : classify_failure(message.error(), Completion::kNotOwner);
+}
+
+// A former owner that still answers is left to finish: it may be running a long read.
+bool RemoteBackend::is_owner_lost() {
+  if (account_.get_version() == route_->version) {
+    return false;
+  }
+  const TimePoint now = context_.runtime.now();
+  if (const auto route = account_.get_route(now); route && (*route)->server == route_->server) {
+    return false;
+  }
+  return !context_.rpc.call(route_->peer_address, net::Lane::kControl, kPingMethod, {},
+                            now + context_.options.owner_ping_timeout);
+}
+
+Response RemoteBackend::receive_response(const Request& request, ReplyChannel& channel,
+                                         TimePoint deadline) {
+  for (bool has_sent_rows = false;; has_sent_rows = true) {
+    const auto message =
+        wait_for_owner(deadline, [&](TimePoint until) { return stream_->receive(until); });
+    auto reply = message ? decode_reply(*message) : message.error();
+    if (!reply) {
+      return {.completion = classify_failure(reply.error(), Completion::kOwnerLost),
+              .has_sent_rows = has_sent_rows};
+    }
+    channel.get_writer().append_packets(reply->packets, reply->next_sequence_id);
+    if (reply->response) {
+      state_.progress = reply->progress;
+      if (reply->settings) {
+        state_.settings = *reply->settings;
+      }
+      if (reply->statement && request.statement != nullptr) {
+        *request.statement = std::move(*reply->statement);
+      }
+      reply->response->has_sent_rows = has_sent_rows;
+      return *reply->response;
+    }
+    if (!channel.flush()) {
+      return {.completion = Completion::kClosed};
+    }
+  }
+}
+
+// The owner closes a stream in an orderly way only to kill its session.
+Completion RemoteBackend::classify_failure(const Error& error, Completion otherwise) const {
+  return error.code == ErrorCode::kEndOfStream || client_.is_closed() ? Completion::kClosed
+                                                                      : otherwise;
+}
+
+}  // namespace tenantdb::mysql

@@ -1,0 +1,196 @@
+#include "mysql/gateway/routed_session.h"
+
+#include "base/log.h"
+#include "mysql/gateway/recovery_policy.h"
+#include "mysql/gateway/remote_backend.h"
+#include "mysql/owner/hosted_session.h"
+
+namespace tenantdb::mysql {
+namespace {
+
+// After a switch, sessions with a statement to run resume at once. Idle ones wait for one to two
+// times this delay, so that they do not lengthen the others' stall; a command ends the wait.
+constexpr Duration kIdleResumeDelay = 100ms;
+constexpr Duration kIdleResumeRetryDelay = 500ms;
+// Bounds each wait for a route, so that a closed client is noticed.
+constexpr Duration kRouteWaitInterval = 250ms;
+constexpr Duration kRouteErrorDelay = 10ms;
+
+constexpr Response kClosedResponse{.completion = Completion::kClosed};
+
+bool is_final(const Response& response) {
+  return response.completion == Completion::kAnswered || response.completion == Completion::kClosed;
+}
+
+}  // namespace
+
+RoutedSession::RoutedSession(Context& context, net::Stream& client,
+                             std::shared_ptr<cluster::AccountRoute> account, SessionHeader header)
+    : context_(context),
+      client_(client),
+      account_(std::move(account)),
+      header_(std::move(header)),
+      subscription_(account_->subscribe([this] { request_attention(); })) {}
+
+Response RoutedSession::log_in(const Request& request, ReplyChannel& channel) {
+  const Response response =
+      attach_backend(request, channel, context_.runtime.now() + context_.options.routing_timeout);
+  return response.completion == Completion::kNotOwner ? report_missing_owner(channel) : response;
+}
+
+Response RoutedSession::execute(Request request, ReplyChannel& channel) {
+  if (needs_attention_ && !check_backend(channel)) {
+    return kClosedResponse;
+  }
+  while (true) {
+    if (backend_ == nullptr) {
+      const Response resumed =
+          resume_session(channel, context_.runtime.now() + context_.options.routing_timeout);
+      if (backend_ == nullptr) {
+        return resumed.completion == Completion::kNotOwner ? report_missing_owner(channel)
+                                                           : kClosedResponse;
+      }
+    }
+    const Response response = run_on_backend(request, channel);
+    if (is_final(response)) {
+      return response;
+    }
+    if (!prepare_next_attempt(request, response)) {
+      context_.counters.increment(&ServerStatistics::unknown_outcome_count);
+      log_info("closed a connection whose commit has an unknown outcome: account={} server={}",
+               header_.account_name, route_->server);
+      return {.completion = Completion::kOutcomeUnknown};
+    }
+    detach_backend();
+    if (client_.is_closed()) {
+      return kClosedResponse;
+    }
+  }
+}
+
+std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
+  if (needs_attention_ && !check_backend(channel)) {
+    return std::nullopt;
+  }
+  if (backend_ == nullptr && context_.runtime.now() >= resume_time_) {
+    const Response response = resume_session(channel, context_.runtime.now() + kRouteWaitInterval);
+    if (backend_ == nullptr && response.completion != Completion::kNotOwner) {
+      return std::nullopt;
+    }
+    resume_time_ = add_jitter(kIdleResumeRetryDelay);
+  }
+  return backend_ != nullptr ? kNoDeadline : resume_time_;
+}
+
+void RoutedSession::request_attention() {
+  needs_attention_ = true;
+  client_.interrupt_read();
+}
+
+bool RoutedSession::check_backend(ReplyChannel& channel) {
+  needs_attention_ = false;
+  if (backend_ == nullptr) {
+    return true;
+  }
+  Completion health = backend_->check_health();
+  if (health == Completion::kAnswered && account_->get_version() != route_->version) {
+    const auto route = account_->get_route(context_.runtime.now() + kRouteWaitInterval);
+    if (route && (*route)->server != route_->server) {
+      health = Completion::kNotOwner;
+    } else {
+      // The account may have left and come back, or have been dropped. Only the server knows.
+      health = run_on_backend({RequestKind::kCheckOwnership}, channel).completion;
+      if (route && health == Completion::kAnswered) {
+        route_ = *route;
+      }
+    }
+  }
+  if (health != Completion::kAnswered) {
+    detach_backend();
+  }
+  return health != Completion::kClosed;
+}
+
+void RoutedSession::detach_backend() {
+  state_ = backend_->export_state();
+  backend_.reset();
+  resume_time_ = add_jitter(kIdleResumeDelay);
+}
+
+Response RoutedSession::attach_backend(const Request& first_request, ReplyChannel& channel,
+                                       TimePoint deadline) {
+  for (TimePoint now = context_.runtime.now(); now < deadline; now = context_.runtime.now()) {
+    const TimePoint until = std::min(deadline, now + kRouteWaitInterval);
+    auto route = route_ ? account_->get_next_route(*route_, until) : account_->get_route(until);
+    if (route.has_error(ErrorCode::kNotFound)) {
+      return reply_with_error(channel, kAccessDenied, "Access denied: the account was dropped");
+    }
+    if (route) {
+      route_ = std::move(*route);
+      backend_ = create_backend();
+      const Response response = run_on_backend(first_request, channel);
+      if (response.completion != Completion::kAnswered || response.error_code != 0) {
+        backend_.reset();
+      }
+      if (is_final(response)) {
+        return response;
+      }
+    } else {
+      context_.runtime.sleep_for(kRouteErrorDelay);
+    }
+    if (client_.is_closed()) {
+      return kClosedResponse;
+    }
+  }
+  return {.completion = Completion::kNotOwner};
+}
+
+std::unique_ptr<Backend> RoutedSession::create_backend() {
+  if (route_->local_account != nullptr) {
+    return std::make_unique<HostedSession>(context_, header_, [this] { client_.shut_down(); });
+  }
+  return std::make_unique<RemoteBackend>(RemoteBackend::Dependencies{context_, *account_, client_},
+                                         route_, header_, state_, [this] { request_attention(); });
+}
+
+Response RoutedSession::resume_session(ReplyChannel& channel, TimePoint deadline) {
+  return attach_backend({RequestKind::kResume, state_.settings, state_.progress}, channel,
+                        deadline);
+}
+
+Response RoutedSession::run_on_backend(const Request& request, ReplyChannel& channel) {
+  const Response response = backend_->execute(request, channel);
+  if (response.session) {
+    summary_ = *response.session;
+  }
+  return response;
+}
+
+bool RoutedSession::prepare_next_attempt(Request& request, const Response& response) const {
+  if (response.completion == Completion::kOutcomeUnknown) {
+    return false;
+  }
+  if (response.completion == Completion::kNotOwner) {
+    request.text.remove_prefix(std::min(request.text.size(), response.executed_text_bytes));
+    return true;
+  }
+  const Recovery recovery = choose_recovery(request, summary_.status, response.has_sent_rows);
+  if (recovery == Recovery::kAbort) {
+    request = {RequestKind::kAbort};
+  }
+  return recovery != Recovery::kDisconnect;
+}
+
+Response RoutedSession::report_missing_owner(ReplyChannel& channel) const {
+  write_error(channel.get_writer(), kAccountUnavailable,
+              fmt::format("The account has no reachable server: routing_timeout={}s",
+                          to_seconds(context_.options.routing_timeout)));
+  return kClosedResponse;
+}
+
+TimePoint RoutedSession::add_jitter(Duration delay) {
+  return context_.runtime.now() + delay +
+         Duration(context_.runtime.generate_random() % delay.count());
+}
+
+}  // namespace tenantdb::mysql

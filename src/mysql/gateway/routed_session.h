@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "cluster/router.h"
+#include "mysql/backend.h"
+#include "mysql/context.h"
+#include "net/network.h"
+
+namespace tenantdb::mysql {
+
+// A client's session, wherever its account is. It keeps a backend on the current owner, and
+// replaces it after a move or a failover. Only the connection's own fiber may call it.
+class RoutedSession {
+ public:
+  // `client` is the socket. Its reads are interrupted when follow_owner() has work to do.
+  RoutedSession(Context& context, net::Stream& client,
+                std::shared_ptr<cluster::AccountRoute> account, SessionHeader header);
+
+  // Unless these return kAnswered, flush `channel` and close the connection.
+  Response log_in(const Request& request, ReplyChannel& channel);
+  Response execute(Request request, ReplyChannel& channel);
+
+  // Call it before each wait for the client; it costs one atomic load unless the owner has changed.
+  // Returns when to call it again at the latest, or nullopt if the connection must be closed.
+  std::optional<TimePoint> follow_owner(ReplyChannel& channel);
+
+  // As of the last response.
+  const sql::SessionStatus& get_status() const { return summary_.status; }
+  Duration get_wait_timeout() const { return summary_.wait_timeout; }
+
+ private:
+  void request_attention();
+  // Drops a backend that is no longer on the owner. Returns false if the session was killed.
+  bool check_backend(ReplyChannel& channel);
+  void detach_backend();
+  // Creates backends until one answers `first_request`; keeps it if the answer is no error. Returns
+  // kNotOwner at `deadline`.
+  Response attach_backend(const Request& first_request, ReplyChannel& channel, TimePoint deadline);
+  std::unique_ptr<Backend> create_backend();
+  Response resume_session(ReplyChannel& channel, TimePoint deadline);
+  Response run_on_backend(const Request& request, ReplyChannel& channel);
+  // Changes `request` to what the next backend must run. Returns false if no backend may run it.
+  bool prepare_next_attempt(Request& request, const Response& response) const;
+  Response report_missing_owner(ReplyChannel& channel) const;
+  TimePoint add_jitter(Duration delay);
+
+  Context& context_;
+  net::Stream& client_;
+  const std::shared_ptr<cluster::AccountRoute> account_;
+  const SessionHeader header_;
+  SessionSummary summary_;
+  std::atomic<bool> needs_attention_ = false;
+  std::shared_ptr<const cluster::Route> route_;  // Of the current or last backend.
+  // While there is no backend: the state to resume, and when to do that if the client stays idle.
+  SessionState state_;
+  TimePoint resume_time_;
+  std::unique_ptr<Backend> backend_;
+  const std::unique_ptr<cluster::RouteSubscription> subscription_;
+};
+
+}  // namespace tenantdb::mysql

@@ -1,0 +1,241 @@
+#include "mysql/owner/hosted_session.h"
+
+#include "cluster/node.h"
+#include "cluster/router.h"
+#include "mysql/owner/slow_query.h"
+#include "mysql/protocol/native_password.h"
+#include "sql/inspect.h"
+#include "txn/account.h"
+
+namespace tenantdb::mysql {
+namespace {
+
+// How long a session waits for this server to complete a switch, before its gateway routes again.
+constexpr Duration kOwnershipTimeout = 500ms;
+constexpr Duration kDirectoryTimeout = 10s;
+constexpr std::size_t kMaxListedStatementBytes = 1024;
+
+Response report_account_error(const Error& error, ReplyChannel& channel) {
+  switch (error.code) {
+    case ErrorCode::kNotOwner:
+    case ErrorCode::kTimeout:
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kCancelled:
+      return {.completion = Completion::kNotOwner};
+    default:
+      return reply_with_error(channel, kAccountUnavailable,
+                              "The account is unavailable: " + error.message);
+  }
+}
+
+}  // namespace
+
+HostedSession::~HostedSession() {
+  if (session_ != nullptr) {
+    context_.registry.remove_session(header_.account_id, header_.session_id, *this);
+  }
+}
+
+Response HostedSession::execute(const Request& request, ReplyChannel& channel) {
+  Response response = dispatch_request(request, channel);
+  if (session_ != nullptr) {
+    response.session = {session_->get_status(), session_->get_wait_timeout()};
+    if (activity_.database != session_->get_database()) {
+      const std::lock_guard guard(lock_);
+      activity_.database = session_->get_database();
+    }
+  }
+  return response;
+}
+
+SessionState HostedSession::export_state() const {
+  SessionState state;
+  session_->export_settings(state.settings);
+  session_->export_progress(state.progress);
+  return state;
+}
+
+void HostedSession::cancel_statement() {
+  std::unique_lock lock(lock_);
+  sql::Session* const session = session_.get();
+  lock.unlock();
+  if (session != nullptr) {
+    session->cancel();
+  }
+}
+
+Response HostedSession::dispatch_request(const Request& request, ReplyChannel& channel) {
+  if (opens_session(request.kind) ? session_ != nullptr : !runner_) {
+    return {.completion = Completion::kClosed};
+  }
+  switch (request.kind) {
+    case RequestKind::kLogIn:
+      return log_in(request, channel);
+    case RequestKind::kResume:
+      return resume_session(request, channel);
+    case RequestKind::kCheckOwnership: {
+      const auto current = find_transactions();
+      return {.completion = current && *current == transactions_ ? Completion::kAnswered
+                                                                 : Completion::kNotOwner};
+    }
+    case RequestKind::kAbort:
+      return runner_->abort_transaction(channel);
+    case RequestKind::kQuery:
+    case RequestKind::kExecute:
+      return run_statements(request, channel);
+    case RequestKind::kPrepare:
+      return runner_->prepare_statement(request, channel);
+    case RequestKind::kUseDatabase:
+      return runner_->use_database(request.text, channel);
+    case RequestKind::kListFields:
+      return runner_->list_fields(request, channel);
+    case RequestKind::kReset:
+      session_->reset();
+      return runner_->reply_with_ok(channel);
+  }
+  return {.completion = Completion::kClosed};
+}
+
+Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
+  auto transactions = find_transactions();
+  if (!transactions) {
+    return report_account_error(transactions.error(), channel);
+  }
+  transactions_ = std::move(*transactions);
+
+  const sql::SessionIdentity& identity = header_.identity;
+  ByteReader credentials(request.data);
+  const std::string_view challenge = credentials.read_bytes(kChallengeBytes);
+  const std::string_view auth_response = credentials.get_remaining();
+  const auto hash =
+      sql::find_password_hash(*transactions_, identity.login_name, identity.client_host);
+  if (!hash && !hash.has_error(ErrorCode::kNotFound)) {
+    return report_account_error(hash.error(), channel);
+  }
+  if (!hash || !credentials.ok() || !verify_password(*hash, challenge, auth_response)) {
+    return reply_with_error(channel, kAccessDenied, "Access denied");
+  }
+
+  const auto limits = sql::get_account_limits(*transactions_);
+  if (!limits) {
+    return report_account_error(limits.error(), channel);
+  }
+  const std::size_t max_count =
+      limits->max_connections.value_or(context_.sql_options.max_connections);
+  if (!create_session(max_count)) {
+    context_.counters.increment(&ServerStatistics::refused_connection_count);
+    return reply_with_error(
+        channel, kTooManyAccountConnections,
+        fmt::format("User {} already has more than 'max_user_connections' active connections ({})",
+                    identity.login_name, max_count));
+  }
+  const Response response = request.text.empty() ? runner_->reply_with_ok(channel)
+                                                 : runner_->use_database(request.text, channel);
+  if (response.completion != Completion::kAnswered || response.error_code != 0) {
+    runner_.reset();
+  }
+  return response;
+}
+
+Response HostedSession::resume_session(const Request& request, ReplyChannel& channel) {
+  auto transactions = find_transactions();
+  if (!transactions) {
+    return report_account_error(transactions.error(), channel);
+  }
+  transactions_ = std::move(*transactions);
+  create_session(std::nullopt);
+  if (const Result<void> imported = session_->import_state(request.text, request.data); !imported) {
+    runner_.reset();
+    return report_account_error(imported.error(), channel);
+  }
+  context_.counters.increment(&ServerStatistics::resumed_session_count);
+  return {};
+}
+
+Response HostedSession::run_statements(const Request& request, ReplyChannel& channel) {
+  const bool is_query = request.kind == RequestKind::kQuery;
+  const std::string_view statement = is_query ? request.text : request.statement->text;
+  const TimePoint start_time = context_.runtime.now();
+  publish_activity(statement, start_time);
+  const Response response = is_query ? runner_->run_query(request, channel)
+                                     : runner_->execute_statement(request, channel);
+  const TimePoint end_time = context_.runtime.now();
+  publish_activity({}, end_time);
+
+  context_.counters.increment(&ServerStatistics::statement_count);
+  if (response.error_code != 0) {
+    context_.counters.increment(&ServerStatistics::failed_statement_count);
+  }
+  if (end_time - start_time >= context_.options.slow_query_threshold) {
+    report_slow_query(statement, end_time - start_time);
+  }
+  return response;
+}
+
+Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transactions() const {
+  TDB_ASSIGN(const auto account,
+             context_.router.get_local_account(header_.account_id,
+                                               context_.runtime.now() + kOwnershipTimeout));
+  return account->get_transactions();
+}
+
+bool HostedSession::create_session(std::optional<std::size_t> max_session_count) {
+  auto session = sql::Session::create(
+      {context_.runtime, context_.sql_options, *this, transactions_}, header_.identity);
+  {
+    const std::lock_guard guard(lock_);
+    session_ = std::move(session);
+    activity_.start_time = context_.runtime.now();
+  }
+  if (!context_.registry.add_session(header_.account_id, header_.session_id, *this,
+                                     max_session_count)) {
+    return false;
+  }
+  runner_.emplace(*session_, header_.capabilities);
+  return true;
+}
+
+void HostedSession::publish_activity(std::string_view statement, TimePoint now) {
+  const std::lock_guard guard(lock_);
+  activity_.statement = statement.substr(0, kMaxListedStatementBytes);
+  activity_.start_time = now;
+}
+
+void HostedSession::report_slow_query(std::string_view statement, Duration duration) {
+  context_.counters.increment(&ServerStatistics::slow_query_count);
+  if (context_.options.slow_query_hook) {
+    context_.options.slow_query_hook(
+        {header_.account_name, header_.identity.login_name, session_->get_database(),
+         redact_statement(statement, session_->get_status()), duration});
+  }
+}
+
+sql::ProcessInfo HostedSession::get_process_info() const {
+  sql::ProcessInfo info{header_.identity.connection_id, header_.identity.login_name,
+                        header_.identity.client_host};
+  const std::lock_guard guard(lock_);
+  info.database = activity_.database;
+  info.statement = activity_.statement;
+  info.elapsed_seconds = (context_.runtime.now() - activity_.start_time) / 1s;
+  return info;
+}
+
+Result<void> HostedSession::claim_login_name(std::string_view name) {
+  return context_.node->claim_login(header_.account_id, std::string(name),
+                                    context_.runtime.now() + kDirectoryTimeout);
+}
+
+Result<void> HostedSession::release_login_name(std::string_view name) {
+  return context_.node->release_login(header_.account_id, std::string(name),
+                                      context_.runtime.now() + kDirectoryTimeout);
+}
+
+std::vector<sql::ProcessInfo> HostedSession::list_processes() {
+  return context_.registry.list_processes(header_.account_id);
+}
+
+bool HostedSession::kill_connection(std::uint64_t connection_id, bool is_query_only) {
+  return context_.registry.kill_connection(header_.account_id, connection_id, is_query_only);
+}
+
+}  // namespace tenantdb::mysql

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/sync.h"
+#include "mysql/backend.h"
+#include "mysql/context.h"
+#include "mysql/owner/request_runner.h"
+#include "mysql/owner/session_registry.h"
+#include "sql/session.h"
+
+namespace tenantdb::mysql {
+
+// A session that runs on this server, for a local client or for a remote gateway.
+class HostedSession final : public Backend, private RegisteredSession, private sql::SessionHost {
+ public:
+  // `header` must outlive the session. KILL calls `close_connection` from another task.
+  HostedSession(Context& context, const SessionHeader& header,
+                std::function<void()> close_connection)
+      : context_(context), header_(header), close_connection_(std::move(close_connection)) {}
+  ~HostedSession() override;
+
+  Response execute(const Request& request, ReplyChannel& channel) override;
+  SessionState export_state() const override;
+  Completion check_health() override { return Completion::kAnswered; }
+
+  // Null until kLogIn or kResume has created it.
+  const sql::Session* get_sql_session() const { return session_.get(); }
+  // Callable from any task.
+  void cancel_statement() override;
+
+ private:
+  // What the process list shows.
+  struct Activity {
+    std::string database;
+    std::string_view statement;
+    TimePoint start_time;
+  };
+
+  Response dispatch_request(const Request& request, ReplyChannel& channel);
+  Response log_in(const Request& request, ReplyChannel& channel);
+  Response resume_session(const Request& request, ReplyChannel& channel);
+  Response run_statements(const Request& request, ReplyChannel& channel);
+  Result<std::shared_ptr<txn::TransactionManager>> find_transactions() const;
+  // Returns false if the account has `max_session_count` sessions.
+  bool create_session(std::optional<std::size_t> max_session_count);
+  void publish_activity(std::string_view statement, TimePoint now);
+  void report_slow_query(std::string_view statement, Duration duration);
+
+  sql::ProcessInfo get_process_info() const override;
+  std::uint64_t get_connection_id() const override { return header_.identity.connection_id; }
+  void close_connection() override { close_connection_(); }
+
+  Result<void> claim_login_name(std::string_view name) override;
+  Result<void> release_login_name(std::string_view name) override;
+  std::vector<sql::ProcessInfo> list_processes() override;
+  bool kill_connection(std::uint64_t connection_id, bool is_query_only) override;
+
+  Context& context_;
+  const SessionHeader& header_;
+  const std::function<void()> close_connection_;
+  std::shared_ptr<txn::TransactionManager> transactions_;
+  mutable SpinLock lock_;  // Guards the writes of the next two, and their reads by other tasks.
+  std::unique_ptr<sql::Session> session_;
+  Activity activity_;
+  std::optional<RequestRunner> runner_;  // Set once the session is established.
+};
+
+}  // namespace tenantdb::mysql

@@ -1,0 +1,164 @@
+#include "mysql/owner/request_runner.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <limits>
+
+#include "mysql/protocol/parameters.h"
+
+namespace tenantdb::mysql {
+namespace {
+
+// Requires: the outcome is not kSucceeded.
+Response report_failure(const sql::Reply& reply, ReplyChannel& channel) {
+  switch (reply.outcome) {
+    case sql::Outcome::kNotOwner:
+      return {.completion = Completion::kNotOwner};
+    case sql::Outcome::kUnknown:
+      return {.completion = Completion::kOutcomeUnknown};
+    default:
+      return reply_with_error(channel, {reply.error_code, reply.sql_state}, reply.message);
+  }
+}
+
+}  // namespace
+
+Response reply_with_error(ReplyChannel& channel, ErrorNumber number, std::string_view message) {
+  write_error(channel.get_writer(), number, message);
+  return {.error_code = number.code};
+}
+
+Response RequestRunner::run_query(const Request& request, ReplyChannel& channel) {
+  for (std::string_view text = request.text;;) {
+    StreamingSink sink(channel, encoder_, RowFormat::kText, capabilities_, get_flags());
+    const sql::Reply& reply = session_.execute(text, request.allows_multiple_statements, sink);
+    Response response = finish_statement(reply, sink, channel);
+    if (reply.outcome != sql::Outcome::kSucceeded || reply.remaining_text.empty()) {
+      response.executed_text_bytes = request.text.size() - text.size();
+      return response;
+    }
+    text = text.substr(text.size() - reply.remaining_text.size());
+    if (channel.get_writer().get_bytes().size() >= kFlushThresholdBytes && !channel.flush()) {
+      return {.completion = Completion::kClosed};
+    }
+    yield_if_due();
+  }
+}
+
+Response RequestRunner::prepare_statement(const Request& request, ReplyChannel& channel) {
+  ColumnCollector collector;
+  const sql::Reply& reply = session_.prepare(request.text, *request.statement, collector);
+  if (reply.outcome != sql::Outcome::kSucceeded) {
+    return report_failure(reply, channel);
+  }
+  const std::size_t parameter_count = request.statement->parameter_count;
+  const std::size_t column_count = collector.get_columns().size();
+  if (std::max(parameter_count, column_count) > std::numeric_limits<std::uint16_t>::max()) {
+    return reply_with_error(channel, kTooManyPlaceholders,
+                            "Prepared statement contains more than 65535 placeholders or columns");
+  }
+
+  PacketWriter& writer = channel.get_writer();
+  std::string& header = writer.begin_packet();
+  header.push_back(kOkMarker);
+  append_fixed(header, request.statement_id);
+  append_fixed(header, static_cast<std::uint16_t>(column_count));
+  append_fixed(header, static_cast<std::uint16_t>(parameter_count));
+  header.push_back('\0');
+  append_fixed(header, reply.warning_count);
+  writer.end_packet();
+  for (std::size_t index = 0; index < parameter_count; ++index) {
+    ResultEncoder::append_parameter_definition(writer.begin_packet());
+    writer.end_packet();
+  }
+  if (parameter_count > 0) {
+    write_end_of_columns(writer, capabilities_, get_flags());
+  }
+  for (const ColumnCollector::Column& column : collector.get_columns()) {
+    writer.begin_packet().append(column.definition);
+    writer.end_packet();
+  }
+  if (column_count > 0) {
+    write_end_of_columns(writer, capabilities_, get_flags());
+  }
+  return {};
+}
+
+Response RequestRunner::execute_statement(const Request& request, ReplyChannel& channel) {
+  parameter_arena_.reset();
+  const Result<void> decoded = decode_parameter_block(request.data, parameter_arena_, parameters_);
+  if (!decoded) {
+    return reply_with_error(channel, kWrongArguments,
+                            "Incorrect arguments to COM_STMT_EXECUTE: " + decoded.error().message);
+  }
+  if (parameters_.size() != request.statement->parameter_count) {
+    return {.completion = Completion::kClosed};
+  }
+  StreamingSink sink(channel, encoder_, RowFormat::kBinary, capabilities_, get_flags());
+  return finish_statement(session_.execute_prepared(*request.statement, parameters_, sink), sink,
+                          channel);
+}
+
+Response RequestRunner::list_fields(const Request& request, ReplyChannel& channel) {
+  const std::string query =
+      fmt::format("SELECT * FROM `{}`",
+                  absl::StrReplaceAll({request.text.data(), request.text.size()}, {{"`", "``"}}));
+  sql::PreparedStatement statement;
+  ColumnCollector collector;
+  const sql::Reply& reply = session_.prepare(query, statement, collector);
+  if (reply.outcome != sql::Outcome::kSucceeded) {
+    return report_failure(reply, channel);
+  }
+  const sql::Collation& collation = sql::get_default_collation(sql::Charset::kUtf8mb4);
+  PacketWriter& writer = channel.get_writer();
+  for (const ColumnCollector::Column& column : collector.get_columns()) {
+    if (request.data.empty() || collation.matches_like(column.name, request.data)) {
+      writer.begin_packet().append(column.definition).push_back(kNullMarker);  // The default value.
+      writer.end_packet();
+    }
+  }
+  write_end_of_rows(writer, capabilities_, get_flags(), 0);
+  return {};
+}
+
+Response RequestRunner::use_database(std::string_view name, ReplyChannel& channel) {
+  const sql::Reply& reply = session_.use_database(name);
+  return reply.outcome == sql::Outcome::kSucceeded ? reply_with_ok(channel)
+                                                   : report_failure(reply, channel);
+}
+
+Response RequestRunner::abort_transaction(ReplyChannel& channel) {
+  ColumnCollector sink;
+  const sql::Reply& reply = session_.execute("ROLLBACK AND NO CHAIN", false, sink);
+  if (reply.outcome == sql::Outcome::kNotOwner) {
+    return report_failure(reply, channel);
+  }
+  return reply_with_error(channel, kTransactionLost,
+                          "The server that ran the statement was lost; try restarting transaction");
+}
+
+Response RequestRunner::reply_with_ok(ReplyChannel& channel) {
+  write_ok(channel.get_writer(), {.status_flags = get_flags()});
+  return {};
+}
+
+Response RequestRunner::finish_statement(const sql::Reply& reply, StreamingSink& sink,
+                                         ReplyChannel& channel) {
+  if (reply.outcome != sql::Outcome::kSucceeded) {
+    // An error packet may follow rows, but a second attempt's columns may not.
+    if (!sink.discard_output() && reply.outcome == sql::Outcome::kNotOwner) {
+      return {.completion = Completion::kOwnerLost, .has_sent_rows = true};
+    }
+    return report_failure(reply, channel);
+  }
+  const std::uint16_t flags = get_flags() | (reply.remaining_text.empty() ? 0 : kStatusMoreResults);
+  if (sink.has_columns()) {
+    write_end_of_rows(channel.get_writer(), capabilities_, flags, reply.warning_count);
+  } else {
+    write_ok(channel.get_writer(),
+             {reply.affected_rows, reply.insert_id, flags, reply.warning_count, reply.message});
+  }
+  return {};
+}
+
+}  // namespace tenantdb::mysql

@@ -1,0 +1,57 @@
+#include "mysql/owner/result_sinks.h"
+
+#include "mysql/protocol/replies.h"
+#include "sql/error.h"
+
+namespace tenantdb::mysql {
+
+void StreamingSink::send_columns(std::span<const sql::ResultColumn> columns,
+                                 const sql::ResultFormat& format) {
+  has_columns_ = true;
+  encoder_.set_columns(columns, format);
+  PacketWriter& writer = channel_.get_writer();
+  append_length_encoded_integer(writer.begin_packet(), columns.size());
+  writer.end_packet();
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    encoder_.append_column_definition(writer.begin_packet(), index);
+    writer.end_packet();
+  }
+  write_end_of_columns(writer, capabilities_, status_flags_);
+}
+
+void StreamingSink::send_row(std::span<const sql::Value> row) {
+  PacketWriter& writer = channel_.get_writer();
+  if (row_format_ == RowFormat::kText) {
+    encoder_.append_text_row(writer.begin_packet(), row);
+  } else {
+    encoder_.append_binary_row(writer.begin_packet(), row);
+  }
+  writer.end_packet();
+  if (writer.get_bytes().size() >= kFlushThresholdBytes) {
+    has_flushed_ = true;
+    if (const Result<void> result = channel_.flush(); !result) {
+      sql::throw_error(sql::ErrorNumber::kQueryInterrupted, "Sending the result failed: {}",
+                       result.error().message);
+    }
+  }
+}
+
+bool StreamingSink::discard_output() {
+  if (!has_flushed_) {
+    channel_.get_writer().rewind(start_);
+  }
+  return !has_flushed_;
+}
+
+void ColumnCollector::send_columns(std::span<const sql::ResultColumn> columns,
+                                   const sql::ResultFormat& format) {
+  ResultEncoder encoder;
+  encoder.set_columns(columns, format);
+  columns_.resize(columns.size());
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    columns_[index].name = columns[index].name;
+    encoder.append_column_definition(columns_[index].definition, index);
+  }
+}
+
+}  // namespace tenantdb::mysql

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "mysql/backend.h"
+#include "mysql/protocol/result_encoder.h"
+#include "sql/result_sink.h"
+
+namespace tenantdb::mysql {
+
+// A reply is sent in pieces of about this size. A client that reads slowly suspends its statement,
+// so a result of any size takes bounded memory.
+inline constexpr std::size_t kFlushThresholdBytes = 48 << 10;
+
+enum class RowFormat : std::uint8_t { kText, kBinary };
+
+// Writes one statement's result set, apart from the packet that ends it.
+class StreamingSink final : public sql::ResultSink {
+ public:
+  StreamingSink(ReplyChannel& channel, ResultEncoder& encoder, RowFormat row_format,
+                std::uint32_t capabilities, std::uint16_t status_flags)
+      : channel_(channel),
+        encoder_(encoder),
+        row_format_(row_format),
+        capabilities_(capabilities),
+        status_flags_(status_flags),
+        start_(channel.get_writer().get_mark()) {}
+
+  void send_columns(std::span<const sql::ResultColumn> columns,
+                    const sql::ResultFormat& format) override;
+  void send_row(std::span<const sql::Value> row) override;
+
+  bool has_columns() const { return has_columns_; }
+  // Takes back all that this sink wrote. Returns false if part of it has been sent.
+  bool discard_output();
+
+ private:
+  ReplyChannel& channel_;
+  ResultEncoder& encoder_;
+  const RowFormat row_format_;
+  const std::uint32_t capabilities_;
+  const std::uint16_t status_flags_;
+  const PacketWriter::Mark start_;
+  bool has_columns_ = false;
+  bool has_flushed_ = false;
+};
+
+// Keeps the column definitions of a statement that is prepared and not executed.
+class ColumnCollector final : public sql::ResultSink {
+ public:
+  struct Column {
+    std::string name;
+    std::string definition;  // The packet's payload.
+  };
+
+  void send_columns(std::span<const sql::ResultColumn> columns,
+                    const sql::ResultFormat& format) override;
+  void send_row(std::span<const sql::Value> /*row*/) override {}
+
+  const std::vector<Column>& get_columns() const { return columns_; }
+
+ private:
+  std::vector<Column> columns_;
+};
+
+}  // namespace tenantdb::mysql

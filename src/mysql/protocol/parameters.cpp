@@ -1,0 +1,204 @@
+#include "mysql/protocol/parameters.h"
+
+#include <cmath>
+#include <optional>
+#include <type_traits>
+
+#include "mysql/protocol/constants.h"
+#include "mysql/protocol/packet_reader.h"
+#include "mysql/protocol/packet_writer.h"
+#include "sql/types/temporal.h"
+
+namespace tenantdb::mysql {
+namespace {
+
+using sql::Value;
+
+constexpr std::size_t kCursorAndIterationBytes = 5;
+constexpr std::uint8_t kUnsignedFlag = 0x80;
+
+struct ParameterType {
+  FieldType field_type;
+  std::uint8_t flags;
+};
+
+// Returns the value's bytes without a length prefix.
+std::string_view read_value_bytes(ByteReader& reader, FieldType type) {
+  switch (type) {
+    case FieldType::kNull:
+      return {};
+    case FieldType::kTiny:
+      return reader.read_bytes(1);
+    case FieldType::kShort:
+    case FieldType::kYear:
+      return reader.read_bytes(2);
+    case FieldType::kLong:
+    case FieldType::kInt24:
+    case FieldType::kFloat:
+      return reader.read_bytes(4);
+    case FieldType::kLongLong:
+    case FieldType::kDouble:
+      return reader.read_bytes(8);
+    default:
+      return read_length_encoded_string(reader);
+  }
+}
+
+template <typename Signed>
+Value decode_integer(std::string_view bytes, ParameterType type) {
+  return (type.flags & kUnsignedFlag) != 0
+             ? Value::from_unsigned(load_fixed<std::make_unsigned_t<Signed>>(bytes.data()))
+             : Value::from_integer(load_fixed<Signed>(bytes.data()));
+}
+
+std::optional<Value> decode_floating(double number) {
+  return std::isfinite(number) ? std::optional(Value::from_double(number)) : std::nullopt;
+}
+
+std::optional<Value> decode_decimal(std::string_view text, sql::Arena& arena) {
+  const sql::Decimal::ParseResult parsed = sql::Decimal::parse(text);
+  if (parsed.length != text.size() || parsed.has_overflowed) {
+    return std::nullopt;
+  }
+  return Value::from_decimal(parsed.number, arena);
+}
+
+// Temporal values omit their trailing zero fields, which ByteReader reads as zeros.
+bool read_time_of_day(ByteReader& reader, sql::CivilTime& time) {
+  time.hour = reader.read_fixed<std::uint8_t>();
+  time.minute = reader.read_fixed<std::uint8_t>();
+  time.second = reader.read_fixed<std::uint8_t>();
+  const auto microsecond = reader.read_fixed<std::uint32_t>();
+  time.microsecond = static_cast<int>(microsecond);
+  return time.minute < 60 && time.second < 60 && microsecond < sql::kMicrosecondsPerSecond;
+}
+
+std::optional<Value> decode_datetime(std::string_view bytes, FieldType type, sql::Arena& arena) {
+  ByteReader reader(bytes);
+  sql::CivilTime time;
+  time.year = reader.read_fixed<std::uint16_t>();
+  time.month = reader.read_fixed<std::uint8_t>();
+  time.day = reader.read_fixed<std::uint8_t>();
+  if (!read_time_of_day(reader, time) || time.hour > 23 || time.year > 9999 || time.month > 12 ||
+      time.day > 31) {
+    return std::nullopt;
+  }
+  if (type != FieldType::kDate) {
+    return Value::from_datetime(sql::pack_datetime(time));
+  }
+  // A temporal Value is typed as DATETIME, which would print with a time of day.
+  std::string text;
+  sql::append_date(text, time);
+  return Value::from_string(arena.copy(text));
+}
+
+std::optional<Value> decode_time(std::string_view bytes) {
+  ByteReader reader(bytes);
+  sql::CivilTime time;
+  time.is_negative = reader.read_fixed<std::uint8_t>() != 0;
+  const auto day_count = reader.read_fixed<std::uint32_t>();
+  if (!read_time_of_day(reader, time) || day_count > sql::kMaxTime / sql::kMicrosecondsPerDay) {
+    return std::nullopt;
+  }
+  time.hour += static_cast<int>(day_count) * 24;
+  const std::int64_t packed = sql::pack_time(time);
+  return std::abs(packed) <= sql::kMaxTime ? std::optional(Value::from_time(packed)) : std::nullopt;
+}
+
+// Requires: `bytes` come from a successful read_value_bytes().
+std::optional<Value> decode_value(std::string_view bytes, ParameterType type, sql::Arena& arena) {
+  switch (type.field_type) {
+    case FieldType::kNull:
+      return Value();
+    case FieldType::kTiny:
+      return decode_integer<std::int8_t>(bytes, type);
+    case FieldType::kShort:
+    case FieldType::kYear:
+      return decode_integer<std::int16_t>(bytes, type);
+    case FieldType::kLong:
+    case FieldType::kInt24:
+      return decode_integer<std::int32_t>(bytes, type);
+    case FieldType::kLongLong:
+      return decode_integer<std::int64_t>(bytes, type);
+    case FieldType::kFloat:
+      return decode_floating(load_fixed<float>(bytes.data()));
+    case FieldType::kDouble:
+      return decode_floating(load_fixed<double>(bytes.data()));
+    case FieldType::kDecimal:
+    case FieldType::kNewDecimal:
+      return decode_decimal(bytes, arena);
+    case FieldType::kDate:
+    case FieldType::kDateTime:
+    case FieldType::kTimestamp:
+      return decode_datetime(bytes, type.field_type, arena);
+    case FieldType::kTime:
+      return decode_time(bytes);
+    default:
+      return Value::from_string(bytes);
+  }
+}
+
+Error make_truncation_error() {
+  return {ErrorCode::kInvalidArgument, "the parameters are truncated"};
+}
+
+}  // namespace
+
+Result<void> build_parameter_block(std::string_view arguments, std::size_t parameter_count,
+                                   ParameterBindings& bindings, std::string& block) {
+  block.clear();
+  if (parameter_count == 0) {
+    return {};
+  }
+  ByteReader reader(arguments);
+  reader.read_bytes(kCursorAndIterationBytes);
+  const std::string_view null_bitmap = reader.read_bytes((parameter_count + 7) / 8);
+  if (reader.read_fixed<std::uint8_t>() != 0) {
+    bindings.types = reader.read_bytes(parameter_count * sizeof(ParameterType));
+  }
+  if (!reader.ok()) {
+    return make_truncation_error();
+  }
+  if (bindings.types.empty()) {
+    return Error{ErrorCode::kInvalidArgument, "the parameter types were never sent"};
+  }
+  for (std::size_t index = 0; index < parameter_count; ++index) {
+    if (const auto entry = bindings.long_data.find(index); entry != bindings.long_data.end()) {
+      append_fixed(block, ParameterType{FieldType::kBlob, 0});
+      append_length_encoded_string(block, entry->second);
+    } else if ((null_bitmap[index / 8] >> index % 8 & 1) != 0) {
+      append_fixed(block, ParameterType{FieldType::kNull, 0});
+    } else {
+      const auto type = load_fixed<ParameterType>(&bindings.types[index * sizeof(ParameterType)]);
+      const std::string_view start = reader.get_remaining();
+      read_value_bytes(reader, type.field_type);
+      if (!reader.ok()) {
+        return make_truncation_error();
+      }
+      append_fixed(block, type);
+      block.append(start.substr(0, start.size() - reader.get_remaining().size()));
+    }
+  }
+  return {};
+}
+
+Result<void> decode_parameter_block(std::string_view block, sql::Arena& arena,
+                                    std::vector<Value>& values) {
+  values.clear();
+  for (ByteReader reader(block); !reader.empty();) {
+    const auto type = reader.read_fixed<ParameterType>();
+    const std::string_view bytes = read_value_bytes(reader, type.field_type);
+    if (!reader.ok()) {
+      return make_truncation_error();
+    }
+    const std::optional<Value> value = decode_value(bytes, type, arena);
+    if (!value) {
+      return make_error(ErrorCode::kInvalidArgument, "invalid value: parameter_index={} type={}",
+                        values.size(), static_cast<int>(type.field_type));
+    }
+    values.push_back(*value);
+  }
+  return {};
+}
+
+}  // namespace tenantdb::mysql

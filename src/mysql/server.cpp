@@ -1,0 +1,114 @@
+#include "mysql/server.h"
+
+#include <list>
+
+#include "mysql/context.h"
+#include "mysql/forwarding.h"
+#include "mysql/gateway/client_connection.h"
+#include "mysql/owner/forwarded_session.h"
+#include "mysql/protocol/replies.h"
+#include "net/stream_server.h"
+
+namespace tenantdb::mysql {
+namespace {
+
+constexpr Duration kDrainPollInterval = 5ms;
+
+constexpr std::array kTotals = {
+    &ServerStatistics::accepted_connection_count, &ServerStatistics::refused_connection_count,
+    &ServerStatistics::failed_login_count,        &ServerStatistics::statement_count,
+    &ServerStatistics::failed_statement_count,    &ServerStatistics::slow_query_count,
+    &ServerStatistics::forwarded_request_count,   &ServerStatistics::resumed_session_count,
+    &ServerStatistics::unknown_outcome_count};
+
+}  // namespace
+
+class Server::Implementation {
+ public:
+  Implementation(Dependencies dependencies, ServerOptions options, sql::SqlOptions sql_options)
+      : context_{dependencies, std::move(options), sql_options} {
+    context_.rpc.register_stream_handler(
+        std::string(kSessionMethod),
+        [this](net::RpcStream& stream) { return serve_forwarded_session(context_, stream); });
+    context_.rpc.register_call_handler(std::string(kPingMethod),
+                                       [](std::string_view) { return std::string(); });
+  }
+
+  Result<std::vector<std::string>> start() {
+    std::vector<std::string> addresses;
+    for (const std::string& address : context_.options.listen_addresses) {
+      TDB_ASSIGN(auto listener, context_.client_network.listen(address));
+      listeners_.emplace_back(context_.runtime, std::move(listener),
+                              [this](net::Stream& socket) { serve_connection(socket); });
+      addresses.push_back(listeners_.back().get_address());
+    }
+    return addresses;
+  }
+
+  void stop() {
+    context_.is_stopping = true;
+    for (net::StreamServer& listener : listeners_) {
+      listener.stop_accepting();
+      listener.interrupt_reads();
+    }
+    const TimePoint deadline = context_.runtime.now() + context_.options.drain_timeout;
+    while (connection_count_ > 0 && context_.runtime.now() < deadline) {
+      context_.runtime.sleep_for(kDrainPollInterval);
+    }
+    for (net::StreamServer& listener : listeners_) {
+      listener.shut_down_streams();
+    }
+    while (connection_count_ > 0) {
+      context_.registry.cancel_all_statements();
+      context_.runtime.sleep_for(kDrainPollInterval);
+    }
+    listeners_.clear();
+  }
+
+  ServerStatistics get_statistics() const {
+    ServerStatistics statistics{.open_connection_count = connection_count_,
+                                .open_session_count = context_.registry.count_sessions()};
+    for (const Counters::Field field : kTotals) {
+      statistics.*field = context_.counters.get_total(field);
+    }
+    return statistics;
+  }
+
+ private:
+  void serve_connection(net::Stream& socket) {
+    if (++connection_count_ <= context_.options.max_connections) {
+      context_.counters.increment(&ServerStatistics::accepted_connection_count);
+      serve_client(context_, socket);
+    } else {
+      context_.counters.increment(&ServerStatistics::refused_connection_count);
+      PacketWriter writer;
+      write_error(writer, kTooManyConnections, "Too many connections");
+      static_cast<void>(socket.write_all(writer.get_bytes(), context_.runtime.now()));
+    }
+    --connection_count_;
+  }
+
+  Context context_;
+  std::atomic<std::size_t> connection_count_ = 0;
+  std::list<net::StreamServer> listeners_;
+};
+
+Server::Server(Dependencies dependencies, ServerOptions options, sql::SqlOptions sql_options)
+    : implementation_(
+          std::make_unique<Implementation>(dependencies, std::move(options), sql_options)) {}
+
+Server::~Server() = default;
+
+Result<std::vector<std::string>> Server::start() {
+  return implementation_->start();
+}
+
+void Server::stop() {
+  implementation_->stop();
+}
+
+ServerStatistics Server::get_statistics() const {
+  return implementation_->get_statistics();
+}
+
+}  // namespace tenantdb::mysql
