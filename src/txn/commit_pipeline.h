@@ -51,6 +51,9 @@ struct CommitRequest {
   std::span<const DatabaseId> dropped_databases;
   std::span<const CounterValue> counters;
   std::span<const Annotation> annotations;
+  // The pipeline calls this with the commit's sequence, in sequence order, before the commit can be
+  // published. It never suspends.
+  absl::FunctionRef<void(Sequence)> on_sequenced;
 };
 
 // What transactions need from the layer that orders, logs and applies an account's commits.
