@@ -189,8 +189,8 @@ void Memtable::truncate(std::uint64_t number) {
   tombstones_.store(tombstone, std::memory_order_release);
 }
 
-void Memtable::copy_writes(std::uint64_t after, std::uint64_t through,
-                           Memtable& destination) const {
+void Memtable::visit_writes(std::uint64_t after, std::uint64_t through,
+                            absl::FunctionRef<void(const Version&)> visitor) const {
   std::vector<const Version*> versions;
   for (const Version* version = last_write_.load(std::memory_order_acquire);
        version != nullptr && version->number_ > after; version = version->previous_write_) {
@@ -198,10 +198,15 @@ void Memtable::copy_writes(std::uint64_t after, std::uint64_t through,
       versions.push_back(version);
     }
   }
-  std::for_each(versions.rbegin(), versions.rend(), [&](const Version* version) {
-    destination.write(version->node_->get_hashed_key(), version->number_, version->get_value());
-  });
+  std::for_each(versions.rbegin(), versions.rend(),
+                [&](const Version* version) { visitor(*version); });
+}
 
+void Memtable::copy_writes(std::uint64_t after, std::uint64_t through,
+                           Memtable& destination) const {
+  visit_writes(after, through, [&](const Version& version) {
+    destination.write(version.node_->get_hashed_key(), version.number_, version.get_value());
+  });
   std::vector<const RangeTombstone*> tombstones;
   for (const RangeTombstone* tombstone = get_newest_tombstone();
        tombstone != nullptr && tombstone->number > after; tombstone = tombstone->older) {

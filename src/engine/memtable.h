@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <atomic>
 #include <cstddef>
@@ -29,6 +31,13 @@ class Memtable {
     std::uint64_t get_number() const { return number_; }
     const Node& get_node() const { return *node_; }
     const Version* get_older() const { return older_; }
+    const Version& get_oldest() const {
+      const Version* version = this;
+      while (version->older_ != nullptr) {
+        version = version->jump_;
+      }
+      return *version;
+    }
     // nullopt if the write erased the key.
     std::optional<std::string_view> get_value() const {
       if (size_ == kErased) {
@@ -103,6 +112,8 @@ class Memtable {
   void erase_range(KeyRange range, std::uint64_t number);
   // Removes the writes numbered above `number`.
   void truncate(std::uint64_t number);
+  // Includes keys whose writes have all been removed.
+  std::size_t get_key_count() const { return node_count_; }
 
   // For readers.
 
@@ -114,6 +125,9 @@ class Memtable {
   }
   // The number of the newest range tombstone at or below `max_number` that covers `key`, or 0.
   std::uint64_t find_tombstone(std::string_view key, std::uint64_t max_number) const;
+  // Visits the writes of keys numbered in (`after`, `through`], in order.
+  void visit_writes(std::uint64_t after, std::uint64_t through,
+                    absl::FunctionRef<void(const Version&)> visitor) const;
   // Repeats the writes numbered in (`after`, `through`] in `destination`.
   void copy_writes(std::uint64_t after, std::uint64_t through, Memtable& destination) const;
   std::uint64_t estimate_key_count(KeyRange range) const;

@@ -180,9 +180,13 @@ Result<Snapshot::Lookup> Snapshot::get(std::string_view key, std::string& buffer
   return get_from_disk(*generation_, hashed_key, !is_in_memory, buffer);
 }
 
+std::unique_ptr<Cursor> Snapshot::create_cursor(ScanKind kind) const {
+  return std::make_unique<MergingCursor>(generation_, sequence_, kind);
+}
+
 std::unique_ptr<Cursor> Snapshot::open_cursor(KeyRange range, Direction direction,
                                               ScanKind kind) const {
-  auto cursor = std::make_unique<MergingCursor>(generation_, sequence_, kind);
+  std::unique_ptr<Cursor> cursor = create_cursor(kind);
   cursor->reset(range, direction);
   return cursor;
 }

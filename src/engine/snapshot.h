@@ -64,6 +64,8 @@ class Snapshot {
 
   // Suspends while it reads from disk.
   Result<Lookup> get(std::string_view key, std::string& buffer) const;
+  // Call reset() on the result before next().
+  std::unique_ptr<Cursor> create_cursor(ScanKind kind) const;
   std::unique_ptr<Cursor> open_cursor(KeyRange range, Direction direction = Direction::kForward,
                                       ScanKind kind = ScanKind::kBulk) const;
   // Returns the view at an earlier sequence, unless a flush has merged away its versions.

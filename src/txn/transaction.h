@@ -141,7 +141,7 @@ class Transaction {
   virtual Result<Sequence> acquire_snapshot() = 0;
   // Makes the next plain read take a new snapshot. Requires: no cursor is open.
   virtual Result<void> release_snapshot() = 0;
-  // The value is valid until `buffer` changes or the transaction's next write or locking read. A
+  // The value is valid until `buffer` changes, the snapshot is released or the statement ends. A
   // locking read locks the key even if it is absent: use it for uniqueness checks.
   virtual Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,
                                     ReadOptions options = {}) = 0;

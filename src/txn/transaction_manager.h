@@ -25,8 +25,8 @@ class CommitPipeline;
 struct TransactionLimits {
   std::size_t write_set_memory_bytes = std::size_t{8} << 20;  // Beyond this, writes spill to disk.
   std::uint64_t max_write_set_bytes = std::uint64_t{16} << 30;
-  // At each multiple of this many key and gap locks, a transaction tries to replace them with
-  // space locks. From eight times as many on, it waits for those.
+  // With this many key and gap locks in one space, a transaction takes a lock on the whole space if
+  // that needs no wait. With eight times as many, it waits for one.
   std::size_t lock_escalation_count = 50'000;
   std::size_t max_export_bytes = std::size_t{32} << 20;
   // An imported transaction that no session has resumed by then is rolled back.
@@ -68,14 +68,14 @@ class TransactionManager {
 
   // For sessions.
 
-  // Cheap; never suspends. Ownership is checked by each statement.
+  // Cheap. Ownership is checked by each statement.
   virtual std::unique_ptr<Transaction> begin(const TransactionOptions& options = {}) = 0;
   // Takes over a transaction that a move has carried here. kAborted if there is none.
   virtual Result<std::unique_ptr<Transaction>> resume(TransactionId id) = 0;
 
   // Rises with each visible commit that changes a catalog (Space::is_catalog). Views with equal
   // versions have equal catalogs, so key caches by it. A statement that has locked its tables and
-  // then finds the version unchanged uses current definitions. One atomic load.
+  // then finds the version unchanged uses current definitions. Lock-free.
   virtual Sequence get_catalog_version() const = 0;
   // Returns the one attachment, which `create` makes on first use without suspending. It lives as
   // long as this manager, and so ends when the account closes or changes owner.

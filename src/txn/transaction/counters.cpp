@@ -1,0 +1,41 @@
+#include "txn/transaction/counters.h"
+
+#include <algorithm>
+#include <limits>
+#include <mutex>
+
+namespace tenantdb::txn {
+
+std::uint64_t Counters::advance(Space space, std::uint64_t minimum, std::uint64_t count) {
+  const std::lock_guard guard(mutex_);
+  const auto [entry, is_new] = values_.try_emplace(space, 0);
+  if (is_new && pipeline_ != nullptr) {
+    entry->second = pipeline_->get_stored_counter(space);
+  }
+  const std::uint64_t value = std::max(entry->second, minimum);
+  entry->second = value + std::min(count, std::numeric_limits<std::uint64_t>::max() - value);
+  return value;
+}
+
+void Counters::forget(Space space) {
+  const std::lock_guard guard(mutex_);
+  values_.erase(space);
+}
+
+void Counters::export_values(std::string& output) {
+  const std::lock_guard guard(mutex_);
+  append_varint(output, values_.size());
+  for (const auto& [space, value] : values_) {
+    append_fixed(output, space);
+    append_varint(output, value);
+  }
+}
+
+void Counters::import_values(ByteReader& input) {
+  for (std::uint64_t count = input.read_varint(); count > 0 && input.ok(); --count) {
+    const auto space = input.read_fixed<Space>();
+    advance(space, input.read_varint(), 0);
+  }
+}
+
+}  // namespace tenantdb::txn

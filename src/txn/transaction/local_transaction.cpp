@@ -1,0 +1,384 @@
+#include "txn/transaction/local_transaction.h"
+
+#include <algorithm>
+
+#include "txn/transaction/cursors.h"
+#include "txn/transaction/effects.h"
+
+namespace tenantdb::txn {
+namespace {
+
+// Named locks are key locks in a space that holds no data.
+constexpr Space kNamedLockSpace{kTemporaryDatabase, kCatalogSpace};
+constexpr std::size_t kMaxSavepointCount = 10'000;
+constexpr std::size_t kMaxNamedLockCount = 10'000;
+constexpr std::uint64_t kMaxIdentifier = 0xfffffff0;
+constexpr std::uint64_t kMaxExactKeyCount = 32;
+
+bool is_temporary(Space space) {
+  return space.database == kTemporaryDatabase;
+}
+
+}  // namespace
+
+LocalTransaction::LocalTransaction(SharedState& shared, TransactionId id,
+                                   const TransactionOptions& options)
+    : shared_(shared), id_(id), options_(options), writes_(shared.write_sets) {
+  ++shared_.open_count;
+  locks_.group = options.lock_group.value_or(id);
+  if (is_carried()) {
+    const std::lock_guard guard(shared_.carried_mutex);
+    is_registered_ = shared_.carried.emplace(id, this).second;
+  }
+}
+
+LocalTransaction::~LocalTransaction() {
+  release_resources();
+  --shared_.open_count;
+}
+
+void LocalTransaction::set_references(std::shared_ptr<void> manager,
+                                      std::shared_ptr<void> account) {
+  manager_reference_ = std::move(manager);
+  account_reference_ = std::move(account);
+}
+
+Result<Gate::Entry> LocalTransaction::begin_change() {
+  if (is_carried()) {
+    return shared_.gate.enter();
+  }
+  TDB_TRY(shared_.gate.pass());
+  return Gate::Entry();
+}
+
+std::string_view LocalTransaction::make_engine_key(Space space, std::string_view key) {
+  engine_key_.clear();
+  append_engine_key(engine_key_, space, key);
+  return engine_key_;
+}
+
+Result<void> LocalTransaction::begin_statement(const StatementOptions& options) {
+  statement_ = options;
+  TDB_TRY(shared_.pipeline.check_ownership());
+  return shared_.gate.pass();
+}
+
+Result<void> LocalTransaction::finish_statement() {
+  if (options_.isolation == Isolation::kReadCommitted) {
+    read_view_.reset();
+  }
+  if (dependency_ > shared_.engine.get_published_sequence() &&
+      !shared_.pipeline.wait_until_applied(dependency_).ok()) {
+    return make_not_owner_error();
+  }
+  return {};
+}
+
+Result<void> LocalTransaction::end_statement() {
+  TDB_TRY(finish_statement());
+  if (writes_.get_mark() != statement_start_) {
+    TDB_ASSIGN(const Gate::Entry entry, begin_change());
+    TDB_TRY(compact_writes());
+    statement_start_ = writes_.get_mark();
+  }
+  return {};
+}
+
+// Without this, a long session's overwritten rows and dropped temporary tables would spill.
+Result<void> LocalTransaction::compact_writes() {
+  if (savepoints_.empty() && writes_.should_compact()) {
+    TDB_ASSIGN(const Effects effects, load_effects());
+    writes_.compact([&](const KeyChange& change) { return effects.is_needed(change); });
+  }
+  return {};
+}
+
+Result<void> LocalTransaction::rollback_statement() {
+  TDB_TRY(finish_statement());
+  if (writes_.get_mark() != statement_start_) {
+    TDB_ASSIGN(const Gate::Entry entry, begin_change());
+    writes_.roll_back_to(statement_start_);
+  }
+  return {};
+}
+
+Result<std::vector<LocalTransaction::Savepoint>::iterator> LocalTransaction::find_savepoint(
+    std::string_view name) {
+  const auto savepoint = std::ranges::find(savepoints_, name, &Savepoint::name);
+  if (savepoint == savepoints_.end()) {
+    return make_error(ErrorCode::kNotFound, "savepoint does not exist: name={}", name);
+  }
+  return savepoint;
+}
+
+Result<void> LocalTransaction::set_savepoint(std::string_view name) {
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  std::erase_if(savepoints_, [&](const Savepoint& savepoint) { return savepoint.name == name; });
+  if (savepoints_.size() == kMaxSavepointCount) {
+    return make_error(ErrorCode::kResourceExhausted, "too many savepoints: limit={}",
+                      kMaxSavepointCount);
+  }
+  statement_start_ = writes_.get_mark();
+  savepoints_.push_back({std::string(name), statement_start_});
+  return {};
+}
+
+Result<void> LocalTransaction::rollback_to_savepoint(std::string_view name) {
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  TDB_ASSIGN(const auto savepoint, find_savepoint(name));
+  statement_start_ = savepoint->mark;
+  writes_.roll_back_to(statement_start_);
+  savepoints_.erase(savepoint + 1, savepoints_.end());
+  return {};
+}
+
+Result<void> LocalTransaction::release_savepoint(std::string_view name) {
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  TDB_ASSIGN(const auto savepoint, find_savepoint(name));
+  savepoints_.erase(savepoint, savepoints_.end());
+  return {};
+}
+
+Result<Sequence> LocalTransaction::acquire_snapshot() {
+  if (!read_view_) {
+    Gate::Entry entry;
+    if (carries_snapshot()) {
+      TDB_ASSIGN(entry, shared_.gate.enter());
+    }
+    engine::Snapshot snapshot = shared_.engine.get_snapshot();
+    const Sequence sequence = snapshot.get_sequence();
+    read_view_.emplace(std::move(snapshot), sequence,
+                       shared_.catalog_versions.get_version(sequence));
+  }
+  return read_view_->get_catalog_version();
+}
+
+Result<void> LocalTransaction::release_snapshot() {
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  read_view_.reset();
+  return {};
+}
+
+Result<const ReadView*> LocalTransaction::prepare_read_view(Space space) {
+  TDB_TRY(acquire_snapshot());
+  TDB_TRY(read_view_->prepare(space, shared_.pipeline, shared_.write_sets));
+  return &*read_view_;
+}
+
+Result<Transaction::OptionalValue> LocalTransaction::get(Space space, std::string_view key,
+                                                         std::string& buffer, ReadOptions options) {
+  const std::string_view engine_key = make_engine_key(space, key);
+  TDB_ASSIGN(const auto written, writes_.find(engine_key, buffer));
+  if (written || is_temporary(space)) {
+    return written.value_or(std::nullopt);
+  }
+  if (options.lock != LockMode::kNone) {
+    return get_locked(space, key, buffer, options);
+  }
+  TDB_ASSIGN(const ReadView* view, prepare_read_view(space));
+  return view->get(engine_key, buffer);
+}
+
+// Requires: `engine_key_` is that of `key`.
+Result<Transaction::OptionalValue> LocalTransaction::get_locked(Space space, std::string_view key,
+                                                                std::string& buffer,
+                                                                ReadOptions options) {
+  TDB_ASSIGN(const LockOutcome outcome,
+             shared_.locks.lock_key(locks_, space, key, options.lock, {options.wait, statement_}));
+  TDB_TRY(shared_.gate.pass());
+  if (outcome == LockOutcome::kSkipped) {
+    return std::nullopt;
+  }
+  const engine::Snapshot latest = get_latest();
+  TDB_ASSIGN(const engine::Snapshot::Lookup lookup, latest.get(engine_key_, buffer));
+  add_dependency(lookup.sequence);
+  if (lookup.value && lookup.value->data() != buffer.data()) {
+    buffer.assign(*lookup.value);  // It points into `latest`.
+  }
+  return lookup.value ? OptionalValue(buffer) : std::nullopt;
+}
+
+std::unique_ptr<Cursor> LocalTransaction::open_cursor(Space space, KeyRange range,
+                                                      Direction direction, ReadOptions options) {
+  std::unique_ptr<Cursor> cursor = options.lock == LockMode::kNone || is_temporary(space)
+                                       ? make_snapshot_cursor(*this, space)
+                                       : make_locking_cursor(*this, space, options);
+  cursor->reset(range, direction);
+  return cursor;
+}
+
+Result<LockOutcome> LocalTransaction::lock_scan_step(Space space, KeyRange passed,
+                                                     std::optional<std::string_view> key,
+                                                     ReadOptions options) {
+  const ScanStep step{passed, key, options.lock, options_.isolation == Isolation::kRepeatableRead};
+  TDB_ASSIGN(const LockOutcome outcome,
+             shared_.locks.lock_scan_step(locks_, space, step, {options.wait, statement_}));
+  TDB_TRY(shared_.gate.pass());
+  return outcome;
+}
+
+SpaceStatistics LocalTransaction::get_space_statistics(Space space) {
+  return is_temporary(space) ? SpaceStatistics() : shared_.pipeline.get_space_statistics(space);
+}
+
+Result<std::uint64_t> LocalTransaction::estimate_key_count(Space space, KeyRange range) {
+  engine::OwnedKeyRange part;
+  assign_engine_range(part, space, range);
+  const engine::Snapshot snapshot = shared_.engine.get_snapshot();
+  const auto cursor =
+      make_overlay_cursor(get_writes(), snapshot.create_cursor(engine::ScanKind::kInteractive));
+  cursor->reset(part.view(), Direction::kForward);
+  for (std::uint64_t count = 0; count <= kMaxExactKeyCount; ++count) {
+    TDB_ASSIGN(const bool has_key, cursor->next());
+    if (!has_key) {
+      return count;
+    }
+  }
+  engine::OwnedKeyRange whole;
+  assign_engine_range(whole, space, {});
+  const double estimate = static_cast<double>(get_space_statistics(space).key_count) *
+                          snapshot.estimate_fraction(part.view(), whole.view());
+  return std::max(kMaxExactKeyCount + 1, static_cast<std::uint64_t>(estimate));
+}
+
+Result<void> LocalTransaction::write(Space space, std::string_view key, OptionalValue before,
+                                     OptionalValue after) {
+  if (!is_temporary(space)) {
+    const LockWaitOptions options{.statement = statement_};
+    if (before) {
+      TDB_TRY(shared_.locks.lock_key(locks_, space, key, LockMode::kExclusive, options));
+    } else {
+      TDB_TRY(shared_.locks.lock_insert(locks_, space, key, options));
+    }
+  }
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  changes_catalog_ |= space.is_catalog();
+  return writes_.write(make_engine_key(space, key), before, after);
+}
+
+Result<std::uint32_t> LocalTransaction::allocate_identifier(DatabaseId database,
+                                                            std::uint64_t minimum) {
+  TDB_ASSIGN(const std::uint64_t last, change_counter({database, kCatalogSpace}, minimum - 1, 1));
+  if (last >= kMaxIdentifier) {
+    return make_error(ErrorCode::kResourceExhausted, "identifiers are exhausted: database={}",
+                      to_number(database));
+  }
+  return static_cast<std::uint32_t>(last + 1);
+}
+
+Result<DatabaseId> LocalTransaction::create_database() {
+  TDB_ASSIGN(const std::uint32_t number, allocate_identifier(kSystemDatabase, 1));
+  return DatabaseId{number};
+}
+
+Result<Space> LocalTransaction::create_space(DatabaseId database) {
+  TDB_ASSIGN(const std::uint32_t number,
+             allocate_identifier(database, to_number(kFirstAllocatedSpace)));
+  const Space space{database, SpaceId{number}};
+  TDB_TRY(lock_space(space, SpaceLockMode::kExclusive, LockWait::kWait));
+  return space;
+}
+
+Result<void> LocalTransaction::drop_space(Space space) {
+  TDB_TRY(lock_space(space, SpaceLockMode::kExclusive, LockWait::kWait));
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  has_effects_ = true;
+  changes_catalog_ |= !is_temporary(space);
+  return Effects::add_dropped_space(writes_, space);
+}
+
+Result<void> LocalTransaction::drop_database(DatabaseId database) {
+  TDB_TRY(lock_space({database, kCatalogSpace}, SpaceLockMode::kExclusive, LockWait::kWait));
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  has_effects_ = changes_catalog_ = true;
+  return Effects::add_dropped_database(writes_, database);
+}
+
+Result<void> LocalTransaction::set_annotation(DatabaseId database, std::string_view annotation) {
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  has_effects_ = true;
+  return Effects::set_annotation(writes_, database, annotation);
+}
+
+Counters& LocalTransaction::get_counters(Space space) {
+  return is_temporary(space) ? temporary_counters_ : shared_.counters;
+}
+
+Result<std::uint64_t> LocalTransaction::change_counter(Space space, std::uint64_t minimum,
+                                                       std::uint64_t count) {
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  if (!is_temporary(space)) {
+    changed_counters_.insert(space);
+  }
+  return get_counters(space).advance(space, minimum, count);
+}
+
+std::uint64_t LocalTransaction::get_counter(Space space) {
+  return get_counters(space).get_value(space);
+}
+
+Result<std::uint64_t> LocalTransaction::advance_counter(Space space, std::uint64_t count) {
+  return change_counter(space, 0, count);
+}
+
+Result<void> LocalTransaction::raise_counter(Space space, std::uint64_t minimum) {
+  TDB_TRY(change_counter(space, minimum, 0));
+  return {};
+}
+
+Result<void> LocalTransaction::lock_space(Space space, SpaceLockMode mode, LockWait wait) {
+  if (is_temporary(space)) {
+    return {};
+  }
+  TDB_TRY(shared_.locks.lock_space(locks_, space, mode, {wait, statement_}));
+  return shared_.gate.pass();
+}
+
+Result<void> LocalTransaction::unlock_spaces() {
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  shared_.locks.unlock_unused_spaces(locks_);
+  return {};
+}
+
+Result<void> LocalTransaction::acquire_named_lock(std::string_view name, std::uint64_t holder_tag,
+                                                  Duration timeout) {
+  if (named_lock_counts_.size() >= kMaxNamedLockCount) {
+    return make_error(ErrorCode::kResourceExhausted, "too many named locks: limit={}",
+                      kMaxNamedLockCount);
+  }
+  locks_.tag = holder_tag;
+  TDB_TRY(shared_.locks.lock_key(locks_, kNamedLockSpace, name, LockMode::kExclusive,
+                                 {.statement = {timeout, statement_.cancelled}}));
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  ++named_lock_counts_[std::string(name)];
+  return {};
+}
+
+Result<bool> LocalTransaction::release_named_lock(std::string_view name) {
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  const auto held = named_lock_counts_.find(std::string(name));
+  if (held == named_lock_counts_.end()) {
+    return false;
+  }
+  if (--held->second == 0) {
+    named_lock_counts_.erase(held);
+    shared_.locks.unlock_key(locks_, kNamedLockSpace, name);
+  }
+  return true;
+}
+
+Result<std::uint64_t> LocalTransaction::release_named_locks() {
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  std::uint64_t total_count = 0;
+  for (const auto& [name, count] : std::exchange(named_lock_counts_, {})) {
+    total_count += count;
+    shared_.locks.unlock_key(locks_, kNamedLockSpace, name);
+  }
+  return total_count;
+}
+
+std::optional<std::uint64_t> LocalTransaction::get_named_lock_holder(std::string_view name) {
+  return shared_.locks.find_holder_tag(kNamedLockSpace, name);
+}
+
+}  // namespace tenantdb::txn

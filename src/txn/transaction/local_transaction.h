@@ -1,0 +1,142 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "txn/transaction.h"
+#include "txn/transaction/read_view.h"
+#include "txn/transaction/shared_state.h"
+
+namespace tenantdb::txn {
+
+struct Effects;
+
+// Implements Transaction on the account's owner.
+//
+// A fence exports a transaction from another task, while a statement may be running. Three rules
+// make that safe. The exported members change only inside the Gate. The locks, which the LockTable
+// guards, may change at any time, but the statement then passes the Gate before it continues. And
+// the export stops at `statement_start_`, so that an interrupted statement can run again.
+class LocalTransaction final : public Transaction {
+ public:
+  LocalTransaction(SharedState& shared, TransactionId id, const TransactionOptions& options);
+  ~LocalTransaction() override;
+
+  // Keeps the manager and its account alive for as long as this transaction.
+  void set_references(std::shared_ptr<void> manager, std::shared_ptr<void> account);
+  // Returns false if the transaction has spilled. Requires: the Gate is fenced.
+  bool export_state(std::string& output);
+  // Marks `input` as failed if it is malformed.
+  static std::unique_ptr<LocalTransaction> import_state(SharedState& shared, ByteReader& input);
+
+  TransactionId get_id() const override { return id_; }
+  bool has_writes() const override { return writes_.get_mark() > 0; }
+  Result<void> begin_statement(const StatementOptions& options) override;
+  Result<void> end_statement() override;
+  Result<void> rollback_statement() override;
+  Result<void> commit() override;
+  Result<void> rollback() override;
+  Result<void> set_savepoint(std::string_view name) override;
+  Result<void> rollback_to_savepoint(std::string_view name) override;
+  Result<void> release_savepoint(std::string_view name) override;
+
+  Result<Sequence> acquire_snapshot() override;
+  Result<void> release_snapshot() override;
+  Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,
+                            ReadOptions options) override;
+  std::unique_ptr<Cursor> open_cursor(Space space, KeyRange range, Direction direction,
+                                      ReadOptions options) override;
+  SpaceStatistics get_space_statistics(Space space) override;
+  Result<std::uint64_t> estimate_key_count(Space space, KeyRange range) override;
+
+  Result<void> write(Space space, std::string_view key, OptionalValue before,
+                     OptionalValue after) override;
+  Result<DatabaseId> create_database() override;
+  Result<Space> create_space(DatabaseId database) override;
+  Result<void> drop_space(Space space) override;
+  Result<void> drop_database(DatabaseId database) override;
+  Result<void> set_annotation(DatabaseId database, std::string_view annotation) override;
+
+  std::uint64_t get_counter(Space space) override;
+  Result<std::uint64_t> advance_counter(Space space, std::uint64_t count) override;
+  Result<void> raise_counter(Space space, std::uint64_t minimum) override;
+
+  Result<void> lock_space(Space space, SpaceLockMode mode, LockWait wait) override;
+  Result<void> unlock_spaces() override;
+  Result<void> acquire_named_lock(std::string_view name, std::uint64_t holder_tag,
+                                  Duration timeout) override;
+  Result<bool> release_named_lock(std::string_view name) override;
+  Result<std::uint64_t> release_named_locks() override;
+  std::optional<std::uint64_t> get_named_lock_holder(std::string_view name) override;
+
+  // For cursors.
+
+  const WriteSet::View& get_writes() const { return writes_.get_view(); }
+  engine::Snapshot get_latest() const { return shared_.engine.get_latest(); }
+  Result<const ReadView*> prepare_read_view(Space space);
+  Result<LockOutcome> lock_scan_step(Space space, KeyRange passed,
+                                     std::optional<std::string_view> key, ReadOptions options);
+  // Notes that the current statement has read what commit `sequence` wrote.
+  void add_dependency(Sequence sequence) { dependency_ = std::max(dependency_, sequence); }
+
+ private:
+  struct Savepoint {
+    std::string name;
+    WriteSet::Mark mark;
+  };
+
+  bool is_carried() const { return !options_.is_single_statement; }
+  bool carries_snapshot() const {
+    return is_carried() && options_.isolation == Isolation::kRepeatableRead;
+  }
+  // Enters the Gate if the transaction is carried, and otherwise only passes it.
+  Result<Gate::Entry> begin_change();
+  std::string_view make_engine_key(Space space, std::string_view key);
+  Result<OptionalValue> get_locked(Space space, std::string_view key, std::string& buffer,
+                                   ReadOptions options);
+  Result<std::vector<Savepoint>::iterator> find_savepoint(std::string_view name);
+  Counters& get_counters(Space space);
+  Result<std::uint64_t> change_counter(Space space, std::uint64_t minimum, std::uint64_t count);
+  Result<std::uint32_t> allocate_identifier(DatabaseId database, std::uint64_t minimum);
+  Result<void> finish_statement();
+  Result<void> compact_writes();
+
+  void import_members(ByteReader& input);
+
+  Result<Effects> load_effects() const;
+  Result<void> visit_changes(const Effects& effects, ChangeVisitor visitor) const;
+  Result<bool> has_changes(const Effects& effects) const;
+  Result<void> commit_changes();
+  Result<Sequence> sequence_commit(const Effects& effects);
+  void stop_being_carried();
+  void release_resources();
+
+  std::shared_ptr<void> account_reference_;
+  std::shared_ptr<void> manager_reference_;
+  SharedState& shared_;
+  const TransactionId id_;
+  const TransactionOptions options_;
+  bool is_registered_ = false;  // In SharedState::carried.
+  StatementOptions statement_;
+  Sequence dependency_{};
+  std::string engine_key_;
+  LockOwner locks_;
+
+  // The exported members.
+  std::optional<ReadView> read_view_;
+  WriteSet writes_;
+  WriteSet::Mark statement_start_ = 0;
+  bool has_effects_ = false;      // May have; see Effects.
+  bool changes_catalog_ = false;  // May change.
+  std::vector<Savepoint> savepoints_;
+  absl::btree_set<Space> changed_counters_;
+  Counters temporary_counters_{nullptr};
+  absl::btree_map<std::string, std::uint64_t> named_lock_counts_;
+};
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,123 @@
+// The end of a LocalTransaction: commit and rollback.
+
+#include "txn/transaction/effects.h"
+#include "txn/transaction/local_transaction.h"
+
+namespace tenantdb::txn {
+
+Result<void> LocalTransaction::commit() {
+  Result<void> status = commit_changes();
+  release_resources();
+  return status;
+}
+
+Result<void> LocalTransaction::rollback() {
+  TDB_TRY(finish_statement());
+  Gate::Entry entry;
+  if (is_registered_) {
+    // If a move has exported the transaction, it must end on the new owner.
+    TDB_ASSIGN(entry, shared_.gate.enter());
+    stop_being_carried();
+  }
+  entry.reset();
+  release_resources();
+  return {};
+}
+
+Result<Effects> LocalTransaction::load_effects() const {
+  return has_effects_ ? Effects::load(writes_) : Effects();
+}
+
+Result<void> LocalTransaction::visit_changes(const Effects& effects, ChangeVisitor visitor) const {
+  WriteSetCursor cursor;
+  cursor.reset(writes_.get_view(), Effects::get_data_range(), Direction::kForward);
+  while (true) {
+    TDB_ASSIGN(const bool has_change, cursor.next());
+    if (!has_change) {
+      return {};
+    }
+    if (effects.is_needed(cursor.get_change())) {
+      TDB_TRY(visitor(cursor.get_change()));
+    }
+  }
+}
+
+Result<bool> LocalTransaction::has_changes(const Effects& effects) const {
+  if (!effects.dropped_spaces.empty() || !effects.dropped_databases.empty() ||
+      !effects.annotations.empty()) {
+    return true;
+  }
+  WriteSetCursor cursor;
+  cursor.reset(writes_.get_view(), Effects::get_data_range(), Direction::kForward);
+  while (true) {
+    TDB_ASSIGN(const bool has_change, cursor.next());
+    if (!has_change || effects.is_needed(cursor.get_change())) {
+      return has_change;
+    }
+  }
+}
+
+Result<void> LocalTransaction::commit_changes() {
+  if (!has_writes()) {
+    return rollback();
+  }
+  TDB_ASSIGN(Effects effects, load_effects());
+  effects.remove_redundant_drops();
+  TDB_ASSIGN(const bool is_needed, has_changes(effects));
+  if (!is_needed) {
+    return rollback();
+  }
+  TDB_TRY(shared_.pipeline.admit_commit(writes_.get_mark()));
+  TDB_ASSIGN(const Sequence sequence, sequence_commit(effects));
+  // Locking reads see a staged commit, so the next writer of a hot row need not wait for the sync.
+  if (!writes_.is_spilled() && !changes_catalog_) {
+    release_resources();
+  }
+  TDB_TRY(shared_.pipeline.wait_until_applied(sequence));
+  for (const Space space : effects.dropped_spaces) {
+    shared_.counters.forget(space);
+  }
+  return {};
+}
+
+Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects) {
+  absl::InlinedVector<CounterValue, 4> counters;
+  for (const Space space : changed_counters_) {
+    if (!effects.is_dropped(space)) {
+      counters.push_back({space, shared_.counters.get_value(space)});
+    }
+  }
+  const auto visit = [&](ChangeVisitor visitor) { return visit_changes(effects, visitor); };
+  const auto on_sequenced = [&](Sequence sequence) {
+    if (changes_catalog_) {
+      shared_.catalog_versions.add(sequence);
+    }
+  };
+  TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
+  stop_being_carried();
+  return shared_.pipeline.sequence_commit({.id = id_,
+                                           .visit_changes = visit,
+                                           .is_spilled = writes_.is_spilled(),
+                                           .byte_count = writes_.get_mark(),
+                                           .dropped_spaces = effects.dropped_spaces,
+                                           .dropped_databases = effects.dropped_databases,
+                                           .counters = counters,
+                                           .annotations = effects.annotations,
+                                           .on_sequenced = on_sequenced});
+}
+
+void LocalTransaction::stop_being_carried() {
+  if (std::exchange(is_registered_, false)) {
+    const std::lock_guard guard(shared_.carried_mutex);
+    shared_.carried.erase(id_);
+  }
+}
+
+void LocalTransaction::release_resources() {
+  stop_being_carried();
+  shared_.locks.unlock_all(locks_);
+  read_view_.reset();
+  writes_.roll_back_to(0);
+}
+
+}  // namespace tenantdb::txn

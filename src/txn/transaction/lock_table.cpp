@@ -1,0 +1,445 @@
+#include "txn/transaction/lock_table.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "txn/transaction/gate.h"
+
+namespace tenantdb::txn {
+namespace {
+
+using HeldSpace = LockOwner::HeldSpace;
+
+constexpr Duration kCancellationPollInterval = 20ms;
+constexpr std::size_t kForcedEscalationFactor = 8;
+constexpr std::size_t kKeysPerRelease = 512;
+constexpr std::size_t kMaxSpareSpaces = 8;
+
+// A lock on a long key counts as several.
+std::size_t get_weight(std::size_t key_bytes) {
+  return 1 + key_bytes / 128;
+}
+
+HeldSpace* find_held_space(LockOwner& owner, Space space) {
+  // A transaction most often returns to a space that it has locked recently.
+  const auto held = std::find_if(owner.spaces.rbegin(), owner.spaces.rend(),
+                                 [&](const HeldSpace& held) { return held.locks->space == space; });
+  return held == owner.spaces.rend() ? nullptr : &*held;
+}
+
+SpaceLocks::KeyMap::iterator find_or_add_key(SpaceLocks& locks, std::string_view key) {
+  const auto entry = locks.keys.lower_bound(key);
+  return entry != locks.keys.end() && entry->first == key
+             ? entry
+             : locks.keys.emplace_hint(entry, key, LockQueue());
+}
+
+void release_key(const LockOwner& owner, const LockOwner::HeldKey& held) {
+  held.entry->second.release(owner);
+  if (held.entry->second.is_unused()) {
+    held.locks->keys.erase(held.entry);
+  }
+}
+
+void add_gap(const LockOwner& owner, HeldSpace& held, KeyRange range) {
+  std::vector<GapSet>& gaps = held.locks->gaps;
+  const auto existing = std::ranges::find(gaps, &owner, &GapSet::owner);
+  GapSet& set = existing != gaps.end() ? *existing : gaps.emplace_back(GapSet{&owner, {}});
+  const std::size_t range_count = set.ranges.size();
+  set.add_range(range);
+  if (set.ranges.size() > range_count) {
+    held.weight += get_weight(range.lower.size() + range.upper.size());
+  }
+}
+
+// The other groups whose gap locks cover `key`.
+std::vector<TransactionId> find_gap_holders(const SpaceLocks& locks, std::string_view key,
+                                            TransactionId group) {
+  std::vector<TransactionId> groups;
+  for (const GapSet& set : locks.gaps) {
+    if (set.owner->group != group && set.contains(key)) {
+      groups.push_back(set.owner->group);
+    }
+  }
+  return groups;
+}
+
+// A key in `range` that another group has inserted and not yet committed.
+std::optional<std::string> find_inserted_key(const SpaceLocks& locks, KeyRange range,
+                                             TransactionId group) {
+  for (auto entry = locks.keys.lower_bound(range.lower);
+       entry != locks.keys.end() && range.is_below_upper(entry->first); ++entry) {
+    for (const LockQueue::Holder& holder : entry->second.get_holders()) {
+      if ((holder.modes & kInsertedFlag) != 0 && holder.group != group) {
+        return entry->first;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+LockTable::LockTable(Runtime& runtime, std::size_t escalation_count)
+    : runtime_(runtime), escalation_count_(escalation_count) {}
+
+LockTable::~LockTable() {
+  TDB_CHECK(spaces_.empty(), "locks outlive their table: space_count={}", spaces_.size());
+}
+
+Result<void> LockTable::lock_space(LockOwner& owner, Space space, SpaceLockMode mode,
+                                   const LockWaitOptions& options) {
+  if (const HeldSpace* held = find_held_space(owner, space); held && covers(held->modes, mode)) {
+    return {};
+  }
+  Guard guard(mutex_);
+  TDB_TRY(acquire_space(guard, owner, space, mode, options));
+  return {};
+}
+
+Result<LockOutcome> LockTable::lock_key(LockOwner& owner, Space space, std::string_view key,
+                                        LockMode mode, const LockWaitOptions& options) {
+  // A write usually follows the locking read of its key.
+  if (!owner.keys.empty() && owner.keys.back().is_known_exclusive &&
+      owner.keys.back().locks->space == space && owner.keys.back().entry->first == key) {
+    return LockOutcome::kLocked;
+  }
+  Guard guard(mutex_);
+  TDB_ASSIGN(HeldSpace * held, prepare_key_locking(guard, owner, space, mode, options));
+  if (held == nullptr) {
+    return LockOutcome::kLocked;
+  }
+  TDB_ASSIGN(const LockOutcome outcome, acquire_key(guard, owner, *held, key, mode, options));
+  return outcome == LockOutcome::kSkipped ? outcome : LockOutcome::kLocked;
+}
+
+Result<void> LockTable::lock_insert(LockOwner& owner, Space space, std::string_view key,
+                                    const LockWaitOptions& options) {
+  Guard guard(mutex_);
+  TDB_ASSIGN(HeldSpace * held,
+             prepare_key_locking(guard, owner, space, LockMode::kExclusive, options));
+  if (held == nullptr) {
+    return {};
+  }
+  TDB_TRY(acquire_key(guard, owner, *held, key, LockMode::kExclusive, options));
+  SpaceLocks& locks = *held->locks;
+  while (!find_gap_holders(locks, key, owner.group).empty()) {
+    LockRequest request{.owner = owner, .insert_space = &locks, .insert_key = key};
+    locks.insert_waiters.push_back(&request);
+    const Result<void> status = wait_for_grant(guard, request, options);
+    std::erase(locks.insert_waiters, &request);
+    TDB_TRY(status);
+  }
+  locks.keys.find(key)->second.grant(owner, kInsertedFlag);
+  return {};
+}
+
+Result<LockOutcome> LockTable::lock_scan_step(LockOwner& owner, Space space, const ScanStep& step,
+                                              const LockWaitOptions& options) {
+  Guard guard(mutex_);
+  TDB_ASSIGN(HeldSpace * held, prepare_key_locking(guard, owner, space, step.mode, options));
+  if (held == nullptr) {
+    return LockOutcome::kLocked;
+  }
+  const bool skips_locked = options.wait == LockWait::kSkipLocked;
+  if (const auto key = find_inserted_key(*held->locks, step.passed, owner.group);
+      key && !skips_locked) {
+    return acquire_key(guard, owner, *held, *key, step.mode, options);
+  }
+  LockOutcome outcome = LockOutcome::kLocked;
+  if (step.key) {
+    TDB_ASSIGN(outcome, acquire_key(guard, owner, *held, *step.key, step.mode, options));
+  }
+  if (outcome == LockOutcome::kLocked && step.locks_gap && !skips_locked &&
+      step.passed.is_below_upper(step.passed.lower)) {
+    add_gap(owner, *held, step.passed);
+  }
+  return outcome;
+}
+
+SpaceLocks& LockTable::get_space_locks(Space space) {
+  std::unique_ptr<SpaceLocks>& locks = spaces_[space];
+  if (locks == nullptr) {
+    if (spare_spaces_.empty()) {
+      spare_spaces_.push_back(std::make_unique<SpaceLocks>());
+    }
+    locks = std::move(spare_spaces_.back());
+    spare_spaces_.pop_back();
+    locks->space = space;
+  }
+  return *locks;
+}
+
+void LockTable::remove_if_unused(SpaceLocks& locks) {
+  if (locks.queue.is_unused()) {
+    auto node = spaces_.extract(locks.space);
+    if (spare_spaces_.size() < kMaxSpareSpaces) {
+      spare_spaces_.push_back(std::move(node.mapped()));
+    }
+  }
+}
+
+Result<HeldSpace*> LockTable::acquire_space(Guard& guard, LockOwner& owner, Space space,
+                                            SpaceLockMode mode, const LockWaitOptions& options) {
+  HeldSpace* held = find_held_space(owner, space);
+  if (held != nullptr && covers(held->modes, mode)) {
+    return held;
+  }
+  SpaceLocks& locks = held != nullptr ? *held->locks : get_space_locks(space);
+  // SKIP LOCKED applies only to keys.
+  const LockWait wait = options.wait == LockWait::kSkipLocked ? LockWait::kWait : options.wait;
+  if (const auto outcome = acquire(guard, locks.queue, owner, mode, {wait, options.statement});
+      !outcome.ok()) {
+    remove_if_unused(locks);
+    return outcome.error();
+  }
+  if (held == nullptr) {
+    held = &owner.spaces.emplace_back(HeldSpace{&locks});
+  }
+  held->modes |= to_mode_set(mode);
+  return held;
+}
+
+Result<HeldSpace*> LockTable::prepare_key_locking(Guard& guard, LockOwner& owner, Space space,
+                                                  LockMode mode, const LockWaitOptions& options) {
+  const bool is_shared = mode == LockMode::kShared;
+  const auto intention =
+      is_shared ? SpaceLockMode::kIntentionShared : SpaceLockMode::kIntentionExclusive;
+  const auto whole = is_shared ? SpaceLockMode::kShared : SpaceLockMode::kUpdate;
+  TDB_ASSIGN(HeldSpace * held, acquire_space(guard, owner, space, intention, options));
+  if (held->weight >= escalation_count_ && !covers(held->modes, whole) &&
+      space.database != kTemporaryDatabase) {
+    TDB_PROBE("txn.lock_escalation");
+    if (held->weight >= kForcedEscalationFactor * escalation_count_) {
+      TDB_TRY(acquire_space(guard, owner, space, whole, options));
+    } else if (held->locks->queue.try_acquire(owner, whole)) {
+      held->modes |= to_mode_set(whole);
+    }
+  }
+  return covers(held->modes, whole) ? nullptr : held;
+}
+
+Result<LockOutcome> LockTable::acquire_key(Guard& guard, LockOwner& owner, HeldSpace& held,
+                                           std::string_view key, LockMode mode,
+                                           const LockWaitOptions& options) {
+  const auto entry = find_or_add_key(*held.locks, key);
+  LockQueue& queue = entry->second;
+  const bool was_held = queue.get_modes(owner) != 0;
+  const bool is_shared = mode == LockMode::kShared;
+  Result<LockOutcome> outcome = acquire(
+      guard, queue, owner, is_shared ? SpaceLockMode::kShared : SpaceLockMode::kExclusive, options);
+  if (!was_held && queue.get_modes(owner) != 0) {
+    owner.keys.push_back({held.locks, entry, !is_shared});
+    held.weight += get_weight(key.size());
+  } else if (queue.is_unused()) {
+    held.locks->keys.erase(entry);
+  }
+  return outcome;
+}
+
+Result<LockOutcome> LockTable::acquire(Guard& guard, LockQueue& queue, LockOwner& owner,
+                                       SpaceLockMode mode, const LockWaitOptions& options) {
+  if (queue.try_acquire(owner, mode)) [[likely]] {
+    return LockOutcome::kLocked;
+  }
+  if (options.wait == LockWait::kSkipLocked) {
+    return LockOutcome::kSkipped;
+  }
+  LockRequest request{.owner = owner, .mode = mode, .queue = &queue};
+  queue.add_waiter(request);
+  if (const Result<void> status = wait_for_grant(guard, request, options); !status.ok()) {
+    queue.remove_waiter(request);
+    return status.error();
+  }
+  return LockOutcome::kWaited;
+}
+
+Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
+                                       const LockWaitOptions& options) {
+  const auto [timeout, cancelled] = options.statement;
+  if (options.wait == LockWait::kNoWait || timeout <= Duration::zero()) {
+    return Error{ErrorCode::kLockTimeout, "another transaction holds the lock"};
+  }
+  if (would_deadlock(request)) {
+    ++deadlock_count_;
+    return Error{ErrorCode::kDeadlock, "deadlock found when trying to get a lock"};
+  }
+  ++wait_count_;
+  waiting_groups_[request.owner.group] = &request;
+  const absl::Cleanup unregister = [&] { waiting_groups_.erase(request.owner.group); };
+  TimePoint now = runtime_.now();
+  const TimePoint deadline = now + std::min(timeout, kNoDeadline - now);
+  for (; !request.is_granted; now = runtime_.now()) {
+    if (is_closed_) {
+      return make_not_owner_error();
+    }
+    if (cancelled != nullptr && *cancelled) {
+      return Error{ErrorCode::kCancelled, "lock wait was cancelled"};
+    }
+    if (now >= deadline) {
+      return make_error(ErrorCode::kLockTimeout, "lock wait timed out: timeout_ms={}",
+                        to_milliseconds(timeout));
+    }
+    request.wakeup.wait_until(
+        guard, cancelled != nullptr ? std::min(deadline, now + kCancellationPollInterval) : deadline);
+  }
+  return {};
+}
+
+// Only a new wait can close a cycle, so a search from each new request finds them all.
+bool LockTable::would_deadlock(const LockRequest& request) const {
+  std::vector<TransactionId> pending;
+  const auto append_blockers = [&](const LockRequest& waiter) {
+    if (waiter.queue != nullptr) {
+      waiter.queue->append_blockers(waiter, pending);
+    } else {
+      std::ranges::copy(find_gap_holders(*waiter.insert_space, waiter.insert_key, waiter.owner.group),
+                        std::back_inserter(pending));
+    }
+  };
+  absl::flat_hash_set<TransactionId> visited;
+  for (append_blockers(request); !pending.empty();) {
+    const TransactionId group = pending.back();
+    pending.pop_back();
+    if (group == request.owner.group) {
+      return true;
+    }
+    const auto waiter = waiting_groups_.find(group);
+    if (waiter != waiting_groups_.end() && !waiter->second->is_granted &&
+        visited.insert(group).second) {
+      append_blockers(*waiter->second);
+    }
+  }
+  return false;
+}
+
+void LockTable::release_space(LockOwner& owner, SpaceLocks& locks) {
+  if (std::erase_if(locks.gaps, [&](const GapSet& set) { return set.owner == &owner; }) > 0) {
+    for (LockRequest* request : locks.insert_waiters) {
+      if (find_gap_holders(locks, request->insert_key, request->owner.group).empty()) {
+        request->is_granted = true;
+        request->wakeup.notify_one();
+      }
+    }
+  }
+  locks.queue.release(owner);
+  remove_if_unused(locks);
+}
+
+void LockTable::unlock_key(LockOwner& owner, Space space, std::string_view key) {
+  const Guard guard(mutex_);
+  const auto* held = std::ranges::find_if(owner.keys, [&](const LockOwner::HeldKey& candidate) {
+    return candidate.locks->space == space && candidate.entry->first == key;
+  });
+  TDB_CHECK(held != owner.keys.end(), "key is not locked: key_count={}", owner.keys.size());
+  find_held_space(owner, space)->weight -= get_weight(key.size());
+  release_key(owner, *held);
+  owner.keys.erase(held);
+}
+
+void LockTable::unlock_unused_spaces(LockOwner& owner) {
+  const Guard guard(mutex_);
+  const auto unused =
+      std::ranges::stable_partition(owner.spaces, [](auto& held) { return held.weight > 0; });
+  for (const HeldSpace& held : unused) {
+    release_space(owner, *held.locks);
+  }
+  owner.spaces.erase(unused.begin(), unused.end());
+}
+
+void LockTable::unlock_all(LockOwner& owner) {
+  if (owner.spaces.empty()) {
+    return;
+  }
+  Guard guard(mutex_);
+  for (; !owner.keys.empty(); owner.keys.pop_back()) {
+    if (owner.keys.size() % kKeysPerRelease == 0) {
+      guard.unlock();
+      yield_if_due();
+      guard.lock();
+    }
+    release_key(owner, owner.keys.back());
+  }
+  for (const HeldSpace& held : owner.spaces) {
+    release_space(owner, *held.locks);
+  }
+  owner.spaces.clear();
+}
+
+std::optional<std::uint64_t> LockTable::find_holder_tag(Space space, std::string_view key) {
+  const Guard guard(mutex_);
+  if (const auto locks = spaces_.find(space); locks != spaces_.end()) {
+    const auto entry = locks->second->keys.find(key);
+    if (entry != locks->second->keys.end() && !entry->second.get_holders().empty()) {
+      return entry->second.get_holders().front().owner->tag;
+    }
+  }
+  return std::nullopt;
+}
+
+void LockTable::export_locks(const LockOwner& owner, std::string& output) {
+  const Guard guard(mutex_);
+  append_varint(output, owner.tag);
+  append_varint(output, owner.spaces.size());
+  for (const HeldSpace& held : owner.spaces) {
+    append_fixed(output, held.locks->space);
+    append_fixed(output, held.modes);
+    const auto set = std::ranges::find(held.locks->gaps, &owner, &GapSet::owner);
+    append_varint(output, set == held.locks->gaps.end() ? 0 : set->ranges.size());
+    if (set != held.locks->gaps.end()) {
+      for (const auto& [lower, upper] : set->ranges) {
+        append_length_prefixed(output, lower);
+        append_length_prefixed(output, upper);
+      }
+    }
+  }
+  append_varint(output, owner.keys.size());
+  for (const LockOwner::HeldKey& held : owner.keys) {
+    append_fixed(output, held.locks->space);
+    append_fixed(output, held.entry->second.get_modes(owner));
+    append_length_prefixed(output, held.entry->first);
+  }
+}
+
+void LockTable::import_locks(LockOwner& owner, ByteReader& input) {
+  const Guard guard(mutex_);
+  owner.tag = input.read_varint();
+  for (std::uint64_t count = input.read_varint(); count > 0 && input.ok(); --count) {
+    const auto space = input.read_fixed<Space>();
+    if (find_held_space(owner, space) != nullptr) {
+      return input.mark_failed();
+    }
+    HeldSpace& held =
+        owner.spaces.emplace_back(HeldSpace{&get_space_locks(space), input.read_fixed<ModeSet>()});
+    held.locks->queue.grant(owner, held.modes);
+    for (std::uint64_t gap_count = input.read_varint(); gap_count > 0 && input.ok(); --gap_count) {
+      add_gap(owner, held, {input.read_length_prefixed(), input.read_length_prefixed()});
+    }
+  }
+  for (std::uint64_t count = input.read_varint(); count > 0 && input.ok(); --count) {
+    HeldSpace* held = find_held_space(owner, input.read_fixed<Space>());
+    const auto modes = input.read_fixed<ModeSet>();
+    if (held == nullptr || modes == 0) {
+      return input.mark_failed();
+    }
+    const auto entry = find_or_add_key(*held->locks, input.read_length_prefixed());
+    if (entry->second.get_modes(owner) == 0) {
+      owner.keys.push_back({held->locks, entry, false});
+      held->weight += get_weight(entry->first.size());
+    }
+    entry->second.grant(owner, modes);
+  }
+}
+
+void LockTable::close() {
+  const Guard guard(mutex_);
+  is_closed_ = true;
+  for (const auto& [group, request] : waiting_groups_) {
+    request->wakeup.notify_one();
+  }
+}
+
+}  // namespace tenantdb::txn

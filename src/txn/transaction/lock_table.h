@@ -1,0 +1,145 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/coding.h"
+#include "base/result.h"
+#include "base/runtime.h"
+#include "base/sync.h"
+#include "txn/transaction.h"
+#include "txn/transaction/lock_queue.h"
+
+namespace tenantdb::txn {
+
+// The locks in one space. It exists while its own queue is in use, which every holder of a key or
+// gap lock ensures with an intention lock.
+struct SpaceLocks {
+  using KeyMap = std::map<std::string, LockQueue, std::less<>>;
+
+  Space space;
+  LockQueue queue;
+  KeyMap keys;
+  std::vector<GapSet> gaps;                  // One for each owner.
+  std::vector<LockRequest*> insert_waiters;  // They wait for gap locks.
+};
+
+// The locks of one transaction. Only the LockTable changes it, and only during that transaction's
+// calls, so the transaction may read it without the table's mutex.
+struct LockOwner {
+  struct HeldSpace {
+    SpaceLocks* locks;
+    ModeSet modes = 0;
+    std::size_t weight = 0;  // Of its key and gap locks, for escalation.
+  };
+  struct HeldKey {
+    SpaceLocks* locks;
+    SpaceLocks::KeyMap::iterator entry;
+    bool is_known_exclusive;
+  };
+
+  TransactionId group{};  // Owners in one group never conflict, and wait one at a time.
+  std::atomic<std::uint64_t> tag = 0;
+  absl::InlinedVector<HeldSpace, 4> spaces;
+  absl::InlinedVector<HeldKey, 4> keys;
+};
+
+struct LockWaitOptions {
+  LockWait wait = LockWait::kWait;
+  StatementOptions statement;
+};
+
+// One step of a locking scan, from the previous key to the next.
+struct ScanStep {
+  KeyRange passed;                      // Includes `key`.
+  std::optional<std::string_view> key;  // nullopt at the end of the scan.
+  LockMode mode = LockMode::kShared;
+  bool locks_gap = false;
+};
+
+enum class LockOutcome : std::uint8_t {
+  kLocked,
+  kSkipped,  // Under LockWait::kSkipLocked, another transaction holds the key.
+  kWaited,   // Of a ScanStep: the data may have changed, so repeat the step.
+};
+
+// The space, key and gap locks of one account. Waiters are served in FIFO order. A request that
+// would close a cycle of waits fails with kDeadlock. Thread-safe.
+class LockTable {
+ public:
+  LockTable(Runtime& runtime, std::size_t escalation_count);
+  ~LockTable();
+
+  Result<void> lock_space(LockOwner& owner, Space space, SpaceLockMode mode,
+                          const LockWaitOptions& options);
+  Result<LockOutcome> lock_key(LockOwner& owner, Space space, std::string_view key, LockMode mode,
+                               const LockWaitOptions& options);
+  // Locks `key` exclusively, waits for the gap locks that cover it, and from then on makes locking
+  // scans wait for it.
+  Result<void> lock_insert(LockOwner& owner, Space space, std::string_view key,
+                           const LockWaitOptions& options);
+  Result<LockOutcome> lock_scan_step(LockOwner& owner, Space space, const ScanStep& step,
+                                     const LockWaitOptions& options);
+
+  void unlock_key(LockOwner& owner, Space space, std::string_view key);
+  // Releases the space locks under which `owner` holds no key or gap lock.
+  void unlock_unused_spaces(LockOwner& owner);
+  void unlock_all(LockOwner& owner);
+  // The tag of an owner that holds `key`.
+  std::optional<std::uint64_t> find_holder_tag(Space space, std::string_view key);
+
+  void export_locks(const LockOwner& owner, std::string& output);
+  // Grants the exported locks without checking for conflicts.
+  void import_locks(LockOwner& owner, ByteReader& input);
+  // Makes current and later waits fail with kNotOwner.
+  void close();
+
+  std::uint64_t get_wait_count() const { return wait_count_; }
+  std::uint64_t get_deadlock_count() const { return deadlock_count_; }
+
+ private:
+  using Guard = std::unique_lock<Mutex>;
+
+  // The remaining functions require `mutex_`.
+  SpaceLocks& get_space_locks(Space space);
+  void remove_if_unused(SpaceLocks& locks);
+  Result<LockOwner::HeldSpace*> acquire_space(Guard& guard, LockOwner& owner, Space space,
+                                              SpaceLockMode mode, const LockWaitOptions& options);
+  // Takes the intention lock, and escalates it if due. Returns null if the space lock covers
+  // `mode` on every key.
+  Result<LockOwner::HeldSpace*> prepare_key_locking(Guard& guard, LockOwner& owner, Space space,
+                                                    LockMode mode, const LockWaitOptions& options);
+  // Returns kWaited if it has obtained the lock after a wait.
+  Result<LockOutcome> acquire_key(Guard& guard, LockOwner& owner, LockOwner::HeldSpace& held,
+                                  std::string_view key, LockMode mode,
+                                  const LockWaitOptions& options);
+  Result<LockOutcome> acquire(Guard& guard, LockQueue& queue, LockOwner& owner, SpaceLockMode mode,
+                              const LockWaitOptions& options);
+  Result<void> wait_for_grant(Guard& guard, LockRequest& request, const LockWaitOptions& options);
+  bool would_deadlock(const LockRequest& request) const;
+  void release_space(LockOwner& owner, SpaceLocks& locks);
+
+  Runtime& runtime_;
+  const std::size_t escalation_count_;
+  std::atomic<std::uint64_t> wait_count_ = 0;
+  std::atomic<std::uint64_t> deadlock_count_ = 0;
+
+  Mutex mutex_;
+  bool is_closed_ = false;
+  absl::flat_hash_map<Space, std::unique_ptr<SpaceLocks>> spaces_;
+  std::vector<std::unique_ptr<SpaceLocks>> spare_spaces_;
+  absl::btree_map<TransactionId, LockRequest*> waiting_groups_;
+};
+
+}  // namespace tenantdb::txn

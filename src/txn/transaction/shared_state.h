@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/sync.h"
+#include "engine/engine.h"
+#include "txn/commit_pipeline.h"
+#include "txn/transaction/catalog_versions.h"
+#include "txn/transaction/counters.h"
+#include "txn/transaction/gate.h"
+#include "txn/transaction/lock_table.h"
+#include "txn/transaction/write_set.h"
+
+namespace tenantdb::txn {
+
+class LocalTransaction;
+
+// The part of a TransactionManager that its transactions use.
+struct SharedState {
+  explicit SharedState(const TransactionManager::Dependencies& dependencies)
+      : engine(dependencies.engine),
+        pipeline(dependencies.pipeline),
+        write_sets{dependencies.runtime, dependencies.file_system, dependencies.spill_directory,
+                   dependencies.limits, dependencies.runtime.generate_random()},
+        locks(dependencies.runtime, dependencies.limits.lock_escalation_count),
+        counters(&pipeline) {
+    catalog_versions.reset(engine.get_published_sequence());
+  }
+
+  engine::Engine& engine;
+  CommitPipeline& pipeline;
+  const WriteSetEnvironment write_sets;
+  CatalogVersions catalog_versions;
+  Gate gate;
+  alignas(64) std::atomic<std::uint64_t> open_count = 0;
+  alignas(64) LockTable locks;
+  alignas(64) Counters counters;
+
+  // The open transactions that a move carries. A transaction leaves before it releases its locks,
+  // so that an export, which holds the mutex, never shows two conflicting holders.
+  alignas(64) Mutex carried_mutex;
+  absl::btree_map<TransactionId, LocalTransaction*> carried;
+};
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/result.h"
+#include "base/runtime.h"
+#include "engine/memtable.h"
+#include "txn/commit_pipeline.h"
+
+namespace tenantdb::txn {
+
+// The value of a write set's memtable entry.
+struct Images {
+  std::optional<std::string_view> before;
+  std::optional<std::string_view> after;
+};
+
+void append_images(std::string& output, const Images& images);
+Images decode_images(std::string_view bytes);
+// The net change from a key's first write in its memtable through `version`.
+KeyChange get_net_change(const engine::Memtable::Version& version);
+
+// The temporary file that holds all of one write set's runs. It has no name and is never synced.
+struct SpillFile {
+  static Result<std::shared_ptr<SpillFile>> create(Runtime& runtime, FileSystem& file_system,
+                                                   const std::string& directory);
+
+  Runtime& runtime;
+  std::unique_ptr<File> file;
+  std::uint64_t size = 0;
+};
+
+// One memtable of a write set, moved to disk in key order. It keeps every version, so that a
+// rollback to a savepoint only has to lower the number up to which the run is read. Its block index
+// and Bloom filter stay in memory, at about 2 bytes per key. Immutable.
+class SpillRun {
+ public:
+  // Suspends.
+  static Result<std::shared_ptr<const SpillRun>> write(std::shared_ptr<SpillFile> file,
+                                                       const engine::Memtable& memtable);
+
+  bool may_contain(std::uint64_t key_hash) const;
+
+ private:
+  friend class SpillRunIterator;
+
+  struct Block {
+    std::string first_key;
+    std::string last_key;
+    std::uint64_t offset = 0;
+    std::size_t size = 0;
+    std::uint64_t checksum = 0;
+  };
+
+  // Blocks.
+  Result<void> write_blocks(const engine::Memtable& memtable);
+  Result<void> append_block(Block block, std::string_view contents);
+  Result<void> read_block(const Block& block, std::vector<char>& contents) const;
+
+  std::shared_ptr<SpillFile> file_;
+  std::vector<Block> blocks_;
+  std::vector<std::uint64_t> filter_;
+};
+
+// Visits each key's net change through the write numbered `max_number`.
+class SpillRunIterator {
+ public:
+  // `run` and the range's bounds must outlive the iterator.
+  SpillRunIterator(const SpillRun& run, std::uint64_t max_number, KeyRange range,
+                   Direction direction);
+
+  // Moves to the first or next key; false at the end. Suspends to read a block.
+  Result<bool> next();
+  // Valid until the next call of next().
+  const KeyChange& get_change() const { return changes_.back(); }
+
+ private:
+  Result<void> load_block(const SpillRun::Block& block);
+
+  const SpillRun* run_;
+  std::uint64_t max_number_;
+  KeyRange range_;
+  Direction direction_;
+  std::span<const SpillRun::Block> unread_blocks_;
+  std::vector<char> contents_;
+  std::vector<KeyChange> changes_;  // The rest of the current block, last one first.
+};
+
+}  // namespace tenantdb::txn

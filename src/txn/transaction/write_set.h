@@ -1,0 +1,118 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/coding.h"
+#include "base/result.h"
+#include "engine/memtable.h"
+#include "txn/transaction/spill_run.h"
+#include "txn/transaction_manager.h"
+
+namespace tenantdb::txn {
+
+// What all write sets of an account share.
+struct WriteSetEnvironment {
+  Runtime& runtime;
+  FileSystem& file_system;
+  std::string spill_directory;
+  TransactionLimits limits;
+  std::uint64_t hash_seed = 0;
+};
+
+// A transaction's uncommitted writes, by engine key: a memtable, and the runs that earlier
+// memtables were spilled to. Used by one task at a time.
+class WriteSet {
+ public:
+  using Image = std::optional<std::string_view>;
+  // A point in the history of writes: the number of bytes written until then.
+  using Mark = std::uint64_t;
+
+  struct Run {
+    std::shared_ptr<const SpillRun> contents;
+    Mark begin;
+    Mark end;  // Later writes have been rolled back.
+  };
+
+  // The writes made so far. Later writes do not change it; a rollback invalidates it.
+  struct View {
+    std::shared_ptr<engine::Memtable> memtable;    // Null if it has no writes.
+    std::shared_ptr<const std::vector<Run>> runs;  // Oldest first. Null if there are none.
+    Mark end = 0;
+  };
+
+  explicit WriteSet(const WriteSetEnvironment& environment) : environment_(environment) {}
+
+  const View& get_view() const { return view_; }
+  Mark get_mark() const { return view_.end; }
+  bool is_spilled() const { return view_.runs != nullptr; }
+
+  // Suspends if it spills. After an error, roll back to an earlier mark.
+  Result<void> write(std::string_view key, Image before, Image after);
+  // Returns nullopt if `key` has not been written, and otherwise its last after image, in `buffer`.
+  Result<std::optional<Image>> find(std::string_view key, std::string& buffer) const;
+  void roll_back_to(Mark mark);
+
+  // Whether the memtable has grown enough since the last compaction to repay another.
+  bool should_compact() const;
+  // Replaces the writes with the net changes that `is_needed` accepts. Invalidates all marks.
+  // Requires: should_compact().
+  void compact(absl::FunctionRef<bool(const KeyChange&)> is_needed);
+
+  // Appends the writes through `mark`. Returns false if some of them have been spilled.
+  bool export_writes(Mark mark, std::string& output) const;
+  // Requires: no writes.
+  void import_writes(ByteReader& input);
+
+ private:
+  void add_to_memtable(std::string_view key, Image before, Image after);
+  Result<void> spill();
+
+  const WriteSetEnvironment& environment_;
+  View view_;
+  std::shared_ptr<SpillFile> file_;
+  std::size_t compacted_bytes_ = 0;
+  std::string images_;
+};
+
+// Visits each key's net change in a view: its first before image and its last after image.
+class WriteSetCursor {
+ public:
+  // The range's bounds must outlive the iteration.
+  void reset(WriteSet::View view, KeyRange range, Direction direction);
+  // Moves to the first or next key; false at the end. Suspends only if the view has runs.
+  Result<bool> next();
+  // Valid until the next call of next() or reset().
+  const KeyChange& get_change() const { return change_; }
+
+ private:
+  int compare(std::string_view left, std::string_view right) const {
+    return direction_ == Direction::kForward ? left.compare(right) : right.compare(left);
+  }
+  std::string_view get_run_key(std::size_t index) const {
+    return runs_[index].get_change().engine_key;
+  }
+  // Puts the first key on top, and among equal keys the newest run.
+  auto get_heap_order() const {
+    return [this](std::size_t left, std::size_t right) {
+      const int order = compare(get_run_key(left), get_run_key(right));
+      return order != 0 ? order > 0 : left < right;
+    };
+  }
+
+  WriteSet::View view_;
+  Direction direction_ = Direction::kForward;
+  engine::MemtableIterator memtable_;
+  std::vector<SpillRunIterator> runs_;
+  std::vector<std::size_t> heap_;      // Indexes into `runs_`.
+  std::vector<std::size_t> consumed_;  // Runs to advance, once `change_` is no longer needed.
+  KeyChange change_;
+};
+
+}  // namespace tenantdb::txn
