@@ -8,6 +8,7 @@ from typing import Any, Callable, Iterator
 import pytest
 
 from harness import Account, Cluster, MariaDb
+from harness.tenant import Tenant
 
 running_clusters: list[Cluster] = []
 
@@ -74,3 +75,11 @@ def mariadb(tmp_path_factory: pytest.TempPathFactory) -> Iterator[MariaDb]:
     yield server
     server.close()
     shutil.rmtree(server.directory)
+
+
+@pytest.fixture(params=["tenantdb", "mariadb"])
+def tenant(request: pytest.FixtureRequest) -> Tenant:
+    """An empty database. The run on MariaDB shows that the test expects the right results."""
+    if request.param == "mariadb":
+        return Tenant.create_in_mariadb(request.getfixturevalue("mariadb"))
+    return Tenant.create_in_account(request.getfixturevalue("account"))

@@ -1,0 +1,13 @@
+# With -DTENANTDB_SANITIZERS=fuzzer-no-link,... (see ./run) these are libFuzzer targets. Otherwise
+# they replay inputs, and CTest runs each on its seeds.
+foreach(name log_record packet sql_parser)
+  add_executable(${name}_fuzzer ${name}_fuzzer.cpp)
+  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_fuzzer PRIVATE tenantdb_mysql)
+  if(TENANTDB_SANITIZERS MATCHES fuzzer)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  else()
+    target_sources(${name}_fuzzer PRIVATE replay_main.cpp)
+    add_test(NAME ${name}_seeds COMMAND ${name}_fuzzer ${CMAKE_CURRENT_SOURCE_DIR}/seeds/${name}.txt)
+  endif()
+endforeach()
