@@ -1,0 +1,87 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/sync.h"
+#include "base/system_runtime.h"
+#include "base/task_group.h"
+#include "engine/engine.h"
+#include "txn/commit_pipeline.h"
+#include "txn/transaction_manager.h"
+
+namespace tenantdb::txn {
+
+using Contents = std::map<std::string, std::string>;
+using Value = std::optional<std::string>;
+
+inline constexpr Space kTable{DatabaseId{1}, SpaceId{20}};
+inline constexpr ReadOptions kForUpdate{LockMode::kExclusive};
+inline constexpr ReadOptions kForShare{LockMode::kShared};
+inline constexpr ReadOptions kForUpdateNoWait{LockMode::kExclusive, LockWait::kNoWait};
+
+// Commits straight to an engine, and checks every before image against it.
+class EnginePipeline final : public CommitPipeline {
+ public:
+  explicit EnginePipeline(engine::Engine& engine) : engine_(engine) {}
+
+  Result<void> check_ownership() override { return {}; }
+  Result<void> admit_commit(std::uint64_t) override { return {}; }
+  Result<Sequence> sequence_commit(const CommitRequest& request) override;
+  Result<void> wait_until_applied(Sequence sequence) override;
+  SpaceStatistics get_space_statistics(Space) override { return {}; }
+  std::uint64_t get_stored_counter(Space space) override;
+  Result<void> visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
+                             absl::FunctionRef<void(std::string_view)> visit_drop) override;
+
+  // While it is reset, sequenced commits stay unpublished.
+  Event is_durable;
+
+ private:
+  struct Change {
+    Sequence sequence;
+    std::string key;
+    Value before;
+    Value after;
+  };
+
+  engine::Engine& engine_;
+  Mutex mutex_;
+  std::vector<Change> history_;
+  std::map<Space, std::uint64_t> counters_;
+};
+
+class TransactionTest : public testing::Test {
+ protected:
+  TransactionTest();
+  ~TransactionTest() override;
+
+  std::shared_ptr<TransactionManager> create_manager();
+  // Fences the manager, and replaces it with one that has imported its transactions.
+  void move_account(bool force = false);
+  std::unique_ptr<Transaction> begin(const TransactionOptions& options = {});
+  std::unique_ptr<Transaction> resume(std::unique_ptr<Transaction> transaction);
+  void commit_rows(const Contents& rows);
+  void wait_until_lock_wait_count(std::uint64_t count);
+
+  static Value read(Transaction& transaction, std::string_view key, ReadOptions options = {});
+  static Result<void> lock_row(Transaction& transaction, std::string_view key, ReadOptions options);
+  static Result<void> write(Transaction& transaction, std::string_view key, const Value& value);
+  static Contents scan(Transaction& transaction, KeyRange range = {}, ReadOptions options = {},
+                       Direction direction = Direction::kForward);
+
+  std::string directory_;
+  SystemRuntime runtime_{2};
+  engine::Environment environment_{runtime_, get_posix_file_system()};
+  std::unique_ptr<engine::Engine> engine_;
+  std::unique_ptr<EnginePipeline> pipeline_;
+  TransactionLimits limits_{.write_set_memory_bytes = 64 << 10, .lock_escalation_count = 100};
+  std::shared_ptr<TransactionManager> manager_;
+};
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,147 @@
+#include <random>
+
+#include "base/probe.h"
+#include "unit/txn_transaction/fixture.h"
+
+namespace tenantdb::txn {
+namespace {
+
+using IsolationTest = TransactionTest;
+
+TEST_F(IsolationTest, RepeatableReadKeepsItsSnapshotButLockingReadsSeeTheNewest) {
+  commit_rows({{"a", "1"}});
+  const auto reader = begin();
+  EXPECT_EQ(read(*reader, "a"), "1");
+  reader->end_statement().value();
+  commit_rows({{"a", "2"}, {"b", "2"}});
+  reader->begin_statement({}).value();
+  EXPECT_EQ(scan(*reader), (Contents{{"a", "1"}}));
+  EXPECT_EQ(scan(*reader, {}, kForUpdate), (Contents{{"a", "2"}, {"b", "2"}}));
+}
+
+TEST_F(IsolationTest, ReadCommittedTakesASnapshotPerStatement) {
+  const auto reader = begin({.isolation = Isolation::kReadCommitted});
+  EXPECT_EQ(read(*reader, "a"), std::nullopt);
+  commit_rows({{"a", "1"}});
+  EXPECT_EQ(read(*reader, "a"), std::nullopt);
+  reader->end_statement().value();
+  reader->begin_statement({}).value();
+  EXPECT_EQ(read(*reader, "a"), "1");
+}
+
+TEST_F(IsolationTest, StatementThatReadAnUnsyncedCommitEndsOnlyAfterIt) {
+  pipeline_->is_durable.reset();
+  TaskGroup tasks(runtime_);
+  tasks.spawn("writer", [&] { commit_rows({{"a", "1"}}); });
+  while (engine_->get_staged_sequence() == Sequence{}) {
+    runtime_.sleep_for(1ms);
+  }
+  const auto reader = begin();
+  EXPECT_EQ(read(*reader, "a"), std::nullopt);
+  EXPECT_EQ(read(*reader, "a", kForUpdate), "1");
+  Event ended;
+  tasks.spawn("reader", [&] {
+    reader->end_statement().value();
+    ended.set();
+  });
+  EXPECT_FALSE(ended.wait_until(runtime_.now() + 50ms));
+  pipeline_->is_durable.set();
+  tasks.join();
+}
+
+TEST_F(IsolationTest, CursorDoesNotSeeLaterWritesUntilReset) {
+  const auto transaction = begin();
+  write(*transaction, "a", "1").value();
+  const auto cursor = transaction->open_cursor(kTable, {}, Direction::kForward, kForUpdate);
+  write(*transaction, "b", "2").value();
+  EXPECT_TRUE(cursor->next().value());
+  EXPECT_FALSE(cursor->next().value());
+  cursor->reset({"b", {}});
+  EXPECT_TRUE(cursor->next().value());
+}
+
+TEST_F(IsolationTest, SnapshotKeepsItsCatalogVersion) {
+  const auto reader = begin();
+  const Sequence version = reader->acquire_snapshot().value();
+  commit_rows({{"a", "1"}});
+  EXPECT_EQ(manager_->get_catalog_version(), version);
+  const auto writer = begin();
+  writer->put({kTable.database, kCatalogSpace}, "table", std::nullopt, "definition").value();
+  writer->commit().value();
+  EXPECT_GT(manager_->get_catalog_version(), version);
+  EXPECT_EQ(reader->acquire_snapshot().value(), version);
+}
+
+TEST_F(IsolationTest, CounterSurvivesRollbackAndIsStoredByCommit) {
+  EXPECT_EQ(begin()->advance_counter(kTable, 5).value(), 0);
+  const auto transaction = begin();
+  EXPECT_EQ(transaction->advance_counter(kTable, 1).value(), 5);
+  write(*transaction, "a", "1").value();
+  transaction->commit().value();
+  EXPECT_EQ(pipeline_->get_stored_counter(kTable), 6);
+}
+
+TEST_F(IsolationTest, DroppedTemporarySpacesDoNotAccumulate) {
+  const auto session = begin();
+  for (int round = 0; round < 500; ++round) {
+    const Space space = session->create_space(kTemporaryDatabase).value();
+    session->put(space, "key", std::nullopt, std::string(1000, 'x')).value();
+    session->drop_space(space).value();
+    session->end_statement().value();
+    session->begin_statement({}).value();
+  }
+  manager_->fence(kNoDeadline).value();
+  EXPECT_LT(manager_->export_transactions(false)->size(), limits_.write_set_memory_bytes);
+}
+
+TEST_F(IsolationTest, WriteSetLimitIsEnforced) {
+  limits_.max_write_set_bytes = 1000;
+  manager_ = create_manager();
+  EXPECT_TRUE(
+      write(*begin(), "a", std::string(1000, 'x')).has_error(ErrorCode::kResourceExhausted));
+}
+
+TEST_F(IsolationTest, SpilledWritesAndSavepointsMatchAnOrderedMap) {
+  std::mt19937 random(1);
+  const auto draw_key = [&] { return std::to_string(random() % 600); };
+  const std::uint64_t spill_count = get_probe_counts()["txn.write_set_spilled"];
+  Contents expected;
+  for (int round = 0; round < 4; ++round) {
+    const auto transaction = begin();
+    std::vector<Contents> savepoints;
+    for (int statement = 0; statement < 60; ++statement) {
+      const Contents at_start = expected;
+      for (int count = random() % 100; count > 0; --count) {
+        const std::string key = draw_key();
+        ASSERT_EQ(read(*transaction, key), expected.contains(key) ? Value(expected[key]) : Value());
+        const bool erases = random() % 4 == 0;
+        expected[key] = std::string(random() % 300, 'a' + statement % 26);
+        write(*transaction, key, erases ? Value() : expected[key]).value();
+        expected.erase(erases ? key : "");
+      }
+      if (const int choice = random() % 10; choice == 0) {
+        transaction->rollback_statement().value();
+        expected = at_start;
+      } else if (choice == 1) {
+        transaction->set_savepoint(std::to_string(savepoints.size())).value();
+        savepoints.push_back(expected);
+      } else if (choice == 2 && !savepoints.empty()) {
+        savepoints.resize(1 + random() % savepoints.size());
+        transaction->rollback_to_savepoint(std::to_string(savepoints.size() - 1)).value();
+        expected = savepoints.back();
+      }
+      transaction->end_statement().value();
+      transaction->begin_statement({}).value();
+      const std::string lower = draw_key();
+      ASSERT_TRUE(scan(*transaction, {lower, {}}, {static_cast<LockMode>(random() % 3)},
+                       static_cast<Direction>(random() % 2)) ==
+                  Contents(expected.lower_bound(lower), expected.end()));
+    }
+    transaction->commit().value();
+    ASSERT_TRUE(scan(*begin()) == expected);
+  }
+  EXPECT_GT(get_probe_counts()["txn.write_set_spilled"], spill_count + 10);
+}
+
+}  // namespace
+}  // namespace tenantdb::txn

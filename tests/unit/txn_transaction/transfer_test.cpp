@@ -1,0 +1,112 @@
+#include "unit/txn_transaction/fixture.h"
+
+namespace tenantdb::txn {
+namespace {
+
+using TransferTest = TransactionTest;
+
+TEST_F(TransferTest, CarriesWritesSavepointsLocksAndCounters) {
+  auto transaction = begin();
+  write(*transaction, "a", "1").value();
+  transaction->set_savepoint("point").value();
+  write(*transaction, "b", "2").value();
+  scan(*transaction, {"x", "y"}, kForUpdate);
+  transaction->advance_counter(kTable, 3).value();
+  transaction->acquire_named_lock("job", 7, 0s).value();
+  transaction->end_statement().value();
+  move_account();
+
+  const auto other = manager_->begin();
+  other->begin_statement({.lock_timeout = 0s}).value();
+  EXPECT_TRUE(write(*other, "a", "").has_error(ErrorCode::kLockTimeout));
+  EXPECT_TRUE(write(*other, "x1", "").has_error(ErrorCode::kLockTimeout));
+  EXPECT_EQ(other->get_counter(kTable), 3);
+  EXPECT_EQ(other->get_named_lock_holder("job"), 7);
+
+  move_account();
+  transaction = resume(std::move(transaction));
+  EXPECT_EQ(scan(*transaction), (Contents{{"a", "1"}, {"b", "2"}}));
+  transaction->rollback_to_savepoint("point").value();
+  transaction->commit().value();
+  EXPECT_EQ(scan(*begin()), (Contents{{"a", "1"}}));
+}
+
+TEST_F(TransferTest, InterruptedStatementHasNoEffect) {
+  auto holder = begin();
+  write(*holder, "b", "holder").value();
+  holder->end_statement().value();
+  auto waiter = begin();
+  TaskGroup tasks(runtime_);
+  tasks.spawn("waiter", [&] {
+    write(*waiter, "a", "partial").value();
+    EXPECT_TRUE(write(*waiter, "b", "waiter").has_error(ErrorCode::kNotOwner));
+  });
+  wait_until_lock_wait_count(1);
+  move_account();
+  tasks.join();
+  EXPECT_TRUE(holder->commit().has_error(ErrorCode::kNotOwner));
+  resume(std::move(holder))->commit().value();
+  EXPECT_EQ(scan(*resume(std::move(waiter))), (Contents{{"b", "holder"}}));
+}
+
+TEST_F(TransferTest, FenceHoldsACommitUntilItIsLifted) {
+  const auto transaction = begin({.is_single_statement = true});
+  write(*transaction, "a", "1").value();
+  manager_->fence(kNoDeadline).value();
+  TaskGroup tasks(runtime_);
+  tasks.spawn("committer", [&] { transaction->commit().value(); });
+  runtime_.sleep_for(50ms);
+  EXPECT_EQ(engine_->get_staged_sequence(), Sequence{});
+  manager_->unfence();
+}
+
+TEST_F(TransferTest, OldSnapshotIsReconstructedFromHistory) {
+  commit_rows({{"a", "1"}, {"b", "1"}});
+  auto reader = begin();
+  read(*reader, "a");
+  reader->end_statement().value();
+  commit_rows({{"a", "2"}, {"c", "2"}});
+  commit_rows({{"a", "3"}});
+  engine_->flush(engine_->get_published_sequence(), "").value();
+  move_account();
+  commit_rows({{"b", "4"}});
+  reader = resume(std::move(reader));
+  EXPECT_EQ(read(*reader, "a"), "1");
+  EXPECT_EQ(scan(*reader), (Contents{{"a", "1"}, {"b", "1"}}));
+}
+
+TEST_F(TransferTest, SpilledTransactionDelaysTheMoveOrIsAborted) {
+  const auto transaction = begin();
+  write(*transaction, "a", std::string(limits_.write_set_memory_bytes, 'x')).value();
+  transaction->end_statement().value();
+  manager_->fence(kNoDeadline).value();
+  EXPECT_TRUE(manager_->export_transactions(false).has_error(ErrorCode::kResourceExhausted));
+  move_account(/*force=*/true);
+  EXPECT_TRUE(manager_->resume(transaction->get_id()).has_error(ErrorCode::kAborted));
+}
+
+TEST_F(TransferTest, UnresumedTransactionReleasesItsLocks) {
+  limits_.resume_timeout = 10ms;
+  const auto transaction = begin();
+  read(*transaction, "a", kForUpdate);
+  move_account();
+  commit_rows({{"a", "1"}});
+  EXPECT_TRUE(manager_->resume(transaction->get_id()).has_error(ErrorCode::kAborted));
+}
+
+TEST_F(TransferTest, TruncatedExportIsRefusedOrHoldsNoTransaction) {
+  const auto transaction = begin();
+  write(*transaction, "a", "1").value();
+  scan(*transaction, {}, kForShare);
+  transaction->end_statement().value();
+  manager_->fence(kNoDeadline).value();
+  const std::string exported = manager_->export_transactions(false).value();
+  for (std::size_t size = 0; size < exported.size(); ++size) {
+    const auto manager = create_manager();
+    std::ignore = manager->import_transactions(exported.substr(0, size));
+    EXPECT_FALSE(manager->has_open_transactions()) << size;
+  }
+}
+
+}  // namespace
+}  // namespace tenantdb::txn
