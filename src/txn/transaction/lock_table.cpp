@@ -283,8 +283,9 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
       return make_error(ErrorCode::kLockTimeout, "lock wait timed out: timeout_ms={}",
                         to_milliseconds(timeout));
     }
-    request.wakeup.wait_until(
-        guard, cancelled != nullptr ? std::min(deadline, now + kCancellationPollInterval) : deadline);
+    request.wakeup.wait_until(guard, cancelled != nullptr
+                                         ? std::min(deadline, now + kCancellationPollInterval)
+                                         : deadline);
   }
   return {};
 }
@@ -296,8 +297,9 @@ bool LockTable::would_deadlock(const LockRequest& request) const {
     if (waiter.queue != nullptr) {
       waiter.queue->append_blockers(waiter, pending);
     } else {
-      std::ranges::copy(find_gap_holders(*waiter.insert_space, waiter.insert_key, waiter.owner.group),
-                        std::back_inserter(pending));
+      std::ranges::copy(
+          find_gap_holders(*waiter.insert_space, waiter.insert_key, waiter.owner.group),
+          std::back_inserter(pending));
     }
   };
   absl::flat_hash_set<TransactionId> visited;
@@ -342,12 +344,12 @@ void LockTable::unlock_key(LockOwner& owner, Space space, std::string_view key) 
 
 void LockTable::unlock_unused_spaces(LockOwner& owner) {
   const Guard guard(mutex_);
-  const auto unused =
-      std::ranges::stable_partition(owner.spaces, [](auto& held) { return held.weight > 0; });
-  for (const HeldSpace& held : unused) {
+  const auto unused = std::stable_partition(owner.spaces.begin(), owner.spaces.end(),
+                                            [](auto& held) { return held.weight > 0; });
+  for (const HeldSpace& held : std::span(unused, owner.spaces.end())) {
     release_space(owner, *held.locks);
   }
-  owner.spaces.erase(unused.begin(), unused.end());
+  owner.spaces.erase(unused, owner.spaces.end());
 }
 
 void LockTable::unlock_all(LockOwner& owner) {
