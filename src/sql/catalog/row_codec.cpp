@@ -137,21 +137,6 @@ bool append_index_key(std::string& key, const TableDefinition& definition,
   return !has_null;
 }
 
-bool encode_index_entry(const TableDefinition& definition, const IndexDefinition& index,
-                        std::span<const Value> row, std::string_view row_key, std::string& key,
-                        std::string& value) {
-  key.clear();
-  const bool is_unique = append_index_key(key, definition, index, row) && index.is_unique();
-  if (!is_unique) key.append(row_key);
-
-  value.clear();
-  append_length_prefixed(value, row_key);
-  for (const std::uint32_t column : list_entry_columns(definition, index)) {
-    append_value(value, row[column]);
-  }
-  return is_unique;
-}
-
 std::string_view get_entry_row_key(std::string_view entry_value) {
   ByteReader reader(entry_value);
   const std::string_view row_key = reader.read_length_prefixed();
@@ -168,12 +153,17 @@ std::uint64_t get_entry_word_count(std::string_view entry_value) {
 }
 
 void visit_index_entries(const TableDefinition& definition, const IndexDefinition& index,
-                         std::span<const Value> row, std::string_view row_key,
-                         absl::FunctionRef<void(std::string_view, std::string_view)> visit) {
-  std::string key;
-  std::string value;
+                         std::span<const Value> row, std::string_view row_key, std::string& key, std::string& value,
+ absl::FunctionRef<void(std::string_view, std::string_view)> visit) {
   if (index.kind != IndexKind::kFulltext) {
-    encode_index_entry(definition, index, row, row_key, key, value);
+    // A unique key stands alone, so that locking it is enough to keep it unique.
+    key.clear();
+    if (!append_index_key(key, definition, index, row) || !index.is_unique()) key.append(row_key);
+    value.clear();
+    append_length_prefixed(value, row_key);
+    for (const std::uint32_t column : list_entry_columns(definition, index)) {
+      append_value(value, row[column]);
+    }
     visit(key, value);
     return;
   }

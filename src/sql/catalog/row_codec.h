@@ -56,19 +56,15 @@ void invert_key(std::string& key, std::size_t start);
 bool append_index_key(std::string& key, const TableDefinition& definition,
                       const IndexDefinition& index, std::span<const Value> row);
 
-// Encodes the entry of a unique or plain secondary index. `row_key` is the row's key in the row
-// space. Returns true if the key is unique by itself, and so must be checked for a duplicate.
-bool encode_index_entry(const TableDefinition& definition, const IndexDefinition& index,
-                        std::span<const Value> row, std::string_view row_key, std::string& key,
-                        std::string& value);
 // The row key in the value of any index entry.
 std::string_view get_entry_row_key(std::string_view entry_value);
 // How often the word of a FULLTEXT entry occurs in its row.
 std::uint64_t get_entry_word_count(std::string_view entry_value);
 
-// Calls `visit` with the key and value of each entry that a row has in any secondary index.
+// Calls `visit` with the key and value of each entry that a row has in a secondary index. `row_key`
+// is the row's key in the row space. `key` and `value` are scratch buffers.
 void visit_index_entries(const TableDefinition& definition, const IndexDefinition& index,
-                         std::span<const Value> row, std::string_view row_key,
-                         absl::FunctionRef<void(std::string_view, std::string_view)> visit);
+                         std::span<const Value> row, std::string_view row_key, std::string& key, std::string& value,
+ absl::FunctionRef<void(std::string_view, std::string_view)> visit);
 
 }  // namespace tenantdb::sql

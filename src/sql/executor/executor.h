@@ -14,8 +14,11 @@
 
 namespace tenantdb::sql {
 
+struct Plan;
+
 struct ExecutionResult {
   bool has_result_set = false;
+  bool has_deferred_rows = false;  // See Executor::send_deferred_rows.
   std::uint64_t affected_rows = 0;
   std::uint64_t insert_id = 0;              // For the OK packet.
   std::uint64_t generated_id = 0;           // Unless 0, the new value of LAST_INSERT_ID().
@@ -41,6 +44,10 @@ class Executor {
   // Runs SELECT, INSERT, UPDATE, DELETE or EXPLAIN without the cache.
   const ExecutionResult& execute(const ast::Statement& statement, std::span<const Value> parameters,
                                  const StatementContext& context, ResultSink& sink);
+
+  // Sends the result set of a locking read or of RETURNING. Call it once the statement has ended
+  // or committed, since until then the rows may rest on commits that are not durable.
+  void send_deferred_rows(ResultSink& sink);
 
   // Both bind without running, taking each `?` as NULL. Empty if there is no result set.
   std::vector<ResultColumn> describe(const ast::Statement& statement,
@@ -68,8 +75,15 @@ class Executor {
                             const Table& parent, const StatementContext& context);
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  struct DeferredRows;
+  struct Preparation;
+
+  const ExecutionResult& run_plan(const std::shared_ptr<const Plan>& plan, Preparation& preparation,
+                                  ResultSink& sink);
+
+  ExecutionResult result_;
+  std::unique_ptr<DeferredRows> deferred_rows_;
+  OwnedValue value_;
 };
 
 }  // namespace tenantdb::sql

@@ -1,0 +1,177 @@
+#include <algorithm>
+#include <array>
+
+#include "sql/binder/statement_binder.h"
+
+// Aggregates and window functions.
+namespace tenantdb::sql {
+namespace {
+
+using WindowKind = WindowFunction::Kind;
+
+struct WindowSignature {
+  std::string_view name;
+  WindowKind kind;
+  std::size_t min_argument_count;
+  std::size_t max_argument_count;
+};
+
+constexpr std::array<WindowSignature, 11> kWindowSignatures = {{
+    {"row_number", WindowKind::kRowNumber, 0, 0},
+    {"rank", WindowKind::kRank, 0, 0},
+    {"dense_rank", WindowKind::kDenseRank, 0, 0},
+    {"percent_rank", WindowKind::kPercentRank, 0, 0},
+    {"cume_dist", WindowKind::kCumulativeDistribution, 0, 0},
+    {"ntile", WindowKind::kTile, 1, 1},
+    {"lag", WindowKind::kLag, 1, 3},
+    {"lead", WindowKind::kLead, 1, 3},
+    {"first_value", WindowKind::kFirstValue, 1, 1},
+    {"last_value", WindowKind::kLastValue, 1, 1},
+    {"nth_value", WindowKind::kNthValue, 2, 2},
+}};
+
+constexpr std::uint8_t kRankFractionScale = 10;
+constexpr std::uint32_t kRankFractionLength = 17;
+
+[[noreturn]] void throw_invalid_aggregate() {
+  throw_error(ErrorNumber::kInvalidGroupFunctionUse, "Invalid use of group function");
+}
+
+bool allows_aggregates(const Scope& scope) {
+  return scope.block != nullptr && scope.syntax != nullptr && scope.is_after_grouping();
+}
+
+}  // namespace
+
+AggregatePtr StatementBinder::make_aggregate_call(const ast::Call& call, Scope& scope) {
+  if (call.limit.row_count != nullptr) throw_not_supported("LIMIT in an aggregate");
+  AggregateCall bound{.name = call.name,
+                      .arguments = bind_list(call.arguments, scope),
+                      .is_distinct = call.is_distinct};
+  for (const ast::OrderItem& item : call.order_by) {
+    ExpressionPtr key;
+    const auto* literal = item.expression->try_as<ast::Literal>();
+    if (literal != nullptr && literal->type == ast::LiteralType::kInteger) {
+      key = bound.arguments[parse_position(*literal, bound.arguments.size(), Clause::kOrderBy)];
+    } else {
+      key = bind(*item.expression, scope);
+    }
+    bound.order_by.push_back({std::move(key), item.is_descending});
+  }
+  if (call.separator) bound.separator = convert_client_text(*call.separator, context_, arena_);
+  return make_aggregate(factory_, std::move(bound));
+}
+
+ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scope) {
+  if (scope.is_in_aggregate) throw_invalid_aggregate();
+  AggregatePtr aggregate;
+  {
+    const ScopedValue in_aggregate(scope.is_in_aggregate, true);
+    aggregate = make_aggregate_call(call, scope);
+  }
+
+  // An aggregate belongs to the innermost query whose columns it reads.
+  std::vector<const QueryBlock*> owners;
+  for (const ExpressionPtr& argument : aggregate->arguments()) {
+    visit_slots(*argument, [&](Slot slot) { owners.push_back(slot_owners_[slot]); });
+  }
+  Scope* owner = &scope;
+  while (owner != nullptr && std::ranges::count(owners, owner->block) == 0) owner = owner->parent;
+  if (owner == nullptr || !allows_aggregates(*owner)) owner = &scope;
+  if (!allows_aggregates(*owner)) throw_invalid_aggregate();
+
+  if (owner->current_item != nullptr) owner->current_item->has_aggregate = true;
+  const Slot slot = allocate_slots(1, owner->block);
+  owner->block->is_grouped = true;
+  owner->block->aggregates.push_back({aggregate, slot});
+  return std::make_shared<SlotNode>(slot, aggregate->type());
+}
+
+ExpressionPtr StatementBinder::bind_window_call(const ast::Call& call, Scope& scope) {
+  if (!allows_aggregates(scope) || scope.clause == Clause::kHaving || scope.is_in_window) {
+    throw_error(ErrorNumber::kWindowFunctionMisplaced,
+                "Window function is allowed only in SELECT list and ORDER BY clause");
+  }
+  WindowFunction function;
+  const ScopedValue in_window(scope.is_in_window, true);
+  const Type type = bind_window_arguments(call, scope, function);
+  bind_window(*call.window, scope, function);
+  if (scope.current_item != nullptr) scope.current_item->has_window = true;
+  function.slot = allocate_slots(1, scope.block);
+  return std::make_shared<SlotNode>(scope.block->windows.emplace_back(std::move(function)).slot, type);
+}
+
+Type StatementBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
+                                            WindowFunction& function) {
+  if (is_aggregate_name(call.name)) {
+    if (call.is_distinct || call.name == "group_concat") {
+      throw_not_supported("GROUP_CONCAT or DISTINCT as a window function");
+    }
+    function.aggregate = make_aggregate_call(call, scope);
+    return function.aggregate->type();
+  }
+  const auto signature = std::ranges::find(kWindowSignatures, call.name, &WindowSignature::name);
+  if (signature == kWindowSignatures.end()) {
+    throw_not_supported(fmt::format("window function {}", call.name));
+  }
+  if (call.arguments.size() < signature->min_argument_count ||
+      call.arguments.size() > signature->max_argument_count) {
+    throw_error(ErrorNumber::kWrongParameterCount,
+                "Incorrect parameter count in the call to native function '{}'", call.name);
+  }
+  function.kind = signature->kind;
+  function.arguments = bind_list(call.arguments, scope);
+  if (function.kind == WindowKind::kPercentRank ||
+      function.kind == WindowKind::kCumulativeDistribution) {
+    Type type = make_floating_type();
+    type.scale = kRankFractionScale;
+    type.length = kRankFractionLength;
+    return type;
+  }
+  if (function.kind < WindowKind::kLag) return make_integer_type(TypeId::kBigInt);
+
+  ExpressionList& arguments = function.arguments;
+  if (arguments.size() == 3) {
+    const Type type =
+        unify_types(std::array{arguments[0]->type(), arguments[2]->type()}, call.name);
+    arguments[0] = factory_.make_conversion(arguments[0], type);
+    arguments[2] = factory_.make_conversion(arguments[2], type);
+    return type.with_nullable(true);
+  }
+  return arguments[0]->type().with_nullable(true);
+}
+
+void StatementBinder::bind_window(const ast::Window& window, Scope& scope,
+                                  WindowFunction& function) {
+  const auto depth = descend(1);
+  if (!window.base_name.empty()) {
+    const auto base = std::ranges::find_if(scope.syntax->windows, [&](const ast::NamedWindow& named) {
+      return named.window != &window && are_names_equal(named.name, window.base_name);
+    });
+    if (base == scope.syntax->windows.end()) {
+      throw_error(ErrorNumber::kUnknownWindow, "Window specification with name '{}' is not defined",
+                  window.base_name);
+    }
+    bind_window(*base->window, scope, function);
+  }
+  for (const ast::Expression* key : window.partition_by) {
+    function.partition_by.push_back(factory_.make_result(bind(*key, scope)));
+  }
+  for (const ast::OrderItem& item : window.order_by) {
+    function.order_by.push_back(
+        {factory_.make_result(bind(*item.expression, scope)), item.is_descending});
+  }
+  if (window.frame_unit == ast::Window::FrameUnit::kNone) return;
+
+  function.is_range_frame = window.frame_unit == ast::Window::FrameUnit::kRange;
+  const auto bind_bound = [&](const ast::FrameBound& bound) -> WindowFunction::Bound {
+    if (bound.distance == nullptr) return {bound.type};
+    if (function.is_range_frame) throw_not_supported("RANGE frames with a distance");
+    Scope empty_scope;
+    return {bound.type, bind(*bound.distance, empty_scope)};
+  };
+  function.frame_start = bind_bound(window.frame_start);
+  function.frame_end = bind_bound(window.frame_end);
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,265 @@
+#include "sql/binder/statement_binder.h"
+#include "sql/types/ascii.h"
+
+// Literals, parameters, variables and the types of casts.
+namespace tenantdb::sql {
+namespace {
+
+StatementHost& get_host(EvaluationContext& context) {
+  return static_cast<PlanContext&>(context).get_host();
+}
+
+class UserVariableNode final : public Expression {
+ public:
+  UserVariableNode(std::string_view name, Type type, Volatility volatility)
+      : Expression(ExpressionKind::kOther, std::move(type), {}, volatility), name_(name) {}
+
+  // An assignment can change the variable's type, but not that of this node.
+  Value evaluate(EvaluationContext& context) const override {
+    const TypedValue current = get_host(context).get_user_variable(name_);
+    return convert_value(current.value, current.type, type(), context).copy_to(*context.arena);
+  }
+
+ private:
+  std::string name_;
+};
+
+class UserVariableAssignmentNode final : public Expression {
+ public:
+  UserVariableAssignmentNode(std::string_view name, const ExpressionPtr& value)
+      : Expression(ExpressionKind::kOther, value->type(), {value}, Volatility::kPerCall),
+        name_(name) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    const Value value = arguments().front()->evaluate(context);
+    get_host(context).set_user_variable(name_, value, type());
+    return value;
+  }
+
+ private:
+  std::string name_;
+};
+
+class SystemVariableNode final : public Expression {
+ public:
+  SystemVariableNode(const ast::SystemVariable& variable, Type type)
+      : Expression(ExpressionKind::kOther, std::move(type)),
+        name_(variable.name),
+        scope_(variable.scope) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    return get_host(context).get_system_variable(name_, scope_, *context.arena).value;
+  }
+
+ private:
+  std::string name_;
+  ast::VariableScope scope_;
+};
+
+// The type that a user variable has after a value of `type` is assigned to it.
+Type make_variable_type(const Type& type, const Collation& connection_collation) {
+  if (type.is_floating()) return make_floating_type();
+  if (type.id == TypeId::kDecimal) return make_decimal_type(Decimal::kMaxPrecision, type.scale);
+  if (type.is_numeric()) return make_integer_type(TypeId::kBigInt, type.is_unsigned);
+  const Collation& collation = type.collation    ? *type.collation
+                               : type.is_temporal() ? connection_collation
+                                                    : get_bin_collation(Charset::kBinary);
+  return make_string_type(TypeId::kLongText, collation);
+}
+
+Charset get_charset(std::string_view name) {
+  const std::optional<Charset> charset = find_charset(name);
+  if (!charset) throw_error(ErrorNumber::kUnknownCharset, "Unknown character set: '{}'", name);
+  return *charset;
+}
+
+Type make_literal_string_type(std::string_view text, const Collation& collation) {
+  return get_literal_type(Value::from_string(text), collation);
+}
+
+}  // namespace
+
+ExpressionPtr StatementBinder::bind_literal(const ast::Literal& literal) {
+  if (input_.literals && !text_.is_stored && literal.literal_index != ast::kNoLiteralIndex) {
+    const std::size_t index = plan_.marker_count + literal.literal_index;
+    if (!pins_literals_) return bind_parameter(index);
+    plan_.parameters[index].is_pinned = true;
+  }
+  switch (literal.type) {
+    case ast::LiteralType::kNull:
+      return factory_.make_literal(Value());
+    case ast::LiteralType::kBoolean:
+      return factory_.make_literal(Value::from_boolean(literal.value == "1"),
+                                   make_integer_type(TypeId::kInt, false, 1).with_nullable(false));
+    case ast::LiteralType::kInteger:
+    case ast::LiteralType::kDecimal:
+    case ast::LiteralType::kFloat:
+      return factory_.make_literal(parse_numeric_literal(literal.value, arena_));
+    case ast::LiteralType::kDate:
+      return factory_.make_temporal_literal(TypeId::kDate, literal.value);
+    case ast::LiteralType::kTime:
+      return factory_.make_temporal_literal(TypeId::kTime, literal.value);
+    case ast::LiteralType::kTimestamp:
+      return factory_.make_temporal_literal(TypeId::kDatetime, literal.value);
+    default:
+      return bind_string_literal(literal);
+  }
+}
+
+ExpressionPtr StatementBinder::bind_string_literal(const ast::Literal& literal) {
+  std::string_view text = literal.value;
+  const Collation* collation = &get_bin_collation(Charset::kBinary);
+  if (!literal.character_set.empty()) {
+    collation = &get_default_collation(get_charset(literal.character_set));
+    if (get_valid_length(text, collation->charset) != text.size()) {
+      throw_error(ErrorNumber::kInvalidCharacterString, "Invalid {} character string",
+                  get_charset_name(collation->charset));
+    }
+  } else if (text_.is_stored && literal.type != ast::LiteralType::kHexNumber &&
+             literal.type != ast::LiteralType::kHexString &&
+             literal.type != ast::LiteralType::kBit) {
+    // Stored text must mean the same in every session.
+    collation = &get_default_collation(Charset::kUtf8mb4);
+  } else if (literal.type == ast::LiteralType::kString ||
+             literal.type == ast::LiteralType::kKeyword) {
+    collation = context_.typing.connection_collation;
+    text = convert_client_text(text, context_, arena_);
+  }
+  Type type = make_literal_string_type(text, *collation);
+  type.is_hex_literal = literal.character_set.empty() &&
+                        (literal.type == ast::LiteralType::kHexNumber ||
+                         literal.type == ast::LiteralType::kBit);
+  return factory_.make_literal(Value::from_string(text), std::move(type));
+}
+
+ExpressionPtr StatementBinder::bind_parameter(std::size_t index) {
+  if (index >= plan_.parameters.size()) return factory_.make_literal(Value());
+  ParameterRule& rule = plan_.parameters[index];
+  const Value value = input_.parameters[index];
+  if (pins_literals_ || !plan_.is_cacheable) {
+    rule.is_pinned = true;
+    return factory_.make_literal(value);
+  }
+  rule.is_bound = true;
+  return std::make_shared<ParameterNode>(static_cast<std::uint32_t>(index),
+                                         make_general_type(value), rule);
+}
+
+Type StatementBinder::make_general_type(Value value) const {
+  const Collation& collation = *context_.typing.connection_collation;
+  const Type exact = get_literal_type(value, collation);
+  Type type = exact;
+  if (value.is_integral()) {
+    type = make_integer_type(TypeId::kBigInt, exact.is_unsigned);
+  } else if (value.kind() == ValueKind::kDecimal) {
+    type = make_decimal_type(Decimal::kMaxPrecision, exact.scale);
+  } else if (value.kind() == ValueKind::kString) {
+    type = make_string_type(TypeId::kLongText, collation);
+  }
+  type.is_nullable = exact.is_nullable;
+  type.coercibility = exact.coercibility;
+  return type;
+}
+
+ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& variable, Scope& scope) {
+  plan_.is_cacheable = false;  // The variable's present type is part of the plan.
+  const std::string key = ascii::to_lower(variable.name);
+  const Collation& collation = *context_.typing.connection_collation;
+  if (variable.assigned_value != nullptr) {
+    const ExpressionPtr value = factory_.make_result(bind(*variable.assigned_value, scope));
+    assigned_variable_types_.try_emplace(key, make_variable_type(value->type(), collation));
+    return std::make_shared<UserVariableAssignmentNode>(variable.name, value);
+  }
+  const TypedValue current = context_.host.get_user_variable(variable.name);
+  const auto assigned = assigned_variable_types_.find(key);
+  const bool uses_assigned_type =
+      current.value.is_null() && assigned != assigned_variable_types_.end();
+  const bool may_change = input_.text.find(":=") != std::string_view::npos;
+  return std::make_shared<UserVariableNode>(
+      variable.name,
+      uses_assigned_type ? assigned->second : make_variable_type(current.type, collation),
+      may_change ? Volatility::kPerCall : Volatility::kPerStatement);
+}
+
+ExpressionPtr StatementBinder::bind_system_variable(const ast::SystemVariable& variable) {
+  return std::make_shared<SystemVariableNode>(
+      variable, context_.host.get_system_variable(variable.name, variable.scope, arena_).type);
+}
+
+Type StatementBinder::make_cast_type(const ast::DataType& type) const {
+  constexpr std::uint32_t kDefaultPrecision = 10;
+  constexpr std::uint32_t kMaxDigitCount = 255;
+  const auto get_digits = [&](std::optional<std::uint32_t> count, std::uint32_t default_count) {
+    return static_cast<int>(std::min(count.value_or(default_count), kMaxDigitCount));
+  };
+  const auto make_string = [&](const Collation& collation) {
+    return make_string_type(type.length ? TypeId::kChar : TypeId::kVarchar, collation,
+                            type.length.value_or(0));
+  };
+  const auto validate = [](Type result) {
+    validate_column_type(result, "CAST");
+    return result;
+  };
+  switch (type.name) {
+    case ast::TypeName::kInt:
+    case ast::TypeName::kBigInt:
+      return make_integer_type(TypeId::kBigInt, type.is_unsigned);
+    case ast::TypeName::kDecimal: {
+      const int precision = get_digits(type.length, 0);
+      const int scale = get_digits(type.scale, 0);
+      return validate(
+          make_decimal_type(precision == 0 && scale == 0 ? kDefaultPrecision : precision, scale));
+    }
+    case ast::TypeName::kFloat:
+      return make_floating_type(TypeId::kFloat);
+    case ast::TypeName::kDouble:
+      if (type.scale) throw_not_supported("CAST AS DOUBLE(M,D)");
+      return make_floating_type();
+    case ast::TypeName::kDate:
+      return make_temporal_type(TypeId::kDate);
+    case ast::TypeName::kTime:
+      return validate(make_temporal_type(TypeId::kTime, get_digits(type.length, 0)));
+    case ast::TypeName::kDateTime:
+      return validate(make_temporal_type(TypeId::kDatetime, get_digits(type.length, 0)));
+    case ast::TypeName::kJson:
+      return make_json_type();
+    case ast::TypeName::kBinary:
+    case ast::TypeName::kVarBinary:
+      return make_string(get_bin_collation(Charset::kBinary));
+    case ast::TypeName::kChar:
+    case ast::TypeName::kVarChar: {
+      const Collation& connection = *context_.typing.connection_collation;
+      const Collation& collation = type.character_set.empty()
+                                       ? connection
+                                       : get_default_collation(get_charset(type.character_set));
+      if (!type.collation.empty()) return make_string(get_collation(type.collation));
+      return make_string(type.has_binary_collation ? get_bin_collation(collation.charset)
+                                                   : collation);
+    }
+    default:
+      throw_not_supported("CAST to this type");
+  }
+}
+
+const Collation& StatementBinder::get_collation(std::string_view name) {
+  const Collation* collation = find_collation(name);
+  if (collation == nullptr) {
+    throw_error(ErrorNumber::kUnknownCollation, "Unknown collation: '{}'", name);
+  }
+  return *collation;
+}
+
+std::string StatementBinder::convert_to_utf8(std::string_view client_text) {
+  const Charset charset = text_.is_stored ? Charset::kUtf8mb4 : context_.client_charset;
+  return std::string(convert_charset(client_text, charset, Charset::kUtf8mb3, arena_).text);
+}
+
+std::string_view convert_client_text(std::string_view text, const StatementContext& context,
+                                     Arena& arena) {
+  const Charset from = context.client_charset;
+  const Charset to = context.typing.connection_collation->charset;
+  if (from == to || from == Charset::kBinary) return text;
+  return convert_charset(text, from, to, arena).text;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,260 @@
+#include <algorithm>
+#include <array>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/parser/parser.h"
+
+// Views, common table expressions and subqueries in FROM.
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::array<std::string_view, 8> kVolatileFunctions = {
+    "rand",     "uuid",         "uuid_short", "sleep",
+    "get_lock", "release_lock", "sysdate",    "last_insert_id"};
+
+// A merged item is evaluated at each of its uses, after the enclosing query's joins.
+bool prevents_merging(const ast::Expression& expression) {
+  if (const auto* call = expression.try_as<ast::Call>()) {
+    return call->window != nullptr || is_aggregate_call(expression) ||
+           std::ranges::count(kVolatileFunctions, call->name) != 0;
+  }
+  return expression.kind == ast::ExpressionKind::kSubquery ||
+         expression.kind == ast::ExpressionKind::kUserVariable;
+}
+
+bool can_merge(const ast::Select& select, bool is_nullable) {
+  if (select.from == nullptr || select.is_distinct || !select.group_by.empty() || select.having ||
+      !select.order_by.empty() || select.limit.row_count || !select.common_tables.empty() ||
+      select.lock.mode != ast::RowLock::kNone) {
+    return false;
+  }
+  return std::ranges::all_of(select.items, [&](const ast::SelectItem& item) {
+    // An outer join sets columns to NULL, which would not make every expression NULL.
+    const ast::ExpressionKind kind = item.expression->kind;
+    return kind == ast::ExpressionKind::kColumn || kind == ast::ExpressionKind::kStar ||
+           (!is_nullable && !contains_node(*item.expression, prevents_merging));
+  });
+}
+
+ResultColumn describe_derived_column(const ResultColumn& inner, std::string_view alias) {
+  ResultColumn column = inner;
+  column.table = alias;
+  column.original_table = alias;
+  column.original_name = inner.name;
+  return column;
+}
+
+bool is_view_error(ErrorNumber number) {
+  return number == ErrorNumber::kNoSuchTable || number == ErrorNumber::kUnknownColumn;
+}
+
+}  // namespace
+
+void StatementBinder::name_derived_columns(NamedTable& table, ast::List<std::string_view> names) {
+  if (!names.empty() && names.size() != table.columns.size()) {
+    throw_error(ErrorNumber::kWrongCommonTableColumnCount,
+                "WITH column list and SELECT field list have different column counts");
+  }
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    ResultColumn& column = table.columns[index].description;
+    if (!names.empty()) column.original_name = column.name = names[index];
+    for (std::size_t earlier = 0; earlier < index; ++earlier) {
+      if (are_names_equal(table.columns[earlier].description.name, column.name)) {
+        throw_error(ErrorNumber::kDuplicateColumnName, "Duplicate column name '{}'", column.name);
+      }
+    }
+  }
+}
+
+NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const JoinContext& join) {
+  const TableReference reference = plan_.tables[reference_index];
+  const TableDefinition& definition = *reference.definition;
+  const std::string_view database = input_.tables.resolve_database(reference.database);
+  const Table* view = input_.tables.find_table(database, reference.name);
+  if (std::ranges::count(open_views_, view) != 0) {
+    throw_error(ErrorNumber::kViewRecursion, "`{}`.`{}` contains view recursion", database,
+                reference.name);
+  }
+  const std::string& default_database = definition.view.default_database;
+  const ScopedValue text(
+      text_, {.is_stored = true,
+              .database = default_database.empty() ? reference.database : default_database,
+              .has_definer_rights = text_.has_definer_rights || !definition.view.has_invoker_rights});
+  const auto throw_invalid_view = [&] {
+    throw_error(ErrorNumber::kViewInvalid,
+                "View '{}.{}' references invalid table(s) or column(s) or function(s) or "
+                "definer/invoker of view lack rights to use them",
+                database, reference.name);
+  };
+
+  open_views_.push_back(view);
+  NamedTable* table = nullptr;
+  try {
+    table = &bind_derived_table(parse_query(definition.view.query_text, arena_), reference.alias,
+                                nullptr, join);
+  } catch (const SqlError& error) {
+    if (!is_view_error(error.number())) throw;
+  }
+  open_views_.pop_back();
+  if (table == nullptr || table->columns.size() != definition.columns.size()) throw_invalid_view();
+
+  table->database = reference.database;
+  for (std::size_t index = 0; index < table->columns.size(); ++index) {
+    ResultColumn& column = table->columns[index].description;
+    column.original_name = column.name = definition.columns[index].name;
+    column.original_table = reference.name;
+    column.database = reference.database;
+    column.is_in_default_database = reference.database.empty();
+  }
+  return *table;
+}
+
+NamedTable* StatementBinder::bind_common_table(const ast::NamedTable& syntax,
+                                               const JoinContext& join) {
+  if (!syntax.name.database.empty()) return nullptr;
+  const std::string_view alias = syntax.alias.empty() ? syntax.name.name : syntax.alias;
+  for (const CommonTables* clause = text_.common_tables; clause; clause = clause->parent) {
+    const auto visible = clause->owner->common_tables.first(clause->visible_count);
+    const auto found = std::ranges::find_if(visible, [&](const ast::CommonTable& candidate) {
+      return are_names_equal(candidate.name, syntax.name.name);
+    });
+    if (found == visible.end()) continue;
+
+    NamedTable* table = nullptr;
+    if (clause->recursion != nullptr && found + 1 == visible.end()) {
+      table = &bind_recursive_reference(*clause->recursion, alias, join);
+    } else {
+      table = &bind_common_table_query(*clause, static_cast<std::size_t>(found - visible.begin()),
+                                       alias, join);
+    }
+    table->is_updatable = false;
+    name_derived_columns(*table, found->column_names);
+    return table;
+  }
+  return nullptr;
+}
+
+NamedTable& StatementBinder::bind_recursive_reference(Recursion& recursion, std::string_view alias,
+                                                      const JoinContext& join) {
+  if (recursion.columns == nullptr) {
+    throw_error(ErrorNumber::kRecursionWithoutAnchor,
+                "Recursive WITH table '{}' must be an anchor query, UNION, and one recursive query",
+                alias);
+  }
+  recursion.is_referenced = true;
+  return add_materialized_table({.kind = Source::Kind::kWorkingTable,
+                                 .alias = std::string(alias),
+                                 .working_table = recursion.working_table,
+                                 .outer_slots = {recursion.marker_slot}},
+                                *recursion.columns, join);
+}
+
+NamedTable& StatementBinder::bind_common_table_query(const CommonTables& clause, std::size_t index,
+                                                     std::string_view alias,
+                                                     const JoinContext& join) {
+  const ast::Query& query = *clause.owner->common_tables[index].query;
+  Recursion recursion;
+  CommonTables visible{clause.parent, clause.owner, index, clause.outer_scope};
+  if (clause.owner->is_recursive) {
+    ++visible.visible_count;
+    visible.recursion = &recursion;
+  }
+  const ScopedValue common_tables(text_.common_tables, &visible);
+  const auto* operation = query.try_as<ast::SetOperation>();
+  if (!clause.owner->is_recursive || operation == nullptr || has_clauses(query) ||
+      operation->type != ast::SetOperation::Type::kUnion) {
+    return bind_derived_table(query, alias, clause.outer_scope, join);
+  }
+  const QueryPtr bound = bind_recursive_query(*operation, recursion, clause.outer_scope);
+  return add_derived_source(bound, alias, join);
+}
+
+QueryPtr StatementBinder::bind_recursive_query(const ast::SetOperation& syntax, Recursion& recursion,
+                                               Scope* outer) {
+  const ScopedValue pins_literals(pins_literals_, true);
+  auto query = std::make_shared<RecursiveQuery>();
+  query->anchor = bind_query(*syntax.left, outer, "DERIVED");
+  query->columns = query->anchor->columns;
+  for (ResultColumn& column : query->columns) column.type.is_nullable = true;
+  recursion.columns = &query->columns;
+  recursion.working_table = query->working_table = allocate_state();
+  recursion.marker_slot = allocate_slots(1, nullptr);
+  query->step = bind_query(*syntax.right, outer, "RECURSIVE UNION");
+
+  QueryPtr plain_union = make_set_operation(syntax, query->anchor, query->step);
+  if (!recursion.is_referenced) {
+    unify_set_operation(*plain_union);
+    return plain_union;
+  }
+  convert_columns(*query->step, query->columns);
+  query->is_distinct = syntax.is_distinct;
+  query->is_volatile = plain_union->is_volatile;
+  query->outer_slots = plain_union->outer_slots;
+  std::erase(query->outer_slots, recursion.marker_slot);
+  return query;
+}
+
+NamedTable& StatementBinder::bind_derived_table(const ast::Query& query, std::string_view alias,
+                                                Scope* outer, const JoinContext& join) {
+  const auto* select = query.try_as<ast::Select>();
+  if (select != nullptr && can_merge(*select, join.is_nullable)) {
+    return merge_derived_table(*select, alias, outer, join);
+  }
+  const ScopedValue lock(default_lock_, join.lock);
+  return add_derived_source(bind_query(query, outer, "DERIVED"), alias, join);
+}
+
+// Joins the derived table's own sources into the enclosing block, so that outer conditions reach
+// their indexes.
+NamedTable& StatementBinder::merge_derived_table(const ast::Select& select, std::string_view alias,
+                                                 Scope* outer, const JoinContext& join) {
+  const auto depth = descend(kQueryDepthWeight);
+  QueryBlock& block = *join.scope.block;
+  block.join.is_straight |= select.is_straight_join;
+  const std::size_t first_source = block.join.sources.size();
+  Scope scope{.parent = outer, .block = &block};
+  const Relation relation =
+      bind_from(*select.from, {scope, join.nest, join.is_nullable, join.lock, join.wait, join.access});
+  scope.relation = &relation;
+  list_items(select.items, scope);
+  bind_items(scope);
+  bind_where(select.where, scope, join.nest);
+
+  NamedTable& table = named_tables_.emplace_back(NamedTable{.alias = std::string(alias)});
+  table.sources = make_source_set(block.join.sources.size()) - make_source_set(first_source);
+  table.is_updatable = std::ranges::all_of(relation.tables, &NamedTable::is_updatable);
+  for (const SelectItem& item : scope.items) {
+    table.columns.push_back({describe_derived_column(item.output.description, alias),
+                             item.output.expression, item.output.origin});
+  }
+  return table;
+}
+
+NamedTable& StatementBinder::add_derived_source(const QueryPtr& query, std::string_view alias,
+                                                const JoinContext& join) {
+  return add_materialized_table({.kind = Source::Kind::kDerived,
+                                 .alias = std::string(alias),
+                                 .query = query,
+                                 .outer_slots = query->outer_slots},
+                                query->columns, join);
+}
+
+NamedTable& StatementBinder::add_materialized_table(Source source,
+                                                    const std::vector<ResultColumn>& columns,
+                                                    const JoinContext& join) {
+  NamedTable& table = named_tables_.emplace_back(NamedTable{.alias = source.alias});
+  source.column_count = static_cast<std::uint32_t>(columns.size());
+  Slot slot = add_source(std::move(source), join).first_slot;
+  table.sources = make_source_set(join.scope.block->join.sources.size() - 1);
+  for (const ResultColumn& inner : columns) {
+    ResultColumn column = describe_derived_column({.name = inner.name, .type = inner.type}, table.alias);
+    column.type.is_nullable |= join.is_nullable;
+    column.type.is_hex_literal = false;
+    if (column.type.has_collation()) column.type.coercibility = Coercibility::kImplicit;
+    auto node = std::make_shared<SlotNode>(slot++, column.type);
+    table.columns.push_back({std::move(column), std::move(node)});
+  }
+  return table;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,269 @@
+#include <algorithm>
+#include <array>
+
+#include "sql/binder/statement_binder.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// The operators that the parser and the expression factory name differently.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 3> kRenamedOperators = {
+    {{"negate", "-"}, {"istrue", "is true"}, {"isfalse", "is false"}}};
+
+bool is_comparison(std::string_view name) {
+  return name == "=" || name == "<=>" || name == "<>" || name == "<" || name == "<=" ||
+         name == ">" || name == ">=";
+}
+
+bool is_row(const ast::Expression* expression) {
+  return expression->kind == ast::ExpressionKind::kRow;
+}
+
+const ast::Query* find_scalar_query(const ast::Expression& expression) {
+  const auto* subquery = expression.try_as<ast::Subquery>();
+  return subquery != nullptr && subquery->type == ast::Subquery::Type::kScalar ? subquery->query
+                                                                               : nullptr;
+}
+
+std::string_view mirror_comparison(std::string_view name) {
+  return name == "<" ? ">" : name == "<=" ? ">=" : name == ">" ? "<" : name == ">=" ? "<=" : name;
+}
+
+IntervalUnit get_interval_unit(const ast::Expression& argument) {
+  const auto* keyword = argument.try_as<ast::Literal>();
+  const auto unit = keyword != nullptr && keyword->type == ast::LiteralType::kKeyword
+                        ? parse_interval_unit(keyword->value)
+                        : std::nullopt;
+  if (!unit) throw_error(ErrorNumber::kSyntaxError, "Expected an interval unit");
+  return *unit;
+}
+
+[[noreturn]] void throw_operand_count_error(std::size_t expected_count) {
+  throw_error(ErrorNumber::kOperandColumnCount, "Operand should contain {} column(s)",
+              expected_count);
+}
+
+}  // namespace
+
+ExpressionPtr StatementBinder::bind(const ast::Expression& expression, Scope& scope) {
+  const auto depth = descend(1);
+  if (scope.is_after_grouping()) {
+    for (const GroupKey& key : scope.group_keys) {
+      if (key.rollup_value && key.column == nullptr && is_same_syntax(*key.syntax, expression)) {
+        return key.rollup_value;
+      }
+    }
+  }
+  switch (expression.kind) {
+    case ast::ExpressionKind::kLiteral:
+      return bind_literal(expression.as<ast::Literal>());
+    case ast::ExpressionKind::kParameter:
+      return bind_parameter(expression.as<ast::Parameter>().index);
+    case ast::ExpressionKind::kColumn:
+      return bind_column(expression.as<ast::Column>(), scope);
+    case ast::ExpressionKind::kDefault:
+      return bind_default(expression.as<ast::Default>(), scope);
+    case ast::ExpressionKind::kUserVariable:
+      return bind_user_variable(expression.as<ast::UserVariable>(), scope);
+    case ast::ExpressionKind::kSystemVariable:
+      return bind_system_variable(expression.as<ast::SystemVariable>());
+    case ast::ExpressionKind::kCall:
+      return bind_call(expression.as<ast::Call>(), scope);
+    case ast::ExpressionKind::kCast: {
+      const auto& cast = expression.as<ast::Cast>();
+      return factory_.make_cast(bind(*cast.operand, scope), make_cast_type(cast.type));
+    }
+    case ast::ExpressionKind::kCollate: {
+      const auto& collate = expression.as<ast::Collate>();
+      return factory_.make_collate(bind(*collate.operand, scope), get_collation(collate.collation));
+    }
+    case ast::ExpressionKind::kSubquery:
+      return bind_subquery(expression.as<ast::Subquery>(), scope, false);
+    case ast::ExpressionKind::kMatch:
+      return bind_match(expression.as<ast::Match>(), scope);
+    case ast::ExpressionKind::kRow:
+    case ast::ExpressionKind::kStar:
+      break;
+  }
+  throw_operand_count_error(1);
+}
+
+ExpressionPtr StatementBinder::bind_condition(const ast::Expression& expression, Scope& scope) {
+  if (const auto* subquery = expression.try_as<ast::Subquery>()) {
+    return bind_subquery(*subquery, scope, true);
+  }
+  const auto* call = expression.try_as<ast::Call>();
+  if (call == nullptr || (call->name != "and" && call->name != "or")) return bind(expression, scope);
+  const auto depth = descend(1);
+  ExpressionList operands;
+  for (const ast::Expression* operand : call->arguments) {
+    operands.push_back(bind_condition(*operand, scope));
+  }
+  return factory_.make_call(call->name, std::move(operands));
+}
+
+ExpressionPtr StatementBinder::bind_clause(const ast::Expression& expression, Scope& scope,
+                                           Clause clause) {
+  const ScopedValue scoped_clause(scope.clause, clause);
+  return bind_condition(expression, scope);
+}
+
+ExpressionList StatementBinder::bind_list(ast::ExpressionList expressions, Scope& scope) {
+  ExpressionList bound;
+  bound.reserve(expressions.size());
+  for (const ast::Expression* expression : expressions) bound.push_back(bind(*expression, scope));
+  return bound;
+}
+
+ExpressionList StatementBinder::bind_row(const ast::Expression& expression, Scope& scope) {
+  const auto* row = expression.try_as<ast::Row>();
+  if (row == nullptr) return {bind(expression, scope)};
+  if (std::ranges::any_of(row->elements, is_row)) throw_not_supported("nested row constructors");
+  return bind_list(row->elements, scope);
+}
+
+ExpressionPtr StatementBinder::bind_call(const ast::Call& call, Scope& scope) {
+  if (call.window != nullptr) return bind_window_call(call, scope);
+  if (is_aggregate_name(call.name)) return bind_aggregate(call, scope);
+  if (ExpressionPtr special = bind_special_call(call, scope)) return special;
+  const auto renamed = std::ranges::find(kRenamedOperators, call.name,
+                                         &std::pair<std::string_view, std::string_view>::first);
+  return factory_.make_call(renamed == kRenamedOperators.end() ? call.name : renamed->second,
+                            bind_list(call.arguments, scope));
+}
+
+// Returns null for a call that needs nothing more than its bound arguments.
+ExpressionPtr StatementBinder::bind_special_call(const ast::Call& call, Scope& scope) {
+  const std::string_view name = call.name;
+  const ast::ExpressionList arguments = call.arguments;
+  const auto bind_argument = [&](std::size_t index) { return bind(*arguments[index], scope); };
+  if (name == "case" || name == "case_value") return bind_case(call, scope);
+  if ((name == "in" || is_comparison(name)) && std::ranges::any_of(arguments, is_row)) {
+    return bind_row_comparison(call, scope);
+  }
+  if (arguments.size() == 1) {
+    if (name == "values") return bind_inserted_value(*arguments[0]);
+    if (name == "isnull") return bind_null_test(*arguments[0], scope, false);
+    const auto* operand = arguments[0]->try_as<ast::Call>();
+    if (name == "not" && operand != nullptr && operand->name == "isnull" &&
+        operand->arguments.size() == 1) {
+      return bind_null_test(*operand->arguments[0], scope, true);
+    }
+  } else if (arguments.size() == 2 && name == "extract") {
+    return factory_.make_extract(get_interval_unit(*arguments[0]), bind_argument(1));
+  } else if (arguments.size() == 3) {
+    if (name == "date_add" || name == "date_sub") {
+      ExpressionPtr date = bind_argument(0);
+      return factory_.make_date_add(std::move(date), bind_argument(1),
+                                    get_interval_unit(*arguments[2]), name == "date_sub");
+    }
+    if (name == "timestampadd") {
+      ExpressionPtr amount = bind_argument(1);
+      return factory_.make_date_add(bind_argument(2), std::move(amount),
+                                    get_interval_unit(*arguments[0]), false);
+    }
+    if (name == "timestampdiff") {
+      ExpressionPtr start = bind_argument(1);
+      return factory_.make_timestamp_diff(get_interval_unit(*arguments[0]), std::move(start),
+                                          bind_argument(2));
+    }
+  }
+  return nullptr;
+}
+
+ExpressionPtr StatementBinder::bind_case(const ast::Call& call, Scope& scope) {
+  ExpressionList branches = bind_list(call.arguments, scope);
+  ExpressionPtr operand;
+  ExpressionPtr otherwise;
+  if (call.name == "case_value" && !branches.empty()) {
+    operand = branches.front();
+    branches.erase(branches.begin());
+  }
+  if (branches.size() % 2 == 1) {
+    otherwise = branches.back();
+    branches.pop_back();
+  }
+  if (branches.empty()) throw_error(ErrorNumber::kSyntaxError, "CASE needs a WHEN clause");
+  return factory_.make_case(std::move(operand), std::move(branches), std::move(otherwise));
+}
+
+ExpressionPtr StatementBinder::bind_null_test(const ast::Expression& operand, Scope& scope,
+                                              bool is_negated) {
+  const ExpressionPtr value = bind(operand, scope);
+  ExpressionPtr test = factory_.make_call(is_negated ? "is not null" : "is null", {value});
+  const auto* name = operand.try_as<ast::Column>();
+  const TypeId type = value->type().id;
+  if (is_negated || name == nullptr || (type != TypeId::kDate && type != TypeId::kDatetime) ||
+      (scope.clause != Clause::kWhere && scope.clause != Clause::kOn) || !scope.relation) {
+    return test;
+  }
+  // In a search condition, IS NULL also finds the zero date in a NOT NULL column.
+  const NamedColumn* column = find_column(*name, *scope.relation, scope.clause);
+  if (column == nullptr || !column->origin ||
+      plan_.tables[column->origin->table].definition->columns[column->origin->column].type.is_nullable) {
+    return test;
+  }
+  const ExpressionPtr zero = factory_.make_literal(Value::from_datetime(0), value->type());
+  return factory_.make_call("or", {std::move(test), factory_.make_call("=", {value, zero})});
+}
+
+ExpressionPtr StatementBinder::bind_row_comparison(const ast::Call& call, Scope& scope) {
+  const ast::ExpressionList arguments = call.arguments;
+  const std::string_view comparison = call.name == "in" ? "=" : call.name;
+  if (arguments.size() == 2) {
+    if (const ast::Query* query = find_scalar_query(*arguments[1])) {
+      return bind_subquery_comparison(Subquery::Kind::kRow, comparison, *arguments[0], *query, scope,
+                                      false);
+    }
+    if (const ast::Query* query = find_scalar_query(*arguments[0])) {
+      return bind_subquery_comparison(Subquery::Kind::kRow, mirror_comparison(comparison),
+                                      *arguments[1], *query, scope, false);
+    }
+  }
+  ExpressionList alternatives;
+  for (const ast::Expression* argument : arguments.subspan(1)) {
+    const ExpressionList left = bind_row(*arguments[0], scope);
+    const ExpressionList right = bind_row(*argument, scope);
+    if (left.size() != right.size()) throw_operand_count_error(left.size());
+    alternatives.push_back(factory_.make_row_comparison(comparison, left, right));
+  }
+  return alternatives.size() == 1 ? alternatives.front()
+                                  : factory_.make_call("or", std::move(alternatives));
+}
+
+ExpressionPtr StatementBinder::bind_match(const ast::Match& match, Scope& scope) {
+  const Relation empty_relation;
+  std::vector<ColumnOrigin> origins;
+  for (const ast::Column* name : match.columns) {
+    const NamedColumn& column =
+        get_column(*name, scope.relation ? *scope.relation : empty_relation, scope.clause);
+    if (!column.origin || scope.block == nullptr ||
+        (!origins.empty() && column.origin->table != origins.front().table)) {
+      throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to MATCH");
+    }
+    origins.push_back(*column.origin);
+  }
+  const TableDefinition& definition = *plan_.tables[origins.front().table].definition;
+  const auto index = std::ranges::find_if(definition.indexes, [&](const IndexDefinition& candidate) {
+    return candidate.kind == IndexKind::kFulltext &&
+           std::ranges::is_permutation(candidate.parts, origins, {}, &KeyPart::column_index,
+                                       &ColumnOrigin::column);
+  });
+  if (index == definition.indexes.end()) {
+    throw_error(ErrorNumber::kNoFulltextIndex, "Can't find FULLTEXT index matching the column list");
+  }
+  const ExpressionPtr pattern = bind(*match.pattern, scope);
+  if (!list_slots(*pattern).empty()) {
+    throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to AGAINST");
+  }
+  const Collation& collation = *definition.columns[origins.front().column].type.collation;
+  return std::make_shared<MatchNode>(FulltextSearch{
+      .state = allocate_state(),
+      .table = origins.front().table,
+      .index = static_cast<std::uint32_t>(index - definition.indexes.begin()),
+      .row_key_slot = origins.front().first_slot + static_cast<Slot>(definition.columns.size()),
+      .pattern = factory_.make_cast(pattern, make_string_type(TypeId::kVarchar, collation)),
+      .is_boolean_mode = match.is_boolean_mode});
+}
+
+}  // namespace tenantdb::sql

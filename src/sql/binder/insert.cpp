@@ -1,0 +1,172 @@
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+
+namespace tenantdb::sql {
+namespace {
+
+[[noreturn]] void throw_column_count_mismatch(std::size_t row_number) {
+  throw_error(ErrorNumber::kColumnCountMismatch, "Column count doesn't match value count at row {}",
+              row_number);
+}
+
+}  // namespace
+
+InsertPlan StatementBinder::bind_insert(const ast::InsertStatement& statement) {
+  plan_.is_ignore = statement.is_ignore;
+  InsertPlan insert{.is_replace = statement.is_replace};
+  const Relation relation = make_relation(bind_insert_table(statement, insert));
+  bind_insert_columns(statement, relation, insert);
+  if (statement.query != nullptr) {
+    bind_insert_query(statement, relation, insert);
+  } else {
+    bind_insert_rows(statement, relation, insert);
+    bind_on_duplicate_key(statement, relation, relation, insert);
+  }
+  insert.returning = bind_returning(statement.returning, relation);
+  return insert;
+}
+
+const NamedTable& StatementBinder::bind_insert_table(const ast::InsertStatement& statement,
+                                                     InsertPlan& insert) {
+  const auto access = static_cast<std::uint8_t>(
+      kAccessInsert | (statement.is_replace ? kAccessDelete : 0) |
+      (statement.on_duplicate_key.empty() ? 0 : kAccessUpdate) |
+      (statement.returning.empty() ? 0 : kAccessSelect));
+  // A view is bound as in FROM, into a block that never runs, to map its columns to a base table.
+  QueryBlock block;
+  Scope scope{.block = &block};
+  ast::NamedTable name;
+  name.name = statement.table;
+  const NamedTable& table = bind_named_table(
+      name, {.scope = scope, .nest = block.join.nest, .lock = default_lock_, .access = access});
+  if (!table.is_updatable || block.join.sources.size() != 1 ||
+      !std::ranges::all_of(table.columns,
+                           [](const NamedColumn& column) { return column.origin.has_value(); })) {
+    throw_error(ErrorNumber::kNotInsertable,
+                "The target table {} of the INSERT is not insertable-into", table.alias);
+  }
+  const Source& source = block.join.sources.front();
+  std::replace(slot_owners_.begin(), slot_owners_.end(), static_cast<const QueryBlock*>(&block),
+               static_cast<const QueryBlock*>(nullptr));
+  claim_target(table, source.table, access);
+  insert.target = bind_write_target(source.table, source.first_slot);
+  return table;
+}
+
+void StatementBinder::bind_insert_columns(const ast::InsertStatement& statement,
+                                          const Relation& relation, InsertPlan& insert) {
+  const TableDefinition& definition = *plan_.tables[insert.target.table].definition;
+  std::vector<bool> is_listed(definition.columns.size());
+  const auto add = [&](const NamedColumn& column) {
+    if (is_listed[column.origin->column]) {
+      throw_error(ErrorNumber::kColumnSpecifiedTwice, "Column '{}' specified twice",
+                  column.description.name);
+    }
+    is_listed[column.origin->column] = true;
+    insert.columns.push_back(column.origin->column);
+  };
+  for (const ast::Column* name : statement.columns) add(get_column(*name, relation, Clause::kInsert));
+  if (statement.columns.empty() && (statement.query != nullptr || !statement.rows.front().empty())) {
+    for (const NamedColumn* column : relation.columns) add(*column);
+  }
+  for (std::uint32_t column = 0; column < is_listed.size(); ++column) {
+    if (!is_listed[column] && !definition.columns[column].is_generated()) {
+      insert.omitted_columns.push_back(column);
+    }
+  }
+}
+
+void StatementBinder::bind_insert_rows(const ast::InsertStatement& statement,
+                                       const Relation& relation, InsertPlan& insert) {
+  insert.integer_constant_type = make_general_type(Value::from_integer(0));
+  insert.string_constant_type = make_general_type(Value::from_string(""));
+  Scope scope{.relation = &relation, .clause = Clause::kInsert};
+  insert.cells.reserve(statement.rows.size() * statement.rows.front().size());
+  for (const ast::ExpressionList row : statement.rows) {
+    ++insert.row_count;
+    if (row.size() != insert.columns.size()) throw_column_count_mismatch(insert.row_count);
+    for (const ast::Expression* value : row) {
+      insert.cells.push_back(bind_insert_cell(*value, scope));
+    }
+  }
+}
+
+InsertPlan::Cell StatementBinder::bind_insert_cell(const ast::Expression& value, Scope& scope) {
+  if (const auto* literal = value.try_as<ast::Literal>()) {
+    if (literal->type == ast::LiteralType::kNull) return {};
+    if (!input_.literals && literal->type == ast::LiteralType::kString &&
+        literal->character_set.empty() &&
+        context_.client_charset == context_.typing.connection_collation->charset) {
+      return {.constant = Value::from_string(literal->value)};
+    }
+    if (!input_.literals && literal->type == ast::LiteralType::kInteger) {
+      const Value number = parse_numeric_literal(literal->value, arena_);
+      if (number.kind() == ValueKind::kInteger) return {.constant = number};
+    }
+  }
+  ExpressionPtr expression = bind_assigned_value(value, scope);
+  const bool is_default = !expression;
+  return {.expression = std::move(expression), .is_default = is_default};
+}
+
+void StatementBinder::bind_insert_query(const ast::InsertStatement& statement,
+                                        const Relation& relation, InsertPlan& insert) {
+  bool has_bound_update = false;
+  // ON DUPLICATE KEY UPDATE may read the columns of a plain SELECT, which then yields them too.
+  const auto bind_update = [&](Scope& scope) {
+    QueryBlock& block = *scope.block;
+    if (block.is_grouped) return;
+    Relation visible = relation;
+    visible.append(*scope.relation);
+    bind_on_duplicate_key(statement, relation, visible, insert);
+    has_bound_update = true;
+    for (const ColumnAssignment& assignment : insert.on_duplicate_key) {
+      if (!assignment.value) continue;
+      visit_slots(*assignment.value, [&](Slot slot) {
+        if (slot_owners_[slot] == &block) insert.carried_slots.push_back(slot);
+      });
+    }
+    sort_and_deduplicate(insert.carried_slots);
+    for (const Slot slot : insert.carried_slots) {
+      block.outputs.push_back(std::make_shared<SlotNode>(slot, Type()));
+    }
+  };
+  insert.query = bind_query(*statement.query, nullptr, "PRIMARY", bind_update);
+  if (insert.query->columns.size() != insert.columns.size()) throw_column_count_mismatch(1);
+  if (!has_bound_update) bind_on_duplicate_key(statement, relation, relation, insert);
+
+  // One cursor does not see later writes, so a plain copy within a table needs no buffer.
+  const bool is_plain_copy = plan_.tables.size() == 2 && plan_.blocks.size() == 1 &&
+                             !insert.is_replace && insert.on_duplicate_key.empty() &&
+                             plan_.blocks.front()->join.nest.conditions.empty();
+  insert.buffers_query = is_read_elsewhere(insert.target.table) && !is_plain_copy;
+}
+
+void StatementBinder::bind_on_duplicate_key(const ast::InsertStatement& statement,
+                                            const Relation& target, const Relation& visible,
+                                            InsertPlan& insert) {
+  if (statement.on_duplicate_key.empty()) return;
+  insert.first_inserted_slot =
+      allocate_slots(plan_.tables[insert.target.table].definition->columns.size(), nullptr);
+  const ScopedValue current_insert(insert_, &insert);
+  const ScopedValue current_relation(insert_relation_, &target);
+  Scope scope{.relation = &visible};
+  for (const ast::Assignment& assignment : statement.on_duplicate_key) {
+    const NamedColumn& column = get_column(*assignment.column, target, Clause::kAssignment);
+    insert.on_duplicate_key.push_back(
+        {column.origin->column, bind_assigned_value(*assignment.value, scope)});
+  }
+}
+
+// VALUES(column), which is NULL outside ON DUPLICATE KEY UPDATE.
+ExpressionPtr StatementBinder::bind_inserted_value(const ast::Expression& argument) {
+  const auto* name = argument.try_as<ast::Column>();
+  if (name == nullptr) throw_error(ErrorNumber::kSyntaxError, "VALUES() needs a column name");
+  if (insert_ == nullptr) return factory_.make_literal(Value());
+  const NamedColumn& column = get_column(*name, *insert_relation_, Clause::kAssignment);
+  return std::make_shared<SlotNode>(insert_->first_inserted_slot + column.origin->column,
+                                    column.description.type);
+}
+
+}  // namespace tenantdb::sql

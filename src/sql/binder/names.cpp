@@ -1,0 +1,175 @@
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+
+// Resolves column names as MySQL does, which differs by clause.
+namespace tenantdb::sql {
+namespace {
+
+[[noreturn]] void throw_ambiguous_column(const ast::Column& column, Clause clause) {
+  throw_error(ErrorNumber::kAmbiguousColumn, "Column '{}' in {} is ambiguous",
+              format_column_name(column), get_clause_name(clause));
+}
+
+[[noreturn]] void throw_unknown_column(const ast::Column& column, Clause clause) {
+  throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in '{}'", format_column_name(column),
+              get_clause_name(clause));
+}
+
+std::size_t count_tree_nodes(const Expression& expression) {
+  std::size_t count = 1;
+  for (const ExpressionPtr& argument : expression.arguments()) count += count_tree_nodes(*argument);
+  return count;
+}
+
+bool is_column_named(const NamedColumn& column, const ast::Column& name) {
+  return are_names_equal(column.description.name, name.name) &&
+         (name.table.name.empty() || name.table.name == column.description.table);
+}
+
+}  // namespace
+
+bool StatementBinder::is_table_named(const NamedTable& table, const ast::TableName& name) {
+  if (table.alias != name.name) return false;
+  if (name.database.empty() || !table.database || *table.database == name.database) return true;
+  if (!table.database->empty()) return false;
+  plan_.is_cacheable = false;  // The answer depends on the session's database.
+  return context_.database == name.database;
+}
+
+const NamedColumn* StatementBinder::find_column(const ast::Column& column, const Relation& relation,
+                                                Clause clause) {
+  const NamedColumn* found = nullptr;
+  const auto consider = [&](const NamedColumn& candidate) {
+    if (!are_names_equal(candidate.description.name, column.name)) return;
+    if (found != nullptr) throw_ambiguous_column(column, clause);
+    found = &candidate;
+  };
+  if (column.table.name.empty()) {
+    for (const NamedColumn* candidate : relation.columns) consider(*candidate);
+    return found;
+  }
+  for (const NamedTable* table : relation.tables) {
+    if (is_table_named(*table, column.table)) std::ranges::for_each(table->columns, consider);
+  }
+  return found;
+}
+
+const NamedColumn& StatementBinder::get_column(const ast::Column& column, const Relation& relation,
+                                               Clause clause) {
+  const NamedColumn* found = find_column(column, relation, clause);
+  if (found == nullptr) throw_unknown_column(column, clause);
+  return *found;
+}
+
+// Prefers an item with that name to an item that is a column with that name under an alias.
+SelectItem* StatementBinder::find_item(const ast::Column& column, Scope& scope) {
+  for (const bool is_by_column : {false, true}) {
+    SelectItem* found = nullptr;
+    for (SelectItem& item : scope.items) {
+      const bool is_match =
+          is_by_column
+              ? item.column != nullptr && is_column_named(*item.column, column)
+              : column.table.name.empty() && are_names_equal(item.output.description.name, column.name);
+      if (!is_match) continue;
+      if (item.column == nullptr) return &item;
+      if (found != nullptr && found->column != item.column) {
+        throw_ambiguous_column(column, scope.clause);
+      }
+      if (found == nullptr) found = &item;
+    }
+    if (found != nullptr) return found;
+  }
+  return nullptr;
+}
+
+ExpressionPtr StatementBinder::bind_column(const ast::Column& column, Scope& scope) {
+  for (Scope* current = &scope; current != nullptr; current = current->parent) {
+    if (ExpressionPtr expression = resolve_in_scope(column, *current)) return expression;
+  }
+  throw_unknown_column(column, scope.clause);
+}
+
+ExpressionPtr StatementBinder::resolve_in_scope(const ast::Column& column, Scope& scope) {
+  if (scope.clause == Clause::kHaving && !scope.is_in_aggregate && !scope.is_in_subquery) {
+    return resolve_in_having(column, scope);
+  }
+  if (scope.relation != nullptr) {
+    if (const NamedColumn* found = find_column(column, *scope.relation, scope.clause)) {
+      return use_column(*found, scope);
+    }
+  }
+  const bool sees_items = scope.clause == Clause::kGroupBy || scope.clause == Clause::kHaving ||
+                          scope.clause == Clause::kOrderBy ||
+                          (scope.clause == Clause::kSelect && (scope.is_in_subquery || scope.is_in_window));
+  SelectItem* item = sees_items ? find_item(column, scope) : nullptr;
+  return item != nullptr ? use_item(*item, scope) : nullptr;
+}
+
+// HAVING sees the keys of GROUP BY and the select list, in that order, but no other column.
+ExpressionPtr StatementBinder::resolve_in_having(const ast::Column& column, Scope& scope) {
+  const NamedColumn* found = nullptr;
+  for (const GroupKey& key : scope.group_keys) {
+    if (key.column == nullptr || !is_column_named(*key.column, column)) continue;
+    if (found != nullptr && found != key.column) throw_ambiguous_column(column, scope.clause);
+    found = key.column;
+  }
+  if (found != nullptr) return use_column(*found, scope);
+  SelectItem* item = find_item(column, scope);
+  return item != nullptr ? use_item(*item, scope) : nullptr;
+}
+
+ExpressionPtr StatementBinder::use_column(const NamedColumn& column, Scope& scope) {
+  count_nodes(count_tree_nodes(*column.expression));
+  if (!scope.is_after_grouping()) return column.expression;
+  for (const GroupKey& key : scope.group_keys) {
+    if (key.rollup_value && key.column == &column) return key.rollup_value;
+  }
+  if (scope.current_item != nullptr) scope.current_item->plain_columns.push_back(&column);
+  const std::optional<Slot> slot = get_slot(*column.expression);
+  if (!scope.has_implicit_grouping) return column.expression;
+  // A merged derived table's expression must be NULL too when there is no row.
+  const ExpressionPtr stored =
+      slot ? column.expression
+           : compute_into_slot(column.expression, scope.block->computed_before_grouping, scope.block);
+  return std::make_shared<SlotNode>(*get_slot(*stored), stored->type().with_nullable(true));
+}
+
+ExpressionPtr StatementBinder::use_item(SelectItem& item, Scope& scope) {
+  const std::string& name = item.output.description.name;
+  ExpressionPtr& expression = item.output.expression;
+  if (!expression) {
+    throw_error(ErrorNumber::kIllegalReference,
+                "Reference '{}' not supported (forward reference in item list)", name);
+  }
+  if (scope.clause == Clause::kGroupBy && (item.has_aggregate || item.has_window)) {
+    throw_error(ErrorNumber::kCannotGroupOn, "Can't group on '{}'", name);
+  }
+  if (scope.is_in_aggregate && (item.has_aggregate || item.has_window)) {
+    throw_error(ErrorNumber::kInvalidGroupFunctionUse, "Invalid use of group function");
+  }
+  if (item.has_window && (scope.clause == Clause::kHaving || scope.is_in_window)) {
+    throw_error(ErrorNumber::kWindowFunctionMisplaced,
+                "Window function is allowed only in SELECT list and ORDER BY clause");
+  }
+  if (scope.current_item != nullptr) {
+    scope.current_item->has_aggregate |= item.has_aggregate;
+    scope.current_item->has_window |= item.has_window;
+  }
+  // Every use of a volatile item must see the same value, and a subquery should run only once.
+  if (expression->volatility() == Volatility::kPerCall ||
+      (expression->kind() == ExpressionKind::kSubquery && scope.is_after_grouping())) {
+    QueryBlock& block = *scope.block;
+    auto& stage = !scope.is_after_grouping() ? block.computed_before_grouping
+                  : item.has_window          ? block.computed_before_distinct
+                                             : block.computed_before_having;
+    expression = compute_into_slot(expression, stage, &block);
+    item.is_computed_after_grouping = scope.is_after_grouping();
+  } else if (item.is_computed_after_grouping && !scope.is_after_grouping()) {
+    throw_not_supported("an aggregate of an alias that HAVING or ORDER BY also reads directly");
+  }
+  count_nodes(count_tree_nodes(*expression));
+  return expression;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,186 @@
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/planner/analyzer.h"
+
+// The forms of query other than a single SELECT.
+namespace tenantdb::sql {
+namespace {
+
+void collect_operands(Query& query, std::vector<Query*>& operands) {
+  if (query.kind != Query::Kind::kSetOperation) {
+    operands.push_back(&query);
+    return;
+  }
+  collect_operands(*static_cast<SetOperation&>(query).left, operands);
+  collect_operands(*static_cast<SetOperation&>(query).right, operands);
+}
+
+bool calculates_found_rows(const ast::Query* query) {
+  while (const auto* operation = query->try_as<ast::SetOperation>()) query = operation->left;
+  return query->kind == ast::QueryKind::kSelect && query->as<ast::Select>().calculates_found_rows;
+}
+
+std::string_view get_operand_role(ast::SetOperation::Type type) {
+  using Type = ast::SetOperation::Type;
+  return type == Type::kUnion ? "UNION" : type == Type::kIntersect ? "INTERSECT" : "EXCEPT";
+}
+
+}  // namespace
+
+bool StatementBinder::has_clauses(const ast::Query& query) {
+  return !query.common_tables.empty() || !query.order_by.empty() || query.limit.row_count != nullptr;
+}
+
+QueryPtr StatementBinder::bind_query(const ast::Query& query, Scope* outer, std::string_view role,
+                                     BlockHook before_analysis) {
+  const auto depth = descend(kQueryDepthWeight);
+  for (std::size_t index = 0; index < query.common_tables.size(); ++index) {
+    const std::string_view name = query.common_tables[index].name;
+    if (std::ranges::any_of(query.common_tables.first(index), [&](const ast::CommonTable& earlier) {
+          return are_names_equal(earlier.name, name);
+        })) {
+      throw_error(ErrorNumber::kDuplicateCommonTable, "Duplicate query name `{}` in WITH clause",
+                  name);
+    }
+  }
+  const CommonTables common_tables{text_.common_tables, &query, query.common_tables.size(), outer};
+  const ScopedValue visible_tables(text_.common_tables, &common_tables);
+
+  if (const auto* select = query.try_as<ast::Select>()) {
+    return bind_select(*select, outer, role, before_analysis);
+  }
+  QueryPtr body;
+  if (const auto* operation = query.try_as<ast::SetOperation>()) {
+    QueryPtr left = bind_set_operand(*operation->left, outer, role);
+    body = make_set_operation(
+        *operation, std::move(left),
+        bind_set_operand(*operation->right, outer, get_operand_role(operation->type)));
+    unify_set_operation(*body);
+  } else if (const auto* values = query.try_as<ast::Values>()) {
+    body = bind_values(*values, outer);
+  } else {
+    body = bind_query(*query.as<ast::NestedQuery>().query, outer, role);
+  }
+  if (query.order_by.empty() && query.limit.row_count == nullptr) return body;
+  return wrap_query(std::move(body), &query, outer);
+}
+
+// Leaves the types of nested set operations to be unified once, at the root.
+QueryPtr StatementBinder::bind_set_operand(const ast::Query& query, Scope* outer,
+                                           std::string_view role) {
+  const auto* operation = query.try_as<ast::SetOperation>();
+  if (operation == nullptr || has_clauses(query)) return bind_query(query, outer, role);
+  const auto depth = descend(1);
+  QueryPtr left = bind_set_operand(*operation->left, outer, role);
+  return make_set_operation(
+      *operation, std::move(left),
+      bind_set_operand(*operation->right, outer, get_operand_role(operation->type)));
+}
+
+QueryPtr StatementBinder::make_set_operation(const ast::SetOperation& syntax, QueryPtr left,
+                                             QueryPtr right) {
+  if (left->columns.size() != right->columns.size()) {
+    throw_error(ErrorNumber::kUnionColumnCountMismatch,
+                "The used SELECT statements have a different number of columns");
+  }
+  auto operation = std::make_shared<SetOperation>();
+  operation->type = syntax.type;
+  operation->is_distinct = syntax.is_distinct;
+  operation->columns = left->columns;
+  operation->is_volatile = left->is_volatile || right->is_volatile;
+  std::ranges::set_union(left->outer_slots, right->outer_slots,
+                         std::back_inserter(operation->outer_slots));
+  // A distinct union removes the duplicates of the unions within it too.
+  const auto is_union = [](const SetOperation& candidate) {
+    return candidate.type == ast::SetOperation::Type::kUnion;
+  };
+  if (is_union(*operation) && operation->is_distinct) {
+    for (Query* inner = left.get(); inner->kind == Query::Kind::kSetOperation &&
+                                    is_union(*static_cast<SetOperation*>(inner));
+         inner = static_cast<SetOperation*>(inner)->left.get()) {
+      static_cast<SetOperation*>(inner)->is_distinct = false;
+    }
+  }
+  operation->left = std::move(left);
+  operation->right = std::move(right);
+  return operation;
+}
+
+void StatementBinder::unify_set_operation(Query& root) {
+  std::vector<Query*> operands;
+  collect_operands(root, operands);
+  std::vector<ResultColumn> columns;
+  for (std::size_t column = 0; column < root.columns.size(); ++column) {
+    std::vector<Type> types;
+    for (const Query* operand : operands) types.push_back(operand->columns[column].type);
+    columns.push_back({.name = root.columns[column].name, .type = unify_types(types, "UNION")});
+  }
+  convert_columns(root, columns);
+}
+
+void StatementBinder::convert_columns(Query& query, const std::vector<ResultColumn>& columns) {
+  const auto convert = [&](ExpressionList& outputs) {
+    for (std::size_t column = 0; column < columns.size(); ++column) {
+      outputs[column] = factory_.make_result(
+          factory_.make_conversion(std::move(outputs[column]), columns[column].type));
+    }
+  };
+  if (query.kind == Query::Kind::kSetOperation) {
+    convert_columns(*static_cast<SetOperation&>(query).left, columns);
+    convert_columns(*static_cast<SetOperation&>(query).right, columns);
+  } else if (query.kind == Query::Kind::kValues) {
+    std::ranges::for_each(static_cast<ValuesQuery&>(query).rows, convert);
+  } else {
+    convert(static_cast<QueryBlock&>(query).outputs);
+  }
+  query.columns = columns;
+}
+
+QueryPtr StatementBinder::bind_values(const ast::Values& syntax, Scope* outer) {
+  const ScopedValue pins_literals(pins_literals_, true);
+  Scope scope{.parent = outer};
+  auto values = std::make_shared<ValuesQuery>();
+  for (const ast::ExpressionList row : syntax.rows) {
+    if (row.empty() || row.size() != syntax.rows.front().size()) {
+      throw_error(ErrorNumber::kValuesRowLengthMismatch,
+                  "The used table value constructor has a different number of values");
+    }
+    for (const ExpressionPtr& value : values->rows.emplace_back(bind_list(row, scope))) {
+      visit_slots(*value, [&](Slot slot) { values->outer_slots.push_back(slot); });
+      values->is_volatile |= value->volatility() == Volatility::kPerCall;
+    }
+  }
+  sort_and_deduplicate(values->outer_slots);
+  std::vector<ResultColumn> columns;
+  for (std::size_t column = 0; column < syntax.rows.front().size(); ++column) {
+    std::vector<Type> types;
+    for (const ExpressionList& row : values->rows) types.push_back(row[column]->type());
+    columns.push_back({.name = make_item_name(*syntax.rows.front()[column]),
+                       .type = unify_types(types, "VALUES")});
+  }
+  convert_columns(*values, columns);
+  return values;
+}
+
+std::shared_ptr<QueryBlock> StatementBinder::wrap_query(QueryPtr query, const ast::Query* clauses,
+                                                        Scope* outer) {
+  auto block = create_block("UNION RESULT");
+  Scope scope{.parent = outer, .block = block.get()};
+  const Relation relation = make_relation(add_derived_source(query, "", {scope, block->join.nest}));
+  scope.relation = &relation;
+  expand_star({}, scope);
+  bind_items(scope);
+  if (clauses != nullptr) {
+    bind_order_by(clauses->order_by, scope);
+    bind_limit(clauses->limit, *block);
+    block->calculates_found_rows = calculates_found_rows(clauses);
+  }
+  set_outputs(scope);
+  block->columns = query->columns;
+  analyze_block(*block, factory_);
+  block->is_volatile |= query->is_volatile;
+  return block;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/parser/ast.h"
+#include "sql/planner/plan.h"
+
+// The names that an expression can see while it is bound.
+namespace tenantdb::sql {
+
+// Where a column is stored, if it is a table's own.
+struct ColumnOrigin {
+  std::uint32_t table = 0;  // An index into Plan::tables.
+  std::uint32_t column = 0;
+  Slot first_slot = 0;  // Of its row.
+};
+
+struct NamedColumn {
+  ResultColumn description;
+  ExpressionPtr expression;
+  std::optional<ColumnOrigin> origin;
+};
+
+// A table, view or derived table in FROM.
+struct NamedTable {
+  std::string alias;
+  std::optional<std::string> database;  // As in TableReference; absent for a derived table.
+  std::vector<NamedColumn> columns;
+  SourceSet sources = 0;
+  bool is_updatable = false;
+  // Its entry in Plan::tables, unless it is a derived table.
+  std::size_t reference = 0;
+};
+
+// A FROM clause, or an operand of a join in one.
+struct Relation {
+  std::vector<const NamedTable*> tables;
+  // What `*` expands to and what unqualified names can mean. USING merges pairs of columns.
+  std::vector<const NamedColumn*> columns;
+
+  void append(const Relation& other) {
+    tables.insert(tables.end(), other.tables.begin(), other.tables.end());
+    columns.insert(columns.end(), other.columns.begin(), other.columns.end());
+  }
+};
+
+Relation make_relation(const NamedTable& table);
+
+enum class Clause : std::uint8_t { kSelect, kOn, kWhere, kGroupBy, kHaving, kOrderBy, kInsert, kAssignment };
+
+// As error messages name it.
+std::string_view get_clause_name(Clause clause);
+
+struct SelectItem {
+  NamedColumn output;
+  const ast::Expression* syntax = nullptr;  // Null for a column of `*`.
+  const NamedColumn* column = nullptr;      // Set if the item is only a column of FROM.
+  bool has_aggregate = false;
+  bool has_window = false;
+  bool is_computed_after_grouping = false;
+  // The columns of FROM that it reads outside aggregates.
+  std::vector<const NamedColumn*> plain_columns;
+};
+
+struct GroupKey {
+  const ast::Expression* syntax = nullptr;
+  const NamedColumn* column = nullptr;  // Set if the key is only a column of FROM.
+  ExpressionPtr rollup_value;
+};
+
+// One SELECT, or the clauses of a statement that writes.
+struct Scope {
+  Scope* parent = nullptr;
+  QueryBlock* block = nullptr;  // Null where aggregates are never allowed.
+  const ast::Select* syntax = nullptr;
+  const Relation* relation = nullptr;
+  Clause clause = Clause::kSelect;
+  bool is_in_aggregate = false;
+  bool is_in_window = false;
+  bool is_in_subquery = false;
+  // Aggregates without GROUP BY yield a row even from no rows, in which columns are NULL.
+  bool has_implicit_grouping = false;
+
+  std::vector<SelectItem> items;
+  SelectItem* current_item = nullptr;
+  std::vector<GroupKey> group_keys;
+
+  bool is_after_grouping() const {
+    return !is_in_aggregate &&
+           (clause == Clause::kSelect || clause == Clause::kHaving || clause == Clause::kOrderBy);
+  }
+};
+
+// The column as it was written, with its qualifiers.
+std::string format_column_name(const ast::Column& column);
+
+// Whether `predicate` holds for any node of the tree, not counting those within subqueries.
+bool contains_node(const ast::Expression& expression, bool (*predicate)(const ast::Expression&));
+bool is_aggregate_call(const ast::Expression& expression);
+// Whether both are written alike, apart from spacing, quoting of names and their letter case.
+bool is_same_syntax(const ast::Expression& left, const ast::Expression& right);
+
+}  // namespace tenantdb::sql

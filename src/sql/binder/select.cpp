@@ -1,0 +1,272 @@
+#include <algorithm>
+#include <charconv>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/planner/analyzer.h"
+#include "sql/types/ascii.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::size_t kMaxColumnCount = 4096;
+constexpr std::size_t kMaxItemNameLength = 255;
+
+bool has_aggregate(const ast::Select& select) {
+  const auto contains = [](const ast::Expression* expression) {
+    return expression != nullptr && contains_node(*expression, is_aggregate_call);
+  };
+  return std::ranges::any_of(select.items, contains, &ast::SelectItem::expression) ||
+         contains(select.having) ||
+         std::ranges::any_of(select.order_by, contains, &ast::OrderItem::expression);
+}
+
+bool is_group_key(const Scope& scope, const NamedColumn* column) {
+  return std::ranges::count(scope.group_keys, column, &GroupKey::column) != 0;
+}
+
+}  // namespace
+
+std::shared_ptr<QueryBlock> StatementBinder::create_block(std::string_view role) {
+  auto block = std::make_shared<QueryBlock>();
+  block->role = role;
+  block->join.state = allocate_state();
+  plan_.blocks.push_back(block);
+  return block;
+}
+
+std::shared_ptr<QueryBlock> StatementBinder::bind_select(const ast::Select& select, Scope* outer,
+                                                         std::string_view role,
+                                                         BlockHook before_analysis) {
+  const auto block = create_block(role);
+  block->is_distinct = select.is_distinct;
+  block->calculates_found_rows = select.calculates_found_rows;
+  block->join.is_straight = select.is_straight_join;
+  Scope scope{.parent = outer,
+              .block = block.get(),
+              .syntax = &select,
+              .has_implicit_grouping = select.group_by.empty() && has_aggregate(select)};
+  Relation relation;
+  if (select.from != nullptr) relation = bind_from(*select.from, make_join_context(select, scope));
+  scope.relation = &relation;
+
+  list_items(select.items, scope);
+  // The items of a rollup read its keys, whereas plain keys may read the items.
+  if (select.has_rollup) bind_group_by(select, scope);
+  bind_items(scope);
+  bind_where(select.where, scope, block->join.nest);
+  if (!select.has_rollup) bind_group_by(select, scope);
+  if (select.having != nullptr) {
+    const ScopedValue pins_literals(pins_literals_, pins_literals_ || select.has_rollup);
+    block->having = bind_clause(*select.having, scope, Clause::kHaving);
+  }
+  bind_order_by(select.order_by, scope);
+  bind_limit(select.limit, *block);
+  if (block->is_grouped && context_.typing.sql_mode.has(SqlMode::kOnlyFullGroupBy)) {
+    check_full_grouping(scope);
+  }
+  set_outputs(scope);
+  before_analysis(scope);
+  analyze_block(*block, factory_);
+  return block;
+}
+
+StatementBinder::JoinContext StatementBinder::make_join_context(const ast::Select& select,
+                                                                Scope& scope) const {
+  JoinContext join{.scope = scope, .nest = scope.block->join.nest, .lock = default_lock_};
+  const ast::LockClause& clause = select.lock;
+  if (clause.mode == ast::RowLock::kNone) return join;
+  if (clause.timeout_seconds.value_or(0) != 0) throw_not_supported("WAIT n in a locking read");
+  join.lock = clause.mode == ast::RowLock::kShared ? ReadLock::kShared : ReadLock::kExclusive;
+  join.wait = clause.skips_locked_rows ? txn::LockWait::kSkipLocked
+              : clause.timeout_seconds ? txn::LockWait::kNoWait
+                                       : txn::LockWait::kWait;
+  return join;
+}
+
+// Names the items and expands stars, without binding any expression.
+void StatementBinder::list_items(ast::List<ast::SelectItem> items, Scope& scope) {
+  for (const ast::SelectItem& syntax : items) {
+    if (const auto* star = syntax.expression->try_as<ast::Star>()) {
+      expand_star(*star, scope);
+    } else {
+      SelectItem& item = scope.items.emplace_back(SelectItem{.syntax = syntax.expression});
+      if (const auto* name = syntax.expression->try_as<ast::Column>()) {
+        item.column = find_column(*name, *scope.relation, Clause::kSelect);
+      }
+      if (item.column != nullptr) {
+        item.output.description = item.column->description;
+        item.output.origin = item.column->origin;
+      }
+      item.output.description.name =
+          syntax.alias ? std::string(*syntax.alias) : make_item_name(*syntax.expression);
+    }
+    if (scope.items.size() > kMaxColumnCount) {
+      throw_error(ErrorNumber::kTooManyColumns, "Too many columns");
+    }
+  }
+}
+
+void StatementBinder::expand_star(const ast::Star& star, Scope& scope) {
+  const auto add = [&](const NamedColumn& column) {
+    scope.items.push_back({.output = {column.description, nullptr, column.origin}, .column = &column});
+  };
+  const Relation& relation = *scope.relation;
+  if (star.table.name.empty()) {
+    if (relation.tables.empty()) throw_error(ErrorNumber::kNoTablesUsed, "No tables used");
+    for (const NamedColumn* column : relation.columns) add(*column);
+    return;
+  }
+  const auto table = std::ranges::find_if(relation.tables, [&](const NamedTable* candidate) {
+    return is_table_named(*candidate, star.table);
+  });
+  if (table == relation.tables.end()) {
+    throw_error(ErrorNumber::kUnknownTable, "Unknown table '{}'", star.table.name);
+  }
+  std::ranges::for_each((*table)->columns, add);
+}
+
+std::string StatementBinder::make_item_name(const ast::Expression& expression) {
+  if (const auto* column = expression.try_as<ast::Column>()) return std::string(column->name);
+  std::string_view text = expression.text;
+  if (const auto* literal = expression.try_as<ast::Literal>()) {
+    if (literal->type == ast::LiteralType::kNull) return "NULL";
+    if (literal->type == ast::LiteralType::kBoolean) return literal->value == "1" ? "TRUE" : "FALSE";
+    if (literal->type <= ast::LiteralType::kString) text = ascii::skip_spaces(literal->value);
+  }
+  const std::string name = convert_to_utf8(text.substr(0, 4 * kMaxItemNameLength));
+  return std::string(get_prefix(name, kMaxItemNameLength, Charset::kUtf8mb3));
+}
+
+void StatementBinder::bind_items(Scope& scope) {
+  const ScopedValue pins_literals(pins_literals_, true);
+  const ScopedValue clause(scope.clause, Clause::kSelect);
+  for (SelectItem& item : scope.items) {
+    const ScopedValue current_item(scope.current_item, &item);
+    item.output.expression = factory_.make_result(
+        item.column != nullptr ? use_column(*item.column, scope) : bind(*item.syntax, scope));
+    item.output.description.type = item.output.expression->type();
+  }
+}
+
+std::size_t StatementBinder::parse_position(const ast::Literal& literal, std::size_t count,
+                                            Clause clause) {
+  std::size_t position = 0;
+  std::from_chars(literal.value.data(), literal.value.data() + literal.value.size(), position);
+  if (position == 0 || position > count) {
+    throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in '{}'", literal.value,
+                get_clause_name(clause));
+  }
+  return position - 1;
+}
+
+// The select item that a key of GROUP BY or ORDER BY stands for, if any.
+SelectItem* StatementBinder::find_key_item(const ast::Expression& key, Scope& scope) {
+  const auto* literal = key.try_as<ast::Literal>();
+  if (literal != nullptr && literal->type == ast::LiteralType::kInteger) {
+    return &scope.items[parse_position(*literal, scope.items.size(), scope.clause)];
+  }
+  if (const auto* name = key.try_as<ast::Column>()) {
+    if (!name->table.name.empty()) return nullptr;
+    SelectItem* item = find_item(*name, scope);
+    const bool is_alias =
+        item != nullptr &&
+        (item->column == nullptr || !are_names_equal(item->column->description.name, name->name));
+    // GROUP BY prefers a column of FROM to an alias; ORDER BY does not.
+    if (is_alias && scope.clause == Clause::kGroupBy &&
+        find_column(*name, *scope.relation, scope.clause) != nullptr) {
+      return nullptr;
+    }
+    return item;
+  }
+  const auto item = std::ranges::find_if(scope.items, [&](const SelectItem& candidate) {
+    return candidate.syntax != nullptr && candidate.syntax->text == key.text &&
+           key.text.find('?') == std::string_view::npos;
+  });
+  return item == scope.items.end() ? nullptr : &*item;
+}
+
+void StatementBinder::bind_group_by(const ast::Select& select, Scope& scope) {
+  const ScopedValue pins_literals(pins_literals_, true);
+  const ScopedValue clause(scope.clause, Clause::kGroupBy);
+  QueryBlock& block = *scope.block;
+  for (const ast::OrderItem& syntax : select.group_by) {
+    GroupKey key{.syntax = syntax.expression};
+    SelectItem* item = find_key_item(*syntax.expression, scope);
+    if (item != nullptr) {
+      key = {item->syntax, item->column};
+    } else if (const auto* name = syntax.expression->try_as<ast::Column>()) {
+      key.column = find_column(*name, *scope.relation, Clause::kGroupBy);
+    }
+    ExpressionPtr value = item != nullptr && !select.has_rollup ? use_item(*item, scope)
+                          : key.column != nullptr               ? use_column(*key.column, scope)
+                                                                : bind(*key.syntax, scope);
+    value = factory_.make_result(std::move(value));
+    if (select.has_rollup) {
+      block.rollup_slots.push_back(allocate_slots(1, &block));
+      key.rollup_value =
+          std::make_shared<SlotNode>(block.rollup_slots.back(), value->type().with_nullable(true));
+    }
+    block.is_grouped = true;
+    block.group_by.push_back({std::move(value), syntax.is_descending});
+    scope.group_keys.push_back(std::move(key));
+  }
+}
+
+void StatementBinder::check_full_grouping(const Scope& scope) const {
+  for (const SelectItem& item : scope.items) {
+    if (item.syntax != nullptr && std::ranges::any_of(scope.group_keys, [&](const GroupKey& key) {
+          return key.column == nullptr && is_same_syntax(*key.syntax, *item.syntax);
+        })) {
+      continue;
+    }
+    for (const NamedColumn* column : item.plain_columns) {
+      if (scope.group_keys.empty()) {
+        throw_error(ErrorNumber::kMixOfGroupFunctionsAndColumns,
+                    "Mixing of GROUP columns (MIN(),MAX(),COUNT(),...) with no GROUP columns is "
+                    "illegal if there is no GROUP BY clause");
+      }
+      if (!is_group_key(scope, column)) {
+        throw_error(ErrorNumber::kColumnNotInGroupBy, "'{}.{}' isn't in GROUP BY",
+                    column->description.table, column->description.name);
+      }
+    }
+  }
+}
+
+void StatementBinder::bind_where(const ast::Expression* condition, Scope& scope, JoinNest& nest) {
+  if (condition != nullptr) add_conditions(nest, bind_clause(*condition, scope, Clause::kWhere));
+}
+
+void StatementBinder::bind_order_by(ast::List<ast::OrderItem> order_by, Scope& scope) {
+  const ScopedValue pins_literals(pins_literals_, true);
+  const ScopedValue clause(scope.clause, Clause::kOrderBy);
+  for (const ast::OrderItem& syntax : order_by) {
+    SelectItem* item = find_key_item(*syntax.expression, scope);
+    const ExpressionPtr key =
+        item != nullptr ? use_item(*item, scope) : bind(*syntax.expression, scope);
+    if (!key->is_statement_constant()) {
+      scope.block->order_by.push_back({factory_.make_result(key), syntax.is_descending});
+    }
+  }
+}
+
+void StatementBinder::bind_limit(const ast::Limit& limit, QueryBlock& block) {
+  Scope scope;
+  if (limit.row_count != nullptr) block.limit = bind(*limit.row_count, scope);
+  if (limit.offset != nullptr) block.offset = bind(*limit.offset, scope);
+}
+
+void StatementBinder::set_outputs(Scope& scope) {
+  QueryBlock& block = *scope.block;
+  for (SelectItem& item : scope.items) {
+    ExpressionPtr output = item.output.expression;
+    if (block.is_distinct && !get_slot(*output)) {
+      output = compute_into_slot(std::move(output), block.computed_before_distinct, &block);
+    }
+    block.outputs.push_back(std::move(output));
+    block.columns.push_back(item.output.description);
+  }
+  if (block.is_distinct) block.distinct_keys = block.outputs;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,255 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <string>
+#include <utility>
+
+#include "sql/binder/binder.h"
+#include "sql/binder/scope.h"
+#include "sql/planner/nodes.h"
+
+namespace tenantdb::sql {
+
+// Sets a variable until the end of the enclosing block.
+template <typename T>
+class ScopedValue {
+ public:
+  ScopedValue(T& variable, std::type_identity_t<T> value)
+      : variable_(variable), previous_(std::exchange(variable, std::move(value))) {}
+  ScopedValue(const ScopedValue&) = delete;
+  ScopedValue& operator=(const ScopedValue&) = delete;
+  ~ScopedValue() { variable_ = std::move(previous_); }
+
+ private:
+  T& variable_;
+  T previous_;
+};
+
+// The state of a recursive common table expression while its definition is bound.
+struct Recursion {
+  StateId working_table = 0;
+  const std::vector<ResultColumn>* columns = nullptr;  // Null until the anchor is bound.
+  // Read by each reference, so that nothing that depends on one is cached between iterations.
+  Slot marker_slot = 0;
+  bool is_referenced = false;
+};
+
+// Binds one statement. Its methods are defined by clause, in the files named below.
+class StatementBinder {
+ public:
+  // statement_binder.cpp
+  StatementBinder(const BindInput& input, Plan& plan);
+  void bind_statement(const ast::Statement& statement);
+  SelectPlan bind_select_statement(const ast::Query& query);
+  ExpressionPtr bind_standalone_expression(const ast::Expression& expression);
+  WriteTarget bind_standalone_target(const TableDefinitionPtr& definition);
+  // Reduces the parameter rules to what a cache lookup needs.
+  void finish();
+
+ private:
+  // The common table expressions of one WITH clause that are visible.
+  struct CommonTables {
+    const CommonTables* parent = nullptr;
+    const ast::Query* owner = nullptr;
+    std::size_t visible_count = 0;
+    Scope* outer_scope = nullptr;
+    // Set within the definition of the last visible one, which is then a recursive reference.
+    Recursion* recursion = nullptr;
+  };
+
+  // What depends on the text being bound: the statement's own, or a view's.
+  struct TextContext {
+    bool is_stored = false;
+    std::string database;  // Of unqualified names; empty for the session's.
+    bool has_definer_rights = false;
+    const CommonTables* common_tables = nullptr;
+  };
+
+  // Where the tables of a FROM clause go.
+  struct JoinContext {
+    Scope& scope;
+    JoinNest& nest;
+    bool is_nullable = false;  // On the inner side of an outer join.
+    ReadLock lock = ReadLock::kNone;
+    txn::LockWait wait = txn::LockWait::kWait;
+    std::uint8_t access = kAccessSelect;
+  };
+
+  // A query takes as much stack as this many levels of an expression.
+  static constexpr std::size_t kQueryDepthWeight = 6;
+
+  using BlockHook = absl::FunctionRef<void(Scope&)>;
+
+  // statement_binder.cpp
+  Slot allocate_slots(std::size_t count, const QueryBlock* owner);
+  StateId allocate_state() { return plan_.state_count++; }
+  ExpressionPtr compute_into_slot(ExpressionPtr expression, std::vector<ComputedSlot>& list,
+                                  const QueryBlock* owner);
+  void count_nodes(std::size_t count);
+  [[nodiscard]] ScopedValue<std::size_t> descend(std::size_t weight);
+
+  // expressions.cpp
+  ExpressionPtr bind(const ast::Expression& expression, Scope& scope);
+  // For where NULL has the effect of FALSE.
+  ExpressionPtr bind_condition(const ast::Expression& expression, Scope& scope);
+  ExpressionPtr bind_clause(const ast::Expression& expression, Scope& scope, Clause clause);
+  ExpressionList bind_list(ast::ExpressionList expressions, Scope& scope);
+  // The elements of a row, which may be nested; otherwise the one expression.
+  ExpressionList bind_row(const ast::Expression& expression, Scope& scope);
+  ExpressionPtr bind_call(const ast::Call& call, Scope& scope);
+  ExpressionPtr bind_special_call(const ast::Call& call, Scope& scope);
+  ExpressionPtr bind_case(const ast::Call& call, Scope& scope);
+  ExpressionPtr bind_null_test(const ast::Expression& operand, Scope& scope, bool is_negated);
+  ExpressionPtr bind_row_comparison(const ast::Call& call, Scope& scope);
+  ExpressionPtr bind_match(const ast::Match& match, Scope& scope);
+
+  // constants.cpp
+  ExpressionPtr bind_literal(const ast::Literal& literal);
+  ExpressionPtr bind_string_literal(const ast::Literal& literal);
+  ExpressionPtr bind_parameter(std::size_t index);
+  // A type that fits every value of the same kind and scale.
+  Type make_general_type(Value value) const;
+  ExpressionPtr bind_user_variable(const ast::UserVariable& variable, Scope& scope);
+  ExpressionPtr bind_system_variable(const ast::SystemVariable& variable);
+  Type make_cast_type(const ast::DataType& type) const;
+  static const Collation& get_collation(std::string_view name);
+  std::string convert_to_utf8(std::string_view client_text);
+
+  // names.cpp
+  const NamedColumn* find_column(const ast::Column& column, const Relation& relation, Clause clause);
+  const NamedColumn& get_column(const ast::Column& column, const Relation& relation, Clause clause);
+  bool is_table_named(const NamedTable& table, const ast::TableName& name);
+  SelectItem* find_item(const ast::Column& column, Scope& scope);
+  ExpressionPtr bind_column(const ast::Column& column, Scope& scope);
+  ExpressionPtr resolve_in_scope(const ast::Column& column, Scope& scope);
+  ExpressionPtr resolve_in_having(const ast::Column& column, Scope& scope);
+  ExpressionPtr use_column(const NamedColumn& column, Scope& scope);
+  ExpressionPtr use_item(SelectItem& item, Scope& scope);
+
+  // aggregates.cpp
+  AggregatePtr make_aggregate_call(const ast::Call& call, Scope& scope);
+  ExpressionPtr bind_aggregate(const ast::Call& call, Scope& scope);
+  ExpressionPtr bind_window_call(const ast::Call& call, Scope& scope);
+  void bind_window(const ast::Window& window, Scope& scope, WindowFunction& function);
+  Type bind_window_arguments(const ast::Call& call, Scope& scope, WindowFunction& function);
+
+  // subqueries.cpp
+  ExpressionPtr bind_subquery(const ast::Subquery& syntax, Scope& scope, bool is_null_false);
+  ExpressionPtr bind_subquery_comparison(Subquery::Kind kind, std::string_view comparison,
+                                         const ast::Expression& operand, const ast::Query& query,
+                                         Scope& scope, bool is_null_false);
+  void add_probe_join(Subquery& subquery, const ExpressionList& operands);
+  ExpressionPtr make_subquery_node(Subquery subquery, Type type, const ExpressionList& operands);
+
+  // from_clause.cpp
+  Relation bind_from(const ast::TableReference& reference, const JoinContext& join);
+  Relation bind_join(const ast::Join& syntax, const JoinContext& join);
+  Relation bind_using(const ast::Join& syntax, const Relation& outer, const Relation& inner,
+                      JoinNest& nest);
+  void check_unique_aliases(const Relation& left, const Relation& right);
+  NamedTable& bind_named_table(const ast::NamedTable& syntax, const JoinContext& join);
+  std::uint32_t add_table_reference(const ast::TableName& name, std::string_view alias,
+                                    std::uint8_t access);
+  NamedTable& bind_base_table(std::uint32_t reference, ast::List<ast::IndexHint> hints,
+                              const JoinContext& join);
+  NamedTable& name_table_columns(std::uint32_t reference, Slot first_slot, bool is_nullable);
+  Source& add_source(Source source, const JoinContext& join);
+
+  // derived_tables.cpp
+  // Renames the columns unless `names` is empty, and checks that their names differ.
+  static void name_derived_columns(NamedTable& table, ast::List<std::string_view> names);
+  NamedTable& bind_view(std::uint32_t reference, const JoinContext& join);
+  NamedTable* bind_common_table(const ast::NamedTable& syntax, const JoinContext& join);
+  NamedTable& bind_recursive_reference(Recursion& recursion, std::string_view alias,
+                                       const JoinContext& join);
+  NamedTable& bind_common_table_query(const CommonTables& clause, std::size_t index,
+                                      std::string_view alias, const JoinContext& join);
+  QueryPtr bind_recursive_query(const ast::SetOperation& syntax, Recursion& recursion, Scope* outer);
+  NamedTable& bind_derived_table(const ast::Query& query, std::string_view alias, Scope* outer,
+                                 const JoinContext& join);
+  NamedTable& merge_derived_table(const ast::Select& select, std::string_view alias, Scope* outer,
+                                  const JoinContext& join);
+  NamedTable& add_derived_source(const QueryPtr& query, std::string_view alias, const JoinContext& join);
+  NamedTable& add_materialized_table(Source source, const std::vector<ResultColumn>& columns,
+                                     const JoinContext& join);
+
+  // queries.cpp
+  static bool has_clauses(const ast::Query& query);
+  QueryPtr bind_query(const ast::Query& query, Scope* outer, std::string_view role,
+ BlockHook before_analysis = [](Scope&) {});
+  QueryPtr bind_set_operand(const ast::Query& query, Scope* outer, std::string_view role);
+  QueryPtr make_set_operation(const ast::SetOperation& syntax, QueryPtr left, QueryPtr right);
+  void unify_set_operation(Query& root);
+  void convert_columns(Query& query, const std::vector<ResultColumn>& columns);
+  QueryPtr bind_values(const ast::Values& syntax, Scope* outer);
+  // SELECT * FROM `query`, with the ORDER BY and LIMIT of `clauses`.
+  std::shared_ptr<QueryBlock> wrap_query(QueryPtr query, const ast::Query* clauses, Scope* outer);
+
+  // select.cpp
+  std::shared_ptr<QueryBlock> create_block(std::string_view role);
+  std::shared_ptr<QueryBlock> bind_select(const ast::Select& select, Scope* outer,
+                                          std::string_view role, BlockHook before_analysis);
+  JoinContext make_join_context(const ast::Select& select, Scope& scope) const;
+  void list_items(ast::List<ast::SelectItem> items, Scope& scope);
+  void expand_star(const ast::Star& star, Scope& scope);
+  std::string make_item_name(const ast::Expression& expression);
+  void bind_items(Scope& scope);
+  // The index that an ordinal in ORDER BY or GROUP BY stands for.
+  static std::size_t parse_position(const ast::Literal& literal, std::size_t count, Clause clause);
+  SelectItem* find_key_item(const ast::Expression& key, Scope& scope);
+  void bind_group_by(const ast::Select& select, Scope& scope);
+  void check_full_grouping(const Scope& scope) const;
+  void bind_where(const ast::Expression* condition, Scope& scope, JoinNest& nest);
+  void bind_order_by(ast::List<ast::OrderItem> order_by, Scope& scope);
+  void bind_limit(const ast::Limit& limit, QueryBlock& block);
+  void set_outputs(Scope& scope);
+
+  // writes.cpp
+  WriteTarget bind_write_target(std::uint32_t reference, Slot first_slot);
+  ExpressionPtr bind_default(const ast::Default& syntax, Scope& scope);
+  ExpressionPtr bind_assigned_value(const ast::Expression& value, Scope& scope);
+  Returning bind_returning(ast::List<ast::SelectItem> items, const Relation& relation);
+  ModifyPlan bind_update(const ast::UpdateStatement& statement);
+  ModifyPlan bind_delete(const ast::DeleteStatement& statement);
+  void claim_target(const NamedTable& table, std::uint32_t reference, std::uint8_t access);
+  bool is_read_elsewhere(std::uint32_t reference) const;
+  void finish_modify(ModifyPlan& modify, Scope& scope);
+
+  // insert.cpp
+  InsertPlan bind_insert(const ast::InsertStatement& statement);
+  const NamedTable& bind_insert_table(const ast::InsertStatement& statement, InsertPlan& insert);
+  void bind_insert_columns(const ast::InsertStatement& statement, const Relation& relation,
+                           InsertPlan& insert);
+  void bind_insert_rows(const ast::InsertStatement& statement, const Relation& relation,
+                        InsertPlan& insert);
+  InsertPlan::Cell bind_insert_cell(const ast::Expression& value, Scope& scope);
+  void bind_insert_query(const ast::InsertStatement& statement, const Relation& relation,
+                         InsertPlan& insert);
+  void bind_on_duplicate_key(const ast::InsertStatement& statement, const Relation& target,
+                             const Relation& visible, InsertPlan& insert);
+  ExpressionPtr bind_inserted_value(const ast::Expression& argument);
+
+  const BindInput& input_;
+  const StatementContext& context_;
+  Plan& plan_;
+  const ExpressionFactory factory_;
+  Arena arena_;  // For the syntax trees of stored text.
+
+  TextContext text_;
+  std::size_t depth_ = 0;
+  ReadLock default_lock_ = ReadLock::kNone;
+  // Set where the value of a literal can show in a result's names or types.
+  bool pins_literals_ = false;
+  std::deque<NamedTable> named_tables_;
+  std::vector<const QueryBlock*> slot_owners_;
+  std::vector<const Table*> open_views_;
+  absl::flat_hash_map<std::string, Type> assigned_variable_types_;
+  // Set within ON DUPLICATE KEY UPDATE.
+  const InsertPlan* insert_ = nullptr;
+  const Relation* insert_relation_ = nullptr;
+};
+
+}  // namespace tenantdb::sql

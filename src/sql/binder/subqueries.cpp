@@ -1,0 +1,123 @@
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/planner/analyzer.h"
+
+namespace tenantdb::sql {
+namespace {
+
+void check_column_count(const Query& query, std::size_t expected_count) {
+  if (query.columns.size() != expected_count) {
+    throw_error(ErrorNumber::kOperandColumnCount, "Operand should contain {} column(s)",
+                expected_count);
+  }
+}
+
+Type make_boolean_type(bool is_nullable) {
+  return make_integer_type(TypeId::kInt, false, 1).with_nullable(is_nullable);
+}
+
+// Whether the block's rows are its join's rows, apart from order and duplicates.
+bool is_plain_block(const QueryBlock& block) {
+  return !block.is_grouped && !block.having && block.windows.empty() && !block.limit &&
+         !block.is_volatile && block.computed_before_having.empty() &&
+         block.computed_before_distinct.empty() && !block.join.sources.empty();
+}
+
+}  // namespace
+
+ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope& scope,
+                                             bool is_null_false) {
+  using Type = ast::Subquery::Type;
+  if (syntax.type == Type::kAll && syntax.comparison == "<>") {
+    return factory_.make_call("not", {bind_subquery_comparison(Subquery::Kind::kAny, "=",
+                                                               *syntax.operand, *syntax.query, scope,
+                                                               false)});
+  }
+  if (syntax.type == Type::kAny || syntax.type == Type::kAll) {
+    return bind_subquery_comparison(
+        syntax.type == Type::kAny ? Subquery::Kind::kAny : Subquery::Kind::kAll, syntax.comparison,
+        *syntax.operand, *syntax.query, scope, is_null_false);
+  }
+
+  const ScopedValue in_subquery(scope.is_in_subquery, true);
+  Subquery subquery{.state = allocate_state(), .query = bind_query(*syntax.query, &scope, "SUBQUERY")};
+  if (syntax.type == Type::kExists) {
+    subquery.kind = Subquery::Kind::kExists;
+    return make_subquery_node(std::move(subquery), make_boolean_type(false), {});
+  }
+  check_column_count(*subquery.query, 1);
+  const sql::Type type = subquery.query->columns.front().type.with_nullable(true);
+  return make_subquery_node(std::move(subquery), type, {});
+}
+
+ExpressionPtr StatementBinder::bind_subquery_comparison(Subquery::Kind kind,
+                                                        std::string_view comparison,
+                                                        const ast::Expression& operand,
+                                                        const ast::Query& query, Scope& scope,
+                                                        bool is_null_false) {
+  const ExpressionList operands = bind_row(operand, scope);
+  const ScopedValue in_subquery(scope.is_in_subquery, true);
+  Subquery subquery{
+      .kind = kind, .state = allocate_state(), .query = bind_query(query, &scope, "SUBQUERY")};
+  const bool is_membership = kind == Subquery::Kind::kAny && comparison == "=";
+  if (operands.size() > 1 && !is_membership && kind != Subquery::Kind::kRow) {
+    throw_error(ErrorNumber::kOperandColumnCount, "Operand should contain 1 column(s)");
+  }
+  check_column_count(*subquery.query, operands.size());
+
+  subquery.first_result_slot = allocate_slots(operands.size(), nullptr);
+  ExpressionList left;
+  ExpressionList right;
+  bool is_nullable = kind == Subquery::Kind::kRow;
+  for (std::size_t index = 0; index < operands.size(); ++index) {
+    const ExpressionPtr& value = operands[index];
+    const bool is_cheap = get_slot(*value) || value->is_statement_constant();
+    left.push_back(is_cheap ? value : compute_into_slot(value, subquery.operands, nullptr));
+    const Type& result_type = subquery.query->columns[index].type;
+    right.push_back(std::make_shared<SlotNode>(
+        subquery.first_result_slot + static_cast<Slot>(index),
+        kind == Subquery::Kind::kRow ? result_type.with_nullable(true) : result_type));
+    is_nullable |= value->type().is_nullable || result_type.is_nullable;
+    if (!is_membership) continue;
+    auto [operand_key, result_key] = factory_.make_comparable(left.back(), right.back());
+    subquery.operand_keys.push_back(std::move(operand_key));
+    subquery.result_keys.push_back(std::move(result_key));
+  }
+  subquery.comparison = operands.size() == 1
+                            ? factory_.make_call(comparison, {left.front(), right.front()})
+                            : factory_.make_row_comparison(comparison, left, right);
+  if (is_membership && (is_null_false || !is_nullable)) add_probe_join(subquery, left);
+  return make_subquery_node(std::move(subquery), make_boolean_type(is_nullable), operands);
+}
+
+void StatementBinder::add_probe_join(Subquery& subquery, const ExpressionList& operands) {
+  if (subquery.query->kind != Query::Kind::kBlock) return;
+  const auto& block = static_cast<const QueryBlock&>(*subquery.query);
+  if (!is_plain_block(block)) return;
+  auto join = std::make_unique<Join>(Join{.state = allocate_state(),
+                                          .sources = block.join.sources,
+                                          .nest = block.join.nest,
+                                          .is_straight = block.join.is_straight,
+                                          .is_correlated = true});
+  for (std::size_t index = 0; index < operands.size(); ++index) {
+    add_conditions(join->nest, factory_.make_call("=", {operands[index], block.outputs[index]}));
+  }
+  analyze_join(*join, {}, factory_);
+  subquery.probe_join = std::move(join);
+}
+
+ExpressionPtr StatementBinder::make_subquery_node(Subquery subquery, Type type,
+                                                  const ExpressionList& operands) {
+  bool is_volatile = subquery.query->is_volatile;
+  subquery.outer_slots = subquery.query->outer_slots;
+  for (const ExpressionPtr& operand : operands) {
+    visit_slots(*operand, [&](Slot slot) { subquery.outer_slots.push_back(slot); });
+    is_volatile |= operand->volatility() == Volatility::kPerCall;
+  }
+  sort_and_deduplicate(subquery.outer_slots);
+  return std::make_shared<SubqueryNode>(std::move(subquery), std::move(type),
+                                        is_volatile ? Volatility::kPerCall : Volatility::kPerRow);
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,225 @@
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/parser/parser.h"
+#include "sql/planner/analyzer.h"
+
+// UPDATE, DELETE, and what they share with INSERT.
+namespace tenantdb::sql {
+namespace {
+
+const NamedTable& find_owner(const Relation& relation, const NamedColumn& column) {
+  return **std::ranges::find_if(relation.tables, [&](const NamedTable* table) {
+    return std::ranges::any_of(table->columns,
+                               [&](const NamedColumn& candidate) { return &candidate == &column; });
+  });
+}
+
+void check_updatable(const NamedTable& table, std::string_view statement_name) {
+  if (!table.is_updatable) {
+    throw_error(ErrorNumber::kNotUpdatable, "The target table {} of the {} is not updatable",
+                table.alias, statement_name);
+  }
+}
+
+ExpressionPtr make_bytes_slot(Slot slot) {
+  return std::make_shared<SlotNode>(
+      slot, make_string_type(TypeId::kLongText, get_bin_collation(Charset::kBinary)));
+}
+
+bool is_single_table(const ast::TableReference& tables) {
+  return tables.kind == ast::TableKind::kNamed;
+}
+
+}  // namespace
+
+WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot first_slot) {
+  const TableDefinitionPtr definition = plan_.tables[reference].definition;
+  WriteTarget target{
+      .table = reference,
+      .first_slot = first_slot,
+      .decoder =
+          RowDecoder::for_rows(*definition, std::vector<bool>(definition->columns.size(), true)),
+      .auto_increment_column = definition->find_auto_increment_column()};
+
+  std::optional<Relation> relation;
+  const auto bind_text = [&](const std::string& text) -> ExpressionPtr {
+    if (text.empty()) return nullptr;
+    if (!relation) relation = make_relation(name_table_columns(reference, first_slot, true));
+    const ScopedValue stored_text(text_, {.is_stored = true});
+    Scope scope{.relation = &*relation, .clause = Clause::kAssignment};
+    return bind(parse_expression(text, arena_), scope);
+  };
+  for (const ColumnDefinition& column : definition->columns) {
+    const bool has_default_expression = column.default_kind == DefaultKind::kExpression;
+    target.column_expressions.push_back(
+        bind_text(has_default_expression ? column.default_expression : column.generated_expression));
+    if (ExpressionPtr check = bind_text(column.check_expression)) {
+      target.checks.push_back({definition->name + "." + column.name, std::move(check)});
+    }
+  }
+  for (const CheckDefinition& check : definition->checks) {
+    target.checks.push_back({check.name, bind_text(check.expression)});
+  }
+  return target;
+}
+
+ExpressionPtr StatementBinder::bind_default(const ast::Default& syntax, Scope& scope) {
+  if (syntax.column == nullptr || scope.relation == nullptr) {
+    throw_error(ErrorNumber::kSyntaxError, "DEFAULT is not allowed here");
+  }
+  const NamedColumn& named = get_column(*syntax.column, *scope.relation, scope.clause);
+  if (!named.origin) throw_not_supported("DEFAULT() of a computed column");
+  const TableDefinition& definition = *plan_.tables[named.origin->table].definition;
+  const ColumnDefinition& column = definition.columns[named.origin->column];
+  if (column.default_kind == DefaultKind::kExpression) {
+    throw_not_supported("DEFAULT() of a column whose default is an expression");
+  }
+  if (column.default_kind == DefaultKind::kCurrentTimestamp) {
+    return factory_.make_call("now", {factory_.make_literal(Value::from_integer(column.type.scale))});
+  }
+  if (column.is_auto_increment) {
+    return factory_.make_literal(get_implicit_default(column.type), column.type);
+  }
+  if (column.default_kind == DefaultKind::kNone && !column.type.is_nullable) {
+    throw_error(ErrorNumber::kNoDefaultForColumn, "Field '{}' doesn't have a default value",
+                column.name);
+  }
+  return factory_.make_literal(column.default_value.get(), column.type);
+}
+
+// Returns null for DEFAULT.
+ExpressionPtr StatementBinder::bind_assigned_value(const ast::Expression& value, Scope& scope) {
+  const auto* keyword = value.try_as<ast::Default>();
+  if (keyword != nullptr && keyword->column == nullptr) return nullptr;
+  const ScopedValue clause(scope.clause, Clause::kAssignment);
+  return bind(value, scope);
+}
+
+Returning StatementBinder::bind_returning(ast::List<ast::SelectItem> items,
+                                          const Relation& relation) {
+  Scope scope{.relation = &relation};
+  list_items(items, scope);
+  bind_items(scope);
+  Returning returning;
+  for (const SelectItem& item : scope.items) {
+    returning.columns.push_back(item.output.description);
+    returning.outputs.push_back(item.output.expression);
+  }
+  return returning;
+}
+
+// Marks the base table `reference` as written, and `table` if that is a view of it.
+void StatementBinder::claim_target(const NamedTable& table, std::uint32_t reference,
+                                   std::uint8_t access) {
+  plan_.tables[table.reference].access |= access;
+  plan_.tables[reference].access |= access;
+  plan_.tables[reference].lock = ReadLock::kExclusive;
+}
+
+// Compares names only, since a plan does not know which database is the session's.
+bool StatementBinder::is_read_elsewhere(std::uint32_t reference) const {
+  return std::ranges::count(plan_.tables, plan_.tables[reference].name, &TableReference::name) > 1;
+}
+
+ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
+  plan_.is_ignore = statement.is_ignore;
+  ModifyPlan modify{.block = create_block("PRIMARY")};
+  Scope scope{.block = modify.block.get()};
+  const bool reads_columns = statement.where != nullptr || !is_single_table(*statement.tables);
+  const Relation relation =
+      bind_from(*statement.tables, {.scope = scope,
+                                    .nest = modify.block->join.nest,
+                                    .lock = default_lock_,
+                                    .access = reads_columns ? kAccessSelect : kAccessUpdate});
+  scope.relation = &relation;
+
+  for (const ast::Assignment& assignment : statement.assignments) {
+    const NamedColumn& column = get_column(*assignment.column, relation, Clause::kAssignment);
+    const NamedTable& table = find_owner(relation, column);
+    check_updatable(table, "UPDATE");
+    if (!column.origin) {
+      throw_error(ErrorNumber::kColumnNotUpdatable, "Column '{}' is not updatable",
+                  column.description.name);
+    }
+    const ColumnOrigin origin = *column.origin;
+    auto target = std::ranges::find(modify.targets, origin.table, [](const ModifyPlan::Target& entry) {
+      return entry.target.table;
+    });
+    if (target == modify.targets.end()) {
+      claim_target(table, origin.table, kAccessUpdate);
+      target = modify.targets.insert(target, {bind_write_target(origin.table, origin.first_slot)});
+    }
+    target->assignments.push_back({origin.column, bind_assigned_value(*assignment.value, scope)});
+  }
+  bind_where(statement.where, scope, modify.block->join.nest);
+  bind_order_by(statement.order_by, scope);
+  bind_limit(statement.limit, *modify.block);
+  finish_modify(modify, scope);
+  return modify;
+}
+
+ModifyPlan StatementBinder::bind_delete(const ast::DeleteStatement& statement) {
+  plan_.is_ignore = statement.is_ignore;
+  ModifyPlan modify{.is_delete = true, .block = create_block("PRIMARY")};
+  Scope scope{.block = modify.block.get()};
+  const bool reads_columns =
+      statement.where != nullptr || !statement.targets.empty() || !statement.returning.empty();
+  const Relation relation =
+      bind_from(*statement.tables, {.scope = scope,
+                                    .nest = modify.block->join.nest,
+                                    .lock = default_lock_,
+                                    .access = reads_columns ? kAccessSelect : kAccessDelete});
+  scope.relation = &relation;
+
+  std::vector<const NamedTable*> tables;
+  for (const ast::TableName& name : statement.targets) {
+    const auto table = std::ranges::find_if(relation.tables, [&](const NamedTable* candidate) {
+      return is_table_named(*candidate, name);
+    });
+    if (table == relation.tables.end()) {
+      throw_error(ErrorNumber::kUnknownTableInClause, "Unknown table '{}' in MULTI DELETE", name.name);
+    }
+    if (std::ranges::count(tables, *table) != 0) {
+      throw_error(ErrorNumber::kDuplicateTableAlias, "Not unique table/alias: '{}'", name.name);
+    }
+    tables.push_back(*table);
+  }
+  for (const NamedTable* table : statement.targets.empty() ? relation.tables : tables) {
+    check_updatable(*table, "DELETE");
+    if (!std::has_single_bit(table->sources)) {
+      throw_error(ErrorNumber::kCannotDeleteFromJoinView, "Can not delete from join view '{}'",
+                  table->alias);
+    }
+    const Source& source = modify.block->join.sources[std::countr_zero(table->sources)];
+    claim_target(*table, source.table, kAccessDelete);
+    modify.targets.push_back({bind_write_target(source.table, source.first_slot)});
+  }
+  bind_where(statement.where, scope, modify.block->join.nest);
+  bind_order_by(statement.order_by, scope);
+  bind_limit(statement.limit, *modify.block);
+  modify.returning = bind_returning(statement.returning, relation);
+  finish_modify(modify, scope);
+  return modify;
+}
+
+void StatementBinder::finish_modify(ModifyPlan& modify, Scope& scope) {
+  QueryBlock& block = *scope.block;
+  modify.is_buffered =
+      block.join.sources.size() > 1 || is_read_elsewhere(modify.targets.front().target.table);
+  for (const ModifyPlan::Target& entry : modify.targets) {
+    const Source& source =
+        *std::ranges::find(block.join.sources, entry.target.first_slot, &Source::first_slot);
+    block.outputs.push_back(make_bytes_slot(source.get_row_key_slot()));
+    if (!modify.is_buffered) {
+      block.outputs.push_back(make_bytes_slot(source.get_stored_row_slot()));
+      continue;
+    }
+    for (const ColumnAssignment& assignment : entry.assignments) {
+      block.outputs.push_back(assignment.value ? assignment.value : factory_.make_literal(Value()));
+    }
+  }
+  analyze_block(block, factory_);
+}
+
+}  // namespace tenantdb::sql

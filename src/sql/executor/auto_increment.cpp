@@ -1,0 +1,70 @@
+#include "sql/executor/auto_increment.h"
+
+#include <algorithm>
+
+#include "sql/storage_error.h"
+#include "sql/types/numeric.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::uint64_t kMaxBatchShift = 16;
+constexpr std::uint64_t kMaxBatchSize = 65'535;
+
+}  // namespace
+
+AutoIncrement::AutoIncrement(RowEditor& editor, std::uint32_t column, std::uint64_t row_count,
+                             Execution& execution)
+    : editor_(editor),
+      execution_(execution),
+      column_index_(column),
+      column_(editor.writer().table().definition->columns[column]),
+      increment_(std::max<std::uint64_t>(execution.statement().auto_increment_increment, 1)),
+      offset_(execution.statement().auto_increment_offset % increment_),
+      row_count_(row_count) {}
+
+unsigned __int128 AutoIncrement::get_successor(unsigned __int128 value) const {
+  if (increment_ == 1) return value + 1;
+  return value + increment_ - (value + increment_ - offset_) % increment_;
+}
+
+std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
+  ++row_number_;
+  Value& value = editor_.row()[column_index_];
+  if (!value.is_null() && !is_omitted) {
+    const __int128 number = to_integer(value, column_.type, execution_);
+    if (number > 0) next_ = std::max(next_, get_successor(static_cast<unsigned __int128>(number)));
+    if (number != 0 || execution_.sql_mode.has(SqlMode::kNoAutoValueOnZero)) return std::nullopt;
+  }
+  if (next_ > reserved_end_) reserve_values();
+  const __int128 maximum =
+      column_.type.is_integer() ? get_integer_range(column_.type).maximum : kMaxSigned;
+  if (next_ >= kMaxUnsigned) {
+    throw_error(ErrorNumber::kAutoIncrementReadFailed,
+                "Failed to read auto-increment value from storage engine");
+  }
+  if (next_ > static_cast<unsigned __int128>(maximum)) {
+    throw_error(ErrorNumber::kAutoIncrementOutOfRange, "Out of range value for column '{}' at row {}",
+                column_.name, row_number_);
+  }
+  const auto generated = static_cast<std::uint64_t>(std::exchange(next_, next_ + increment_));
+  value = column_.type.is_integer() ? make_integer_value(generated, column_.type.is_unsigned)
+                                    : Value::from_double(static_cast<double>(generated));
+  return generated;
+}
+
+void AutoIncrement::reserve_values() {
+  if (reservation_count_ == 0) first_reserving_row_ = row_number_;
+  const std::uint64_t value_count =
+      row_count_ != 0
+          ? row_count_ - (row_number_ - first_reserving_row_)
+          : std::min(std::uint64_t{1} << std::min(reservation_count_, kMaxBatchShift), kMaxBatchSize);
+  ++reservation_count_;
+  TableWriter& writer = editor_.writer();
+  const std::uint64_t previous = get_or_throw(
+      writer.transaction().advance_counter(writer.table().get_row_space(), value_count * increment_));
+  next_ = get_successor(previous);
+  reserved_end_ = next_ + static_cast<unsigned __int128>(value_count - 1) * increment_;
+}
+
+}  // namespace tenantdb::sql

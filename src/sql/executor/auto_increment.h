@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "sql/executor/row_editor.h"
+
+namespace tenantdb::sql {
+
+// Generates one statement's auto-increment values. It reserves them from the table's counter in the
+// same batches as InnoDB, so that a multi-row INSERT gets consecutive values and leaves the same
+// gaps.
+class AutoIncrement {
+ public:
+  // `row_count` is the number of rows that the statement inserts, or 0 if that is unknown.
+  AutoIncrement(RowEditor& editor, std::uint32_t column, std::uint64_t row_count,
+                Execution& execution);
+
+  // Fills the editor's row if it has NULL there, or a zero that the mode or `is_omitted` says to
+  // replace. Returns the generated value.
+  std::optional<std::uint64_t> fill_row(bool is_omitted);
+  // Lets the next row take the value just generated, whose row was not inserted.
+  void reuse_value(std::uint64_t value) { next_ = value; }
+
+ private:
+  // The first value above `value` that the session's increment and offset allow.
+  unsigned __int128 get_successor(unsigned __int128 value) const;
+  void reserve_values();
+
+  RowEditor& editor_;
+  Execution& execution_;
+  const std::uint32_t column_index_;
+  const ColumnDefinition& column_;
+  const std::uint64_t increment_;
+  const std::uint64_t offset_;
+  const std::uint64_t row_count_;
+  std::uint64_t row_number_ = 0;
+  std::uint64_t first_reserving_row_ = 0;
+  std::uint64_t reservation_count_ = 0;
+  unsigned __int128 next_ = 1;
+  unsigned __int128 reserved_end_ = 0;  // Inclusive.
+};
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,124 @@
+#include "sql/executor/block_runner.h"
+
+#include <optional>
+
+#include "sql/executor/grouping.h"
+#include "sql/executor/join_runner.h"
+#include "sql/executor/sorter.h"
+#include "sql/executor/windows.h"
+
+namespace tenantdb::sql {
+namespace {
+
+using OrderUse = QueryBlock::OrderUse;
+
+// Passes rows from the join through grouping, HAVING, windows, DISTINCT, ORDER BY and LIMIT. Each
+// accept method takes the row that is in the slots, and returns false if no more are needed.
+class BlockRunner {
+ public:
+  BlockRunner(const QueryBlock& block, Execution& execution, RowConsumer consume,
+              std::uint64_t default_limit)
+      : block_(block),
+        execution_(execution),
+        consume_(consume),
+        outputs_(execution.arena->create_array<Value>(block.outputs.size())),
+        offset_(block.offset ? evaluate_row_count(*block.offset, execution) : 0) {
+    const std::uint64_t limit =
+        block.limit ? evaluate_row_count(*block.limit, execution) : default_limit;
+    end_ = limit == 0 ? 0 : offset_ + std::min(limit, kNoRowLimit - offset_);
+  }
+
+  BlockResult run() {
+    if (end_ == 0 && !block_.calculates_found_rows) return {};
+    const JoinOrder& order = execution_.get_order(block_.join);
+    if (block_.is_distinct) distinct_rows_ = std::make_unique<KeySet>(execution_);
+    if (needs_sort(block_, order)) {
+      sorter_.emplace(execution_, block_.order_by, block_.sort_slots, end_);
+    }
+    if (block_.windows.empty()) {
+      produce_rows(order, [this] { return accept_windowed_row(); });
+    } else {
+      run_windows(
+          block_, execution_, [&](Continuation consume) { produce_rows(order, consume); },
+          [this] { return accept_windowed_row(); });
+    }
+    if (sorter_) sorter_->emit_rows([this] { return accept_ordered_row(); });
+    return {is_complete_, block_.calculates_found_rows ? found_count_ : ordered_count_};
+  }
+
+ private:
+  // Yields the rows that pass HAVING.
+  void produce_rows(const JoinOrder& order, Continuation consume) {
+    const auto accept_group = [&] {
+      execution_.compute_slots(block_.computed_before_having);
+      return (block_.having && !block_.having->is_true(execution_)) || consume();
+    };
+    if (block_.is_grouped) {
+      run_grouping(block_, order, execution_, accept_group);
+      return;
+    }
+    run_join(block_.join, execution_, [&] {
+      execution_.compute_slots(block_.computed_before_grouping);
+      return accept_group();
+    });
+  }
+
+  bool accept_windowed_row() {
+    execution_.compute_slots(block_.computed_before_distinct);
+    if (distinct_rows_) {
+      distinct_key_.clear();
+      append_keys(distinct_key_, block_.distinct_keys, execution_);
+      if (!distinct_rows_->insert(distinct_key_).is_new) return true;
+    }
+    ++found_count_;
+    if (sorter_) {
+      sorter_->add_row();
+      return true;
+    }
+    return accept_ordered_row() || (block_.calculates_found_rows && is_complete_);
+  }
+
+  bool accept_ordered_row() {
+    if (ordered_count_ >= end_) return false;
+    if (ordered_count_++ < offset_) return true;
+    for (std::size_t column = 0; column < outputs_.size(); ++column) {
+      outputs_[column] = block_.outputs[column]->evaluate(execution_);
+    }
+    is_complete_ = consume_(outputs_);
+    return is_complete_ && ordered_count_ < end_;
+  }
+
+  const QueryBlock& block_;
+  Execution& execution_;
+  const RowConsumer consume_;
+  const std::span<Value> outputs_;
+  const std::uint64_t offset_;
+  std::uint64_t end_ = 0;  // The offset plus the limit.
+  std::unique_ptr<KeySet> distinct_rows_;
+  std::string distinct_key_;
+  std::optional<Sorter> sorter_;
+  std::uint64_t found_count_ = 0;
+  std::uint64_t ordered_count_ = 0;
+  bool is_complete_ = true;
+};
+
+}  // namespace
+
+bool needs_sort(const QueryBlock& block, const JoinOrder& order) {
+  if (block.order_by.empty() || block.order_use == OrderUse::kGroupingAndSort) return false;
+  if (block.is_grouped) return !block.group_by.empty();
+  return block.join.desired_order.empty() || !order.has_desired_order;
+}
+
+bool has_ordered_groups(const QueryBlock& block, const JoinOrder& order) {
+  return order.has_desired_order &&
+         (block.order_use == OrderUse::kGrouping || block.order_use == OrderUse::kGroupingAndSort);
+}
+
+BlockResult run_block(const QueryBlock& block, Execution& execution, RowConsumer consume,
+                      std::uint64_t default_limit) {
+  const RowScope scope(execution);
+  return BlockRunner(block, execution, consume, default_limit).run();
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,140 @@
+#include "sql/executor/execution.h"
+
+#include <algorithm>
+
+#include "sql/executor/fulltext.h"
+#include "sql/executor/statistics.h"
+#include "sql/executor/subquery_runner.h"
+#include "sql/planner/optimizer.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// The engine keeps no statistics of temporary tables.
+constexpr txn::SpaceStatistics kAssumedTemporaryStatistics{1000, 100'000};
+constexpr double kAssumedTemporaryRangeCount = 10;
+
+}  // namespace
+
+txn::LockMode get_lock_mode(const TableReference& reference, const StatementContext& statement) {
+  switch (reference.lock) {
+    case ReadLock::kExclusive:
+      return txn::LockMode::kExclusive;
+    case ReadLock::kShared:
+      return txn::LockMode::kShared;
+    case ReadLock::kWriteInput:
+      return statement.isolation == txn::Isolation::kReadCommitted ? txn::LockMode::kNone
+                                                                   : txn::LockMode::kShared;
+    case ReadLock::kNone:
+      break;
+  }
+  return statement.locks_plain_reads ? txn::LockMode::kShared : txn::LockMode::kNone;
+}
+
+txn::Space get_index_space(const Table& table, const IndexOption& index) {
+  return index.is_row_space ? table.get_row_space() : table.get_index_space(*index.index);
+}
+
+Execution::Execution(const Plan& plan, std::span<const Table* const> tables,
+                     std::span<const Value> parameter_values, const StatementContext& statement,
+                     TableResolver& resolver, Workspace& workspace)
+    : plan_(plan),
+      tables_(tables),
+      statement_(statement),
+      resolver_(resolver),
+      workspace_(workspace),
+      start_mark_(workspace.statement_arena.get_mark()) {
+  arena = &workspace.row_arena;
+  statement_arena = &workspace.statement_arena;
+  arena->set_byte_limit(statement.max_memory_bytes);
+  statement_arena->set_byte_limit(statement.max_memory_bytes);
+  diagnostics = &statement.diagnostics;
+  time_zone = statement.time_zone;
+  sql_mode = statement.typing.sql_mode;
+  start_time = statement.start_time;
+  session = &statement.session;
+  parameters = parameter_values;
+  // From the row arena, so that rewinding it after a row never releases its first block.
+  slots = arena->create_array<Value>(plan.slot_count + 1);
+  states_ = statement_arena->create_array<void*>(plan.state_count);
+  orders_ = statement_arena->create_array<const JoinOrder*>(plan.state_count);
+  has_locking_reads_ = std::ranges::any_of(plan.tables, [&](const TableReference& reference) {
+    return get_lock_mode(reference, statement) != txn::LockMode::kNone;
+  });
+}
+
+// The states hold cursors, which must not outlive the statement, and refer to this object.
+Execution::~Execution() {
+  statement_arena->rewind(start_mark_);
+}
+
+txn::Transaction& Execution::get_transaction(const Table& table) {
+  if (table.is_temporary()) return statement_.host.get_temporary_transaction();
+  if (transaction_ == nullptr) transaction_ = &statement_.host.get_transaction();
+  return *transaction_;
+}
+
+txn::ReadOptions Execution::get_read_options(std::uint32_t reference) const {
+  return {get_lock_mode(plan_.tables[reference], statement_), plan_.tables[reference].wait};
+}
+
+void Execution::adjust_memory(std::ptrdiff_t byte_count) {
+  memory_bytes_ += static_cast<std::uint64_t>(byte_count);
+  if (byte_count > 0 && memory_bytes_ > statement_.max_memory_bytes) {
+    throw_error(ErrorNumber::kOutOfMemory,
+                "Out of memory: the statement needs more than {} bytes to sort, group or buffer rows",
+                statement_.max_memory_bytes);
+  }
+}
+
+Value Execution::evaluate_subquery(const Subquery& subquery) {
+  return get_state<SubqueryRunner>(subquery.state, subquery, *this).evaluate();
+}
+
+void Execution::materialize_subquery(const Subquery& subquery) {
+  get_state<SubqueryRunner>(subquery.state, subquery, *this).materialize();
+}
+
+std::optional<std::span<const Value>> Execution::find_subquery_values(const Subquery& subquery) {
+  return get_state<SubqueryRunner>(subquery.state, subquery, *this).find_values();
+}
+
+Value Execution::evaluate_match(const FulltextSearch& search) {
+  const Value row_key = slots[search.row_key_slot];
+  if (row_key.is_null()) return Value::from_double(0);
+  return Value::from_double(
+      get_state<FulltextResult>(search.state, search, *this).get_relevance(row_key.as_string()));
+}
+
+const JoinOrder& Execution::get_estimated_order(const Join& join) {
+  if (orders_[join.state] == nullptr) {
+    orders_[join.state] = statement_arena->create<JoinOrder>(optimize_join(join, *this));
+  }
+  return *orders_[join.state];
+}
+
+txn::SpaceStatistics Execution::get_table_statistics(const Source& source) {
+  const Table& table = get_table(source.table);
+  if (table.is_temporary()) return kAssumedTemporaryStatistics;
+  return get_transaction(table).get_space_statistics(table.get_row_space());
+}
+
+double Execution::estimate_key_count(const Source& source, const IndexOption& index,
+                                     txn::KeyRange range) {
+  const Table& table = get_table(source.table);
+  if (table.is_temporary()) return kAssumedTemporaryRangeCount;
+  return static_cast<double>(
+      get_or_throw(get_transaction(table).estimate_key_count(get_index_space(table, index), range)));
+}
+
+double Execution::estimate_rows_per_key(const Source& source, const IndexOption& index,
+                                        std::size_t part_count) {
+  if (index.unique_part_count != 0 && part_count >= index.unique_part_count) return 1;
+  const Table& table = get_table(source.table);
+  if (table.is_temporary()) return kAssumedTemporaryRangeCount;
+  return get_rows_per_key(resolver_.get_cache(), table, index, part_count,
+                          get_table_statistics(source).key_count);
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "sql/executor/table_resolver.h"
+#include "sql/executor/workspace.h"
+#include "sql/planner/nodes.h"
+
+namespace tenantdb::sql {
+
+// Receives a row that is valid during the call. Returns false to end the query.
+using RowConsumer = absl::FunctionRef<bool(std::span<const Value>)>;
+// Likewise, for a row that is in the slots.
+using Continuation = absl::FunctionRef<bool()>;
+
+// One run of a plan. Everything that changes while it runs is here, or in states that this owns.
+class Execution final : public PlanContext {
+ public:
+  // `tables` has one entry for each of Plan::tables.
+  Execution(const Plan& plan, std::span<const Table* const> tables,
+            std::span<const Value> parameter_values, const StatementContext& statement,
+            TableResolver& resolver, Workspace& workspace);
+  Execution(const Execution&) = delete;
+  Execution& operator=(const Execution&) = delete;
+  ~Execution();
+
+  const Plan& plan() const { return plan_; }
+  const StatementContext& statement() const { return statement_; }
+  TableResolver& resolver() { return resolver_; }
+  const Table& get_table(std::uint32_t reference) const { return *tables_[reference]; }
+  txn::Transaction& get_transaction(const Table& table);
+  txn::ReadOptions get_read_options(std::uint32_t reference) const;
+  // True for every statement that writes.
+  bool has_locking_reads() const { return has_locking_reads_; }
+  std::string& acquire_buffer() { return workspace_.acquire_buffer(); }
+
+  // Returns an operator's state, which is constructed from `arguments` on first use.
+  template <typename State, typename... Arguments>
+  State& get_state(StateId id, Arguments&&... arguments) {
+    if (states_[id] == nullptr) {
+      states_[id] = statement_arena->create<State>(std::forward<Arguments>(arguments)...);
+    }
+    return *static_cast<State*>(states_[id]);
+  }
+
+  // Call for each unit of work, to let other fibers run and to notice KILL and timeouts.
+  void poll() {
+    if (--poll_countdown_ == 0) [[unlikely]] {
+      poll_countdown_ = kPollInterval;
+      session->check_interrupt();
+    }
+  }
+
+  // Accounts for buffered rows. Throws error 1037 beyond the statement's limit.
+  void adjust_memory(std::ptrdiff_t byte_count);
+  // The number of join steps that are active, each of which takes stack space.
+  std::size_t& get_loop_depth() { return loop_depth_; }
+
+  void compute_slots(std::span<const ComputedSlot> computed) {
+    for (const ComputedSlot& entry : computed) slots[entry.slot] = entry.expression->evaluate(*this);
+  }
+
+  // The order in which the join runs.
+  const JoinOrder& get_order(const Join& join) {
+    return join.fixed_order ? *join.fixed_order : get_estimated_order(join);
+  }
+
+  StatementHost& get_host() override { return statement_.host; }
+  Value evaluate_subquery(const Subquery& subquery) override;
+  Value evaluate_match(const FulltextSearch& search) override;
+  void materialize_subquery(const Subquery& subquery) override;
+  std::optional<std::span<const Value>> find_subquery_values(const Subquery& subquery) override;
+  const JoinOrder& get_estimated_order(const Join& join) override;
+  txn::SpaceStatistics get_table_statistics(const Source& source) override;
+  double estimate_key_count(const Source& source, const IndexOption& index,
+                            txn::KeyRange range) override;
+  double estimate_rows_per_key(const Source& source, const IndexOption& index,
+                               std::size_t part_count) override;
+  std::uint64_t get_memory_limit() const override { return statement_.max_memory_bytes; }
+
+ private:
+  static constexpr std::uint32_t kPollInterval = 256;
+
+  const Plan& plan_;
+  std::span<const Table* const> tables_;
+  const StatementContext& statement_;
+  TableResolver& resolver_;
+  Workspace& workspace_;
+  const Arena::Mark start_mark_;
+  std::span<void*> states_;
+  std::span<const JoinOrder*> orders_;  // By Join::state.
+  txn::Transaction* transaction_ = nullptr;
+  bool has_locking_reads_ = false;
+  std::uint32_t poll_countdown_ = kPollInterval;
+  std::size_t loop_depth_ = 0;
+  std::uint64_t memory_bytes_ = 0;
+};
+
+// Releases what was allocated from the row arena during its lifetime, or since the last rewind().
+class RowScope {
+ public:
+  explicit RowScope(Execution& execution) : arena_(*execution.arena), mark_(arena_.get_mark()) {}
+  RowScope(const RowScope&) = delete;
+  RowScope& operator=(const RowScope&) = delete;
+  ~RowScope() { rewind(); }
+
+  void rewind() { arena_.rewind(mark_); }
+
+ private:
+  Arena& arena_;
+  const Arena::Mark mark_;
+};
+
+txn::LockMode get_lock_mode(const TableReference& reference, const StatementContext& statement);
+txn::Space get_index_space(const Table& table, const IndexOption& index);
+
+}  // namespace tenantdb::sql

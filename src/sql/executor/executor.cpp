@@ -1,0 +1,285 @@
+#include "sql/executor/executor.h"
+
+#include <algorithm>
+
+#include "sql/binder/binder.h"
+#include "sql/executor/block_runner.h"
+#include "sql/executor/explain.h"
+#include "sql/executor/open_tables.h"
+#include "sql/executor/plan_cache.h"
+#include "sql/executor/table_maintenance.h"
+#include "sql/executor/write_runner.h"
+#include "sql/parser/parser.h"
+
+namespace tenantdb::sql {
+
+// A result set that waits for the end of its statement.
+struct Executor::DeferredRows {
+  explicit DeferredRows(std::size_t byte_limit) : arena(byte_limit) {}
+
+  void append(std::span<const Value> row) {
+    Value* copy = arena.create_array<Value>(row.size()).data();
+    std::ranges::transform(row, copy, [&](Value value) { return value.copy_to(arena); });
+    rows.push_back(copy);
+  }
+
+  PlanPtr plan;
+  ResultFormat format;
+  Arena arena;
+  std::vector<const Value*> rows;
+};
+
+// What one call needs before it has a plan.
+struct Executor::Preparation {
+  Preparation(const StatementContext& statement, std::span<const Value> markers,
+              std::span<const LiteralToken> literals = {})
+      : context(statement), resolver(statement) {
+    Arena& arena = workspace->statement_arena;
+    parameters = arena.create_array<Value>(markers.size() + literals.size());
+    const auto convert = [&](std::string_view text) {
+      return Value::from_string(convert_client_text(text, context, arena));
+    };
+    Value* next = std::ranges::transform(markers, parameters.data(), [&](Value value) {
+                    return value.kind() == ValueKind::kString ? convert(value.as_string()) : value;
+                  }).out;
+    std::ranges::transform(literals, next, [&](const LiteralToken& literal) {
+      return literal.type == ast::LiteralType::kString ? convert(literal.value)
+                                                       : parse_numeric_literal(literal.value, arena);
+    });
+  }
+
+  BindInput make_bind_input(std::string_view text) { return {context, resolver, text, parameters}; }
+
+  // Calls `make_plan`, which must also resolve the tables, until they are locked as it found them.
+  PlanPtr open(absl::FunctionRef<PlanPtr()> make_plan) {
+    while (true) {
+      PlanPtr plan = make_plan();
+      if (plan && lock_tables(*plan, tables, context, resolver)) return plan;
+      context.session.check_interrupt();
+      resolver.refresh();
+    }
+  }
+
+  // Returns null if the tables have changed since `bind` has seen them.
+  PlanPtr bind_plan(absl::FunctionRef<void(Plan&)> bind) {
+    auto plan = std::make_shared<Plan>();
+    bind(*plan);
+    return resolve_tables(*plan, context, resolver, tables) ? plan : nullptr;
+  }
+
+  Execution start(const Plan& plan) {
+    return {plan, tables, parameters, context, resolver, *workspace};
+  }
+
+  const StatementContext& context;
+  const Workspace::Lease workspace = Workspace::acquire();
+  TableResolver resolver;
+  std::span<Value> parameters;
+  TableList tables;
+};
+
+namespace {
+
+// Empty if the plan has no result set.
+std::span<const ResultColumn> get_result_columns(const Plan& plan) {
+  if (plan.is_explain) return get_explain_columns();
+  if (const auto* select = std::get_if<SelectPlan>(&plan.body)) {
+    if (!select->into_variables.empty()) return {};
+    return select->block->columns;
+  }
+  if (const auto* insert = std::get_if<InsertPlan>(&plan.body)) return insert->returning.columns;
+  return std::get<ModifyPlan>(plan.body).returning.columns;
+}
+
+std::vector<ResultColumn> copy_result_columns(const Plan& plan) {
+  const std::span<const ResultColumn> columns = get_result_columns(plan);
+  return {columns.begin(), columns.end()};
+}
+
+void select_into_variables(const SelectPlan& select, Execution& execution, ExecutionResult& result) {
+  result.found_rows = run_block(*select.block, execution, [&](std::span<const Value> row) {
+                        if (result.affected_rows++ != 0) {
+                          throw_error(ErrorNumber::kTooManyRows, "Result consisted of more than one row");
+                        }
+                        for (std::size_t column = 0; column < row.size(); ++column) {
+                          execution.get_host().set_user_variable(select.into_variables[column], row[column],
+                                                                 select.block->columns[column].type);
+                        }
+                        return true;
+                      }).found_rows;
+  if (result.affected_rows == 0) {
+    execution.warn(ErrorNumber::kNoRowsFetched, "No data - zero rows fetched, selected, or processed");
+  }
+}
+
+void run_body(Execution& execution, RowConsumer consume, ExecutionResult& result) {
+  const Plan& plan = execution.plan();
+  if (plan.is_explain) {
+    explain_plan(execution, consume);
+  } else if (const auto* insert = std::get_if<InsertPlan>(&plan.body)) {
+    run_insert(*insert, execution, consume, result);
+  } else if (const auto* modify = std::get_if<ModifyPlan>(&plan.body)) {
+    run_modify(*modify, execution, consume, result);
+  } else if (const auto& select = std::get<SelectPlan>(plan.body); select.into_variables.empty()) {
+    result.found_rows =
+        run_block(*select.block, execution, consume, execution.statement().select_limit).found_rows;
+  } else {
+    select_into_variables(select, execution, result);
+  }
+}
+
+}  // namespace
+
+Executor::Executor() = default;
+Executor::~Executor() = default;
+
+const ExecutionResult& Executor::execute(const NormalizedStatement& statement,
+                                         std::span<const Value> parameters,
+                                         const StatementContext& context, ResultSink& sink) {
+  Preparation preparation(context, parameters, statement.literals);
+  const PlanPtr plan = preparation.open([&]() -> PlanPtr {
+    PlanCache& cache = PlanCache::get_for_thread();
+    for (PlanPtr& cached : cache.find_plans(statement, preparation.parameters, context)) {
+      if (resolve_tables(*cached, context, preparation.resolver, preparation.tables)) {
+        return std::move(cached);
+      }
+    }
+    PlanPtr bound = preparation.bind_plan([&](Plan& new_plan) {
+      Arena syntax_arena;
+      const ast::Statement& syntax = parse_statement(statement.text, context.dialect, syntax_arena);
+      if (syntax.parameter_count != parameters.size()) {
+        throw_error(ErrorNumber::kSyntaxError,
+                    "You have an error in your SQL syntax: '?' outside a prepared statement");
+      }
+      BindInput input = preparation.make_bind_input(statement.text);
+      input.literals = statement.literals;
+      bind_statement(syntax, input, new_plan);
+    });
+    if (bound && bound->is_cacheable) cache.add_plan(statement, context, bound);
+    return bound;
+  });
+  return run_plan(plan, preparation, sink);
+}
+
+const ExecutionResult& Executor::execute(const ast::Statement& statement,
+                                         std::span<const Value> parameters,
+                                         const StatementContext& context, ResultSink& sink) {
+  Preparation preparation(context, parameters);
+  const PlanPtr plan = preparation.open([&] {
+    return preparation.bind_plan([&](Plan& new_plan) {
+      bind_statement(statement, preparation.make_bind_input(statement.text), new_plan);
+    });
+  });
+  return run_plan(plan, preparation, sink);
+}
+
+const ExecutionResult& Executor::run_plan(const PlanPtr& plan, Preparation& preparation,
+                                          ResultSink& sink) {
+  const StatementContext& context = preparation.context;
+  const std::span<const ResultColumn> columns = get_result_columns(*plan);
+  Execution execution = preparation.start(*plan);
+  result_.info.clear();
+  result_ = {.has_result_set = !columns.empty(),
+             .has_deferred_rows = !columns.empty() && execution.has_locking_reads(),
+             .info = std::move(result_.info)};
+  const ResultFormat format{context.result_collation, context.time_zone, context.database};
+  deferred_rows_.reset();
+  if (result_.has_deferred_rows) {
+    auto deferred = std::make_unique<DeferredRows>(context.max_memory_bytes);
+    deferred->plan = plan;
+    deferred->format = format;
+    const auto defer_row = [&](std::span<const Value> row) {
+      deferred->append(row);
+      return true;
+    };
+    run_body(execution, defer_row, result_);
+    deferred_rows_ = std::move(deferred);
+    return result_;
+  }
+
+  // An error before the first row is reported without a result set.
+  bool has_sent_columns = !result_.has_result_set;
+  const auto send_row = [&](std::span<const Value> row) {
+    if (!std::exchange(has_sent_columns, true)) sink.send_columns(columns, format);
+    sink.send_row(row);
+    return true;
+  };
+  run_body(execution, send_row, result_);
+  if (!has_sent_columns) sink.send_columns(columns, format);
+  return result_;
+}
+
+void Executor::send_deferred_rows(ResultSink& sink) {
+  const std::unique_ptr<DeferredRows> deferred = std::move(deferred_rows_);
+  const std::span<const ResultColumn> columns = get_result_columns(*deferred->plan);
+  sink.send_columns(columns, deferred->format);
+  for (const Value* row : deferred->rows) sink.send_row({row, columns.size()});
+}
+
+std::vector<ResultColumn> Executor::describe(const ast::Statement& statement,
+                                             const StatementContext& context) {
+  Preparation preparation(context, {});
+  Plan plan;
+  bind_statement(statement, preparation.make_bind_input(statement.text), plan);
+  return copy_result_columns(plan);
+}
+
+std::vector<ResultColumn> Executor::describe(const ast::Query& query,
+                                             const StatementContext& context) {
+  Preparation preparation(context, {});
+  Plan plan;
+  bind_query(query, preparation.make_bind_input({}), plan);
+  return copy_result_columns(plan);
+}
+
+TypedValue Executor::evaluate(const ast::Expression& expression, std::span<const Value> parameters,
+                              const StatementContext& context) {
+  Preparation preparation(context, parameters);
+  ExpressionPtr bound;
+  const PlanPtr plan = preparation.open([&] {
+    return preparation.bind_plan([&](Plan& new_plan) {
+      bound = bind_expression(expression, preparation.make_bind_input(expression.text), new_plan);
+    });
+  });
+  Execution execution = preparation.start(*plan);
+  value_.assign(bound->evaluate(execution));
+  return {value_.get(), bound->type()};
+}
+
+void Executor::validate_expressions(const TableDefinition& definition,
+                                    const StatementContext& context) {
+  Preparation preparation(context, {});
+  Plan plan;
+  bind_write_target(std::make_shared<TableDefinition>(definition), preparation.make_bind_input({}),
+                    plan);
+}
+
+std::uint64_t Executor::copy_rows(const Table& source, const Table& target,
+                                  std::span<const std::optional<std::uint32_t>> source_columns,
+                                  bool ignores_duplicates, const StatementContext& context) {
+  Preparation preparation(context, {});
+  preparation.tables = {&target};
+  Plan plan{.is_ignore = ignores_duplicates};
+  const WriteTarget bound = bind_write_target(target.definition, preparation.make_bind_input({}), plan);
+  Execution execution = preparation.start(plan);
+  return copy_table_rows(source, bound, source_columns, execution);
+}
+
+void Executor::build_index(const Table& table, std::uint32_t index, const StatementContext& context) {
+  Preparation preparation(context, {});
+  preparation.tables = {&table};
+  const Plan plan;
+  Execution execution = preparation.start(plan);
+  fill_index(index, execution);
+}
+
+void Executor::validate_foreign_key(const Table& child, const ForeignKeyDefinition& foreign_key,
+                                    const Table& parent, const StatementContext& context) {
+  Preparation preparation(context, {});
+  preparation.tables = {&child};
+  const Plan plan;
+  Execution execution = preparation.start(plan);
+  check_child_rows(foreign_key, parent, execution);
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sql/executor/table_writer.h"
+
+namespace tenantdb::sql {
+
+// Enforces the foreign keys from and to one table, row by row as InnoDB does. Call its methods
+// after the row has been written. They throw error 1451 or 1452, and the caller must then undo the
+// row's writes.
+class ForeignKeyEnforcer {
+ public:
+  ForeignKeyEnforcer(const Table& table, Execution& execution, std::size_t cascade_depth = 0);
+  ForeignKeyEnforcer(const ForeignKeyEnforcer&) = delete;
+  ForeignKeyEnforcer& operator=(const ForeignKeyEnforcer&) = delete;
+  ~ForeignKeyEnforcer();
+
+  static bool is_needed(const Table& table, const StatementContext& statement) {
+    return statement.checks_foreign_keys &&
+           (!table.definition->foreign_keys.empty() || !table.child_tables.empty());
+  }
+
+  // `old_row` is empty for an insert, and `new_row` for a delete.
+  void enforce(std::span<const Value> old_row, std::span<const Value> new_row);
+
+  // Checks one row against a constraint that is being added.
+  void check_parent(const ForeignKeyDefinition& foreign_key, const Table& parent,
+                    std::span<const Value> row);
+
+ private:
+  struct Link;
+
+  const Table* open_table(std::string_view database, std::string_view name, txn::SpaceLockMode mode);
+  Link& get_parent_link(const ForeignKeyDefinition& foreign_key, const Table* known_parent);
+  void check_parent(Link& link, std::span<const Value> row);
+  void open_child_links();
+  void enforce_on_children(Link& link, std::span<const Value> old_row, std::span<const Value> new_row);
+  void change_child(Link& link, std::string_view row_key, ReferentialAction action,
+                    std::span<const Value> new_row);
+
+  const Table& table_;
+  Execution& execution_;
+  const std::size_t cascade_depth_;
+  std::vector<std::unique_ptr<Link>> parent_links_;
+  std::optional<std::vector<std::unique_ptr<Link>>> child_links_;
+  // Set when this table's rows change through that constraint's cascade, which satisfies it.
+  const ForeignKeyDefinition* cascading_key_ = nullptr;
+};
+
+}  // namespace tenantdb::sql

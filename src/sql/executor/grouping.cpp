@@ -1,0 +1,181 @@
+#include "sql/executor/grouping.h"
+
+#include <algorithm>
+
+#include "sql/executor/block_runner.h"
+#include "sql/executor/buffers.h"
+#include "sql/executor/join_runner.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// In the key of a rollup, each value follows kValueMarker. A total ends in kTotalMarker instead,
+// and so sorts after the groups that it sums up.
+constexpr char kValueMarker = 0;
+constexpr char kTotalMarker = 1;
+
+struct Group {
+  std::string_view key;
+  const Value* first_row = nullptr;
+  Accumulator** accumulators = nullptr;
+  const Value* rollup_values = nullptr;
+};
+
+class Grouping {
+ public:
+  Grouping(const QueryBlock& block, Execution& execution, Continuation consume)
+      : block_(block), execution_(execution), consume_(consume) {}
+
+  void run_single_group(bool stops_at_first_value) {
+    OperatorMemory memory(execution_);
+    std::optional<Group> group;
+    read_rows([&] {
+      if (!group) group = create_group(memory);
+      accumulate(*group);
+      memory.update_charge(0);
+      return !stops_at_first_value ||
+             block_.join.desired_order.front().expression->evaluate(execution_).is_null();
+    });
+    if (!group) {
+      clear_slots(execution_, block_.group_slots);
+      group = create_group(memory);
+    }
+    emit(*group);
+  }
+
+  // Holds one group at a time.
+  void run_ordered_groups() {
+    OperatorMemory memory(execution_);
+    std::optional<Group> group;
+    std::vector<Value> next_row(block_.group_slots.size());
+    const bool is_complete = read_rows([&] {
+      make_key();
+      if (group && group->key != key_) {
+        std::ranges::transform(block_.group_slots, next_row.begin(),
+                               [&](Slot slot) { return execution_.slots[slot]; });
+        if (!emit(*group)) return false;
+        restore_slots(execution_, block_.group_slots, next_row.data());
+        group.reset();
+        memory.arena().reset();
+      }
+      if (!group) {
+        group = create_group(memory);
+        group->key = memory.arena().copy(key_);
+      }
+      accumulate(*group);
+      memory.update_charge(0);
+      return true;
+    });
+    if (is_complete && group) emit(*group);
+  }
+
+  void run_hashed_groups(bool sorts_groups) {
+    KeyMap<Group*> table(execution_);
+    std::vector<Group*> groups;
+    const auto add_to_group = [&](std::span<const Value> rollup_values) {
+      const auto entry = table.insert(key_);
+      if (entry.is_new) {
+        OperatorMemory& memory = table.memory();
+        entry.mapped = groups.emplace_back(memory.arena().create<Group>(create_group(memory)));
+        entry.mapped->key = entry.key;
+        entry.mapped->rollup_values = memory.copy_row(rollup_values);
+      }
+      accumulate(*entry.mapped);
+    };
+    read_rows([&] {
+      if (block_.rollup_slots.empty()) {
+        make_key();
+        add_to_group({});
+      } else {
+        visit_rollup_levels(add_to_group);
+      }
+      return true;
+    });
+    if (sorts_groups) {
+      std::ranges::sort(groups, [&](const Group* left, const Group* right) {
+        execution_.poll();
+        return left->key < right->key;
+      });
+    }
+    for (const Group* group : groups) {
+      if (!emit(*group)) break;
+    }
+  }
+
+ private:
+  bool read_rows(Continuation consume) {
+    return run_join(block_.join, execution_, [&] {
+      execution_.compute_slots(block_.computed_before_grouping);
+      return consume();
+    });
+  }
+
+  void make_key() {
+    key_.clear();
+    append_sort_keys(key_, block_.group_by, execution_);
+  }
+
+  // Calls `visit` with the key of each group that the row belongs to, from the grand total down.
+  void visit_rollup_levels(absl::FunctionRef<void(std::span<const Value>)> visit) {
+    const std::span<Value> values = execution_.arena->create_array<Value>(block_.group_by.size());
+    key_.clear();
+    for (std::size_t level = 0; level < values.size(); ++level) {
+      key_.push_back(kTotalMarker);
+      visit(values);
+      key_.back() = kValueMarker;
+      const SortKey& key = block_.group_by[level];
+      values[level] = key.expression->evaluate(execution_);
+      append_key_part(key_, values[level], key.expression->type(),
+                      {.is_descending = key.is_descending});
+    }
+    visit(values);
+  }
+
+  Group create_group(OperatorMemory& memory) {
+    const auto accumulators = memory.arena().create_array<Accumulator*>(block_.aggregates.size());
+    for (std::size_t index = 0; index < accumulators.size(); ++index) {
+      accumulators[index] = block_.aggregates[index].aggregate->create_accumulator(memory.arena());
+    }
+    return {.first_row = memory.save_slots(block_.group_slots), .accumulators = accumulators.data()};
+  }
+
+  void accumulate(const Group& group) {
+    for (std::size_t index = 0; index < block_.aggregates.size(); ++index) {
+      group.accumulators[index]->add_row(execution_);
+    }
+  }
+
+  bool emit(const Group& group) {
+    const RowScope scope(execution_);
+    execution_.poll();
+    restore_slots(execution_, block_.group_slots, group.first_row);
+    restore_slots(execution_, block_.rollup_slots, group.rollup_values);
+    for (std::size_t index = 0; index < block_.aggregates.size(); ++index) {
+      execution_.slots[block_.aggregates[index].slot] =
+          group.accumulators[index]->get_result(execution_);
+    }
+    return consume_();
+  }
+
+  const QueryBlock& block_;
+  Execution& execution_;
+  const Continuation consume_;
+  std::string key_;
+};
+
+}  // namespace
+
+void run_grouping(const QueryBlock& block, const JoinOrder& order, Execution& execution,
+                  Continuation consume) {
+  Grouping grouping(block, execution, consume);
+  if (block.group_by.empty()) {
+    grouping.run_single_group(block.order_use == QueryBlock::OrderUse::kExtremum &&
+                              order.has_desired_order);
+  } else if (has_ordered_groups(block, order)) {
+    grouping.run_ordered_groups();
+  } else {
+    grouping.run_hashed_groups(!needs_sort(block, order));
+  }
+}
+
+}  // namespace tenantdb::sql

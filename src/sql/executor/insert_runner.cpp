@@ -1,0 +1,210 @@
+#include <algorithm>
+#include <iterator>
+
+#include "sql/executor/auto_increment.h"
+#include "sql/executor/query_runner.h"
+#include "sql/executor/write_runner.h"
+#include "sql/types/comparison.h"
+
+namespace tenantdb::sql {
+namespace {
+
+class InsertRunner {
+ public:
+  InsertRunner(const InsertPlan& plan, Execution& execution, RowConsumer consume,
+               ExecutionResult& result)
+      : plan_(plan),
+        execution_(execution),
+        consume_(consume),
+        result_(result),
+        editor_(plan.target, execution),
+        columns_(editor_.writer().table().definition->columns) {
+    if (const auto column = plan.target.auto_increment_column) {
+      auto_increment_.emplace(editor_, *column, plan.row_count, execution);
+      is_counter_omitted_ = std::ranges::count(plan.columns, *column) == 0;
+    }
+    if (plan.row_count == 1 && !execution.plan().is_ignore) editor_.reject_nulls();
+  }
+
+  void run() {
+    // Reports columns without a default once, however many rows there are.
+    for (const std::uint32_t column : plan_.omitted_columns) {
+      if (columns_[column].default_kind == DefaultKind::kNone) editor_.assign_default(column);
+    }
+    if (plan_.query) {
+      insert_query_rows();
+    } else {
+      insert_listed_rows();
+    }
+    result_.insert_id = result_.generated_id != 0 ? result_.generated_id : last_stored_id_;
+    if (plan_.row_count != 1) {
+      const std::uint64_t duplicate_count =
+          execution_.plan().is_ignore ? record_count_ - written_count_ : duplicate_count_;
+      fmt::format_to(std::back_inserter(result_.info), "Records: {}  Duplicates: {}  Warnings: {}",
+                     record_count_, duplicate_count, execution_.diagnostics->count());
+    }
+  }
+
+ private:
+  void insert_listed_rows() {
+    const std::size_t width = plan_.columns.size();
+    for (std::size_t row = 0; row < plan_.row_count; ++row) {
+      const RowScope scope(execution_);
+      begin_row();
+      const std::span<const InsertPlan::Cell> cells(plan_.cells.data() + row * width, width);
+      for (std::size_t position = 0; position < width; ++position) {
+        assign_cell(plan_.columns[position], cells[position]);
+      }
+      // A default expression may read the columns after it.
+      for (std::size_t position = 0; position < width; ++position) {
+        if (cells[position].is_default) editor_.assign_default(plan_.columns[position]);
+      }
+      store_row();
+    }
+  }
+
+  void assign_cell(std::uint32_t column, const InsertPlan::Cell& cell) {
+    if (cell.expression) {
+      editor_.assign_value(column, cell.expression->evaluate(execution_), cell.expression->type());
+    } else if (!cell.is_default) {
+      const bool is_string = cell.constant.kind() == ValueKind::kString;
+      editor_.assign_value(column, cell.constant,
+                           is_string ? plan_.string_constant_type : plan_.integer_constant_type);
+    }
+  }
+
+  void insert_query_rows() {
+    const auto insert = [&](std::span<const Value> values) {
+      const RowScope scope(execution_);
+      begin_row();
+      const std::size_t width = plan_.columns.size();
+      for (std::size_t position = 0; position < width; ++position) {
+        editor_.assign_value(plan_.columns[position], values[position],
+                             plan_.query->columns[position].type);
+      }
+      restore_slots(execution_, plan_.carried_slots, values.data() + width);
+      store_row();
+      return true;
+    };
+    if (!plan_.buffers_query) {
+      run_query(*plan_.query, execution_, insert);
+      return;
+    }
+    RowBuffer rows(execution_);
+    run_query(*plan_.query, execution_, [&](std::span<const Value> values) {
+      rows.append(values);
+      return true;
+    });
+    replay_rows(rows, execution_, insert);
+  }
+
+  void begin_row() {
+    execution_.poll();
+    ++record_count_;
+    editor_.begin_row();
+    editor_.reset_row();
+  }
+
+  void store_row() {
+    for (const std::uint32_t column : plan_.omitted_columns) {
+      if (columns_[column].default_kind > DefaultKind::kValue) editor_.assign_default(column);
+    }
+    if (!editor_.complete_row()) return;
+    const std::optional<std::uint64_t> generated_id =
+        auto_increment_ ? auto_increment_->fill_row(is_counter_omitted_) : std::nullopt;
+    if (!insert_or_resolve_conflict()) {
+      if (generated_id) auto_increment_->reuse_value(*generated_id);
+      return;
+    }
+    if (auto_increment_ && !generated_id) editor_.raise_auto_increment();
+    if (result_.generated_id == 0) result_.generated_id = generated_id.value_or(0);
+    ++result_.affected_rows;
+    count_written_row();
+    emit_returning(plan_.returning, execution_, consume_);
+  }
+
+  // Returns whether the row was inserted.
+  bool insert_or_resolve_conflict() {
+    while (true) {
+      const RowEditor::InsertOutcome outcome = editor_.insert_row();
+      if (!outcome.conflict) return outcome.is_inserted;
+      if (!plan_.is_replace && plan_.on_duplicate_key.empty()) {
+        editor_.report(editor_.writer().make_duplicate_error(*outcome.conflict, editor_.row()));
+        return false;
+      }
+      const std::optional<StoredRow> existing = editor_.read_row(outcome.conflict->row_key);
+      if (!existing) {
+        throw_error(ErrorNumber::kStorageError, "An index of table '{}' refers to a missing row",
+                    editor_.writer().table().definition->name);
+      }
+      if (!plan_.is_replace) {
+        update_existing_row(*existing);
+        return false;
+      }
+      if (is_replaced_in_place(*outcome.conflict, *existing)) return true;
+      editor_.delete_row(*existing);
+      ++result_.affected_rows;
+      ++duplicate_count_;
+    }
+  }
+
+  // MySQL replaces a row by an update if it conflicts in the last unique index and has no children,
+  // and then does not count a row that stays the same as deleted.
+  bool is_replaced_in_place(const TableWriter::Conflict& conflict, const StoredRow& existing) {
+    const Table& table = editor_.writer().table();
+    const std::vector<IndexDefinition>& indexes = table.definition->indexes;
+    return table.child_tables.empty() &&
+           std::none_of(indexes.begin() + conflict.index + 1, indexes.end(),
+                        [](const IndexDefinition& index) { return index.is_unique(); }) &&
+           std::ranges::equal(existing.values, editor_.row(), are_identical);
+  }
+
+  void update_existing_row(const StoredRow& existing) {
+    std::ranges::copy(editor_.row(), &execution_.slots[plan_.first_inserted_slot]);
+    std::ranges::copy(existing.values, editor_.row().begin());
+    for (const ColumnAssignment& assignment : plan_.on_duplicate_key) editor_.assign(assignment);
+    const RowEditor::UpdateOutcome outcome = editor_.update_row(existing, plan_.on_duplicate_key);
+    if (outcome == RowEditor::UpdateOutcome::kSkipped) return;
+    if (outcome == RowEditor::UpdateOutcome::kChanged) {
+      result_.affected_rows += 2;
+      ++duplicate_count_;
+      count_written_row();
+    } else if (execution_.statement().reports_found_rows) {
+      ++result_.affected_rows;
+      ++duplicate_count_;
+    }
+    emit_returning(plan_.returning, execution_, consume_);
+  }
+
+  void count_written_row() {
+    ++written_count_;
+    if (!auto_increment_) return;
+    const std::uint32_t column = *plan_.target.auto_increment_column;
+    const Value id = editor_.row()[column];
+    last_stored_id_ =
+        id.is_null() ? 0 : static_cast<std::uint64_t>(to_integer(id, columns_[column].type, execution_));
+  }
+
+  const InsertPlan& plan_;
+  Execution& execution_;
+  const RowConsumer consume_;
+  ExecutionResult& result_;
+  RowEditor editor_;
+  const std::vector<ColumnDefinition>& columns_;
+  std::optional<AutoIncrement> auto_increment_;
+  bool is_counter_omitted_ = false;
+  std::uint64_t record_count_ = 0;
+  std::uint64_t written_count_ = 0;
+  std::uint64_t duplicate_count_ = 0;
+  std::uint64_t last_stored_id_ = 0;
+};
+
+}  // namespace
+
+void run_insert(const InsertPlan& plan, Execution& execution, RowConsumer consume,
+                ExecutionResult& result) {
+  execution.are_warnings_errors = execution.sql_mode.is_strict() && !execution.plan().is_ignore;
+  InsertRunner(plan, execution, consume, result).run();
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,208 @@
+#include "sql/executor/join_runner.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "sql/executor/buffers.h"
+#include "sql/executor/query_runner.h"
+#include "sql/executor/table_reader.h"
+#include "sql/types/encoding.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// Bounds the stack that nested loops take, across subqueries.
+constexpr std::size_t kMaxLoopDepth = 200;
+
+// The rows of a hash table that have one key, in order of insertion.
+struct HashChain {
+  struct Link {
+    const Value* values;
+    Link* next;
+  };
+  Link* first = nullptr;
+  Link* last = nullptr;
+};
+
+struct StepState {
+  std::optional<TableReader> reader;
+  std::unique_ptr<RowBuffer> rows;
+  std::unique_ptr<KeyMap<HashChain>> hash_table;
+  std::string hash_key;
+  bool has_run = false;
+  bool has_match = false;  // Of an outer join.
+};
+
+std::vector<VirtualTableFilter> list_filters(const Source& source, Execution& execution) {
+  std::vector<VirtualTableFilter> filters;
+  for (const Predicate& leaf : source.predicate.children) {
+    if (leaf.kind != Predicate::Kind::kEqual || !leaf.is_constant) continue;
+    const Value value = leaf.operand->evaluate(execution);
+    if (value.kind() != ValueKind::kString) continue;
+    filters.push_back({leaf.column, convert_charset(value.as_string(), leaf.operand->type().get_charset(),
+                                                    Charset::kUtf8mb4, *execution.arena)
+                                        .text});
+  }
+  return filters;
+}
+
+// Runs the steps of a join order as nested loops. It lives as long as the execution, so that a
+// subquery keeps its cursors and hash tables from one run to the next.
+class JoinRunner {
+ public:
+  JoinRunner(const Join& join, Execution& execution)
+      : join_(join),
+        execution_(execution),
+        steps_(execution.get_order(join).steps),
+        states_(execution.statement_arena->create_array<StepState*>(steps_.size())) {
+    for (std::size_t step = 1; step < steps_.size(); ++step) {
+      states_[step] = execution.statement_arena->create<StepState>();
+    }
+  }
+
+  bool run(Continuation consume) {
+    if ((execution_.get_loop_depth() += steps_.size()) > kMaxLoopDepth) {
+      throw_error(ErrorNumber::kNestingTooDeep, "Joins and subqueries nest more than {} loops",
+                  kMaxLoopDepth);
+    }
+    const absl::Cleanup leave = [this] { execution_.get_loop_depth() -= steps_.size(); };
+    for (std::size_t step = 1; join_.is_correlated && step < steps_.size(); ++step) {
+      if (steps_[step].source != nullptr && steps_[step].source->is_correlated()) {
+        states_[step]->rows.reset();
+        states_[step]->hash_table.reset();
+        states_[step]->has_run = false;
+      }
+    }
+    consume_ = &consume;
+    return finish_step(0);
+  }
+
+ private:
+  bool passes(const std::vector<const Expression*>& filters) {
+    return std::ranges::all_of(filters,
+                               [&](const Expression* filter) { return filter->is_true(execution_); });
+  }
+
+  // Continues with the row that `step` has produced. Like run_step, returns false to end the join.
+  bool finish_step(std::size_t step) {
+    if (!passes(steps_[step].filters)) return true;
+    return step + 1 == steps_.size() ? (*consume_)() : run_step(step + 1);
+  }
+
+  bool run_step(std::size_t step) {
+    const JoinStep& definition = steps_[step];
+    if (definition.kind == JoinStep::Kind::kBeginOuterJoin) return run_outer_join(step);
+    if (definition.kind == JoinStep::Kind::kEndOuterJoin) {
+      states_[definition.partner]->has_match = true;
+      return finish_step(step);
+    }
+    if (!definition.hash_keys.empty()) return probe_hash_table(step);
+    return read_source(step, [&] { return finish_step(step); });
+  }
+
+  bool run_outer_join(std::size_t step) {
+    states_[step]->has_match = false;
+    if (!finish_step(step)) return false;
+    if (states_[step]->has_match) return true;
+    for (SourceSet rest = steps_[step].nest_sources; rest != 0; rest &= rest - 1) {
+      clear_slots(execution_, join_.sources[std::countr_zero(rest)].used_slots);
+    }
+    return finish_step(steps_[step].partner);
+  }
+
+  bool read_source(std::size_t step, Continuation consume) {
+    const Source& source = *steps_[step].source;
+    StepState& state = *states_[step];
+    if (source.kind == Source::Kind::kTable) {
+      if (!state.reader) state.reader.emplace(source, steps_[step].path, execution_);
+      return state.reader->read_rows(consume);
+    }
+    const auto consume_row = [&](std::span<const Value> row) {
+      std::copy_n(row.begin(), source.column_count, &execution_.slots[source.first_slot]);
+      return consume();
+    };
+    if (source.kind == Source::Kind::kWorkingTable) {
+      return replay_rows(get_working_table(source.working_table, execution_), execution_, consume_row);
+    }
+    // A derived table that may be read only once needs no copy.
+    const bool is_read_once = step == 1 || !steps_[step].hash_keys.empty();
+    if (source.query && is_read_once && !std::exchange(state.has_run, true)) {
+      return run_query(*source.query, execution_, consume_row);
+    }
+    if (!state.rows) state.rows = materialize(source);
+    return replay_rows(*state.rows, execution_, consume_row);
+  }
+
+  std::unique_ptr<RowBuffer> materialize(const Source& source) {
+    auto rows = std::make_unique<RowBuffer>(execution_);
+    const auto append = [&](std::span<const Value> row) {
+      rows->append(row);
+      return true;
+    };
+    if (source.query) {
+      run_query(*source.query, execution_, append);
+    } else {
+      execution_.get_host().scan_virtual_table(execution_.get_table(source.table),
+                                               list_filters(source, execution_), append);
+    }
+    return rows;
+  }
+
+  // Returns false if a value is NULL, which equals nothing.
+  bool make_hash_key(std::size_t step, ExpressionPtr HashKey::*side) {
+    std::string& key = states_[step]->hash_key;
+    key.clear();
+    return std::ranges::all_of(steps_[step].hash_keys, [&](const HashKey* hash_key) {
+      const Expression& expression = *(hash_key->*side);
+      const Value value = expression.evaluate(execution_);
+      append_key(key, value, expression.type());
+      return !value.is_null();
+    });
+  }
+
+  void build_hash_table(std::size_t step) {
+    StepState& state = *states_[step];
+    state.hash_table = std::make_unique<KeyMap<HashChain>>(execution_);
+    OperatorMemory& memory = state.hash_table->memory();
+    read_source(step, [&] {
+      if (!passes(steps_[step].build_filters) || !make_hash_key(step, &HashKey::build)) return true;
+      auto* link = memory.arena().create<HashChain::Link>(
+          HashChain::Link{memory.save_slots(steps_[step].source->used_slots), nullptr});
+      HashChain& chain = state.hash_table->insert(state.hash_key).mapped;
+      (chain.last == nullptr ? chain.first : chain.last->next) = link;
+      chain.last = link;
+      return true;
+    });
+  }
+
+  bool probe_hash_table(std::size_t step) {
+    StepState& state = *states_[step];
+    if (!state.hash_table) build_hash_table(step);
+    if (!make_hash_key(step, &HashKey::probe)) return true;
+    const HashChain* chain = state.hash_table->find(state.hash_key);
+    RowScope scope(execution_);
+    for (const auto* link = chain ? chain->first : nullptr; link != nullptr; link = link->next) {
+      execution_.poll();
+      restore_slots(execution_, steps_[step].source->used_slots, link->values);
+      if (!finish_step(step)) return false;
+      scope.rewind();
+    }
+    return true;
+  }
+
+  const Join& join_;
+  Execution& execution_;
+  const std::vector<JoinStep>& steps_;
+  const std::span<StepState*> states_;
+  const Continuation* consume_ = nullptr;
+};
+
+}  // namespace
+
+bool run_join(const Join& join, Execution& execution, Continuation consume) {
+  return execution.get_state<JoinRunner>(join.state, join, execution).run(consume);
+}
+
+}  // namespace tenantdb::sql

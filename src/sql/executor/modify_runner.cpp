@@ -1,0 +1,150 @@
+#include <algorithm>
+#include <iterator>
+
+#include "sql/executor/block_runner.h"
+#include "sql/executor/query_runner.h"
+#include "sql/executor/row_editor.h"
+#include "sql/executor/write_runner.h"
+
+namespace tenantdb::sql {
+namespace {
+
+class ModifyRunner {
+ public:
+  ModifyRunner(const ModifyPlan& plan, Execution& execution, RowConsumer consume)
+      : plan_(plan), execution_(execution), consume_(consume) {}
+
+  void run(ExecutionResult& result) {
+    if (plan_.is_buffered) {
+      modify_buffered_rows();
+    } else if (may_revisit_rows()) {
+      modify_collected_rows();
+    } else {
+      modify_scanned_rows();
+    }
+    const bool reports_matches = !plan_.is_delete && execution_.statement().reports_found_rows;
+    result.affected_rows = reports_matches ? matched_count_ : changed_count_;
+    if (plan_.is_delete) return;
+    fmt::format_to(std::back_inserter(result.info), "Rows matched: {}  Changed: {}  Warnings: {}",
+                   matched_count_, changed_count_, execution_.diagnostics->count());
+  }
+
+ private:
+  // A cursor does not see later writes, but the next range of the same scan does. An update could
+  // move a row into that range.
+  bool may_revisit_rows() {
+    const AccessPath& path = execution_.get_order(plan_.block->join).steps[1].path;
+    if (plan_.is_delete || path.method != AccessPath::Method::kRanges) return false;
+    const ModifyPlan::Target& entry = plan_.targets.front();
+    const TableDefinition& definition = *execution_.get_table(entry.target.table).definition;
+    return std::ranges::any_of(path.index->parts, [&](const KeyPart& part) {
+      const ColumnDefinition& column = definition.columns[part.column_index];
+      return column.is_generated() || column.updates_to_current_timestamp ||
+             std::ranges::count(entry.assignments, part.column_index, &ColumnAssignment::column) != 0;
+    });
+  }
+
+  void modify_scanned_rows() {
+    const ModifyPlan::Target& entry = plan_.targets.front();
+    RowEditor editor(entry.target, execution_);
+    // A cascade may have changed a row since the scan or the sort has read it.
+    const bool may_be_stale = !editor.writer().table().child_tables.empty();
+    const std::span<Value> old_values = execution_.arena->create_array<Value>(editor.row().size());
+    run_block(*plan_.block, execution_, [&](std::span<const Value> found) {
+      const StoredRow row{found[0].as_string(), found[1].as_string(), old_values};
+      if (may_be_stale) return modify_row_by_key(entry, editor, row.key, {});
+      entry.target.decoder.decode(row.bytes, old_values.data(), *execution_.arena);
+      modify_row(entry, editor, row, {});
+      return true;
+    });
+  }
+
+  void modify_collected_rows() {
+    RowBuffer row_keys(execution_);
+    run_block(*plan_.block, execution_, [&](std::span<const Value> found) {
+      row_keys.append(found.first(1));
+      return true;
+    });
+    RowEditor editor(plan_.targets.front().target, execution_);
+    replay_rows(row_keys, execution_, [&](std::span<const Value> found) {
+      return modify_row_by_key(plan_.targets.front(), editor, found[0].as_string(), {});
+    });
+  }
+
+  // A row that the join yields several times changes once, with the first values.
+  void modify_buffered_rows() {
+    struct PendingRows {
+      explicit PendingRows(Execution& execution) : row_keys(execution), rows(execution) {}
+      KeySet row_keys;
+      RowBuffer rows;
+    };
+    std::deque<PendingRows> pending;
+    while (pending.size() < plan_.targets.size()) pending.emplace_back(execution_);
+    run_block(*plan_.block, execution_, [&](std::span<const Value> found) {
+      for (std::size_t target = 0; target < pending.size(); ++target) {
+        const std::span<const Value> row = found.first(1 + plan_.targets[target].assignments.size());
+        found = found.subspan(row.size());
+        if (!row[0].is_null() && pending[target].row_keys.insert(row[0].as_string()).is_new) {
+          pending[target].rows.append(row);
+        }
+      }
+      return true;
+    });
+    for (std::size_t target = 0; target < pending.size(); ++target) {
+      const ModifyPlan::Target& entry = plan_.targets[target];
+      RowEditor editor(entry.target, execution_);
+      replay_rows(pending[target].rows, execution_, [&](std::span<const Value> row) {
+        return modify_row_by_key(entry, editor, row[0].as_string(), row.subspan(1));
+      });
+    }
+  }
+
+  bool modify_row_by_key(const ModifyPlan::Target& entry, RowEditor& editor, std::string_view row_key,
+                         std::span<const Value> new_values) {
+    if (const auto row = editor.read_row(row_key)) modify_row(entry, editor, *row, new_values);
+    return true;
+  }
+
+  // `new_values` holds the values of the assignments, or is empty if they are yet to be evaluated.
+  void modify_row(const ModifyPlan::Target& entry, RowEditor& editor, const StoredRow& row,
+                  std::span<const Value> new_values) {
+    ++matched_count_;
+    editor.begin_row();
+    std::ranges::copy(row.values, editor.row().begin());
+    execution_.slots[entry.target.first_slot + row.values.size()] = Value::from_string(row.key);
+    if (plan_.is_delete) {
+      if (!editor.delete_row(row)) return;
+      ++changed_count_;
+      emit_returning(plan_.returning, execution_, consume_);
+      return;
+    }
+    for (std::size_t index = 0; index < entry.assignments.size(); ++index) {
+      const ColumnAssignment& assignment = entry.assignments[index];
+      if (new_values.empty() || !assignment.value) {
+        editor.assign(assignment);
+      } else {
+        editor.assign_value(assignment.column, new_values[index], assignment.value->type());
+      }
+    }
+    if (editor.update_row(row, entry.assignments) == RowEditor::UpdateOutcome::kChanged) {
+      ++changed_count_;
+    }
+  }
+
+  const ModifyPlan& plan_;
+  Execution& execution_;
+  const RowConsumer consume_;
+  std::uint64_t matched_count_ = 0;
+  std::uint64_t changed_count_ = 0;
+};
+
+}  // namespace
+
+void run_modify(const ModifyPlan& plan, Execution& execution, RowConsumer consume,
+                ExecutionResult& result) {
+  execution.are_warnings_errors =
+      !plan.is_delete && execution.sql_mode.is_strict() && !execution.plan().is_ignore;
+  ModifyRunner(plan, execution, consume).run(result);
+}
+
+}  // namespace tenantdb::sql

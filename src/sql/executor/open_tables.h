@@ -1,0 +1,23 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "sql/executor/table_resolver.h"
+#include "sql/planner/plan.h"
+
+namespace tenantdb::sql {
+
+// One entry for each of Plan::tables.
+using TableList = absl::InlinedVector<const Table*, 8>;
+
+// Looks up the plan's tables and checks the session's access to them. Returns false if one is
+// missing or has another definition than the plan was bound to.
+bool resolve_tables(const Plan& plan, const StatementContext& context, TableResolver& resolver,
+                    TableList& tables);
+
+// Locks the tables against DDL, and takes the snapshot if the plan reads one. Returns false if the
+// catalog has changed meanwhile; the caller must then refresh the resolver and start again.
+bool lock_tables(const Plan& plan, const TableList& tables, const StatementContext& context,
+                 TableResolver& resolver);
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,142 @@
+#include "sql/executor/query_runner.h"
+
+#include "sql/executor/block_runner.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// MariaDB's default for @@max_recursive_iterations.
+constexpr std::size_t kMaxRecursiveIterations = 1000;
+
+struct WorkingTable {
+  const RowBuffer* rows = nullptr;
+};
+
+// Counts the occurrences of distinct rows.
+class RowCounter {
+ public:
+  RowCounter(const Query& query, Execution& execution) : columns_(query.columns), counts_(execution) {}
+
+  std::uint64_t& get_count(std::span<const Value> row) {
+    key_.clear();
+    append_row_key(key_, row, columns_);
+    return counts_.insert(key_).mapped;
+  }
+
+ private:
+  std::span<const ResultColumn> columns_;
+  KeyMap<std::uint64_t> counts_;
+  std::string key_;
+};
+
+bool run_union(const SetOperation& operation, Execution& execution, RowConsumer consume) {
+  if (!operation.is_distinct) {
+    return run_query(*operation.left, execution, consume) &&
+           run_query(*operation.right, execution, consume);
+  }
+  RowCounter seen(operation, execution);
+  const auto consume_new = [&](std::span<const Value> row) {
+    return seen.get_count(row)++ != 0 || consume(row);
+  };
+  return run_query(*operation.left, execution, consume_new) &&
+         run_query(*operation.right, execution, consume_new);
+}
+
+bool run_intersect_or_except(const SetOperation& operation, Execution& execution,
+                             RowConsumer consume) {
+  RowCounter right_rows(operation, execution);
+  run_query(*operation.right, execution, [&](std::span<const Value> row) {
+    ++right_rows.get_count(row);
+    return true;
+  });
+  const bool is_intersect = operation.type == ast::SetOperation::Type::kIntersect;
+  return run_query(*operation.left, execution, [&](std::span<const Value> row) {
+    std::uint64_t& count = right_rows.get_count(row);
+    const bool is_in_right = count != 0;
+    if (operation.is_distinct) {
+      count = is_intersect ? 0 : 1;  // Either suppresses the row's duplicates.
+    } else if (is_in_right) {
+      --count;
+    }
+    return is_in_right != is_intersect || consume(row);
+  });
+}
+
+bool run_values(const ValuesQuery& values, Execution& execution, RowConsumer consume) {
+  for (const ExpressionList& expressions : values.rows) {
+    const RowScope scope(execution);
+    execution.poll();
+    const std::span<Value> row = execution.arena->create_array<Value>(expressions.size());
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      row[column] = expressions[column]->evaluate(execution);
+    }
+    if (!consume(row)) return false;
+  }
+  return true;
+}
+
+bool run_recursive(const RecursiveQuery& query, Execution& execution, RowConsumer consume) {
+  RowCounter seen(query, execution);
+  RowBuffer first_buffer(execution);
+  RowBuffer second_buffer(execution);
+  RowBuffer* new_rows = &first_buffer;
+  RowBuffer* previous_rows = &second_buffer;
+  const auto consume_new = [&](std::span<const Value> row) {
+    if (query.is_distinct && seen.get_count(row)++ != 0) return true;
+    new_rows->append(row);
+    return consume(row);
+  };
+  if (!run_query(*query.anchor, execution, consume_new)) return false;
+  for (std::size_t iteration = 0; new_rows->size() != 0; ++iteration) {
+    if (iteration == kMaxRecursiveIterations) {
+      execution.warn(ErrorNumber::kRecursionLimitReached,
+                     fmt::format("Query execution was interrupted. The query exceeded "
+                                 "max_recursive_iterations = {}. The query result may be incomplete",
+                                 kMaxRecursiveIterations));
+      break;
+    }
+    std::swap(new_rows, previous_rows);
+    new_rows->clear();
+    execution.get_state<WorkingTable>(query.working_table).rows = previous_rows;
+    if (!run_query(*query.step, execution, consume_new)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+bool run_query(const Query& query, Execution& execution, RowConsumer consume) {
+  switch (query.kind) {
+    case Query::Kind::kSetOperation: {
+      const auto& operation = static_cast<const SetOperation&>(query);
+      return operation.type == ast::SetOperation::Type::kUnion
+                 ? run_union(operation, execution, consume)
+                 : run_intersect_or_except(operation, execution, consume);
+    }
+    case Query::Kind::kValues:
+      return run_values(static_cast<const ValuesQuery&>(query), execution, consume);
+    case Query::Kind::kRecursive:
+      return run_recursive(static_cast<const RecursiveQuery&>(query), execution, consume);
+    case Query::Kind::kBlock:
+      break;
+  }
+  return run_block(static_cast<const QueryBlock&>(query), execution, consume).is_complete;
+}
+
+bool replay_rows(const RowBuffer& rows, Execution& execution, RowConsumer consume) {
+  RowScope scope(execution);
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    execution.poll();
+    if (!consume(rows[index])) return false;
+    scope.rewind();
+  }
+  return true;
+}
+
+const RowBuffer& get_working_table(StateId working_table, Execution& execution) {
+  const RowBuffer* rows = execution.get_state<WorkingTable>(working_table).rows;
+  TDB_CHECK(rows != nullptr, "working_table={} is read outside its query", working_table);
+  return *rows;
+}
+
+}  // namespace tenantdb::sql

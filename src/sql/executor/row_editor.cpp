@@ -1,0 +1,204 @@
+#include "sql/executor/row_editor.h"
+
+#include <algorithm>
+
+#include "sql/storage_error.h"
+#include "sql/types/comparison.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// No statement can name this savepoint.
+constexpr std::string_view kRowSavepoint("\0row", 4);
+
+bool is_foreign_key_error(const SqlError& error) {
+  return error.number() == ErrorNumber::kRowIsReferenced ||
+         error.number() == ErrorNumber::kNoReferencedRow;
+}
+
+}  // namespace
+
+RowEditor::RowEditor(const WriteTarget& target, Execution& execution, bool checks_foreign_keys)
+    : target_(target),
+      execution_(execution),
+      table_(execution.get_table(target.table)),
+      columns_(table_.definition->columns),
+      row_(execution.slots.subspan(target.first_slot, columns_.size())),
+      writer_(table_, execution) {
+  if (checks_foreign_keys && ForeignKeyEnforcer::is_needed(table_, execution.statement())) {
+    foreign_keys_ = std::make_unique<ForeignKeyEnforcer>(table_, execution);
+  }
+}
+
+void RowEditor::reset_row() {
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    const ColumnDefinition& column = columns_[index];
+    const bool has_constant = column.default_kind == DefaultKind::kValue || column.type.is_nullable;
+    row_[index] = has_constant ? column.default_value.get() : get_implicit_default(column.type);
+  }
+}
+
+void RowEditor::assign_value(std::uint32_t index, Value value, const Type& type) {
+  const ColumnDefinition& column = columns_[index];
+  if (column.is_generated()) {
+    if (value.is_null()) return;
+    execution_.warn(ErrorNumber::kGeneratedColumnValueIgnored,
+                    fmt::format("The value specified for generated column '{}' in table '{}' has "
+                                "been ignored",
+                                column.name, table_.definition->name));
+    return;
+  }
+  if (!value.is_null()) {
+    value = convert_for_assignment(value, type, column.type, {column.name, row_number_}, execution_);
+  }
+  const bool is_invalid_null = value.is_null() && !column.type.is_nullable && !column.is_auto_increment;
+  row_[index] = is_invalid_null ? replace_null(column) : value;
+}
+
+Value RowEditor::replace_null(const ColumnDefinition& column) {
+  if (column.type.id == TypeId::kTimestamp) return get_current_timestamp(column.type);
+  std::string message = fmt::format("Column '{}' cannot be null", column.name);
+  if (rejects_nulls_) throw SqlError(ErrorNumber::kColumnCannotBeNull, std::move(message));
+  execution_.warn(ErrorNumber::kColumnCannotBeNull, std::move(message));
+  // The empty member, rather than the first one, which is the implicit default.
+  return column.type.id == TypeId::kEnum ? Value::from_unsigned(0) : get_implicit_default(column.type);
+}
+
+void RowEditor::assign_default(std::uint32_t index) {
+  const ColumnDefinition& column = columns_[index];
+  if (column.default_kind == DefaultKind::kExpression) {
+    const Expression& expression = *target_.column_expressions[index];
+    assign_value(index, expression.evaluate(execution_), expression.type());
+  } else if (column.default_kind == DefaultKind::kCurrentTimestamp) {
+    row_[index] = get_current_timestamp(column.type);
+  } else if (column.default_kind == DefaultKind::kValue || column.type.is_nullable) {
+    row_[index] = column.default_value.get();
+  } else {
+    if (!column.is_auto_increment && column.type.id != TypeId::kEnum) {
+      execution_.warn(ErrorNumber::kNoDefaultForColumn,
+                      fmt::format("Field '{}' doesn't have a default value", column.name));
+    }
+    row_[index] = get_implicit_default(column.type);
+  }
+}
+
+void RowEditor::assign(const ColumnAssignment& assignment) {
+  if (assignment.value) {
+    assign_value(assignment.column, assignment.value->evaluate(execution_), assignment.value->type());
+  } else {
+    assign_default(assignment.column);
+  }
+}
+
+Value RowEditor::get_current_timestamp(const Type& type) const {
+  const Value now = Value::from_datetime(
+      truncate_fraction(from_unix_microseconds(execution_.start_time), type.scale));
+  return convert_for_assignment(now, make_temporal_type(TypeId::kTimestamp, type.scale), type, {},
+                                execution_);
+}
+
+bool RowEditor::complete_row() {
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    const ExpressionPtr& expression = target_.column_expressions[index];
+    if (!expression || !columns_[index].is_generated()) continue;
+    row_[index] =
+        convert_for_assignment(expression->evaluate(execution_), expression->type(),
+                               columns_[index].type, {columns_[index].name, row_number_}, execution_);
+  }
+  for (const CheckRule& check : target_.checks) {
+    const Value result = check.condition->evaluate(execution_);
+    if (result.is_null() || to_boolean(result, check.condition->type(), execution_)) continue;
+    report({ErrorNumber::kConstraintFailed,
+            fmt::format("CONSTRAINT `{}` failed for `{}`.`{}`", check.name, table_.database_name,
+                        table_.definition->name)});
+    return false;
+  }
+  return true;
+}
+
+RowEditor::InsertOutcome RowEditor::insert_row() {
+  InsertOutcome outcome;
+  const auto write = [&] {
+    outcome.conflict = writer_.insert_row(row_);
+    return !outcome.conflict;
+  };
+  outcome.is_inserted = write_with_foreign_keys(write, {}, row_);
+  return outcome;
+}
+
+RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
+                                               std::span<const ColumnAssignment> assignments) {
+  const std::optional<std::uint32_t> counter_column = target_.auto_increment_column;
+  if (counter_column && row_[*counter_column].is_null() && !columns_[*counter_column].type.is_nullable) {
+    row_[*counter_column] = replace_null(columns_[*counter_column]);
+  }
+  const auto is_changed = [&](std::uint32_t column) {
+    return !are_identical(old_row.values[column], row_[column]);
+  };
+  if (std::ranges::none_of(assignments, is_changed, &ColumnAssignment::column)) {
+    return UpdateOutcome::kUnchanged;
+  }
+  for (std::uint32_t column = 0; column < columns_.size(); ++column) {
+    if (columns_[column].updates_to_current_timestamp &&
+        std::ranges::count(assignments, column, &ColumnAssignment::column) == 0) {
+      row_[column] = get_current_timestamp(columns_[column].type);
+    }
+  }
+  const auto write = [&] {
+    const auto conflict = writer_.update_row(old_row, row_);
+    if (conflict) report(writer_.make_duplicate_error(*conflict, row_));
+    return !conflict;
+  };
+  if (!complete_row() || !write_with_foreign_keys(write, old_row.values, row_)) {
+    return UpdateOutcome::kSkipped;
+  }
+  if (counter_column && is_changed(*counter_column)) raise_auto_increment();
+  return UpdateOutcome::kChanged;
+}
+
+bool RowEditor::delete_row(const StoredRow& row) {
+  const auto write = [&] {
+    writer_.delete_row(row);
+    return true;
+  };
+  return write_with_foreign_keys(write, row.values, {});
+}
+
+bool RowEditor::write_with_foreign_keys(absl::FunctionRef<bool()> write,
+                                        std::span<const Value> old_row,
+                                        std::span<const Value> new_row) {
+  if (!foreign_keys_) return write();
+  const bool is_ignore = execution_.plan().is_ignore;
+  txn::Transaction& transaction = writer_.transaction();
+  if (is_ignore) get_or_throw(transaction.set_savepoint(kRowSavepoint));
+  const bool is_written = write();
+  std::optional<SqlError> violation;
+  try {
+    if (is_written) foreign_keys_->enforce(old_row, new_row);
+  } catch (const SqlError& error) {
+    if (!is_ignore || !is_foreign_key_error(error)) throw;
+    violation = error;
+  }
+  if (violation) {
+    get_or_throw(transaction.rollback_to_savepoint(kRowSavepoint));
+    report(*violation);
+  }
+  if (is_ignore) get_or_throw(transaction.release_savepoint(kRowSavepoint));
+  return is_written && !violation;
+}
+
+void RowEditor::report(const SqlError& error) {
+  if (!execution_.plan().is_ignore) throw error;
+  execution_.diagnostics->add(Severity::kWarning, error.number(), error.message());
+}
+
+void RowEditor::raise_auto_increment() {
+  const std::uint32_t column = *target_.auto_increment_column;
+  if (row_[column].is_null()) return;
+  const __int128 value = to_integer(row_[column], columns_[column].type, execution_);
+  if (value <= 0) return;
+  get_or_throw(
+      writer_.transaction().raise_counter(table_.get_row_space(), static_cast<std::uint64_t>(value)));
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "sql/executor/foreign_keys.h"
+#include "sql/executor/table_writer.h"
+
+namespace tenantdb::sql {
+
+// Builds rows of a write target in its slots, with MySQL's conversions, defaults and constraints,
+// and writes them. With IGNORE, a violated constraint is a warning and the row is skipped.
+class RowEditor {
+ public:
+  enum class UpdateOutcome : std::uint8_t { kChanged, kUnchanged, kSkipped };
+
+  struct InsertOutcome {
+    bool is_inserted = false;
+    std::optional<TableWriter::Conflict> conflict;  // Left to the caller.
+  };
+
+  RowEditor(const WriteTarget& target, Execution& execution, bool checks_foreign_keys = true);
+
+  std::span<Value> row() { return row_; }
+  TableWriter& writer() { return writer_; }
+  // Counts a row, for messages.
+  void begin_row() { ++row_number_; }
+  // Makes NULL in a NOT NULL column an error in every mode, as in an INSERT of one row.
+  void reject_nulls() { rejects_nulls_ = true; }
+
+  // Sets each column to its constant default, or else to its implicit default.
+  void reset_row();
+  // NULL is kept in an auto-increment column.
+  void assign_value(std::uint32_t column, Value value, const Type& type);
+  void assign_default(std::uint32_t column);
+  void assign(const ColumnAssignment& assignment);
+
+  // Computes the generated columns. Returns false if IGNORE skips the row for a CHECK.
+  bool complete_row();
+  // Requires: complete_row().
+  InsertOutcome insert_row();
+  // Replaces `old_row` by the row in the slots, in which `assignments` have been made.
+  UpdateOutcome update_row(const StoredRow& old_row, std::span<const ColumnAssignment> assignments);
+  bool delete_row(const StoredRow& row);
+
+  std::optional<StoredRow> read_row(std::string_view row_key) {
+    return writer_.read_row(row_key, target_.decoder);
+  }
+  // Throws the error, or with IGNORE records it as a warning.
+  void report(const SqlError& error);
+  // Keeps generated values above the one in the row.
+  void raise_auto_increment();
+
+ private:
+  Value get_current_timestamp(const Type& type) const;
+  Value replace_null(const ColumnDefinition& column);
+  // Runs `write`, then enforces foreign keys if it returns true. Returns whether the row stays.
+  bool write_with_foreign_keys(absl::FunctionRef<bool()> write, std::span<const Value> old_row,
+                               std::span<const Value> new_row);
+
+  const WriteTarget& target_;
+  Execution& execution_;
+  const Table& table_;
+  const std::vector<ColumnDefinition>& columns_;
+  const std::span<Value> row_;
+  TableWriter writer_;
+  std::unique_ptr<ForeignKeyEnforcer> foreign_keys_;
+  std::uint64_t row_number_ = 0;
+  bool rejects_nulls_ = false;
+};
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+#include "sql/catalog/catalog_cache.h"
+#include "sql/planner/join.h"
+
+namespace tenantdb::sql {
+
+// Estimates how many rows share a value of the index's first `part_count` parts, from the keys at
+// both ends of the index. The estimate is cached until `row_count` has doubled or halved.
+double get_rows_per_key(CatalogCache& cache, const Table& table, const IndexOption& index,
+                        std::size_t part_count, std::uint64_t row_count);
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,139 @@
+#include "sql/executor/subquery_runner.h"
+
+#include <algorithm>
+
+#include "sql/executor/join_runner.h"
+#include "sql/executor/query_runner.h"
+#include "sql/planner/access_paths.h"
+#include "sql/planner/optimizer.h"
+
+namespace tenantdb::sql {
+namespace {
+
+void require_first_row(bool& has_row) {
+  if (std::exchange(has_row, true)) {
+    throw_error(ErrorNumber::kSubqueryReturnsManyRows, "Subquery returns more than 1 row");
+  }
+}
+
+}  // namespace
+
+Value SubqueryRunner::evaluate() {
+  execution_.poll();
+  if (subquery_.kind == Subquery::Kind::kScalar || subquery_.kind == Subquery::Kind::kExists) {
+    if (!subquery_.query->is_correlated() && has_run_) return scalar_.get();
+    run_scalar();
+    return scalar_.get().copy_to(*execution_.arena);
+  }
+  execution_.compute_slots(subquery_.operands);
+  if (subquery_.kind == Subquery::Kind::kRow) return compare_with_row();
+  if (should_probe()) {
+    return Value::from_boolean(!run_join(*subquery_.probe_join, execution_, [] { return false; }));
+  }
+  if (subquery_.operand_keys.empty() || subquery_.query->is_correlated()) {
+    return compare_with_each_row();
+  }
+  return test_membership();
+}
+
+void SubqueryRunner::run_scalar() {
+  const bool is_exists = subquery_.kind == Subquery::Kind::kExists;
+  bool has_row = false;
+  scalar_.assign({});
+  run_query(*subquery_.query, execution_, [&](std::span<const Value> row) {
+    require_first_row(has_row);
+    if (!is_exists) scalar_.assign(row.front());
+    return !is_exists;
+  });
+  if (is_exists) scalar_.assign(Value::from_boolean(has_row));
+  has_run_ = true;
+}
+
+// Looks the operand up in the query's tables until that has cost as much as materializing the query
+// would. The total is then at most twice that of the better strategy, however many rows the outer
+// query has.
+bool SubqueryRunner::should_probe() {
+  if (!subquery_.probe_join || has_run_) return false;
+  if (subquery_.query->is_correlated()) return true;
+  if (!remaining_probe_cost_) {
+    const QueryEstimate estimate = estimate_query(*subquery_.query, execution_);
+    remaining_probe_cost_ = estimate.cost + estimate.row_count * kHashBuildCost;
+  }
+  *remaining_probe_cost_ -= execution_.get_estimated_order(*subquery_.probe_join).cost;
+  return *remaining_probe_cost_ > 0;
+}
+
+void SubqueryRunner::materialize() {
+  if (has_run_) return;
+  const ExpressionList& result_keys = subquery_.result_keys;
+  run_query(*subquery_.query, execution_, [&](std::span<const Value> row) {
+    load_result(row);
+    key_.clear();
+    const bool is_comparable = append_keys(key_, result_keys, execution_);
+    if (!result_keys.empty() && !keys_.insert(key_).is_new) return true;
+    has_null_ |= !is_comparable;
+    if (result_keys.size() != 1) {
+      rows_.append(row);
+    } else if (is_comparable) {
+      values_.push_back(result_keys.front()->evaluate(execution_).copy_to(keys_.memory().arena()));
+    }
+    return true;
+  });
+  has_run_ = true;
+}
+
+std::optional<std::span<const Value>> SubqueryRunner::find_values() const {
+  if (!has_run_) return std::nullopt;
+  return values_;
+}
+
+Value SubqueryRunner::test_membership() {
+  materialize();
+  key_.clear();
+  const bool is_comparable = append_keys(key_, subquery_.operand_keys, execution_);
+  if (is_comparable && keys_.find(key_) != nullptr) return Value::from_boolean(true);
+  if (is_comparable && !has_null_) return Value::from_boolean(false);
+  // With a NULL among several columns, the others decide between NULL and FALSE.
+  if (subquery_.operand_keys.size() > 1) return compare_with_each_row();
+  return values_.empty() && !has_null_ ? Value::from_boolean(false) : Value();
+}
+
+bool SubqueryRunner::visit_rows(RowConsumer consume) {
+  if (subquery_.query->is_correlated()) return run_query(*subquery_.query, execution_, consume);
+  materialize();
+  return replay_rows(rows_, execution_, consume);
+}
+
+void SubqueryRunner::load_result(std::span<const Value> row) {
+  std::ranges::copy(row, &execution_.slots[subquery_.first_result_slot]);
+}
+
+Value SubqueryRunner::compare_with_row() {
+  bool has_row = false;
+  Value result;
+  visit_rows([&](std::span<const Value> row) {
+    require_first_row(has_row);
+    load_result(row);
+    result = subquery_.comparison->evaluate(execution_);
+    return true;
+  });
+  if (has_row) return result;
+  load_result(execution_.arena->create_array<Value>(subquery_.query->columns.size()));
+  return subquery_.comparison->evaluate(execution_);
+}
+
+Value SubqueryRunner::compare_with_each_row() {
+  // TRUE decides ANY, and FALSE decides ALL.
+  const bool deciding_result = subquery_.kind == Subquery::Kind::kAny;
+  bool has_unknown = false;
+  const bool is_undecided = visit_rows([&](std::span<const Value> row) {
+    load_result(row);
+    const Value result = subquery_.comparison->evaluate(execution_);
+    has_unknown |= result.is_null();
+    return result.is_null() || (result.as_integer() != 0) != deciding_result;
+  });
+  if (!is_undecided) return Value::from_boolean(deciding_result);
+  return has_unknown ? Value() : Value::from_boolean(!deciding_result);
+}
+
+}  // namespace tenantdb::sql

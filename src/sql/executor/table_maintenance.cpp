@@ -1,0 +1,125 @@
+#include "sql/executor/table_maintenance.h"
+
+#include "sql/executor/auto_increment.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+using RowVisitor = absl::FunctionRef<void(std::string_view row_key, std::span<const Value> row)>;
+
+// Reads the newest rows. The caller's lock on the table makes locks on them unnecessary.
+void scan_table(const Table& table, Execution& execution, RowVisitor visit) {
+  const std::size_t column_count = table.definition->columns.size();
+  const auto decoder = RowDecoder::for_rows(*table.definition, std::vector<bool>(column_count, true));
+  std::vector<Value> row(column_count);
+  const auto cursor = execution.get_transaction(table).open_cursor(
+      table.get_row_space(), {}, txn::Direction::kForward, {.lock = txn::LockMode::kShared});
+  while (get_or_throw(cursor->next())) {
+    const RowScope scope(execution);
+    execution.poll();
+    decoder.decode(cursor->value(), row.data(), *execution.arena);
+    visit(cursor->key(), row);
+  }
+}
+
+class RowCopier {
+ public:
+  RowCopier(const Table& source, const WriteTarget& target,
+            std::span<const std::optional<std::uint32_t>> source_columns, Execution& execution)
+      : source_columns_(source.definition->columns),
+        mapping_(source_columns),
+        execution_(execution),
+        editor_(target, execution, false),
+        columns_(editor_.writer().table().definition->columns) {
+    if (const auto column = target.auto_increment_column) {
+      auto_increment_.emplace(editor_, *column, 0, execution);
+      // A zero stays a zero in a column that was auto-increment already.
+      const std::optional<std::uint32_t> origin = mapping_[*column];
+      keeps_counter_values_ = origin && source_columns_[*origin].is_auto_increment;
+      is_counter_new_ = !origin;
+    }
+  }
+
+  // Returns false if IGNORE has skipped the row.
+  bool copy_row(std::span<const Value> values) {
+    editor_.begin_row();
+    editor_.reset_row();
+    for (std::uint32_t column = 0; column < columns_.size(); ++column) {
+      if (mapping_[column] && !columns_[column].is_generated()) copy_value(column, values);
+    }
+    for (std::uint32_t column = 0; column < columns_.size(); ++column) {
+      if (!mapping_[column] && columns_[column].default_kind > DefaultKind::kValue) {
+        editor_.assign_default(column);
+      }
+    }
+    if (!editor_.complete_row()) return false;
+    if (auto_increment_ && !keeps_counter_values_) auto_increment_->fill_row(is_counter_new_);
+    if (const auto conflict = editor_.insert_row().conflict) {
+      if (execution_.plan().is_ignore) return false;
+      throw editor_.writer().make_duplicate_error(*conflict, editor_.row());
+    }
+    if (auto_increment_) editor_.raise_auto_increment();
+    return true;
+  }
+
+ private:
+  void copy_value(std::uint32_t column, std::span<const Value> values) {
+    const Value value = values[*mapping_[column]];
+    const Type& source_type = source_columns_[*mapping_[column]].type;
+    const ColumnDefinition& target = columns_[column];
+    if (value.is_null() && !target.type.is_nullable && !target.is_auto_increment &&
+        target.type.id != TypeId::kTimestamp) {
+      execution_.warn(ErrorNumber::kDataTruncated,
+                      fmt::format("Data truncated for column '{}'", target.name));
+      editor_.row()[column] = get_implicit_default(target.type);
+    } else if (!value.is_null() && have_same_definition(source_type, target.type)) {
+      editor_.row()[column] = value;
+    } else {
+      editor_.assign_value(column, value, source_type);
+    }
+  }
+
+  const std::vector<ColumnDefinition>& source_columns_;
+  const std::span<const std::optional<std::uint32_t>> mapping_;
+  Execution& execution_;
+  RowEditor editor_;
+  const std::vector<ColumnDefinition>& columns_;
+  std::optional<AutoIncrement> auto_increment_;
+  bool keeps_counter_values_ = false;
+  bool is_counter_new_ = false;
+};
+
+}  // namespace
+
+std::uint64_t copy_table_rows(const Table& source, const WriteTarget& target,
+                              std::span<const std::optional<std::uint32_t>> source_columns,
+                              Execution& execution) {
+  execution.are_warnings_errors = execution.sql_mode.is_strict() && !execution.plan().is_ignore;
+  RowCopier copier(source, target, source_columns, execution);
+  std::uint64_t row_count = 0;
+  scan_table(source, execution, [&](std::string_view, std::span<const Value> row) {
+    if (copier.copy_row(row)) ++row_count;
+  });
+  return row_count;
+}
+
+void fill_index(std::uint32_t index, Execution& execution) {
+  TableWriter writer(execution.get_table(0), execution);
+  scan_table(writer.table(), execution, [&](std::string_view row_key, std::span<const Value> row) {
+    if (const auto conflict = writer.add_to_index(index, row_key, row)) {
+      throw writer.make_duplicate_error(*conflict, row);
+    }
+  });
+}
+
+void check_child_rows(const ForeignKeyDefinition& foreign_key, const Table& parent,
+                      Execution& execution) {
+  const Table& child = execution.get_table(0);
+  ForeignKeyEnforcer enforcer(child, execution);
+  scan_table(child, execution, [&](std::string_view, std::span<const Value> row) {
+    enforcer.check_parent(foreign_key, parent, row);
+  });
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "sql/executor/execution.h"
+
+// The row-by-row work of DDL; executor.h has the contracts. The table that is written is the
+// execution's first.
+namespace tenantdb::sql {
+
+std::uint64_t copy_table_rows(const Table& source, const WriteTarget& target,
+                              std::span<const std::optional<std::uint32_t>> source_columns,
+                              Execution& execution);
+void fill_index(std::uint32_t index, Execution& execution);
+void check_child_rows(const ForeignKeyDefinition& foreign_key, const Table& parent,
+                      Execution& execution);
+
+}  // namespace tenantdb::sql

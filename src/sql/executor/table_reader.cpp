@@ -1,0 +1,160 @@
+#include "sql/executor/table_reader.h"
+
+#include <algorithm>
+
+#include "sql/executor/buffers.h"
+#include "sql/executor/fulltext.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+
+txn::Transaction::OptionalValue read_into_buffer(txn::Transaction& transaction, txn::Space space,
+                                                 std::string_view key, std::string& buffer,
+                                                 txn::ReadOptions options) {
+  const auto value = get_or_throw(transaction.get(space, key, buffer, options));
+  if (!value || value->data() == buffer.data()) return value;
+  return buffer.assign(*value);
+}
+
+TableReader::TableReader(const Source& source, const AccessPath& path, Execution& execution)
+    : source_(source),
+      path_(path),
+      execution_(execution),
+      table_(execution.get_table(source.table)),
+      transaction_(execution.get_transaction(table_)),
+      options_(execution.get_read_options(source.table)),
+      space_(get_index_space(table_, *path.index)),
+      is_index_only_(path.index->is_covering && options_.lock == txn::LockMode::kNone),
+      row_(&execution.slots[source.first_slot]),
+      key_(execution.acquire_buffer()),
+      entry_buffer_(execution.acquire_buffer()),
+      row_buffer_(execution.acquire_buffer()) {}
+
+bool TableReader::read_rows(Continuation consume) {
+  const RowScope scope(execution_);
+  switch (path_.method) {
+    case AccessPath::Method::kScan:
+      return scan_range({}, consume);
+    case AccessPath::Method::kUniqueLookup:
+      return !build_lookup_key(source_, *path_.index, path_.equalities, execution_, key_) ||
+             read_unique_key(key_, consume);
+    case AccessPath::Method::kLookup:
+      return !build_lookup_key(source_, *path_.index, path_.equalities, execution_, key_) ||
+             scan_range({key_, txn::get_prefix_end(key_)}, consume);
+    case AccessPath::Method::kRanges:
+      return read_ranges(consume);
+    case AccessPath::Method::kRangeUnion:
+      return read_range_union(consume);
+    case AccessPath::Method::kFulltext:
+      break;
+  }
+  return read_matches(consume);
+}
+
+bool TableReader::read_ranges(Continuation consume) {
+  build_index_ranges(source_, *path_.index, source_.predicate,
+                     {path_.available_sources, path_.reads_outer_row}, execution_, ranges_);
+  if (path_.direction == txn::Direction::kReverse) std::ranges::reverse(ranges_);
+  return std::ranges::all_of(ranges_, [&](const IndexRange& range) {
+    const RowScope scope(execution_);
+    execution_.poll();
+    return range.is_unique_key ? read_unique_key(range.keys.lower, consume)
+                               : scan_range(range.keys, consume);
+  });
+}
+
+bool TableReader::read_range_union(Continuation consume) {
+  OperatorMemory memory(execution_);
+  std::vector<std::string_view> row_keys;
+  for (const auto& [index, predicate] : path_.union_indexes) {
+    build_index_ranges(source_, *index, *predicate, {}, execution_, ranges_);
+    for (const IndexRange& range : ranges_) {
+      const auto cursor = transaction_.open_cursor(get_index_space(table_, *index), range.keys,
+                                                   txn::Direction::kForward, options_);
+      while (get_or_throw(cursor->next())) {
+        execution_.poll();
+        row_keys.push_back(memory.arena().copy(
+            index->is_row_space ? cursor->key() : get_entry_row_key(cursor->value())));
+        memory.update_charge(row_keys.capacity() * sizeof(std::string_view));
+      }
+    }
+  }
+  std::ranges::sort(row_keys);
+  row_keys.erase(std::unique(row_keys.begin(), row_keys.end()), row_keys.end());
+  return read_row_keys(row_keys, consume);
+}
+
+bool TableReader::read_matches(Continuation consume) {
+  const FulltextSearch& search = *source_.required_match;
+  return read_row_keys(
+      execution_.get_state<FulltextResult>(search.state, search, execution_).list_by_relevance(),
+      consume);
+}
+
+bool TableReader::read_row_keys(std::span<const std::string_view> row_keys, Continuation consume) {
+  return std::ranges::all_of(row_keys, [&](std::string_view row_key) {
+    const RowScope scope(execution_);
+    execution_.poll();
+    return !fetch_row(row_key) || consume();
+  });
+}
+
+bool TableReader::read_unique_key(std::string_view key, Continuation consume) {
+  const auto value = read_value(space_, key, entry_buffer_);
+  return !value || !load_entry(key, *value) || consume();
+}
+
+bool TableReader::scan_range(txn::KeyRange range, Continuation consume) {
+  if (cursor_) {
+    cursor_->reset(range, path_.direction);
+  } else {
+    cursor_ = transaction_.open_cursor(space_, range, path_.direction, options_);
+  }
+  txn::Cursor& cursor = *cursor_;
+  RowScope scope(execution_);
+  while (get_or_throw(cursor.next())) {
+    execution_.poll();
+    if (load_entry(cursor.key(), cursor.value()) && !consume()) return false;
+    scope.rewind();
+  }
+  return true;
+}
+
+txn::Transaction::OptionalValue TableReader::read_value(txn::Space space, std::string_view key,
+                                                        std::string& buffer) {
+  return execution_.has_locking_reads() ? read_into_buffer(transaction_, space, key, buffer, options_)
+                                       : get_or_throw(transaction_.get(space, key, buffer));
+}
+
+bool TableReader::load_entry(std::string_view key, std::string_view value) {
+  if (path_.index->is_row_space) {
+    load_row(key, value);
+    return true;
+  }
+  if (!is_index_only_) return fetch_row(get_entry_row_key(value));
+  path_.index->decoder.decode(value, row_, *execution_.arena);
+  if (source_.uses_row_key) {
+    row_[source_.column_count] = Value::from_string(get_entry_row_key(value));
+  }
+  return true;
+}
+
+bool TableReader::fetch_row(std::string_view row_key) {
+  const auto stored_row = read_value(table_.get_row_space(), row_key, row_buffer_);
+  if (stored_row) {
+    load_row(row_key, *stored_row);
+  } else if (!execution_.has_locking_reads()) {
+    // Otherwise SKIP LOCKED has hidden the row, or this statement has removed it.
+    throw_error(ErrorNumber::kStorageError, "An index of table '{}' refers to a missing row",
+                table_.definition->name);
+  }
+  return stored_row.has_value();
+}
+
+void TableReader::load_row(std::string_view row_key, std::string_view stored_row) {
+  source_.row_decoder.decode(stored_row, row_, *execution_.arena);
+  row_[source_.column_count] = Value::from_string(row_key);
+  row_[source_.column_count + 1] = Value::from_string(stored_row);
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sql/executor/execution.h"
+#include "sql/planner/key_ranges.h"
+
+namespace tenantdb::sql {
+
+// Reads a base table through one access path into its slots, any number of times.
+class TableReader {
+ public:
+  TableReader(const Source& source, const AccessPath& path, Execution& execution);
+
+  // Returns false if `consume` does.
+  bool read_rows(Continuation consume);
+
+ private:
+  bool read_ranges(Continuation consume);
+  bool read_range_union(Continuation consume);
+  bool read_matches(Continuation consume);
+  bool read_row_keys(std::span<const std::string_view> row_keys, Continuation consume);
+  bool read_unique_key(std::string_view key, Continuation consume);
+  bool scan_range(txn::KeyRange range, Continuation consume);
+  txn::Transaction::OptionalValue read_value(txn::Space space, std::string_view key, std::string& buffer);
+  // Fills the slots from an entry of the path's index. False if its row is to be skipped.
+  bool load_entry(std::string_view key, std::string_view value);
+  bool fetch_row(std::string_view row_key);
+  void load_row(std::string_view row_key, std::string_view stored_row);
+
+  const Source& source_;
+  const AccessPath& path_;
+  Execution& execution_;
+  const Table& table_;
+  txn::Transaction& transaction_;
+  const txn::ReadOptions options_;
+  const txn::Space space_;
+  // A locking read must lock the row itself, even if the index covers it.
+  const bool is_index_only_;
+  Value* const row_;
+  std::string& key_;
+  std::string& entry_buffer_;
+  std::string& row_buffer_;
+  std::unique_ptr<txn::Cursor> cursor_;
+  std::vector<IndexRange> ranges_;
+};
+
+// Reads a key so that its value is valid until `buffer` changes.
+txn::Transaction::OptionalValue read_into_buffer(txn::Transaction& transaction, txn::Space space,
+                                                 std::string_view key, std::string& buffer,
+                                                 txn::ReadOptions options);
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/executor/execution.h"
+
+namespace tenantdb::sql {
+
+// A row as it is stored, read with an exclusive lock.
+struct StoredRow {
+  std::string_view key;
+  std::string_view bytes;
+  std::span<const Value> values;
+};
+
+// Writes rows of one table and maintains its indexes. It checks unique keys before it writes, so a
+// conflict leaves nothing to undo. It does not check other constraints.
+class TableWriter {
+ public:
+  struct Conflict {
+    std::uint32_t index = 0;
+    std::string_view row_key;  // Of the existing row; valid until the writer's next write.
+  };
+
+  TableWriter(const Table& table, Execution& execution);
+
+  std::optional<Conflict> insert_row(std::span<const Value> row);
+  std::optional<Conflict> update_row(const StoredRow& old_row, std::span<const Value> row);
+  void delete_row(const StoredRow& row);
+  // Adds an existing row's entries to one secondary index.
+  std::optional<Conflict> add_to_index(std::uint32_t index, std::string_view row_key,
+                                       std::span<const Value> row);
+
+  // Locks and decodes a row, whose memory is from the row arena. Nullopt if it does not exist.
+  std::optional<StoredRow> read_row(std::string_view row_key, const RowDecoder& decoder);
+
+  SqlError make_duplicate_error(const Conflict& conflict, std::span<const Value> row) const;
+  const Table& table() const { return table_; }
+  txn::Transaction& transaction() { return transaction_; }
+
+ private:
+  static bool has_changed(const IndexDefinition& index, std::span<const Value> old_row,
+ std::span<const Value> row);
+  bool is_row_key_taken();
+  std::optional<Conflict> find_index_conflict(std::uint32_t index, std::span<const Value> row,
+                                              std::string_view own_row_key);
+  void put_entries(std::uint32_t index, std::string_view row_key, std::span<const Value> row);
+  void erase_entries(std::uint32_t index, const StoredRow& row);
+
+  const Table& table_;
+  const TableDefinition& definition_;
+  Execution& execution_;
+  txn::Transaction& transaction_;
+  const std::uint32_t first_secondary_index_;
+  std::string& row_key_;
+  std::string& row_bytes_;
+  std::string& entry_key_;
+  std::string& entry_value_;
+  std::string& read_buffer_;
+};
+
+}  // namespace tenantdb::sql

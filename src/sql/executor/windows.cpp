@@ -1,0 +1,221 @@
+#include "sql/executor/windows.h"
+
+#include <algorithm>
+
+#include "sql/executor/buffers.h"
+
+namespace tenantdb::sql {
+namespace {
+
+using Kind = WindowFunction::Kind;
+using BoundType = ast::FrameBound::Type;
+
+struct WindowRow {
+  const Value* values = nullptr;
+  Value* results = nullptr;  // One per window function.
+  // Of the window being computed: the partition's key, then that of the order.
+  std::string_view key;
+  std::size_t partition_key_size = 0;
+
+  std::string_view get_partition_key() const { return key.substr(0, partition_key_size); }
+};
+
+// Computes one function over one sorted partition.
+class PartitionEvaluator {
+ public:
+  PartitionEvaluator(const QueryBlock& block, const WindowFunction& function,
+                     std::span<const WindowRow> rows, Execution& execution)
+      : block_(block),
+        function_(function),
+        rows_(rows),
+        row_count_(std::ssize(rows)),
+        execution_(execution),
+        accumulator_memory_(execution) {}
+
+  // Requires: `position` rises by one with each call, from 0.
+  Value evaluate(std::int64_t position) {
+    if (position == peer_end_) {
+      peer_start_ = position;
+      ++peer_group_count_;
+      while (peer_end_ < row_count_ && rows_[peer_end_].key == rows_[position].key) ++peer_end_;
+    }
+    load_row(position);
+    switch (function_.kind) {
+      case Kind::kRowNumber:
+        return Value::from_integer(position + 1);
+      case Kind::kRank:
+        return Value::from_integer(peer_start_ + 1);
+      case Kind::kDenseRank:
+        return Value::from_integer(peer_group_count_);
+      case Kind::kPercentRank:
+        return divide(peer_start_, std::max<std::int64_t>(row_count_ - 1, 1));
+      case Kind::kCumulativeDistribution:
+        return divide(peer_end_, row_count_);
+      case Kind::kTile:
+        return evaluate_tile(position);
+      case Kind::kLag:
+      case Kind::kLead:
+        return evaluate_neighbour(position);
+      default:
+        return evaluate_over_frame(position);
+    }
+  }
+
+ private:
+  static Value divide(std::int64_t dividend, std::int64_t divisor) {
+    return Value::from_double(static_cast<double>(dividend) / static_cast<double>(divisor));
+  }
+
+  void load_row(std::int64_t position) {
+    execution_.poll();
+    restore_slots(execution_, block_.window_slots, rows_[position].values);
+  }
+
+  // Limited to just beyond the partition's size, which keeps sums of positions from overflowing.
+  std::optional<std::int64_t> evaluate_count(const Expression& expression) {
+    const Value value = expression.evaluate(execution_);
+    if (value.is_null()) return std::nullopt;
+    return static_cast<std::int64_t>(std::clamp<__int128>(
+        to_integer(value, expression.type(), execution_), -row_count_ - 1, row_count_ + 1));
+  }
+
+  Value evaluate_argument_at(std::int64_t position) {
+    load_row(position);
+    return function_.arguments.front()->evaluate(execution_);
+  }
+
+  Value evaluate_tile(std::int64_t position) {
+    const std::int64_t tile_count = evaluate_count(*function_.arguments.front()).value_or(0);
+    if (tile_count <= 0) throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to NTILE");
+    const std::int64_t small_size = row_count_ / tile_count;
+    const std::int64_t large_count = row_count_ % tile_count;
+    const std::int64_t large_end = large_count * (small_size + 1);
+    return Value::from_integer(1 + (position < large_end
+                                        ? position / (small_size + 1)
+                                        : large_count + (position - large_end) / small_size));
+  }
+
+  Value evaluate_neighbour(std::int64_t position) {
+    const ExpressionList& arguments = function_.arguments;
+    const std::optional<std::int64_t> distance =
+        arguments.size() > 1 ? evaluate_count(*arguments[1]) : 1;
+    if (!distance) return {};
+    const std::int64_t target = position + (function_.kind == Kind::kLag ? -*distance : *distance);
+    if (target >= 0 && target < row_count_) return evaluate_argument_at(target);
+    return arguments.size() > 2 ? arguments[2]->evaluate(execution_) : Value();
+  }
+
+  std::int64_t find_bound(const WindowFunction::Bound& bound, std::int64_t position, bool is_end) {
+    if (bound.type == BoundType::kCurrentRow && function_.is_range_frame) {
+      return is_end ? peer_end_ : peer_start_;
+    }
+    std::int64_t distance = 0;
+    if (bound.type != BoundType::kCurrentRow) {
+      distance = bound.distance ? evaluate_count(*bound.distance).value_or(0) : row_count_;
+    }
+    return std::clamp<std::int64_t>(
+        position + (bound.type == BoundType::kPreceding ? -distance : distance) + (is_end ? 1 : 0), 0,
+        row_count_);
+  }
+
+  Value evaluate_over_frame(std::int64_t position) {
+    const std::int64_t start = find_bound(function_.frame_start, position, false);
+    const std::int64_t end = std::max(start, find_bound(function_.frame_end, position, true));
+    if (function_.kind == Kind::kAggregate) return aggregate_frame(start, end);
+    std::int64_t target = function_.kind == Kind::kLastValue ? end - 1 : start;
+    if (function_.kind == Kind::kNthValue) {
+      target += evaluate_count(*function_.arguments[1]).value_or(0) - 1;
+    }
+    return target >= start && target < end ? evaluate_argument_at(target) : Value();
+  }
+
+  // A frame with the same start as the previous one only adds rows to its accumulator.
+  Value aggregate_frame(std::int64_t start, std::int64_t end) {
+    if (accumulator_ == nullptr || start != accumulated_start_ || end < accumulated_end_) {
+      accumulator_memory_.arena().reset();
+      accumulator_ = function_.aggregate->create_accumulator(accumulator_memory_.arena());
+      accumulated_start_ = accumulated_end_ = start;
+    }
+    for (; accumulated_end_ < end; ++accumulated_end_) {
+      const RowScope scope(execution_);
+      load_row(accumulated_end_);
+      accumulator_->add_row(execution_);
+    }
+    accumulator_memory_.update_charge(0);
+    return accumulator_->get_result(execution_);
+  }
+
+  const QueryBlock& block_;
+  const WindowFunction& function_;
+  const std::span<const WindowRow> rows_;
+  const std::int64_t row_count_;
+  Execution& execution_;
+  std::int64_t peer_start_ = 0;
+  std::int64_t peer_end_ = 0;
+  std::int64_t peer_group_count_ = 0;
+  OperatorMemory accumulator_memory_;
+  Accumulator* accumulator_ = nullptr;
+  std::int64_t accumulated_start_ = 0;
+  std::int64_t accumulated_end_ = 0;
+};
+
+void sort_rows(const QueryBlock& block, const WindowFunction& function, std::span<WindowRow> rows,
+               OperatorMemory& key_memory, Execution& execution) {
+  std::string key;
+  for (WindowRow& row : rows) {
+    const RowScope scope(execution);
+    restore_slots(execution, block.window_slots, row.values);
+    key.clear();
+    append_keys(key, function.partition_by, execution);
+    row.partition_key_size = key.size();
+    append_sort_keys(key, function.order_by, execution);
+    row.key = key_memory.arena().copy(key);
+    key_memory.update_charge(0);
+    execution.poll();
+  }
+  std::stable_sort(rows.begin(), rows.end(), [&](const WindowRow& left, const WindowRow& right) {
+    execution.poll();
+    return left.key < right.key;
+  });
+}
+
+}  // namespace
+
+void run_windows(const QueryBlock& block, Execution& execution,
+                 absl::FunctionRef<void(Continuation)> produce, Continuation consume) {
+  OperatorMemory memory(execution);
+  std::vector<WindowRow> rows;
+  produce([&] {
+    rows.push_back({memory.save_slots(block.window_slots),
+                    memory.arena().create_array<Value>(block.windows.size()).data()});
+    memory.update_charge(rows.capacity() * sizeof(WindowRow));
+    return true;
+  });
+
+  for (std::size_t window = 0; window < block.windows.size(); ++window) {
+    OperatorMemory key_memory(execution);
+    sort_rows(block, block.windows[window], rows, key_memory, execution);
+    for (auto start = rows.begin(); start != rows.end();) {
+      const auto end = std::find_if(start, rows.end(), [&](const WindowRow& row) {
+        return row.get_partition_key() != start->get_partition_key();
+      });
+      PartitionEvaluator evaluator(block, block.windows[window], {start, end}, execution);
+      for (std::int64_t position = 0; start != end; ++start, ++position) {
+        const RowScope scope(execution);
+        start->results[window] = evaluator.evaluate(position).copy_to(memory.arena());
+      }
+    }
+  }
+
+  for (const WindowRow& row : rows) {
+    const RowScope scope(execution);
+    execution.poll();
+    restore_slots(execution, block.window_slots, row.values);
+    for (std::size_t window = 0; window < block.windows.size(); ++window) {
+      execution.slots[block.windows[window].slot] = row.results[window];
+    }
+    if (!consume()) return;
+  }
+}
+
+}  // namespace tenantdb::sql

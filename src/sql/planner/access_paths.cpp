@@ -1,0 +1,296 @@
+#include "sql/planner/access_paths.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "sql/planner/optimizer.h"
+#include "sql/planner/predicates.h"
+
+namespace tenantdb::sql {
+namespace {
+
+using Method = AccessPath::Method;
+
+// Of more ranges than this, an evenly spaced sample is estimated.
+constexpr std::size_t kMaxEstimatedRanges = 8;
+constexpr double kUnknownRowCount = 100;
+constexpr double kUnknownRangeSelectivity = 0.3;
+constexpr double kUnknownFilterSelectivity = 0.5;
+constexpr double kMatchSelectivity = 0.01;
+constexpr double kBytesPerScanCost = 500;
+// FORCE INDEX makes a table scan the last resort.
+constexpr double kForbiddenScanFactor = 1e6;
+
+bool mentions_column(const Predicate& predicate, std::uint32_t column, Availability availability) {
+  if (predicate.is_leaf()) return predicate.column == column && availability.includes(predicate);
+  return std::ranges::any_of(predicate.children, [&](const Predicate& child) {
+    return mentions_column(child, column, availability);
+  });
+}
+
+// The number of values that the predicate allows in `column`, unless it allows a range.
+std::optional<double> count_points(const Predicate& predicate, std::uint32_t column,
+                                   Availability availability) {
+  if (predicate.is_leaf()) {
+    if (predicate.is_equality() && restricts_column(predicate, column, availability)) return 1;
+    return std::nullopt;
+  }
+  std::optional<double> result;
+  for (const Predicate& child : predicate.children) {
+    const std::optional<double> count = count_points(child, column, availability);
+    if (predicate.kind == Predicate::Kind::kOr) {
+      if (!count) return std::nullopt;
+      result = result.value_or(0) + *count;
+    } else if (count) {
+      result = std::min(result.value_or(*count), *count);
+    }
+  }
+  return result;
+}
+
+AccessPath make_path(const Source& source, const IndexOption& index, Availability availability) {
+  AccessPath path{.index = &index, .available_sources = availability.sources, .reads_outer_row = availability.has_outer_row};
+  if (index.searchable_part_count == 0 ||
+      !restricts_column(source.predicate, index.parts.front().column_index, availability)) {
+    return path;
+  }
+  path.equalities = find_equalities(source, index, availability);
+  const std::size_t count = path.equalities.size();
+  if (count != 0 && count == index.unique_part_count &&
+      std::ranges::all_of(path.equalities, [](const Predicate* equality) {
+        return equality->kind == Predicate::Kind::kEqual;
+      })) {
+    path.method = Method::kUniqueLookup;
+  } else if (count == index.searchable_part_count ||
+             !mentions_column(source.predicate, index.parts[count].column_index, availability)) {
+    path.method = Method::kLookup;
+  } else {
+    path.method = Method::kRanges;
+  }
+  return path;
+}
+
+bool is_dependent(const Source& source, const AccessPath& path) {
+  if (path.method == Method::kScan) return false;
+  if (path.equalities.empty()) {
+    return !restricts_column(source.predicate, path.index->parts.front().column_index, {});
+  }
+  return std::ranges::any_of(path.equalities,
+                             [](const Predicate* equality) { return !equality->is_constant; });
+}
+
+void keep_cheaper(AccessPath& best, AccessPath candidate) {
+  if (candidate.cost < best.cost) best = std::move(candidate);
+}
+
+}  // namespace
+
+AccessPath make_access_path(const Source& source, const IndexOption& index, SourceSet available) {
+  return make_path(source, index, {available, true});
+}
+
+SourceEstimator::SourceEstimator(const Source& source, PlanContext& context)
+    : source_(source), context_(context) {
+  if (source.kind == Source::Kind::kTable) {
+    const txn::SpaceStatistics statistics = context.get_table_statistics(source);
+    row_count_ = std::max(1.0, static_cast<double>(statistics.key_count));
+    row_bytes_ = static_cast<double>(statistics.byte_count) / row_count_;
+    estimate_constant_ranges();
+    materialize_cheap_subqueries();
+    consider_range_unions();
+    if (source.required_match != nullptr) {
+      const double match_count = std::max(1.0, row_count_ * kMatchSelectivity);
+      constant_path_ = {.method = Method::kFulltext,
+                        .index = &source.indexes.front(),
+                        .row_count = match_count,
+                        .cost = match_count * kRowFetchCost};
+    }
+  } else {
+    const QueryEstimate estimate =
+        source.query ? estimate_query(*source.query, context) : QueryEstimate{kUnknownRowCount};
+    row_count_ = std::max(1.0, estimate.row_count);
+    setup_cost_ = estimate.cost;
+    constant_path_ = {.row_count = row_count_, .cost = row_count_ * kEntryScanCost};
+  }
+
+  double range_row_count = std::min(row_count_, constant_path_.row_count);
+  for (const std::optional<RangeEstimate>& ranges : constant_ranges_) {
+    if (ranges) range_row_count = std::min(range_row_count, ranges->row_count);
+  }
+  const std::size_t estimated_condition_count =
+      constant_path_.equalities.size() + (constant_path_.method >= Method::kRanges ? 1 : 0);
+  const bool has_other_conditions = source.local_condition_count > estimated_condition_count;
+  filtered_row_count_ =
+      std::max(1.0, range_row_count * (has_other_conditions ? kUnknownFilterSelectivity : 1));
+}
+
+void SourceEstimator::estimate_constant_ranges() {
+  constant_ranges_.clear();
+  for (const IndexOption& index : source_.indexes) {
+    constant_ranges_.push_back(estimate_ranges(index, source_.predicate));
+  }
+  constant_path_ = estimate_path(0, 0, true);
+  for (std::size_t option = 1; option < source_.indexes.size(); ++option) {
+    keep_cheaper(constant_path_, estimate_path(option, 0, true));
+  }
+}
+
+// `column IN (subquery)` becomes a list of keys, if running the subquery costs less than the best
+// path without it. The join then starts from the subquery's rows, as a semi-join would.
+void SourceEstimator::materialize_cheap_subqueries() {
+  for (const Predicate& leaf : source_.predicate.children) {
+    if (leaf.kind != Predicate::Kind::kInSubquery) continue;
+    const bool is_indexed = std::ranges::any_of(source_.indexes, [&](const IndexOption& index) {
+      return index.searchable_part_count != 0 && index.parts.front().column_index == leaf.column;
+    });
+    if (!is_indexed) continue;
+    const QueryEstimate estimate = estimate_query(*leaf.subquery->query, context_);
+    const double probe_cost = constant_path_.row_count * kHashProbeCost;
+    if (estimate.cost + estimate.row_count * kRowFetchCost < constant_path_.cost + probe_cost) {
+      context_.materialize_subquery(*leaf.subquery);
+      estimate_constant_ranges();
+    }
+  }
+}
+
+// For `a = 1 OR b = 2`, reads each disjunct through its own index.
+void SourceEstimator::consider_range_unions() {
+  for (const Predicate& disjunction : source_.predicate.children) {
+    if (disjunction.kind != Predicate::Kind::kOr ||
+        disjunction.children.size() > kMaxEstimatedRanges ||
+        std::ranges::any_of(source_.indexes, [&](const IndexOption& index) {
+          return index.searchable_part_count != 0 &&
+                 restricts_column(disjunction, index.parts.front().column_index, {});
+        })) {
+      continue;
+    }
+    AccessPath path{.method = Method::kRangeUnion, .index = &source_.indexes.front(), .row_count = 0};
+    for (const Predicate& disjunct : disjunction.children) {
+      const IndexOption* best_index = nullptr;
+      RangeEstimate best;
+      for (const IndexOption& index : source_.indexes) {
+        const std::optional<RangeEstimate> ranges = estimate_ranges(index, disjunct);
+        if (ranges && (best_index == nullptr || ranges->row_count < best.row_count)) {
+          best_index = &index;
+          best = *ranges;
+        }
+      }
+      if (best_index == nullptr) break;
+      path.union_indexes.emplace_back(best_index, &disjunct);
+      path.row_count += best.row_count;
+      path.cost += best.seek_cost + best.row_count * (kEntryScanCost + kSortCost + kRowFetchCost);
+    }
+    if (path.union_indexes.size() == disjunction.children.size()) {
+      keep_cheaper(constant_path_, std::move(path));
+    }
+  }
+}
+
+std::optional<SourceEstimator::RangeEstimate> SourceEstimator::estimate_ranges(
+    const IndexOption& index, const Predicate& predicate) const {
+  if (index.searchable_part_count == 0 ||
+      !restricts_column(predicate, index.parts.front().column_index, {})) {
+    return std::nullopt;
+  }
+  const Arena::Mark mark = context_.arena->get_mark();
+  std::vector<IndexRange> ranges;
+  build_index_ranges(source_, index, predicate, {}, context_, ranges);
+  const std::size_t stride = (ranges.size() + kMaxEstimatedRanges - 1) / kMaxEstimatedRanges;
+  RangeEstimate estimate;
+  for (std::size_t position = 0; position < ranges.size(); position += stride) {
+    const IndexRange& range = ranges[position];
+    const auto weight = static_cast<double>(std::min(stride, ranges.size() - position));
+    const bool is_whole_index = range.keys.lower.empty() && range.keys.upper.empty();
+    estimate.seek_cost += weight * (range.is_unique_key ? kRowFetchCost : kSeekCost);
+    estimate.row_count += weight * (range.is_unique_key ? 1
+                                    : is_whole_index
+                                        ? row_count_
+                                        : context_.estimate_key_count(source_, index, range.keys));
+  }
+  context_.arena->rewind(mark);
+  estimate.row_count = std::min(estimate.row_count, row_count_);
+  return estimate;
+}
+
+SourceEstimator::RangeEstimate SourceEstimator::estimate_dependent_search(
+    const AccessPath& path) const {
+  const IndexOption& index = *path.index;
+  if (!path.equalities.empty()) {
+    return {context_.estimate_rows_per_key(source_, index, path.equalities.size()), kSeekCost};
+  }
+  const std::optional<double> point_count = count_points(
+      source_.predicate, index.parts.front().column_index, {path.available_sources, true});
+  if (!point_count) return {row_count_ * kUnknownRangeSelectivity, kSeekCost};
+  return {*point_count * context_.estimate_rows_per_key(source_, index, 1),
+          *point_count * kSeekCost};
+}
+
+AccessPath SourceEstimator::estimate_path(std::size_t option, SourceSet available,
+                                          bool is_constant) const {
+  const IndexOption& index = source_.indexes[option];
+  AccessPath path = make_path(source_, index, {available, !is_constant});
+  RangeEstimate estimate = constant_ranges_[option].value_or(RangeEstimate{row_count_, kSeekCost});
+  if (path.method == Method::kUniqueLookup) {
+    estimate = {1, kRowFetchCost};
+  } else if (is_dependent(source_, path)) {
+    const RangeEstimate dependent = estimate_dependent_search(path);
+    estimate = {std::min(estimate.row_count, dependent.row_count), dependent.seek_cost};
+  }
+  path.row_count = estimate.row_count;
+  path.cost = estimate.seek_cost + estimate.row_count * get_row_cost(index);
+  if (path.method == Method::kScan && source_.hints.is_forced && !index.ordered_direction) {
+    path.cost *= kForbiddenScanFactor;
+  }
+  return path;
+}
+
+double SourceEstimator::get_row_cost(const IndexOption& index) const {
+  const double byte_cost = row_bytes_ / kBytesPerScanCost;
+  if (index.is_row_space) return kRowScanCost + byte_cost;
+  // Of two covering indexes, the one with fewer parts has shorter entries.
+  const double entry_cost = kEntryScanCost + 0.01 * static_cast<double>(index.parts.size());
+  return entry_cost + (index.is_covering ? 0 : kRowFetchCost + byte_cost);
+}
+
+AccessPath SourceEstimator::choose_path(SourceSet available) const {
+  AccessPath best = constant_path_;
+  for (std::size_t option = 0; option < source_.indexes.size(); ++option) {
+    const IndexOption& index = source_.indexes[option];
+    if (index.searchable_part_count != 0 &&
+        restricts_column(source_.predicate, index.parts.front().column_index, {available, true})) {
+      keep_cheaper(best, estimate_path(option, available, false));
+    }
+  }
+  return best;
+}
+
+std::optional<AccessPath> SourceEstimator::choose_ordered_path() const {
+  // With a LIMIT, a path stops after the same number of result rows whichever index it uses, so
+  // the cost of reading all of them ranks the paths in either case.
+  std::optional<AccessPath> best;
+  for (std::size_t option = 0; option < source_.indexes.size(); ++option) {
+    const std::optional<txn::Direction> direction = source_.indexes[option].ordered_direction;
+    if (!direction) continue;
+    AccessPath path = estimate_path(option, 0, false);
+    path.direction = *direction;
+    if (!best || path.cost < best->cost) best = std::move(path);
+  }
+  return best;
+}
+
+double SourceEstimator::estimate_output(const AccessPath& path) const {
+  const bool is_filtered_by_others = path.index != nullptr && path.method <= Method::kRanges &&
+                                     is_dependent(source_, path);
+  if (!is_filtered_by_others) return std::min(std::max(path.row_count, 1.0), filtered_row_count_);
+  return std::max(path.row_count, 1.0) * filtered_row_count_ / row_count_;
+}
+
+bool SourceEstimator::fits_in_memory() const {
+  constexpr double kEntryOverheadBytes = 64;
+  const auto slot_bytes = static_cast<double>(source_.used_slots.size() * sizeof(Value));
+  const double bytes = constant_path_.row_count * (row_bytes_ + slot_bytes + kEntryOverheadBytes);
+  return source_.kind != Source::Kind::kTable ||
+         bytes < static_cast<double>(context_.get_memory_limit()) / 4;
+}
+
+}  // namespace tenantdb::sql

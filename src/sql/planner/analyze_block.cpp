@@ -1,0 +1,160 @@
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "sql/planner/analyzer.h"
+#include "sql/planner/nodes.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// The slots that some expressions read.
+struct SlotUse {
+  SlotList slots;
+  bool is_volatile = false;
+
+  void add(const ExpressionPtr& expression) {
+    if (!expression) return;
+    visit_slots(*expression, [&](Slot slot) { slots.push_back(slot); });
+    is_volatile |= expression->volatility() == Volatility::kPerCall;
+  }
+  void add(const SortKey& key) { add(key.expression); }
+  void add(const ComputedSlot& computed) { add(computed.expression); }
+  void add(const JoinCondition& condition) { add(condition.expression); }
+  void add(const AggregateSlot& aggregate) { add(aggregate.aggregate->arguments()); }
+  void add(const WindowFunction& window) {
+    if (window.aggregate) add(window.aggregate->arguments());
+    add(window.arguments);
+    add(window.partition_by);
+    add(window.order_by);
+  }
+  void add(const JoinNest& nest) {
+    add(nest.conditions);
+    add(nest.outer_joins);
+  }
+  template <typename Element>
+  void add(const std::vector<Element>& elements) {
+    for (const Element& element : elements) add(element);
+  }
+};
+
+// The slots that the block has assigned by some point of its pipeline.
+class AssignedSlots {
+ public:
+  explicit AssignedSlots(const Join& join) : join_(join) {}
+
+  void add(Slot slot) { slots_.insert(slot); }
+  template <typename Element>
+  void add_each(const std::vector<Element>& elements) {
+    for (const Element& element : elements) add(element.slot);
+  }
+
+  bool contains(Slot slot) const {
+    return slots_.contains(slot) || std::ranges::any_of(join_.sources, [&](const Source& source) {
+             return source.has_slot(slot);
+           });
+  }
+
+  SlotList filter(SlotList slots, bool keeps_assigned = true) const {
+    sort_and_deduplicate(slots);
+    std::erase_if(slots, [&](Slot slot) { return contains(slot) != keeps_assigned; });
+    return slots;
+  }
+
+ private:
+  const Join& join_;
+  absl::flat_hash_set<Slot> slots_;
+};
+
+bool is_same_key(const SortKey& left, const SortKey& right) {
+  const std::optional<Slot> slot = get_slot(*left.expression);
+  return left.is_descending == right.is_descending &&
+         (left.expression == right.expression || (slot && slot == get_slot(*right.expression)));
+}
+
+// The argument of a block's only aggregate if that is MIN or MAX, whose value is the first one in
+// the returned order.
+std::optional<SortKey> find_extremum_order(const QueryBlock& block) {
+  if (block.aggregates.size() != 1) return std::nullopt;
+  const Aggregate& aggregate = *block.aggregates.front().aggregate;
+  const bool is_maximum = aggregate.kind() == AggregateKind::kMaximum;
+  if (!is_maximum && aggregate.kind() != AggregateKind::kMinimum) return std::nullopt;
+  const ExpressionPtr& argument = aggregate.arguments().front();
+  // MIN and MAX compare ENUM and SET values as text, unlike an index. A column beside the
+  // aggregate takes its value from the first row, which must not depend on this optimization.
+  if (!get_slot(*argument) || argument->type().has_members() || !block.group_slots.empty()) {
+    return std::nullopt;
+  }
+  return SortKey{argument, is_maximum};
+}
+
+void choose_desired_order(QueryBlock& block, const ExpressionFactory& factory) {
+  using OrderUse = QueryBlock::OrderUse;
+  Join& join = block.join;
+  if (!block.windows.empty() || !block.rollup_slots.empty()) return;
+  if (!block.is_grouped) {
+    join.desired_order = block.order_by;
+  } else if (!block.group_by.empty()) {
+    join.desired_order = block.group_by;
+    const bool is_prefix =
+        block.order_by.size() <= block.group_by.size() &&
+        std::equal(block.order_by.begin(), block.order_by.end(), block.group_by.begin(), is_same_key);
+    block.order_use = is_prefix ? OrderUse::kGroupingAndSort : OrderUse::kGrouping;
+    if (!is_prefix) return;
+  } else {
+    if (const std::optional<SortKey> order = find_extremum_order(block)) {
+      block.order_use = OrderUse::kExtremum;
+      join.desired_order = {*order};
+      join.row_limit = {factory.make_literal(Value::from_integer(1))};
+    }
+    return;
+  }
+  if (block.limit && !block.calculates_found_rows) {
+    join.row_limit = {block.limit};
+    if (block.offset) join.row_limit.push_back(block.offset);
+  }
+}
+
+}  // namespace
+
+void analyze_block(QueryBlock& block, const ExpressionFactory& factory) {
+  // Walks the pipeline backwards, to find what is still needed after each buffering operator.
+  SlotUse use;
+  use.add(block.outputs);
+  const SlotList used_after_sort = use.slots;
+  use.add(block.order_by);
+  use.add(block.computed_before_distinct);
+  use.add(block.windows);
+  const SlotList used_after_having = use.slots;
+  use.add(block.having);
+  use.add(block.computed_before_having);
+
+  AssignedSlots assigned(block.join);
+  assigned.add_each(block.computed_before_grouping);
+  block.group_slots = assigned.filter(use.slots);
+  for (const Slot slot : block.rollup_slots) assigned.add(slot);
+  assigned.add_each(block.aggregates);
+  assigned.add_each(block.computed_before_having);
+  block.window_slots = assigned.filter(used_after_having);
+  assigned.add_each(block.windows);
+  assigned.add_each(block.computed_before_distinct);
+  block.sort_slots = assigned.filter(used_after_sort);
+
+  use.add(block.computed_before_grouping);
+  use.add(block.group_by);
+  use.add(block.aggregates);
+  const SlotList result_slots = use.slots;
+
+  use.add(block.join.nest);
+  for (const Source& source : block.join.sources) {
+    use.slots.insert(use.slots.end(), source.outer_slots.begin(), source.outer_slots.end());
+  }
+  block.outer_slots = assigned.filter(use.slots, false);
+  block.is_volatile = use.is_volatile;
+  block.join.is_correlated = !block.outer_slots.empty();
+
+  choose_desired_order(block, factory);
+  analyze_join(block.join, result_slots, factory);
+}
+
+}  // namespace tenantdb::sql

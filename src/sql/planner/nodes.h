@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "sql/planner/plan.h"
+
+// The expression nodes that refer to a plan's slots, parameters and queries.
+namespace tenantdb::sql {
+
+class StatementHost;
+
+// What those nodes and the optimizer need from the running statement.
+class PlanContext : public EvaluationContext {
+ public:
+  virtual StatementHost& get_host() = 0;
+  virtual Value evaluate_subquery(const Subquery& subquery) = 0;
+  virtual Value evaluate_match(const FulltextSearch& search) = 0;
+
+  // Runs an uncorrelated IN subquery of one column, unless it has run already.
+  virtual void materialize_subquery(const Subquery& subquery) = 0;
+  // Its distinct values other than NULL, if it has been materialized.
+  virtual std::optional<std::span<const Value>> find_subquery_values(const Subquery& subquery) = 0;
+
+  // The join's order with its estimates, chosen on first use.
+  virtual const JoinOrder& get_estimated_order(const Join& join) = 0;
+  virtual txn::SpaceStatistics get_table_statistics(const Source& source) = 0;
+  virtual double estimate_key_count(const Source& source, const IndexOption& index,
+                                    txn::KeyRange range) = 0;
+  // The mean number of rows with equal values in the first `part_count` parts.
+  virtual double estimate_rows_per_key(const Source& source, const IndexOption& index,
+                                       std::size_t part_count) = 0;
+  virtual std::uint64_t get_memory_limit() const = 0;
+
+ protected:
+  ~PlanContext() = default;
+};
+
+class SlotNode final : public Expression {
+ public:
+  SlotNode(Slot slot, Type type)
+      : Expression(ExpressionKind::kColumn, std::move(type), {}, Volatility::kPerRow), slot_(slot) {}
+
+  Value evaluate(EvaluationContext& context) const override { return context.slots[slot_]; }
+  Slot slot() const { return slot_; }
+
+ private:
+  Slot slot_;
+};
+
+class ParameterNode final : public Expression {
+ public:
+  // `rule` belongs to the plan that this node is part of.
+  ParameterNode(std::uint32_t index, Type type, ParameterRule& rule)
+      : Expression(ExpressionKind::kParameter, std::move(type)), index_(index), rule_(rule) {}
+
+  Value evaluate(EvaluationContext& context) const override { return context.parameters[index_]; }
+  std::optional<Value> inspect_constant() const override {
+    rule_.is_pinned = true;
+    return rule_.value.get();
+  }
+
+ private:
+  std::uint32_t index_;
+  ParameterRule& rule_;
+};
+
+class SubqueryNode final : public Expression {
+ public:
+  SubqueryNode(Subquery subquery, Type type, Volatility volatility)
+      : Expression(ExpressionKind::kSubquery, std::move(type), {}, volatility),
+        subquery_(std::move(subquery)) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    return static_cast<PlanContext&>(context).evaluate_subquery(subquery_);
+  }
+  const Subquery& subquery() const { return subquery_; }
+
+ private:
+  Subquery subquery_;
+};
+
+class MatchNode final : public Expression {
+ public:
+  explicit MatchNode(FulltextSearch search)
+      : Expression(ExpressionKind::kMatch, make_floating_type(), {}, Volatility::kPerRow),
+        search_(std::move(search)) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    return static_cast<PlanContext&>(context).evaluate_match(search_);
+  }
+  const FulltextSearch& search() const { return search_; }
+
+ private:
+  FulltextSearch search_;
+};
+
+// The slot that `expression` is, if it is nothing more.
+inline std::optional<Slot> get_slot(const Expression& expression) {
+  if (expression.kind() != ExpressionKind::kColumn) return std::nullopt;
+  return static_cast<const SlotNode&>(expression).slot();
+}
+
+// Calls `visit` with each slot that `expression` reads from outside itself, perhaps repeatedly.
+void visit_slots(const Expression& expression, absl::FunctionRef<void(Slot)> visit);
+SlotList list_slots(const Expression& expression);
+void sort_and_deduplicate(SlotList& slots);
+
+// The value of LIMIT or OFFSET. Throws error 1210 unless it is a number that is not negative.
+std::uint64_t evaluate_row_count(const Expression& expression, EvaluationContext& context);
+
+}  // namespace tenantdb::sql

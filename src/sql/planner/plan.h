@@ -1,0 +1,142 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "sql/planner/query.h"
+
+namespace tenantdb::sql {
+
+enum class ReadLock : std::uint8_t {
+  kNone,
+  kWriteInput,  // Read by a statement that writes: shared locks, except under READ COMMITTED.
+  kShared,
+  kExclusive,
+};
+
+// One use of a table or view. A plan names its tables and does not identify them, so it serves
+// every database in which those names have these definitions.
+struct TableReference {
+  std::string database;  // Empty for the session's.
+  std::string name;
+  std::string alias;
+  TableDefinitionPtr definition;
+  std::uint8_t access = 0;  // TableAccess bits.
+  ReadLock lock = ReadLock::kNone;
+  txn::LockWait wait = txn::LockWait::kWait;
+};
+
+// What a `?` marker or a literal of the statement must be for a cached plan to apply.
+struct ParameterRule {
+  OwnedValue value;          // While binding, and afterwards if pinned.
+  std::string literal_text;  // If a pinned literal.
+  ValueKind kind = ValueKind::kNull;
+  std::uint8_t scale = 0;
+  bool is_bound = false;   // A node reads it at run time.
+  bool is_pinned = false;  // The plan depends on its value.
+};
+
+// The fractional digits that the type of a parameter with this value has.
+inline std::uint8_t get_parameter_scale(Value value) {
+  if (value.kind() == ValueKind::kDecimal) {
+    return static_cast<std::uint8_t>(value.as_decimal().scale());
+  }
+  const bool is_temporal = value.kind() == ValueKind::kDatetime || value.kind() == ValueKind::kTime;
+  return is_temporal && value.as_integer() % kMicrosecondsPerSecond != 0 ? kMaxFractionDigits : 0;
+}
+
+struct CheckRule {
+  std::string name;
+  ExpressionPtr condition;
+};
+
+// A table that a statement writes. Its expressions read the new row, which starts at `first_slot`.
+struct WriteTarget {
+  std::uint32_t table = 0;  // An index into Plan::tables.
+  Slot first_slot = 0;
+  // Per column: its default or generating expression, or null.
+  ExpressionList column_expressions;
+  std::vector<CheckRule> checks;
+  RowDecoder decoder;  // Of all columns.
+  std::optional<std::uint32_t> auto_increment_column;
+};
+
+struct ColumnAssignment {
+  std::uint32_t column = 0;
+  ExpressionPtr value;  // Null for DEFAULT.
+};
+
+struct Returning {
+  std::vector<ResultColumn> columns;
+  ExpressionList outputs;
+};
+
+struct SelectPlan {
+  std::shared_ptr<QueryBlock> block;
+  std::vector<std::string> into_variables;
+};
+
+struct InsertPlan {
+  // A value of the VALUES clause. The integers and strings of a statement that is too long to be
+  // cached need no expression node; `constant` then refers to the syntax tree.
+  struct Cell {
+    ExpressionPtr expression;
+    Value constant;
+    bool is_default = false;
+  };
+
+  WriteTarget target;
+  std::vector<std::uint32_t> columns;
+  std::vector<std::uint32_t> omitted_columns;  // Without the generated ones.
+  std::size_t row_count = 0;
+  std::vector<Cell> cells;  // Row by row.
+  Type integer_constant_type;
+  Type string_constant_type;
+
+  QueryPtr query;
+  // The query's outputs after `columns` hold these slots, for `on_duplicate_key`.
+  SlotList carried_slots;
+  bool buffers_query = false;
+
+  bool is_replace = false;
+  std::vector<ColumnAssignment> on_duplicate_key;
+  Slot first_inserted_slot = 0;  // The row that VALUES(column) reads.
+  Returning returning;
+};
+
+// UPDATE or DELETE. If `is_buffered`, `block` yields, for each target, the row key and the values
+// of the assignments, and no row changes until it has ended. Otherwise it yields the key and the
+// stored bytes of each row of the only target, and assignments apply from left to right.
+struct ModifyPlan {
+  struct Target {
+    WriteTarget target;
+    std::vector<ColumnAssignment> assignments;
+  };
+
+  bool is_delete = false;
+  bool is_buffered = false;
+  std::shared_ptr<QueryBlock> block;
+  std::vector<Target> targets;
+  Returning returning;
+};
+
+// A bound statement. Immutable once built.
+struct Plan {
+  std::variant<std::monostate, SelectPlan, InsertPlan, ModifyPlan> body;
+  bool is_ignore = false;
+  bool is_explain = false;
+  bool is_cacheable = true;
+  std::vector<TableReference> tables;     // A view precedes the tables that it reads.
+  std::vector<ParameterRule> parameters;  // The markers, then the literals.
+  std::size_t marker_count = 0;
+  std::vector<std::shared_ptr<QueryBlock>> blocks;  // Outermost first.
+  std::uint32_t slot_count = 0;
+  std::uint32_t state_count = 0;
+  std::size_t node_count = 0;  // A measure of the plan's size.
+};
+
+}  // namespace tenantdb::sql
