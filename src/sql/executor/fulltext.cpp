@@ -159,16 +159,19 @@ class Searcher {
     const RowScope scope(execution_);
     execution_.poll();
     std::string buffer;
-    const auto stored = read_into_buffer(transaction_, table_.get_row_space(), row_key, buffer, options_);
+    const auto stored =
+        read_into_buffer(transaction_, table_.get_row_space(), row_key, buffer, options_);
     if (!stored) return false;
     const auto row = execution_.arena->create_array<Value>(table_.definition->columns.size());
     decode_row(*stored, *table_.definition, row, *execution_.arena);
     return std::ranges::any_of(index_.parts, [&](const KeyPart& part) {
       if (row[part.column_index].is_null()) return false;
       const std::vector<std::string_view> words = list_words(row[part.column_index].as_string());
-      return !std::ranges::search(words, phrase, [&](std::string_view left, std::string_view right) {
-                return type_.collation->compare(left, right) == 0;
-              }).empty();
+      const auto is_same = [&](std::string_view left, std::string_view right) {
+        return type_.collation->compare(left, right) == 0;
+      };
+      return std::search(words.begin(), words.end(), phrase.begin(), phrase.end(), is_same) !=
+             words.end();
     });
   }
 
@@ -189,7 +192,8 @@ FulltextResult::FulltextResult(const FulltextSearch& search, Execution& executio
     : memory_(execution) {
   const Value pattern = search.pattern->evaluate(execution);
   if (pattern.is_null()) return;
-  relevances_ = Searcher(search, execution, pattern.as_string()).search_group(0).value_or(Relevances());
+  relevances_ =
+      Searcher(search, execution, pattern.as_string()).search_group(0).value_or(Relevances());
   memory_.update_charge(relevances_.size() * kBytesPerMatch);
 }
 
