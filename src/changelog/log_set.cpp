@@ -40,7 +40,7 @@ Result<std::unique_ptr<LogSet>> LogSet::open(Runtime& runtime, FileSystem& file_
   auto logs = std::make_unique<LogSet>(runtime, file_system, std::move(directory), limits);
   if (!manifest.empty()) {
     TDB_TRY(logs->decode_manifest(manifest));
-    TDB_TRY(runtime.run_blocking([&] { return logs->reconcile_files(); }));
+    TDB_TRY(runtime.run_blocking([&] { return logs->check_file_sizes(); }));
   }
   return logs;
 }
@@ -66,8 +66,7 @@ Result<void> LogSet::decode_manifest(std::string_view manifest) {
   return {};
 }
 
-Result<void> LogSet::reconcile_files() {
-  absl::flat_hash_set<std::string> expected_names;
+Result<void> LogSet::check_file_sizes() const {
   for (const SegmentFile& file : list_files()) {
     const std::string path = directory_ + "/" + file.name;
     const Result<FileStatus> status = file_system_.get_status(path);
@@ -79,18 +78,6 @@ Result<void> LogSet::reconcile_files() {
                         "a change log segment is missing or truncated: path={} size={} "
                         "expected_size={}",
                         path, size, file.size);
-    }
-    expected_names.insert(file.name);
-  }
-  const Result<std::vector<std::string>> names = file_system_.list_directory(directory_);
-  if (names.has_error(ErrorCode::kNotFound)) {
-    return {};
-  }
-  TDB_TRY(names);
-  for (const std::string& name : *names) {
-    if (!expected_names.contains(name)) {
-      TDB_PROBE("changelog.unlisted_segment_removed");
-      TDB_TRY(file_system_.remove_path(directory_ + "/" + name));
     }
   }
   return {};
@@ -175,17 +162,18 @@ bool LogSet::apply_retention(const RetentionPolicy& policy) {
   const auto is_removable = [&](const Segment& segment) {
     return segment.last_sequence <= last_removable;
   };
-  const std::size_t expired_count = expired_paths_.size();
   const std::lock_guard guard(mutex_);
 
   std::uint64_t total_bytes = 0;
+  bool has_expired = false;
   std::vector<std::pair<Sequence, DatabaseId>> candidates;
   for (auto& [database, log] : logs_) {
     const std::vector<Segment>& segments = log.get_segments();
     while (!segments.empty() && is_removable(segments.front()) &&
            (log.get_end() - log.get_start() > policy.max_database_bytes ||
             segments.front().last_time < policy.oldest_time)) {
-      expire_first_segment(database, log);
+      expire_first_segment(log);
+      has_expired = true;
     }
     total_bytes += log.get_end() - log.get_start();
     for (std::size_t index = 0; index < segments.size() && is_removable(segments[index]); ++index) {
@@ -197,17 +185,18 @@ bool LogSet::apply_retention(const RetentionPolicy& policy) {
        candidate != candidates.end() && total_bytes > policy.max_total_bytes; ++candidate) {
     DatabaseLog& log = logs_[candidate->second];
     total_bytes -= log.get_segments().front().size;
-    expire_first_segment(candidate->second, log);
+    expire_first_segment(log);
+    has_expired = true;
   }
   count_unsynced_bytes();
-  return expired_paths_.size() > expired_count;
+  return has_expired;
 }
 
-void LogSet::expire_first_segment(DatabaseId database, DatabaseLog& log) {
+void LogSet::expire_first_segment(DatabaseLog& log) {
   TDB_PROBE("changelog.segment_expired");
   const Segment& segment = log.get_segments().front();
   removed_sequence_ = std::max(removed_sequence_, segment.last_sequence);
-  expired_paths_.push_back(get_path(database, segment));
+  may_have_unlisted_files_ = true;
   log.remove_first_segment();
 }
 
@@ -277,16 +266,25 @@ Result<void> LogSet::write_segments(const LogFlush& flush) {
   return {};
 }
 
-Result<void> LogSet::remove_expired_files() {
-  if (expired_paths_.empty()) {
+Result<void> LogSet::remove_unlisted_files() {
+  if (!may_have_unlisted_files_) {
     return {};
   }
-  return runtime_.run_blocking([&]() -> Result<void> {
-    for (; !expired_paths_.empty(); expired_paths_.pop_back()) {
-      TDB_TRY(remove_tree(file_system_, expired_paths_.back()));
+  absl::flat_hash_set<std::string> listed_names;
+  for (SegmentFile& file : list_files()) {
+    listed_names.insert(std::move(file.name));
+  }
+  const Result<void> result = runtime_.run_blocking([&]() -> Result<void> {
+    TDB_ASSIGN(const auto names, file_system_.list_directory(directory_));
+    for (const std::string& name : names) {
+      if (!listed_names.contains(name)) {
+        TDB_TRY(file_system_.remove_path(directory_ + "/" + name));
+      }
     }
     return {};
   });
+  may_have_unlisted_files_ = !result.ok() && !result.has_error(ErrorCode::kNotFound);
+  return may_have_unlisted_files_ ? result : Result<void>();
 }
 
 Error LogSet::make_removed_error(DatabaseId database, const DatabaseLog& log) const {

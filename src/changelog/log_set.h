@@ -57,7 +57,7 @@ struct LogFlush {
 class LogSet {
  public:
   // `manifest` is empty for new logs. Bytes and files that it does not name were written after it:
-  // they are ignored or removed, and the caller appends their records again. A file that is shorter
+  // they are ignored, and the caller appends their records again. A file that is shorter
   // than it says is kCorruption. Suspends.
   static Result<std::unique_ptr<LogSet>> open(Runtime& runtime, FileSystem& file_system,
                                               std::string directory, SegmentLimits limits,
@@ -81,13 +81,13 @@ class LogSet {
   // Every commit after this one is retained in full.
   Sequence get_removed_sequence() const;
 
-  // Returns whether it has removed a segment. The files stay until remove_expired_files().
+  // Returns whether it has removed a segment. The files stay until remove_unlisted_files().
   bool apply_retention(const RetentionPolicy& policy);
   LogFlush begin_flush();
   // Suspends. After an error, the next flush writes the same records again.
   Result<void> write_flush(const LogFlush& flush);
-  // Requires: a manifest from after the last apply_retention() is durable. Suspends.
-  Result<void> remove_expired_files();
+  // Requires: the last flush has succeeded and its manifest is durable. Suspends.
+  Result<void> remove_unlisted_files();
 
   // For readers.
 
@@ -103,9 +103,9 @@ class LogSet {
  private:
   std::string get_path(DatabaseId database, const Segment& segment) const;
   Result<void> decode_manifest(std::string_view manifest);
-  Result<void> reconcile_files();
+  Result<void> check_file_sizes() const;
   Result<void> write_segments(const LogFlush& flush);
-  void expire_first_segment(DatabaseId database, DatabaseLog& log);
+  void expire_first_segment(DatabaseLog& log);
   void count_unsynced_bytes();
   Error make_removed_error(DatabaseId database, const DatabaseLog& log) const;
 
@@ -115,7 +115,7 @@ class LogSet {
   const SegmentLimits limits_;
   std::atomic<Sequence> published_{};
   std::atomic<std::uint64_t> unsynced_bytes_ = 0;
-  std::vector<std::string> expired_paths_;  // Used by the flushing task only.
+  bool may_have_unlisted_files_ = true;  // Used by the flushing task only.
 
   mutable Mutex mutex_;
   // Guarded by `mutex_`.

@@ -91,6 +91,8 @@ struct Mutation {
   std::optional<std::string_view> after;
   std::uint64_t counter = 0;
   std::string_view annotation;
+
+  bool is_drop() const { return kind == Kind::kDropSpace || kind == Kind::kDropDatabase; }
 };
 
 // A view of one encoded record.

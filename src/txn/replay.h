@@ -13,7 +13,7 @@ class Replay {
   // Removes the scratch files. Suspends.
   virtual ~Replay() = default;
 
-  // As of the last complete commit.
+  // As of the last record. The head is that of the last complete commit.
   virtual AccountContents get_contents() = 0;
   // Applies records from a CommitStream. Checks their order, their checksums, and each before image
   // against the replayed data; a mismatch is kCorruption.

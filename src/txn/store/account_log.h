@@ -1,0 +1,179 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/sync.h"
+#include "txn/account.h"
+#include "txn/store/checkpoint_file.h"
+#include "txn/store/record_queue.h"
+#include "txn/store/store_context.h"
+#include "txn/store/wal_entry.h"
+#include "wal/wal.h"
+
+namespace tenantdb::txn {
+
+// One uninterrupted period in which a copy is the owner.
+struct Term {
+  std::atomic<bool> is_active = true;
+  Sequence last_decided{};  // Set when it ends. Guarded by the AccountLog's lock.
+};
+
+// The coordinator of an account's two-phase commit. It writes the copy's WAL entries, holds its
+// records until they are applied, and decides which are committed: those that are durable here and
+// `decided`, which means acknowledged by the standby, needing no acknowledgement, or committed by
+// the owner.
+//
+// At most one task at a time holds the right to apply. It goes to a waiting committer if there is
+// one, so that a commit needs no hand-off besides the one from the WAL's thread.
+//
+// Thread-safe, but the caller orders the functions that change the log's end among themselves.
+class AccountLog final : private wal::DurabilityListener {
+ public:
+  // Both receive the right to apply, and return it with finish_applying().
+  class Applier {
+   public:
+    // Applies what is committed now, on the calling task.
+    virtual void apply_inline() = 0;
+    // Starts a task that applies. Called under the log's spin lock.
+    virtual void apply_in_background() = 0;
+
+   protected:
+    ~Applier() = default;
+  };
+
+  // Keeps the commits after `after` in the change logs and, for a stream, a few in memory too.
+  struct Pin {
+    Sequence after{};  // Guarded by the log's lock.
+    bool is_stream = false;
+  };
+
+  // Everything in `image` is durable. Nothing is applied before start().
+  AccountLog(StoreContext& context, CopyImage image, Applier& applier);
+  void start();
+
+  Progress get_progress() const;
+  LogEnd get_end() const;
+  Head get_applied_head() const;
+  std::uint64_t get_owner_commit_count() const;
+  // The copy as of now; `storage` is left empty, and `chunks` are the unapplied ones.
+  CopyImage capture_image(Sequence& applied) const;
+  std::uint64_t get_entry_number() const;
+
+  // Changing the end.
+
+  // Adds checked records that lead to `new_end`, as the owner in `term`, or else as a replica.
+  Result<void> append(Chunk chunk, const LogEnd& new_end, const Term* term);
+  void discard_incomplete_commit();
+  // Suspends until the removal is durable.
+  Result<void> discard_after(Head head);
+
+  // Other entries. They are durable after the next Wal::sync().
+
+  void write_creation();
+  Result<void> write_metadata(std::string_view metadata);
+  std::string get_metadata() const;
+  Result<void> write_installation();
+  bool is_awaiting_snapshot() const;
+  // Also closes the log.
+  void write_deletion();
+  bool is_deleted() const;
+
+  // Deciding.
+
+  // Requires: no term is active.
+  Result<std::shared_ptr<Term>> begin_term(bool requires_acknowledgement);
+  void end_term();
+  Sequence set_acknowledgement_required(bool is_required);
+  // Has no effect unless `as_owner` says whether a term is active.
+  void decide_through(Sequence sequence, bool as_owner);
+
+  // Applying.
+
+  // Returns once the commit is applied, or kOutcomeUnknown. The caller may be made to apply.
+  Result<void> wait_for_commit(Sequence sequence, const Term& term);
+  void mark_applied(Head head, std::uint64_t byte_count);
+  void finish_applying();
+
+  // Observing and reading.
+
+  void add_observer(ProgressObserver& observer);
+  void remove_observer(ProgressObserver& observer);
+  // Waits until `watermark` reaches `sequence`; with a `term`, only while that is active.
+  Result<void> wait_for_progress(Sequence Progress::*watermark, Sequence sequence,
+                                 TimePoint deadline, const Term* term = nullptr);
+  void add_pin(Pin& pin);
+  void move_pin(Pin& pin, Sequence after);
+  void remove_pin(Pin& pin);
+  // The oldest pin, if there is one.
+  std::optional<Sequence> get_pinned_sequence() const;
+  // Rises whenever records are removed from the end.
+  std::uint64_t get_discard_count() const { return discard_count_; }
+  // Appends the next chunks from `first` up to the commit `last`; none at the log's end. Returns
+  // false if `first` is only in the change logs by now.
+  bool copy_chunks(RecordIndex first, Sequence last, ChunkList& output) const;
+
+  // Memory.
+
+  std::uint64_t get_unapplied_bytes() const;
+  bool is_queue_above(std::uint64_t memory_bytes) const;
+  // Moves the unapplied records to a backlog file if they exceed the queue's limit. Suspends.
+  Result<void> spill_queue();
+
+  // Failure.
+
+  // Ends the term, stops appends and replay, and fails all waits. Returns false if it had failed.
+  bool fail(Error reason);
+  // As fail(), and refuses every other entry too.
+  void close(Error reason);
+  Result<void> check_health() const;
+
+ private:
+  struct Committer;
+  class Guard;
+
+  void on_durable(std::uint64_t token) override;
+
+  // These require `lock_`.
+  void write_entry(EntryType type, std::string_view body);
+  void truncate_to(Head head);
+  void end_term_locked();
+  void fail_locked(Error reason);
+  void trim_queue();
+  void publish_progress();
+
+  StoreContext& context_;
+  const CopyKey key_;
+  Applier& applier_;
+  Mutex spill_mutex_;
+  std::atomic<std::uint64_t> discard_count_ = 0;
+
+  mutable SpinLock lock_;
+  // Guarded by `lock_`.
+  RecordQueue queue_;
+  LogEnd end_;
+  Progress progress_;
+  std::uint64_t applied_hash_;
+  Sequence decided_;
+  std::uint64_t entry_number_;
+  std::uint64_t owner_commit_count_ = 0;
+  std::shared_ptr<Term> term_;
+  bool requires_acknowledgement_ = false;
+  bool is_applying_ = true;
+  bool is_awaiting_snapshot_;
+  bool is_closed_ = false;
+  bool is_deleted_ = false;
+  Result<void> health_;
+  std::deque<Committer*> committers_;  // Ascending by sequence.
+  WaitQueue progress_waiters_;
+  std::vector<ProgressObserver*> observers_;
+  std::vector<Pin*> pins_;
+  std::string metadata_;
+};
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "changelog/record.h"
+#include "engine/engine.h"
+#include "txn/account.h"
+#include "txn/space.h"
+
+namespace tenantdb::txn {
+
+// The end of a run of records, which may lie inside a commit.
+struct LogEnd {
+  Head head;  // The last complete commit.
+  std::uint32_t part_count = 0;  // Of the incomplete commit after it.
+  std::uint64_t hash = 0;        // Of the last record.
+  WallTime time;
+
+  changelog::RecordIndex get_next_index() const {
+    return {get_successor(head.sequence), part_count};
+  }
+  void rewind_to(Head new_head) { *this = {new_head, 0, new_head.hash, time}; }
+  // Fails with `code` unless the record is the next one of this history.
+  Result<void> advance(const changelog::RecordHeader& header, ErrorCode code);
+};
+
+struct SpaceTotals {
+  Checksum checksum;
+  std::uint64_t key_count = 0;
+  std::uint64_t byte_count = 0;
+
+  void add_entry(SpaceId space, std::string_view key, std::string_view value);
+  void remove_entry(SpaceId space, std::string_view key, std::string_view value);
+  bool operator==(const SpaceTotals&) const = default;
+};
+
+struct SpaceState {
+  SpaceTotals totals;
+  std::uint64_t counter = 0;
+};
+
+struct DatabaseState {
+  LogPosition position{};
+  Checksum checksum;
+  bool is_dropped = false;
+  absl::btree_map<SpaceId, SpaceState> spaces;
+};
+
+// What an account's records imply besides its keys and values. It is a function of the records
+// alone, so it is stored only with each flush, and redo brings it up to date.
+class AccountState {
+ public:
+  // Checks the record's order, position and checksum. After an error the state is undefined.
+  Result<void> apply_record(const changelog::Record& record);
+
+  const LogEnd& get_end() const { return end_; }
+  std::uint64_t get_data_bytes() const { return data_bytes_; }
+  // Both return an empty state for an unknown identifier.
+  const DatabaseState& get_database(DatabaseId database) const;
+  SpaceState get_space(Space space) const;
+  // Without the members that describe change logs.
+  AccountContents get_contents() const;
+  // Compares every space's totals with a scan of `snapshot`; a difference is kCorruption. Suspends.
+  Result<void> check_against(const engine::Snapshot& snapshot) const;
+
+  // The engine's metadata blob: this state and the change logs' manifest.
+  std::string encode_metadata(std::string_view log_manifest) const;
+  // An empty `metadata` is that of a new account. `log_manifest` points into it.
+  static Result<AccountState> decode_metadata(std::string_view metadata,
+                                              std::string_view& log_manifest);
+
+ private:
+  void apply_mutation(DatabaseState& database, const changelog::Mutation& mutation);
+  void drop_space(DatabaseState& database, SpaceId space);
+
+  LogEnd end_;
+  DatabaseId last_database_{};  // Of the last record.
+  std::uint64_t data_bytes_ = 0;
+  absl::btree_map<DatabaseId, DatabaseState> databases_;
+};
+
+// Passes the record's writes and drops to the engine.
+Result<void> write_to_engine(const changelog::Record& record, engine::Writer& writer);
+// The prefix of the engine keys that a kDropSpace or kDropDatabase mutation removes.
+std::string get_dropped_prefix(DatabaseId database, const changelog::Mutation& mutation);
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,295 @@
+#include "txn/store/account_storage.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/task_group.h"
+#include "changelog/log_readers.h"
+
+namespace tenantdb::txn {
+namespace {
+
+// A bulk commit syncs its change log records at each multiple of this size.
+constexpr std::uint64_t kBulkLogBytes = std::uint64_t{8} << 20;
+// Age limits are kept to within this fraction.
+constexpr int kSegmentsPerRetentionAge = 4;
+constexpr std::size_t kVerifyConcurrency = 4;
+
+Result<void> verify_log(const std::shared_ptr<const changelog::LogSet>& logs,
+                        const DatabaseStatus& database) {
+  TDB_ASSIGN(auto reader,
+             changelog::open_database_reader(logs, database.id, database.oldest_position));
+  LogPosition position{to_number(database.oldest_position) - 1};
+  while (position <= database.position) {
+    TDB_ASSIGN(const std::optional<changelog::Record> record, reader->read_next());
+    if (!record.has_value()) {
+      break;
+    }
+    position = record->header.position;
+  }
+  if (position < database.position) {
+    return make_error(ErrorCode::kCorruption,
+                      "a change log ends early: database_id={} position={} expected_position={}",
+                      to_number(database.id), to_number(position), to_number(database.position));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& context,
+                                                             std::string directory) {
+  TDB_TRY(context.runtime.run_blocking(
+      [&] { return context.file_system.create_directory(directory); }));
+  TDB_ASSIGN(auto engine, engine::Engine::open(context.engine_environment,
+                                               fmt::format("{}/{}", directory, kEngineDirectory)));
+  const std::string metadata = engine->get_metadata();
+  std::string_view log_manifest;
+  TDB_ASSIGN(AccountState state, AccountState::decode_metadata(metadata, log_manifest));
+  const changelog::SegmentLimits limits{
+      .max_bytes = std::min(context.options.log_segment_bytes,
+                            context.options.log_retention_bytes / kSegmentsPerRetentionAge),
+      .max_age = context.options.log_retention_age / kSegmentsPerRetentionAge};
+  TDB_ASSIGN(auto logs, changelog::LogSet::open(context.runtime, context.file_system,
+                                                fmt::format("{}/{}", directory, kLogDirectory),
+                                                limits, log_manifest));
+  return std::make_shared<AccountStorage>(context, std::move(directory), std::move(engine),
+                                          std::move(logs), std::move(state));
+}
+
+AccountStorage::AccountStorage(StoreContext& context, std::string directory,
+                               std::unique_ptr<engine::Engine> engine,
+                               std::unique_ptr<changelog::LogSet> logs, AccountState state)
+    : context_(context),
+      directory_(std::move(directory)),
+      engine_(std::move(engine)),
+      logs_(std::move(logs)),
+      log_participant_(*logs_, context.disk_budget),
+      engine_participant_(*engine_),
+      data_bytes_(state.get_data_bytes()),
+      flushed_sequence_(state.get_end().head.sequence),
+      is_directory_durable_(!engine_->get_metadata().empty()),
+      state_(std::move(state)),
+      flushed_head_(state_.get_end().head) {
+  logs_->publish(flushed_head_.sequence);
+}
+
+Result<void> AccountStorage::prepare(const CommitSummary& summary, std::uint64_t data_quota) {
+  const PrepareRequest request{summary, data_bytes_.load(std::memory_order_relaxed), data_quota};
+  for (Participant* participant : participants_) {
+    TDB_TRY(participant->prepare(request));
+  }
+  return {};
+}
+
+void AccountStorage::stage(std::string_view records) {
+  for (Participant* participant : participants_) {
+    participant->stage(records);
+  }
+}
+
+Result<Head> AccountStorage::commit(std::string_view records) {
+  const std::lock_guard guard(mutex_);
+  for (std::string_view rest = records; health_.ok() && !rest.empty();) {
+    health_ = state_.apply_record(changelog::take_record(rest));
+  }
+  TDB_TRY(health_);
+  const Head head = state_.get_end().head;
+  for (Participant* participant : participants_) {
+    participant->commit(records, head.sequence);
+  }
+  data_bytes_.store(state_.get_data_bytes(), std::memory_order_relaxed);
+  return head;
+}
+
+Result<Head> AccountStorage::commit_bulk(
+    absl::FunctionRef<Result<void>(RecordVisitor)> visit_parts) {
+  TDB_PROBE("store.bulk_commit_applied");
+  TDB_TRY(flush({}, true));
+  const std::lock_guard flush_guard(flush_mutex_);
+  std::unique_lock lock(mutex_);
+  AccountState state = state_;
+  lock.unlock();
+
+  // Readers see none of these records before the commit is published.
+  TDB_TRY(visit_parts([&](const changelog::Record& record) -> Result<void> {
+    TDB_TRY(state.apply_record(record));
+    logs_->append(record.bytes);
+    yield_if_due();
+    return logs_->get_unsynced_bytes() < kBulkLogBytes ? Result<void>()
+                                                       : write_flush(logs_->begin_flush());
+  }));
+  const changelog::LogFlush log_flush = logs_->begin_flush();
+  TDB_TRY(write_flush(log_flush));
+
+  const Head head = state.get_end().head;
+  TDB_TRY(engine_->ingest(head.sequence, state.encode_metadata(log_flush.manifest),
+                          [&](engine::Writer& writer) {
+                            return visit_parts([&](const changelog::Record& record) {
+                              yield_if_due();
+                              return write_to_engine(record, writer);
+                            });
+                          }));
+  lock.lock();
+  state_ = std::move(state);
+  data_bytes_ = state_.get_data_bytes();
+  logs_->publish(head.sequence);
+  lock.unlock();
+  finish_flush(head);
+  return head;
+}
+
+void AccountStorage::rollback() {
+  const std::lock_guard guard(mutex_);
+  for (Participant* participant : participants_) {
+    participant->rollback();
+  }
+}
+
+std::shared_ptr<const changelog::LogSet> AccountStorage::share_logs() const {
+  return {shared_from_this(), logs_.get()};
+}
+
+Head AccountStorage::get_head() const {
+  const std::lock_guard guard(mutex_);
+  return state_.get_end().head;
+}
+
+AccountStorage::DatabaseHead AccountStorage::get_database_head(DatabaseId database) const {
+  const std::lock_guard guard(mutex_);
+  const DatabaseState& state = state_.get_database(database);
+  return {state.position, state.checksum};
+}
+
+SpaceState AccountStorage::get_space(Space space) const {
+  const std::lock_guard guard(mutex_);
+  return state_.get_space(space);
+}
+
+AccountContents AccountStorage::get_contents() const {
+  const std::lock_guard guard(mutex_);
+  return get_contents_locked();
+}
+
+AccountContents AccountStorage::get_contents_locked() const {
+  AccountContents contents = state_.get_contents();
+  for (DatabaseStatus& database : contents.databases) {
+    const changelog::LogExtent extent = logs_->get_extent(database.id);
+    database.oldest_position = extent.oldest_position;
+    database.log_bytes = extent.byte_count;
+  }
+  return contents;
+}
+
+StorageSummary AccountStorage::get_summary() const {
+  StorageSummary summary{.data_bytes = data_bytes_,
+                         .engine_bytes = engine_->get_disk_bytes(),
+                         .log_bytes = logs_->get_total_bytes(),
+                         .oldest_log_time = logs_->get_oldest_time()};
+  const std::lock_guard guard(mutex_);
+  summary.flushed = flushed_head_;
+  return summary;
+}
+
+std::uint64_t AccountStorage::get_unflushed_bytes() const {
+  return engine_->get_unflushed_bytes() + logs_->get_unsynced_bytes();
+}
+
+Result<void> AccountStorage::flush(changelog::RetentionPolicy retention, bool is_forced) {
+  const std::lock_guard flush_guard(flush_mutex_);
+  // If this flush fails, the change logs are where a checkpoint finds the unflushed commits.
+  retention.pinned_after = std::min(retention.pinned_after, flushed_sequence_.load());
+  has_unflushed_retention_ |= logs_->apply_retention(retention);
+  return is_forced || has_unflushed_retention_ || !is_flushed() ? flush_locked() : Result<void>();
+}
+
+Result<void> AccountStorage::flush_locked(AccountContents* contents) {
+  std::unique_lock lock(mutex_);
+  TDB_TRY(health_);
+  const changelog::LogFlush log_flush = logs_->begin_flush();
+  const std::string metadata = state_.encode_metadata(log_flush.manifest);
+  const Head head = state_.get_end().head;
+  if (contents != nullptr) {
+    *contents = get_contents_locked();
+  }
+  lock.unlock();
+
+  TDB_TRY(write_flush(log_flush));
+  TDB_TRY(engine_->flush(head.sequence, metadata));
+  finish_flush(head);
+  return {};
+}
+
+Result<void> AccountStorage::write_flush(const changelog::LogFlush& log_flush) {
+  if (!is_directory_durable_) {
+    TDB_TRY(context_.runtime.run_blocking(
+        [&] { return context_.file_system.sync_directory(get_parent_path(directory_)); }));
+    is_directory_durable_ = true;
+  }
+  return logs_->write_flush(log_flush);
+}
+
+void AccountStorage::finish_flush(Head head) {
+  {
+    const std::lock_guard guard(mutex_);
+    flushed_head_ = head;
+    flushed_sequence_ = head.sequence;
+  }
+  has_unflushed_retention_ = false;
+  if (const Result<void> result = logs_->remove_unlisted_files(); !result.ok()) {
+    log_warning("cannot remove expired change log segments: {}", result.error().message);
+  }
+}
+
+Result<AccountStorage::LinkedFiles> AccountStorage::link_files(
+    const std::string& output_directory) {
+  FileSystem& file_system = context_.file_system;
+  const std::lock_guard flush_guard(flush_mutex_);
+  LinkedFiles linked;
+  TDB_TRY(flush_locked(&linked.contents));
+
+  TDB_TRY(context_.runtime.run_blocking([&]() -> Result<void> {
+    TDB_TRY(file_system.create_directory(output_directory));
+    TDB_TRY(file_system.create_directory(fmt::format("{}/{}", output_directory, kLogDirectory)));
+    for (const changelog::SegmentFile& file : logs_->list_files()) {
+      const std::string name = fmt::format("{}/{}", kLogDirectory, file.name);
+      TDB_TRY(file_system.link_file(directory_ + "/" + name, output_directory + "/" + name));
+      linked.files.push_back({name, file.size});
+    }
+    return {};
+  }));
+  TDB_ASSIGN(const engine::SnapshotFiles engine_files,
+             engine_->create_snapshot_files(fmt::format("{}/{}", output_directory, kEngineDirectory)));
+  for (const engine::SnapshotFile& file : engine_files.files) {
+    linked.files.push_back({fmt::format("{}/{}", kEngineDirectory, file.name), file.size});
+  }
+  return linked;
+}
+
+Result<AccountContents> AccountStorage::verify_data() {
+  TDB_TRY(engine_->verify_files());
+  // The flush mutex excludes a bulk commit, which the engine publishes before the state has it.
+  std::unique_lock flush_lock(flush_mutex_);
+  std::unique_lock lock(mutex_);
+  TDB_TRY(health_);
+  const AccountState state = state_;
+  const engine::Snapshot snapshot = engine_->get_snapshot();
+  AccountContents contents = get_contents_locked();
+  lock.unlock();
+  flush_lock.unlock();
+  TDB_TRY(state.check_against(snapshot));
+  return contents;
+}
+
+Result<void> AccountStorage::verify_logs() {
+  const std::shared_ptr<const changelog::LogSet> logs = share_logs();
+  const std::vector<DatabaseStatus> databases = get_contents().databases;
+  std::vector<Result<void>> results(databases.size());
+  run_in_parallel(context_.runtime, databases.size(), kVerifyConcurrency,
+                  [&](std::size_t index) { results[index] = verify_log(logs, databases[index]); });
+  for (const Result<void>& result : results) {
+    TDB_TRY(result);
+  }
+  return {};
+}
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,158 @@
+#include "txn/store/commit_builder.h"
+
+#include <algorithm>
+
+#include "changelog/record.h"
+
+namespace tenantdb::txn {
+namespace {
+
+using changelog::Mutation;
+
+// A tag, a space and up to three lengths, as typical varints.
+constexpr std::size_t kMutationOverheadBytes = 12;
+
+std::size_t get_entry_bytes(std::string_view key, std::optional<std::string_view> value) {
+  return value.has_value() ? key.size() + value->size() : 0;
+}
+
+class PartBuilder {
+ public:
+  PartBuilder(const CommitRequest& request, const CommitSummary& summary, std::string& output,
+              absl::FunctionRef<Result<void>(const UnsealedPart&)> on_part)
+      : request_(request), databases_(summary.databases), output_(output), on_part_(on_part) {}
+
+  Result<void> run() {
+    begin_database();
+    TDB_TRY(request_.visit_changes([this](const KeyChange& change) { return add_change(change); }));
+    TDB_TRY(advance_to(databases_.back()));
+    part_.is_last = true;
+    return end_part();
+  }
+
+ private:
+  void begin_part(DatabaseId database) {
+    part_ = {.database = database};
+    part_offset_ = output_.size();
+    changelog::begin_record(output_, databases_);
+  }
+
+  Result<void> end_part() {
+    const std::string_view record = std::string_view(output_).substr(part_offset_);
+    if (record.size() > changelog::kMaxRecordBytes) {
+      return make_error(ErrorCode::kResourceExhausted, "a change is too large: bytes={} limit={}",
+                        record.size(), changelog::kMaxRecordBytes);
+    }
+    part_.size = record.size();
+    part_.body_hash = changelog::hash_record_body(record);
+    return on_part_(part_);
+  }
+
+  void add_mutation(const Mutation& mutation) { changelog::append_mutation(output_, mutation); }
+
+  // Starts the next database's first part, with everything but its writes.
+  void begin_database() {
+    const DatabaseId database = databases_[database_count_++];
+    begin_part(database);
+    part_.is_first_of_database = true;
+    if (std::ranges::binary_search(request_.dropped_databases, database)) {
+      add_mutation({.kind = Mutation::Kind::kDropDatabase});
+    }
+    for (const Space& space : request_.dropped_spaces) {
+      if (space.database == database) {
+        add_mutation({.kind = Mutation::Kind::kDropSpace, .space = space.id});
+      }
+    }
+    for (const CounterValue& counter : request_.counters) {
+      if (counter.space.database == database) {
+        add_mutation({.kind = Mutation::Kind::kRaiseCounter,
+                      .space = counter.space.id,
+                      .counter = counter.value});
+      }
+    }
+    for (const Annotation& annotation : request_.annotations) {
+      if (annotation.database == database) {
+        add_mutation({.kind = Mutation::Kind::kAnnotation, .annotation = annotation.bytes});
+      }
+    }
+  }
+
+  Result<void> advance_to(DatabaseId database) {
+    while (part_.database < database) {
+      TDB_TRY(end_part());
+      begin_database();
+    }
+    return {};
+  }
+
+  Result<void> add_change(const KeyChange& change) {
+    const Space space = change.get_space();
+    const std::string_view key = change.get_key();
+    TDB_TRY(advance_to(space.database));
+    if (output_.size() - part_offset_ >= changelog::kPartBytes) {
+      TDB_TRY(end_part());
+      begin_part(space.database);
+    }
+    add_mutation({.space = space.id, .key = key, .before = change.before, .after = change.after});
+    if (change.before) {
+      part_.checksum_change -= changelog::hash_entry(space.id, key, *change.before);
+    }
+    if (change.after) {
+      part_.checksum_change += changelog::hash_entry(space.id, key, *change.after);
+    }
+    return {};
+  }
+
+  const CommitRequest& request_;
+  const std::span<const DatabaseId> databases_;
+  std::string& output_;
+  const absl::FunctionRef<Result<void>(const UnsealedPart&)> on_part_;
+  std::size_t database_count_ = 0;  // Begun so far.
+  UnsealedPart part_;
+  std::size_t part_offset_ = 0;
+};
+
+}  // namespace
+
+Result<CommitSummary> summarize_commit(const CommitRequest& request) {
+  CommitSummary summary;
+  const auto add_mutation = [&summary](DatabaseId database, std::size_t byte_count) {
+    const auto next = std::ranges::lower_bound(summary.databases, database);
+    if (next == summary.databases.end() || *next != database) {
+      summary.databases.insert(next, database);
+      summary.record_bytes += changelog::kRecordHeaderBytes + kMutationOverheadBytes;
+    }
+    summary.record_bytes += kMutationOverheadBytes + byte_count;
+  };
+
+  TDB_TRY(request.visit_changes([&](const KeyChange& change) {
+    const std::size_t before_bytes = get_entry_bytes(change.get_key(), change.before);
+    const std::size_t after_bytes = get_entry_bytes(change.get_key(), change.after);
+    add_mutation(change.get_space().database, before_bytes + after_bytes);
+    summary.data_byte_change += static_cast<std::int64_t>(after_bytes - before_bytes);
+    return Result<void>();
+  }));
+  for (const DatabaseId database : request.dropped_databases) {
+    add_mutation(database, 0);
+  }
+  for (const Space& space : request.dropped_spaces) {
+    add_mutation(space.database, 0);
+  }
+  for (const CounterValue& counter : request.counters) {
+    add_mutation(counter.space.database, 0);
+  }
+  for (const Annotation& annotation : request.annotations) {
+    add_mutation(annotation.database, annotation.bytes.size());
+  }
+  summary.has_drops = !request.dropped_databases.empty() || !request.dropped_spaces.empty();
+  TDB_CHECK(!summary.databases.empty(), "empty commit: transaction_id={}", to_number(request.id));
+  return summary;
+}
+
+Result<void> build_parts(const CommitRequest& request, const CommitSummary& summary,
+                         std::string& output,
+                         absl::FunctionRef<Result<void>(const UnsealedPart&)> on_part) {
+  return PartBuilder(request, summary, output, on_part).run();
+}
+
+}  // namespace tenantdb::txn

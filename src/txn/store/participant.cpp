@@ -1,0 +1,55 @@
+#include "txn/store/participant.h"
+
+#include "base/coding.h"
+#include "txn/store/account_state.h"
+
+namespace tenantdb::txn {
+
+Result<void> EngineParticipant::prepare(const PrepareRequest& request) {
+  const std::int64_t growth = request.summary.data_byte_change;
+  // A commit with a drop passes, so that ALTER TABLE can replace a table at the quota.
+  if (request.data_quota != 0 && growth > 0 && !request.summary.has_drops &&
+      request.data_bytes + growth > request.data_quota) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the account's disk quota is exceeded: data_bytes={} added_bytes={} "
+                      "quota_bytes={}",
+                      request.data_bytes, growth, request.data_quota);
+  }
+  return {};
+}
+
+void EngineParticipant::stage(std::string_view records) {
+  const Sequence staged = engine_.get_staged_sequence();
+  while (!records.empty()) {
+    const Sequence sequence = load_fixed<changelog::RecordHeader>(records.data()).sequence;
+    if (sequence <= staged) {
+      changelog::take_record(records);
+      continue;
+    }
+    engine_.stage(sequence, [&records](engine::Writer& writer) {
+      for (bool is_last_part = false; !is_last_part;) {
+        const changelog::Record record = changelog::take_record(records);
+        write_to_engine(record, writer).value();
+        is_last_part = record.header.is_last_part();
+      }
+    });
+  }
+}
+
+void EngineParticipant::commit(std::string_view records, Sequence last) {
+  if (last > engine_.get_staged_sequence()) {
+    stage(records);
+  }
+  engine_.publish(last);
+}
+
+Result<void> ChangeLogParticipant::prepare(const PrepareRequest& request) {
+  return disk_budget_.check_write(request.summary.record_bytes, request.summary.frees_space());
+}
+
+void ChangeLogParticipant::commit(std::string_view records, Sequence last) {
+  logs_.append(records);
+  logs_.publish(last);
+}
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/sync.h"
+
+namespace tenantdb::txn {
+
+// Names temporary files and directories, and removes them in the background, so that no commit or
+// cutover waits for an unlink. Thread-safe.
+class ScratchSpace {
+ public:
+  // A path that is queued for removal when its last copy is destroyed.
+  using Path = std::shared_ptr<const std::string>;
+
+  // `name_prefix` is random, so that names differ from those of earlier processes.
+  ScratchSpace(FileSystem& file_system, std::string directory, std::uint64_t name_prefix)
+      : file_system_(file_system), directory_(std::move(directory)), name_prefix_(name_prefix) {}
+
+  const std::string& get_directory() const { return directory_; }
+  // Returns a path in the directory that has never been used. Creates nothing.
+  Path allocate_path();
+  Path adopt_path(std::string path);
+
+  void queue_removal(std::string path);
+  bool has_queued_removals() const;
+  // Blocks.
+  void remove_queued();
+
+ private:
+  FileSystem& file_system_;
+  const std::string directory_;
+  const std::uint64_t name_prefix_;
+  std::atomic<std::uint64_t> path_count_ = 0;
+  mutable SpinLock lock_;
+  std::vector<std::string> queued_paths_;  // Guarded by `lock_`.
+};
+
+}  // namespace tenantdb::txn
