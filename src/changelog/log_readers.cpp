@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/coding.h"
+#include "base/task.h"
 
 namespace tenantdb::changelog {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxReadBytes = std::size_t{512} << 10;
 // A merged reader divides this among its databases.
 constexpr std::size_t kMergeBufferBytes = std::size_t{8} << 20;
+
+constexpr std::uint64_t kRecordsPerYield = 64;
 
 // Steps through one database's log, published or not.
 class LogCursor {
@@ -131,6 +134,9 @@ class MergedReader final : public Reader {
     if (!record.ok()) {
       round_end_ = Sequence{0};  // The next call seeks again.
     }
+    if (++record_count_ % kRecordsPerYield == 0) {
+      yield_if_due();
+    }
     return record;
   }
 
@@ -189,6 +195,7 @@ class MergedReader final : public Reader {
   const std::shared_ptr<const LogSet> logs_;
   RecordIndex next_index_;
   Sequence round_end_{};
+  std::uint64_t record_count_ = 0;
   std::vector<std::unique_ptr<LogCursor>> heap_;  // Its front holds the last record returned.
 };
 
@@ -202,6 +209,21 @@ Result<std::unique_ptr<Reader>> open_database_reader(std::shared_ptr<const LogSe
 
 std::unique_ptr<Reader> open_merged_reader(std::shared_ptr<const LogSet> logs, Sequence after) {
   return std::make_unique<MergedReader>(std::move(logs), after);
+}
+
+Result<void> visit_merged(std::shared_ptr<const LogSet> logs, Sequence after, Sequence through,
+                          RecordVisitor visitor) {
+  MergedReader reader(std::move(logs), after);
+  for (RecordIndex next = RecordIndex::get_first_after(after); next.sequence <= through;) {
+    TDB_ASSIGN(const std::optional<Record> record, reader.read_next());
+    if (!record.has_value()) {
+      return make_error(ErrorCode::kNotFound, "the commit is not in the change logs: sequence={}",
+                        to_number(next.sequence));
+    }
+    TDB_TRY(visitor(*record));
+    next = record->header.get_next_index();
+  }
+  return {};
 }
 
 }  // namespace tenantdb::changelog

@@ -101,30 +101,27 @@ void LogSet::append(std::string_view records) {
   unsynced_bytes_ += byte_count;
 }
 
-std::uint64_t LogSet::get_total_bytes() const {
-  return get_bytes_after(Sequence{0});
-}
-
 std::uint64_t LogSet::get_bytes_after(Sequence sequence) const {
   const std::lock_guard guard(mutex_);
   std::uint64_t byte_count = 0;
   for (const auto& [database, log] : logs_) {
-    const std::vector<Segment>& segments = log.get_segments();
-    const auto first = std::ranges::upper_bound(segments, sequence, {}, &Segment::last_sequence);
-    byte_count += first == segments.end() ? 0 : log.get_end() - first->offset;
+    byte_count += log.get_end() - log.seek_sequence(get_successor(sequence));
   }
   return byte_count;
 }
 
-WallTime LogSet::get_oldest_time() const {
+LogTotals LogSet::get_totals() const {
   const std::lock_guard guard(mutex_);
-  WallTime oldest_time = WallTime::max();
+  LogTotals totals;
   for (const auto& [database, log] : logs_) {
     if (!log.get_segments().empty()) {
-      oldest_time = std::min(oldest_time, log.get_segments().front().last_time);
+      const std::uint64_t byte_count = log.get_end() - log.get_start();
+      totals.byte_count += byte_count;
+      totals.largest_byte_count = std::max(totals.largest_byte_count, byte_count);
+      totals.oldest_time = std::min(totals.oldest_time, log.get_segments().front().last_time);
     }
   }
-  return oldest_time;
+  return totals;
 }
 
 LogExtent LogSet::get_extent(DatabaseId database) const {

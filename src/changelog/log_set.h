@@ -33,6 +33,12 @@ struct LogExtent {
   std::uint64_t byte_count = 0;
 };
 
+struct LogTotals {
+  std::uint64_t byte_count = 0;
+  std::uint64_t largest_byte_count = 0;    // Of one database.
+  WallTime oldest_time = WallTime::max();  // The last write to the first segment that will expire.
+};
+
 struct SegmentFile {
   std::string name;
   std::uint64_t size = 0;
@@ -71,11 +77,9 @@ class LogSet {
   Sequence get_published_sequence() const { return published_.load(std::memory_order_acquire); }
 
   std::uint64_t get_unsynced_bytes() const { return unsynced_bytes_; }
-  std::uint64_t get_total_bytes() const;
-  // The size of the segments that hold commits after `sequence`.
+  LogTotals get_totals() const;
+  // A close upper bound of the size of the commits after `sequence`.
   std::uint64_t get_bytes_after(Sequence sequence) const;
-  // When the first segment to expire was last written; WallTime::max() if there is none.
-  WallTime get_oldest_time() const;
   LogExtent get_extent(DatabaseId database) const;
   std::vector<SegmentFile> list_files() const;
   // Every commit after this one is retained in full.

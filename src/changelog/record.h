@@ -106,6 +106,8 @@ struct Record {
   Result<void> visit_mutations(absl::FunctionRef<Result<void>(const Mutation&)> visitor) const;
 };
 
+using RecordVisitor = absl::FunctionRef<Result<void>(const Record&)>;
+
 // Removes the first record from untrusted `input`, checking its size, version and hash.
 Result<Record> parse_record(std::string_view& input);
 // As parse_record(), for bytes that have been checked before.

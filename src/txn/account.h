@@ -15,6 +15,7 @@
 #include "base/time.h"
 #include "changelog/reader.h"
 #include "changelog/record.h"
+#include "engine/snapshot.h"
 #include "txn/transaction_manager.h"
 
 namespace tenantdb::txn {
@@ -130,7 +131,7 @@ struct AccountStatistics {
   std::uint64_t engine_bytes = 0;  // On disk.
   std::uint64_t log_bytes = 0;
   std::uint64_t unapplied_bytes = 0;
-  // Record bytes after the oldest pin or stream, rounded up to whole change log segments.
+  // An upper bound of the change log bytes after the oldest pin or stream.
   std::uint64_t pinned_bytes = 0;
   TransactionStatistics transactions;
 };
@@ -210,10 +211,11 @@ class Account {
   virtual Result<std::unique_ptr<changelog::Reader>> open_log(DatabaseId database,
                                                               LogPosition first) = 0;
   virtual std::unique_ptr<RetentionPin> pin_history(Sequence after) = 0;
-  // As of the applied commit. Opens the account.
+  // As of the applied commit. Both open the account.
   virtual Result<AccountContents> get_contents() = 0;
-  // As get_contents(), after it has checked the engine's files and compared every space's checksum
-  // with a full scan. Commits continue meanwhile. A mismatch is kCorruption, and quarantines.
+  virtual Result<engine::Snapshot> get_snapshot() = 0;
+  // As get_contents(), after it has checked all files and compared every space's checksum with a
+  // full scan. Commits continue meanwhile. Damage is kCorruption; damaged data also quarantines.
   virtual Result<AccountContents> verify_contents() = 0;
 
   // Snapshots.

@@ -15,6 +15,7 @@ class Replay {
 
   // As of the last record. The head is that of the last complete commit.
   virtual AccountContents get_contents() = 0;
+  virtual engine::Snapshot get_snapshot() = 0;
   // Applies records from a CommitStream. Checks their order, their checksums, and each before image
   // against the replayed data; a mismatch is kCorruption.
   virtual Result<void> apply_records(std::string_view records) = 0;

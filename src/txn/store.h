@@ -31,7 +31,7 @@ struct StoreOptions {
   // An account flushes by itself when its memtable and change log buffers reach this size.
   std::uint64_t account_flush_bytes = std::uint64_t{64} << 20;
   // An account's unapplied records beyond this size overflow to disk.
-  std::uint64_t account_queue_bytes = std::uint64_t{8} << 20;
+  std::uint64_t account_queue_bytes = std::uint64_t{16} << 20;
   Duration idle_timeout = std::chrono::seconds(30);
   Duration lease_timeout = std::chrono::seconds(1);
 

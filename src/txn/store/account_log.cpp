@@ -58,11 +58,10 @@ AccountLog::AccountLog(StoreContext& context, CopyImage image, Applier& applier)
   for (Chunk& chunk : image.chunks) {
     queue_.push(std::move(chunk));
   }
-  truncate_to(end_.head);
-}
-
-void AccountLog::start() {
-  finish_applying();
+  queue_.mark_applied(RecordIndex::get_first_after(progress_.applied));
+  trim_queue();
+  progress_.committed = std::min(progress_.durable, decided_);
+  progress_.sequenced_bytes = queue_.get_unapplied_bytes();
 }
 
 Progress AccountLog::get_progress() const {
@@ -433,9 +432,9 @@ std::uint64_t AccountLog::get_unapplied_bytes() const {
   return queue_.get_unapplied_bytes();
 }
 
-bool AccountLog::is_queue_above(std::uint64_t memory_bytes) const {
+std::uint64_t AccountLog::get_queue_memory_bytes() const {
   const std::lock_guard guard(lock_);
-  return queue_.get_unapplied_memory_bytes() > memory_bytes;
+  return queue_.get_unapplied_memory_bytes();
 }
 
 Result<void> AccountLog::spill_queue() {

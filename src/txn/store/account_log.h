@@ -55,7 +55,7 @@ class AccountLog final : private wal::DurabilityListener {
 
   // Everything in `image` is durable. Nothing is applied before start().
   AccountLog(StoreContext& context, CopyImage image, Applier& applier);
-  void start();
+  void start() { finish_applying(); }
 
   Progress get_progress() const;
   LogEnd get_end() const;
@@ -121,7 +121,7 @@ class AccountLog final : private wal::DurabilityListener {
   // Memory.
 
   std::uint64_t get_unapplied_bytes() const;
-  bool is_queue_above(std::uint64_t memory_bytes) const;
+  std::uint64_t get_queue_memory_bytes() const;
   // Moves the unapplied records to a backlog file if they exceed the queue's limit. Suspends.
   Result<void> spill_queue();
 

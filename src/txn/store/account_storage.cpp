@@ -37,7 +37,7 @@ Result<void> verify_log(const std::shared_ptr<const changelog::LogSet>& logs,
 }  // namespace
 
 Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& context,
-                                                             std::string directory) {
+                                                             std::string directory, Head flushed) {
   TDB_TRY(context.runtime.run_blocking(
       [&] { return context.file_system.create_directory(directory); }));
   TDB_ASSIGN(auto engine, engine::Engine::open(context.engine_environment,
@@ -45,6 +45,13 @@ Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& conte
   const std::string metadata = engine->get_metadata();
   std::string_view log_manifest;
   TDB_ASSIGN(AccountState state, AccountState::decode_metadata(metadata, log_manifest));
+  if (const Head head = state.get_end().head; head.sequence <= flushed.sequence && head != flushed) {
+    return make_error(ErrorCode::kCorruption,
+                      "the engine lacks a flushed commit: directory={} sequence={} hash={:x} "
+                      "expected_sequence={} expected_hash={:x}",
+                      directory, to_number(head.sequence), head.hash, to_number(flushed.sequence),
+                      flushed.hash);
+  }
   const changelog::SegmentLimits limits{
       .max_bytes = std::min(context.options.log_segment_bytes,
                             context.options.log_retention_bytes / kSegmentsPerRetentionAge),
@@ -53,12 +60,12 @@ Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& conte
                                                 fmt::format("{}/{}", directory, kLogDirectory),
                                                 limits, log_manifest));
   return std::make_shared<AccountStorage>(context, std::move(directory), std::move(engine),
-                                          std::move(logs), std::move(state));
+                                          std::move(logs), std::move(state), flushed);
 }
 
 AccountStorage::AccountStorage(StoreContext& context, std::string directory,
                                std::unique_ptr<engine::Engine> engine,
-                               std::unique_ptr<changelog::LogSet> logs, AccountState state)
+                               std::unique_ptr<changelog::LogSet> logs, AccountState state, Head flushed)
     : context_(context),
       directory_(std::move(directory)),
       engine_(std::move(engine)),
@@ -66,11 +73,11 @@ AccountStorage::AccountStorage(StoreContext& context, std::string directory,
       log_participant_(*logs_, context.disk_budget),
       engine_participant_(*engine_),
       data_bytes_(state.get_data_bytes()),
-      flushed_sequence_(state.get_end().head.sequence),
+      flushed_sequence_(flushed.sequence),
       is_directory_durable_(!engine_->get_metadata().empty()),
       state_(std::move(state)),
-      flushed_head_(state_.get_end().head) {
-  logs_->publish(flushed_head_.sequence);
+      flushed_head_(flushed) {
+  logs_->publish(state_.get_end().head.sequence);
 }
 
 Result<void> AccountStorage::prepare(const CommitSummary& summary, std::uint64_t data_quota) {
@@ -104,7 +111,7 @@ Result<Head> AccountStorage::commit(std::string_view records) {
 Result<Head> AccountStorage::commit_bulk(
     absl::FunctionRef<Result<void>(RecordVisitor)> visit_parts) {
   TDB_PROBE("store.bulk_commit_applied");
-  TDB_TRY(flush({}, true));
+  TDB_TRY(flush({}));
   const std::lock_guard flush_guard(flush_mutex_);
   std::unique_lock lock(mutex_);
   AccountState state = state_;
@@ -181,10 +188,12 @@ AccountContents AccountStorage::get_contents_locked() const {
 }
 
 StorageSummary AccountStorage::get_summary() const {
+  const changelog::LogTotals totals = logs_->get_totals();
   StorageSummary summary{.data_bytes = data_bytes_,
                          .engine_bytes = engine_->get_disk_bytes(),
-                         .log_bytes = logs_->get_total_bytes(),
-                         .oldest_log_time = logs_->get_oldest_time()};
+                         .log_bytes = totals.byte_count,
+.largest_log_bytes = totals.largest_byte_count,
+                         .oldest_log_time = totals.oldest_time};
   const std::lock_guard guard(mutex_);
   summary.flushed = flushed_head_;
   return summary;
@@ -194,12 +203,12 @@ std::uint64_t AccountStorage::get_unflushed_bytes() const {
   return engine_->get_unflushed_bytes() + logs_->get_unsynced_bytes();
 }
 
-Result<void> AccountStorage::flush(changelog::RetentionPolicy retention, bool is_forced) {
+Result<void> AccountStorage::flush(changelog::RetentionPolicy retention) {
   const std::lock_guard flush_guard(flush_mutex_);
   // If this flush fails, the change logs are where a checkpoint finds the unflushed commits.
   retention.pinned_after = std::min(retention.pinned_after, flushed_sequence_.load());
   has_unflushed_retention_ |= logs_->apply_retention(retention);
-  return is_forced || has_unflushed_retention_ || !is_flushed() ? flush_locked() : Result<void>();
+  return has_unflushed_retention_ || !is_flushed() ? flush_locked() : Result<void>();
 }
 
 Result<void> AccountStorage::flush_locked(AccountContents* contents) {

@@ -23,7 +23,7 @@ namespace tenantdb::txn {
 inline constexpr std::string_view kEngineDirectory = "engine";
 inline constexpr std::string_view kLogDirectory = "log";
 
-using RecordVisitor = absl::FunctionRef<Result<void>(const changelog::Record&)>;
+using changelog::RecordVisitor;
 
 // The open files of one copy: its engine, its change logs and the state that ties them together.
 // A flush syncs the change logs first, and then stores their lengths and the state atomically with
@@ -40,11 +40,12 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
     std::vector<SnapshotFile> files;
   };
 
-  // Suspends, as does the destructor.
-  static Result<std::shared_ptr<AccountStorage>> open(StoreContext& context, std::string directory);
+  // `flushed` is known to be durable. The files may be further, but after a process was killed that
+  // may be so only in the page cache. Suspends, as does the destructor.
+  static Result<std::shared_ptr<AccountStorage>> open(StoreContext& context, std::string directory, Head flushed);
   AccountStorage(StoreContext& context, std::string directory,
                  std::unique_ptr<engine::Engine> engine, std::unique_ptr<changelog::LogSet> logs,
-                 AccountState state);
+                 AccountState state, Head flushed);
 
   engine::Engine& get_engine() { return *engine_; }
   const changelog::LogSet& get_logs() const { return *logs_; }
@@ -77,8 +78,7 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   // These suspend.
 
   // Applies `retention`, and makes the applied commits durable. It may be repeated after an error.
-  // With `is_forced`, it also rewrites metadata that open() may have found only in the page cache.
-  Result<void> flush(changelog::RetentionPolicy retention, bool is_forced = false);
+  Result<void> flush(changelog::RetentionPolicy retention);
   // Flushes, and links all files into the new directory `output_directory`.
   Result<LinkedFiles> link_files(const std::string& output_directory);
   // Both check the files' checksums; verify_data() also compares the state with a scan.

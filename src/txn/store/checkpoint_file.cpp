@@ -91,7 +91,7 @@ Result<std::optional<Checkpoint>> read_checkpoint(FileSystem& file_system,
                       version, kCheckpointVersion);
   }
   Checkpoint checkpoint{reader.read_fixed<std::uint64_t>(), reader.read_fixed<std::uint64_t>(),
-                        reader.read_fixed<std::uint64_t>(), reader.read_fixed<Lsn>()};
+                        reader.read_fixed<std::uint64_t>(), reader.read_fixed<std::uint64_t>(), reader.read_fixed<Lsn>()};
   while (!reader.empty()) {
     checkpoint.copies.push_back(read_copy(reader, scratch));
   }
@@ -107,6 +107,7 @@ Result<void> write_checkpoint(FileSystem& file_system, const std::string& direct
   append_fixed(contents, kCheckpointVersion);
   append_fixed(contents, checkpoint.store_id);
   append_fixed(contents, checkpoint.incarnation);
+  append_fixed(contents, checkpoint.wal_checksum_seed);
   append_fixed(contents, checkpoint.wal_segment_bytes);
   append_fixed(contents, checkpoint.lsn);
   for (const CopyImage& copy : checkpoint.copies) {

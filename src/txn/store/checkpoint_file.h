@@ -20,6 +20,7 @@ struct StorageSummary {
   std::uint64_t data_bytes = 0;
   std::uint64_t engine_bytes = 0;
   std::uint64_t log_bytes = 0;
+  std::uint64_t largest_log_bytes = 0;  // Of one database.
   WallTime oldest_log_time = WallTime::max();
 
   bool operator==(const StorageSummary&) const = default;
@@ -41,6 +42,7 @@ struct CopyImage {
 struct Checkpoint {
   std::uint64_t store_id = 0;
   std::uint64_t incarnation = 0;
+  std::uint64_t wal_checksum_seed = 0;
   std::uint64_t wal_segment_bytes = 0;
   Lsn lsn{};  // `copies` reflects every entry before it.
   std::vector<CopyImage> copies;  // Their chunks are on disk.

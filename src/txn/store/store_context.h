@@ -28,21 +28,19 @@ struct StoreContext {
   DiskBudget& disk_budget;
   TaskGroup& tasks;
   std::function<void(CopyKey)> on_quarantine;
+  std::atomic<bool> is_stopping = false;
   // What each account may retain so that all of them stay within the change log budget.
   std::atomic<std::uint64_t> max_account_log_bytes = std::numeric_limits<std::uint64_t>::max();
 
-  // The WAL size at which a checkpoint starts.
-  std::uint64_t get_checkpoint_wal_bytes() const {
-    return std::min(options.checkpoint_wal_bytes, disk_budget.get_total_bytes() / 32);
-  }
+  // Suspends while checkpoints lag so far behind that recovery time and memory would be unbounded.
+  Result<void> wait_for_wal_capacity() const;
+  std::uint64_t get_checkpoint_wal_bytes() const;
 };
 
-inline std::string get_copies_directory(const StoreOptions& options) {
-  return options.directory + "/accounts";
-}
-
-inline std::string get_copy_name(CopyKey key) {
-  return fmt::format("{:016x}-{:016x}", to_number(key.account), to_number(key.copy));
-}
+// The WAL size at which a checkpoint starts.
+std::uint64_t get_checkpoint_wal_bytes(const StoreOptions& options, std::uint64_t disk_total_bytes);
+std::string get_copies_directory(const StoreOptions& options);
+std::string get_copy_name(CopyKey key);
+std::string get_copy_directory(const StoreOptions& options, CopyKey key);
 
 }  // namespace tenantdb::txn

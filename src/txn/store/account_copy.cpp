@@ -1,0 +1,357 @@
+#include "txn/store/account_copy.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "changelog/log_readers.h"
+
+namespace tenantdb::txn {
+namespace {
+
+// How long a new owner's first statements wait for redo and for commits in doubt.
+constexpr Duration kRedoTimeout = 30s;
+// Replicas wait for the WAL while more than this is queued there.
+constexpr std::size_t kReplicaWalQueueBytes = std::size_t{2} << 20;
+
+Result<void> check_records(std::string_view records) {
+  while (!records.empty()) {
+    TDB_TRY(changelog::parse_record(records));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::shared_ptr<AccountCopy> AccountCopy::create(StoreContext& context, CopyImage image,
+                                                 const Result<void>& damage) {
+  const StorageSummary summary = image.storage;
+  auto copy = std::make_shared<AccountCopy>(context, std::move(image), summary);
+  copy->applier_.set_owner(copy);
+  if (!damage.ok()) {
+    copy->quarantine(damage.error());
+  }
+  copy->log_.start();
+  return copy;
+}
+
+AccountCopy::AccountCopy(StoreContext& context, CopyImage image, const StorageSummary& summary)
+    : context_(context),
+      key_(image.key),
+      applier_(context, log_, storage_manager_),
+      log_(context, std::move(image), applier_),
+      storage_manager_(context, log_, key_, summary,
+                       [this](const Error& error) { quarantine(error); }),
+      checkpointer_(context, log_, storage_manager_),
+      policy_(context.runtime, context.options.lease_timeout) {}
+
+void AccountCopy::close_if_idle() {
+  const TimePoint now = context_.runtime.now();
+  bool is_used = storage_manager_.take_usage();
+  {
+    const std::lock_guard guard(lock_);
+    is_used |= std::exchange(is_sequencer_used_, false);
+  }
+  if (is_used) {
+    last_use_time_ = now;
+  } else if (now - last_use_time_ >= context_.options.idle_timeout &&
+             storage_manager_.get_if_open() != nullptr && try_close_sequencer()) {
+    if (log_.check_health().ok() && !storage_manager_.flush().ok()) {
+      last_use_time_ = now;  // Checkpoints report the error.
+    } else if (storage_manager_.try_close()) {
+      TDB_PROBE("store.idle_account_closed");
+    }
+  }
+}
+
+bool AccountCopy::try_close_sequencer() {
+  const std::unique_lock sequencer_lock(sequencer_mutex_, std::try_to_lock);
+  std::unique_lock lock(lock_);
+  if (!sequencer_lock.owns_lock() || sequencer_.use_count() > 1) {
+    return false;
+  }
+  // Sessions that arrive now wait for `sequencer_mutex_`.
+  std::shared_ptr<Sequencer> sequencer = std::move(sequencer_);
+  const std::shared_ptr<const Term> term = term_;
+  lock.unlock();
+  if (sequencer == nullptr) {
+    return true;
+  }
+  if (sequencer->get_transactions().has_open_transactions() && publish_sequencer(term, sequencer)) {
+    return false;
+  }
+  sequencer->get_transactions().close();
+  return true;
+}
+
+void AccountCopy::mark_deleted() {
+  log_.write_deletion();
+  become_replica();
+}
+
+void AccountCopy::stop() {
+  log_.close(make_error(ErrorCode::kNotOwner, "the server is stopping: account_id={:x}",
+                        to_number(key_.account)));
+  become_replica();
+}
+
+AccountStatistics AccountCopy::get_statistics() const {
+  const StorageSummary summary = storage_manager_.get_summary();
+  const std::shared_ptr<AccountStorage> storage = storage_manager_.get_if_open();
+  AccountStatistics statistics{.is_open = storage != nullptr,
+                               .commit_count = log_.get_owner_commit_count(),
+                               .data_bytes = summary.data_bytes,
+                               .engine_bytes = summary.engine_bytes,
+                               .log_bytes = summary.log_bytes,
+                               .unapplied_bytes = log_.get_unapplied_bytes()};
+  if (const std::optional<Sequence> pinned = log_.get_pinned_sequence();
+      pinned.has_value() && *pinned < log_.get_applied_head().sequence) {
+    statistics.pinned_bytes =
+        storage != nullptr ? storage->get_logs().get_bytes_after(*pinned) : summary.log_bytes;
+  }
+  std::unique_lock lock(lock_);
+  const std::shared_ptr<Sequencer> sequencer = sequencer_;
+  lock.unlock();
+  if (sequencer != nullptr) {
+    statistics.transactions = sequencer->get_transactions().get_statistics();
+  }
+  return statistics;
+}
+
+Result<void> AccountCopy::wait_until_durable(Sequence sequence, TimePoint deadline) {
+  return log_.wait_for_progress(&Progress::durable, sequence, deadline);
+}
+
+Result<void> AccountCopy::wait_until_applied(Sequence sequence, TimePoint deadline) {
+  return log_.wait_for_progress(&Progress::applied, sequence, deadline);
+}
+
+Result<void> AccountCopy::set_metadata(std::string_view metadata) {
+  TDB_TRY(log_.write_metadata(metadata));
+  return context_.wal.sync();
+}
+
+Result<std::shared_ptr<TransactionManager>> AccountCopy::get_transactions() {
+  std::unique_lock lock(lock_);
+  is_sequencer_used_ = true;
+  std::shared_ptr<Sequencer> sequencer = sequencer_;
+  lock.unlock();
+  if (sequencer == nullptr) {
+    TDB_ASSIGN(sequencer, open_sequencer());
+  }
+  TransactionManager* transactions = &sequencer->get_transactions();
+  return std::shared_ptr<TransactionManager>(std::move(sequencer), transactions);
+}
+
+Result<std::shared_ptr<Sequencer>> AccountCopy::open_sequencer() {
+  const std::lock_guard sequencer_guard(sequencer_mutex_);
+  std::unique_lock lock(lock_);
+  if (sequencer_ != nullptr) {
+    return sequencer_;
+  }
+  const std::shared_ptr<const Term> term = term_;
+  lock.unlock();
+  if (term != nullptr) {
+    TDB_ASSIGN(auto sequencer, create_sequencer(term));
+    if (publish_sequencer(term, sequencer)) {
+      return sequencer;
+    }
+  }
+  TDB_TRY(log_.check_health());
+  return make_not_owner_error();
+}
+
+Result<std::shared_ptr<Sequencer>> AccountCopy::create_sequencer(
+    const std::shared_ptr<const Term>& term) {
+  // Opening first can show that commits in doubt have already been applied and flushed.
+  TDB_ASSIGN(auto storage, storage_manager_.open());
+  const Result<void> redone =
+      log_.wait_for_progress(&Progress::applied, log_.get_end().head.sequence,
+                             context_.runtime.now() + kRedoTimeout, term.get());
+  if (redone.has_error(ErrorCode::kTimeout)) {
+    return Error{ErrorCode::kUnavailable, "the account is recovering: " + redone.error().message};
+  }
+  TDB_TRY(redone);
+  return Sequencer::create(
+      {context_, log_, applier_, policy_, order_mutex_, std::move(storage), term});
+}
+
+bool AccountCopy::publish_sequencer(const std::shared_ptr<const Term>& term,
+                                    const std::shared_ptr<Sequencer>& sequencer) {
+  const std::lock_guard guard(lock_);
+  if (term->is_active) {
+    term_ = term;
+    sequencer_ = sequencer;
+    is_sequencer_used_ = true;
+    return true;
+  }
+  return false;
+}
+
+Error AccountCopy::make_not_owner_error() const {
+  return make_error(ErrorCode::kNotOwner, "this server is not the account's owner: account_id={:x}",
+                    to_number(key_.account));
+}
+
+bool AccountCopy::is_owner() const {
+  const std::lock_guard guard(lock_);
+  return term_ != nullptr;
+}
+
+Result<void> AccountCopy::become_owner(const OwnerOptions& options) {
+  std::unique_lock order_lock(order_mutex_);
+  log_.discard_incomplete_commit();
+  TDB_ASSIGN(const std::shared_ptr<const Term> term,
+             log_.begin_term(options.requires_acknowledgement));
+  order_lock.unlock();
+  policy_.set_epoch(options.epoch);
+  policy_.set_lease_deadline(options.lease_deadline);
+  policy_.set_write_rate_limit(0);
+
+  std::shared_ptr<Sequencer> sequencer;
+  if (!options.carried_transactions.empty()) {
+    if (auto imported = import_transactions(term, options.carried_transactions); imported.ok()) {
+      sequencer = std::move(*imported);
+    } else {
+      log_warning("carried transactions are rolled back: {}", imported.error().message);
+    }
+  }
+  if (!publish_sequencer(term, sequencer)) {
+    TDB_TRY(log_.check_health());
+    return make_not_owner_error();
+  }
+  return {};
+}
+
+Result<std::shared_ptr<Sequencer>> AccountCopy::import_transactions(
+    const std::shared_ptr<const Term>& term, std::string_view exported) {
+  TDB_ASSIGN(auto sequencer, create_sequencer(term));
+  TDB_TRY(sequencer->get_transactions().import_transactions(exported));
+  return sequencer;
+}
+
+void AccountCopy::become_replica() {
+  log_.end_term();
+  std::unique_lock lock(lock_);
+  term_ = nullptr;
+  const std::shared_ptr<Sequencer> sequencer = std::move(sequencer_);
+  lock.unlock();
+  policy_.wake_waiters();
+  if (sequencer != nullptr) {
+    sequencer->get_transactions().close();
+  }
+}
+
+Sequence AccountCopy::set_acknowledgement_required(bool is_required) {
+  return log_.set_acknowledgement_required(is_required);
+}
+
+void AccountCopy::set_write_rate_limit(std::uint64_t bytes_per_second) {
+  policy_.set_write_rate_limit(bytes_per_second);
+}
+
+Result<void> AccountCopy::append_records(std::string_view records) {
+  if (records.empty()) {
+    return {};
+  }
+  TDB_TRY(check_records(records));
+  // A replica may use part of the disk's margin, so that it outlasts this server's own writers.
+  TDB_TRY(context_.disk_budget.check_write(records.size(), true));
+  TDB_TRY(context_.wait_for_wal_capacity());
+  TDB_TRY(context_.wal.limit_queue(kReplicaWalQueueBytes));
+  TDB_TRY(applier_.limit_queue());
+  Chunk chunk = Chunk::from_records(std::string(records));
+
+  const std::lock_guard guard(order_mutex_);
+  LogEnd end = log_.get_end();
+  if (end.part_count > 0 && chunk.first == RecordIndex::get_first_after(end.head.sequence)) {
+    log_.discard_incomplete_commit();
+    end = log_.get_end();
+  }
+  while (!records.empty()) {
+    TDB_TRY(end.advance(changelog::take_record(records).header, ErrorCode::kFailedPrecondition));
+  }
+  return log_.append(std::move(chunk), end, nullptr);
+}
+
+Result<void> AccountCopy::discard_after(Sequence sequence) {
+  const std::lock_guard guard(order_mutex_);
+  if (sequence >= log_.get_end().head.sequence) {
+    log_.discard_incomplete_commit();
+    return {};
+  }
+  // Below the applied commit, the log refuses before it looks at the hash.
+  Head head{sequence};
+  if (sequence >= log_.get_applied_head().sequence) {
+    TDB_ASSIGN(head, find_head(sequence));
+  }
+  TDB_TRY(log_.discard_after(head));
+  if (const std::shared_ptr<AccountStorage> storage = storage_manager_.get_if_open()) {
+    storage->rollback();
+  }
+  return {};
+}
+
+Result<Head> AccountCopy::find_head(Sequence sequence) {
+  return txn::find_head(get_history(), sequence);
+}
+
+Result<std::unique_ptr<CommitStream>> AccountCopy::open_stream(Sequence after, StreamEnd end) {
+  return txn::open_stream(get_history(), after, end);
+}
+
+Result<std::unique_ptr<changelog::Reader>> AccountCopy::open_log(DatabaseId database,
+                                                                 LogPosition first) {
+  TDB_ASSIGN(const auto storage, storage_manager_.open());
+  return changelog::open_database_reader(storage->share_logs(), database, first);
+}
+
+std::unique_ptr<RetentionPin> AccountCopy::pin_history(Sequence after) {
+  return txn::pin_history(get_history(), after);
+}
+
+Result<AccountContents> AccountCopy::get_contents() {
+  TDB_ASSIGN(const auto storage, storage_manager_.open());
+  return storage->get_contents();
+}
+
+Result<engine::Snapshot> AccountCopy::get_snapshot() {
+  TDB_ASSIGN(const auto storage, storage_manager_.open());
+  return storage->get_engine().get_snapshot();
+}
+
+Result<AccountContents> AccountCopy::verify_contents() {
+  TDB_ASSIGN(const auto storage, storage_manager_.open());
+  const std::unique_ptr<RetentionPin> pin = pin_history(Sequence{0});
+  TDB_ASSIGN(AccountContents contents, storage_manager_.report_corruption(storage->verify_data()));
+  TDB_TRY(storage->verify_logs());
+  return contents;
+}
+
+Result<std::unique_ptr<FileSnapshot>> AccountCopy::create_snapshot() {
+  return txn::create_snapshot(get_history());
+}
+
+Result<std::unique_ptr<File>> AccountCopy::open_snapshot_file(std::string_view name) {
+  return storage_manager_.open_snapshot_file(name);
+}
+
+void AccountCopy::quarantine(Error reason) {
+  const Error error{ErrorCode::kCorruption, "the account is quarantined: " + reason.message};
+  if (!log_.fail(error)) {
+    return;
+  }
+  TDB_PROBE("store.account_quarantined");
+  log_error("{}: copy={}", error.message, get_copy_name(key_));
+  {
+    const std::lock_guard guard(lock_);
+    quarantine_reason_ = std::move(reason);
+  }
+  become_replica();
+  context_.on_quarantine(key_);
+}
+
+std::optional<Error> AccountCopy::get_quarantine_reason() const {
+  const std::lock_guard guard(lock_);
+  return quarantine_reason_;
+}
+
+}  // namespace tenantdb::txn

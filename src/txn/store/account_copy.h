@@ -1,0 +1,119 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "base/sync.h"
+#include "txn/account.h"
+#include "txn/store/account_log.h"
+#include "txn/store/commit_applier.h"
+#include "txn/store/copy_checkpointer.h"
+#include "txn/store/history.h"
+#include "txn/store/owner_policy.h"
+#include "txn/store/sequencer.h"
+#include "txn/store/storage_manager.h"
+
+namespace tenantdb::txn {
+
+// Composes the parts of one copy, and changes its role.
+class AccountCopy final : public Account, public std::enable_shared_from_this<AccountCopy> {
+ public:
+  // Starts redo. With `damage`, the copy starts in quarantine instead.
+  static std::shared_ptr<AccountCopy> create(StoreContext& context, CopyImage image,
+                                             const Result<void>& damage = {});
+  AccountCopy(StoreContext& context, CopyImage image, const StorageSummary& summary);
+
+  // For the store.
+
+  AccountLog& get_log() { return log_; }
+  CopyCheckpointer& get_checkpointer() { return checkpointer_; }
+  const std::string& get_directory() const { return storage_manager_.get_directory(); }
+  // Flushes and closes the copy if it has been unused for the idle timeout. One task calls it
+  // periodically. Suspends.
+  void close_if_idle();
+  // Writes the deletion to the WAL, and fails all later calls.
+  void mark_deleted();
+  // Returns whether the files of a deleted copy are closed. Suspends.
+  bool try_close() { return storage_manager_.try_close(); }
+  // Fails all waiting and later calls.
+  void stop();
+  // Requires: stop() has been called. Suspends.
+  void release_storage() { storage_manager_.release(); }
+
+  // Account.
+
+  CopyKey get_key() const override { return key_; }
+  Progress get_progress() const override { return log_.get_progress(); }
+  AccountStatistics get_statistics() const override;
+  void add_observer(ProgressObserver& observer) override { log_.add_observer(observer); }
+  void remove_observer(ProgressObserver& observer) override { log_.remove_observer(observer); }
+  Result<void> wait_until_durable(Sequence sequence, TimePoint deadline) override;
+  Result<void> wait_until_applied(Sequence sequence, TimePoint deadline) override;
+  std::string get_metadata() const override { return log_.get_metadata(); }
+  Result<void> set_metadata(std::string_view metadata) override;
+
+  Result<std::shared_ptr<TransactionManager>> get_transactions() override;
+  bool is_owner() const override;
+  Result<void> become_owner(const OwnerOptions& options) override;
+  void become_replica() override;
+  void set_epoch(Epoch epoch) override { policy_.set_epoch(epoch); }
+  void set_lease_deadline(TimePoint deadline) override { policy_.set_lease_deadline(deadline); }
+  Sequence set_acknowledgement_required(bool is_required) override;
+  void acknowledge(Sequence sequence) override { log_.decide_through(sequence, true); }
+  void set_write_rate_limit(std::uint64_t bytes_per_second) override;
+  void set_data_quota(std::uint64_t byte_count) override { policy_.set_data_quota(byte_count); }
+
+  Result<void> append_records(std::string_view records) override;
+  void commit_through(Sequence sequence) override { log_.decide_through(sequence, false); }
+  Result<void> discard_after(Sequence sequence) override;
+
+  Result<Head> find_head(Sequence sequence) override;
+  Result<std::unique_ptr<CommitStream>> open_stream(Sequence after, StreamEnd end) override;
+  Result<std::unique_ptr<changelog::Reader>> open_log(DatabaseId database,
+                                                      LogPosition first) override;
+  std::unique_ptr<RetentionPin> pin_history(Sequence after) override;
+  Result<AccountContents> get_contents() override;
+  Result<engine::Snapshot> get_snapshot() override;
+  Result<AccountContents> verify_contents() override;
+
+  Result<std::unique_ptr<FileSnapshot>> create_snapshot() override;
+  bool is_awaiting_snapshot() const override { return log_.is_awaiting_snapshot(); }
+  Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name) override;
+  Result<void> install_snapshot() override { return storage_manager_.install_snapshot(); }
+
+  void quarantine(Error reason) override;
+  std::optional<Error> get_quarantine_reason() const override;
+
+ private:
+  History get_history() { return {context_, log_, storage_manager_, shared_from_this()}; }
+  Result<std::shared_ptr<Sequencer>> create_sequencer(const std::shared_ptr<const Term>& term);
+  Result<std::shared_ptr<Sequencer>> open_sequencer();
+  Result<std::shared_ptr<Sequencer>> import_transactions(const std::shared_ptr<const Term>& term,
+                                                         std::string_view exported);
+  // Lets sessions in, unless `term` has ended. Without a `sequencer`, the first session opens one.
+  bool publish_sequencer(const std::shared_ptr<const Term>& term, const std::shared_ptr<Sequencer>& sequencer);
+  // Returns whether there is no sequencer any more.
+  bool try_close_sequencer();
+  Error make_not_owner_error() const;
+
+  StoreContext& context_;
+  const CopyKey key_;
+  CommitApplier applier_;
+  AccountLog log_;
+  StorageManager storage_manager_;
+  CopyCheckpointer checkpointer_;
+  OwnerPolicy policy_;
+  Mutex order_mutex_;      // Held by whoever changes the end of `log_`.
+  Mutex sequencer_mutex_;  // Held while a sequencer is opened or closed within a term.
+  TimePoint last_use_time_;  // Used by close_if_idle() only.
+
+  mutable SpinLock lock_;
+  // Guarded by `lock_`.
+  std::shared_ptr<const Term> term_;
+  std::shared_ptr<Sequencer> sequencer_;
+  bool is_sequencer_used_ = false;
+  std::optional<Error> quarantine_reason_;
+};
+
+}  // namespace tenantdb::txn

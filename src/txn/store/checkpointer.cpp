@@ -1,0 +1,155 @@
+#include "txn/store/checkpointer.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace tenantdb::txn {
+namespace {
+
+constexpr std::size_t kConcurrency = 4;
+// A checkpoint spreads its flushes over half of the time or WAL size between checkpoints.
+constexpr double kSpreadFraction = 0.5;
+constexpr Duration kMaxFlushSpacing = 50ms;
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kRetryInterval = 500ms;
+
+}  // namespace
+
+Checkpointer::Checkpointer(StoreContext& context, CopyTable& copies, Checkpoint checkpoint)
+    : context_(context),
+      copies_(copies),
+      checkpoints_{std::move(checkpoint)},
+      next_time_(context.runtime.now() + context.options.checkpoint_interval) {}
+
+void Checkpointer::run_if_due() {
+  const std::lock_guard guard(mutex_);
+  if (!is_due()) {
+    return;
+  }
+  if (const Result<void> result = run(); !result.ok() && !context_.is_stopping) {
+    TDB_PROBE("checkpoint.failed");
+    log_warning("checkpoint failed, will retry: {}", result.error().message);
+    retry_time_ = context_.runtime.now() + kRetryInterval;
+  }
+}
+
+Result<void> Checkpointer::run_now() {
+  ++waiter_count_;
+  const std::lock_guard guard(mutex_);
+  divide_log_budget();
+  Result<void> result = run();
+  --waiter_count_;
+  return result;
+}
+
+// A checkpoint frees the room that the disk budget keeps for it.
+bool Checkpointer::is_disk_short() const {
+  const DiskBudget& budget = context_.disk_budget;
+  const std::uint64_t wal_bytes = budget.get_wal_bytes_since_checkpoint();
+  return wal_bytes > 0 && budget.get_usable_bytes() < static_cast<std::int64_t>(wal_bytes);
+}
+
+bool Checkpointer::is_due() {
+  const TimePoint now = context_.runtime.now();
+  const std::uint64_t wal_bytes = context_.disk_budget.get_wal_bytes_since_checkpoint();
+  const bool is_urgent = wal_bytes >= context_.get_checkpoint_wal_bytes() || is_disk_short();
+  if (now < retry_time_ || (now < next_time_ && !is_urgent)) {
+    return false;
+  }
+  next_time_ = now + context_.options.checkpoint_interval;
+  divide_log_budget();
+  return wal_bytes > 0 || std::ranges::any_of(copies_.list(), [](const auto& copy) {
+           return copy->get_checkpointer().has_work();
+         });
+}
+
+Result<void> Checkpointer::run() {
+  const Checkpoint& previous = checkpoints_.front();
+  Checkpoint checkpoint{previous.store_id, previous.incarnation, previous.wal_checksum_seed, previous.wal_segment_bytes,
+                        context_.wal.get_durable_lsn()};
+  TDB_ASSIGN(checkpoint.copies, checkpoint_copies());
+  // The images may reflect entries that are still queued, deletions among them.
+  TDB_TRY(context_.wal.sync());
+
+  const Result<void> written = context_.runtime.run_blocking([&] {
+    return write_checkpoint(context_.file_system, context_.options.directory, checkpoint);
+  });
+  if (!written.ok()) {
+    std::erase_if(checkpoint.copies, [](const CopyImage& copy) { return copy.chunks.empty(); });
+    checkpoints_.push_back(std::move(checkpoint));
+    return written;
+  }
+  context_.wal.release_before(checkpoint.lsn);
+  context_.disk_budget.set_checkpoint_lsn(checkpoint.lsn);
+  checkpoints_ = {std::move(checkpoint)};
+  ++checkpoint_count_;
+  return {};
+}
+
+Result<std::vector<CopyImage>> Checkpointer::checkpoint_copies() {
+  const CopyTable::Copies copies = copies_.list();
+  std::vector<std::size_t> turns;  // How many earlier copies have work.
+  std::size_t work_count = 0;
+  for (const std::shared_ptr<AccountCopy>& copy : copies) {
+    turns.push_back(work_count);
+    work_count += copy->get_checkpointer().has_work() ? 1 : 0;
+  }
+  const Pace pace{.start_time = context_.runtime.now(),
+                  .start_wal_bytes = context_.disk_budget.get_wal_bytes_since_checkpoint(),
+                  .turn_count = std::max<std::size_t>(work_count, 1)};
+
+  std::vector<Result<CopyImage>> results(copies.size(), Error{ErrorCode::kCancelled, "stopping"});
+  run_in_parallel(context_.runtime, copies.size(), kConcurrency, [&](std::size_t index) {
+    wait_for_turn(pace, turns[index]);
+    if (!context_.is_stopping && !copies[index]->get_log().is_deleted()) {
+      results[index] = copies[index]->get_checkpointer().run();
+    }
+  });
+
+  std::vector<CopyImage> images;
+  for (std::size_t index = 0; index < copies.size(); ++index) {
+    if (!copies[index]->get_log().is_deleted()) {
+      TDB_ASSIGN(images.emplace_back(), std::move(results[index]));
+    }
+  }
+  return images;
+}
+
+void Checkpointer::wait_for_turn(const Pace& pace, std::size_t turn) const {
+  const double progress =
+      kSpreadFraction * static_cast<double>(turn) / static_cast<double>(pace.turn_count);
+  const TimePoint turn_time =
+      pace.start_time +
+      std::min(std::chrono::duration_cast<Duration>(context_.options.checkpoint_interval * progress),
+               kMaxFlushSpacing * static_cast<std::int64_t>(turn));
+  const std::uint64_t limit = context_.get_checkpoint_wal_bytes();
+  const std::uint64_t turn_wal_bytes = std::min(pace.start_wal_bytes, limit) +
+                                       static_cast<std::uint64_t>(static_cast<double>(limit) * progress);
+  while (context_.runtime.now() < turn_time &&
+         context_.disk_budget.get_wal_bytes_since_checkpoint() < turn_wal_bytes &&
+         waiter_count_ == 0 && !is_disk_short() && !context_.is_stopping) {
+    context_.runtime.sleep_until(std::min(turn_time, context_.runtime.now() + kPollInterval));
+  }
+}
+
+// Finds the largest limit for each account under which all together fit in the budget.
+void Checkpointer::divide_log_budget() {
+  const std::uint64_t configured_bytes = context_.options.log_budget_bytes;
+  std::uint64_t remaining_bytes =
+      configured_bytes != 0 ? configured_bytes : context_.disk_budget.get_total_bytes() / 4;
+  std::vector<std::uint64_t> sizes;
+  for (const std::shared_ptr<AccountCopy>& copy : copies_.list()) {
+    sizes.push_back(copy->get_statistics().log_bytes);
+  }
+  std::ranges::sort(sizes);
+  std::uint64_t share = remaining_bytes;
+  for (std::size_t index = 0; index < sizes.size(); ++index) {
+    share = remaining_bytes / (sizes.size() - index);
+    remaining_bytes -= std::min(sizes[index], share);
+  }
+  context_.max_account_log_bytes = share;
+}
+
+}  // namespace tenantdb::txn

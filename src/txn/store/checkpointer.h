@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "base/sync.h"
+#include "txn/store/checkpoint_file.h"
+#include "txn/store/copy_table.h"
+#include "txn/store/store_context.h"
+
+namespace tenantdb::txn {
+
+// Moves the start of recovery forward: captures the durable LSN, makes every copy independent of
+// the WAL before it, replaces the checkpoint file, and only then releases the WAL. Thread-safe.
+class Checkpointer {
+ public:
+  // `checkpoint` is the durable one.
+  Checkpointer(StoreContext& context, CopyTable& copies, Checkpoint checkpoint);
+
+  // Runs a paced checkpoint if the WAL's size, the time or the disk calls for one. Suspends.
+  void run_if_due();
+  // Runs one at full speed. Suspends.
+  Result<void> run_now();
+  std::uint64_t get_checkpoint_count() const { return checkpoint_count_; }
+
+ private:
+  struct Pace {
+    TimePoint start_time;
+    std::uint64_t start_wal_bytes = 0;
+    std::size_t turn_count = 0;
+  };
+
+  // These require `mutex_`.
+  bool is_due();
+  Result<void> run();
+  Result<std::vector<CopyImage>> checkpoint_copies();
+  void wait_for_turn(const Pace& pace, std::size_t turn) const;
+  void divide_log_budget();
+
+  bool is_disk_short() const;
+
+  StoreContext& context_;
+  CopyTable& copies_;
+  std::atomic<std::uint64_t> checkpoint_count_ = 0;
+  std::atomic<int> waiter_count_ = 0;  // In run_now().
+
+  Mutex mutex_;
+  // Guarded by `mutex_`. The last durable checkpoint, then failed ones that may have replaced it.
+  // They keep their backlog files from removal.
+  std::vector<Checkpoint> checkpoints_;
+  TimePoint next_time_;
+  TimePoint retry_time_;
+};
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,203 @@
+#include "txn/store/history.h"
+
+#include <limits>
+
+#include "base/probe.h"
+#include "changelog/log_readers.h"
+#include "txn/store/queue_reader.h"
+
+namespace tenantdb::txn {
+namespace {
+
+constexpr Sequence kNoLimit{std::numeric_limits<std::uint64_t>::max()};
+// A reader of the change logs checks this often whether it has reached the queue.
+constexpr std::size_t kLogRunBytes = std::size_t{256} << 10;
+
+class HistoryPin final : public RetentionPin {
+ public:
+  HistoryPin(const History& history, Sequence after, bool is_stream)
+      : history_(history), pin_{after, is_stream} {
+    history_.log.add_pin(pin_);
+  }
+  ~HistoryPin() override { history_.log.remove_pin(pin_); }
+
+  void advance(Sequence sequence) override { history_.log.move_pin(pin_, sequence); }
+
+ private:
+  const History history_;
+  AccountLog::Pin pin_;
+};
+
+// Prefers the queue, and falls back to the change logs for records that have left it.
+class HistoryReader {
+ public:
+  HistoryReader(const History& history, Sequence after)
+      : storage_manager_(history.storage_manager),
+        queue_(history.context, history.log, RecordIndex::get_first_after(after)) {}
+
+  Sequence get_last_complete() const {
+    return Sequence{to_number(queue_.get_next_index().sequence) - 1};
+  }
+
+  // From the change logs, it may also return applied records after the commit `last`.
+  Result<std::optional<changelog::Record>> read_next(Sequence last) {
+    while (true) {
+      if (log_run_bytes_ == 0) {
+        Result<std::optional<changelog::Record>> record = queue_.read_next(last);
+        if (!record.has_error(ErrorCode::kNotFound)) {
+          logs_ = nullptr;
+          return record;
+        }
+        TDB_TRY(begin_log_run());
+      }
+      TDB_ASSIGN(const std::optional<changelog::Record> record, logs_->read_next());
+      if (!record.has_value()) {
+        if (std::exchange(log_run_bytes_, 0) == kLogRunBytes) {
+          return make_error(ErrorCode::kCorruption, "the history has a gap: sequence={}",
+                            to_number(queue_.get_next_index().sequence));
+        }
+      } else if (record->header.get_index() >= queue_.get_next_index()) {
+        log_run_bytes_ -= std::min(log_run_bytes_, record->bytes.size());
+        queue_.skip_to(record->header.get_next_index());
+        return record;
+      }
+    }
+  }
+
+ private:
+  Result<void> begin_log_run() {
+    if (logs_ == nullptr) {
+      TDB_PROBE("store.stream_reads_change_logs");
+      TDB_ASSIGN(const auto storage, storage_manager_.open());
+      logs_ = changelog::open_merged_reader(storage->share_logs(), get_last_complete());
+    }
+    log_run_bytes_ = kLogRunBytes;
+    return {};
+  }
+
+  StorageManager& storage_manager_;
+  QueueReader queue_;
+  std::unique_ptr<changelog::Reader> logs_;
+  std::size_t log_run_bytes_ = 0;  // To read from `logs_` before the queue is tried again.
+};
+
+class HistoryStream final : public CommitStream {
+ public:
+  HistoryStream(const History& history, Sequence after, StreamEnd end)
+      : log_(history.log),
+        end_(end),
+        discard_count_(log_.get_discard_count()),
+        pin_(history, after, true),
+        reader_(history, after) {}
+
+  Result<std::size_t> read_records(std::string& output, std::size_t max_bytes) override {
+    const std::size_t old_size = output.size();
+    const Result<void> result = copy_records(output, max_bytes);
+    // Checked last, so that records from before and after a discard are never returned together.
+    if (end_ == StreamEnd::kSequenced && log_.get_discard_count() != discard_count_) {
+      output.resize(old_size);
+      return make_error(ErrorCode::kAborted, "the log's end has been discarded: sequence={}",
+                        to_number(get_sequence()));
+    }
+    if (output.size() == old_size) {
+      TDB_TRY(result);  // After some records, the next call repeats the error.
+      return std::size_t{0};
+    }
+    pin_.advance(get_sequence());
+    return output.size() - old_size;
+  }
+
+  Sequence get_sequence() const override { return reader_.get_last_complete(); }
+
+ private:
+  Result<void> copy_records(std::string& output, std::size_t max_bytes) {
+    TDB_TRY(log_.check_health());
+    const Sequence last = end_ == StreamEnd::kApplied ? log_.get_progress().applied : kNoLimit;
+    for (const std::size_t old_size = output.size(); output.size() - old_size < max_bytes;) {
+      TDB_ASSIGN(const std::optional<changelog::Record> record, reader_.read_next(last));
+      if (!record.has_value()) {
+        break;
+      }
+      output.append(record->bytes);
+    }
+    return {};
+  }
+
+  AccountLog& log_;
+  const StreamEnd end_;
+  const std::uint64_t discard_count_;
+  HistoryPin pin_;
+  HistoryReader reader_;
+};
+
+class LinkedSnapshot final : public FileSnapshot {
+ public:
+  LinkedSnapshot(ScratchSpace::Path directory, AccountStorage::LinkedFiles linked,
+                 std::unique_ptr<RetentionPin> pin)
+      : directory_(std::move(directory)), linked_(std::move(linked)), pin_(std::move(pin)) {}
+
+  const AccountContents& get_contents() const override { return linked_.contents; }
+  const std::vector<SnapshotFile>& get_files() const override { return linked_.files; }
+  const std::string& get_directory() const override { return *directory_; }
+
+ private:
+  const ScratchSpace::Path directory_;
+  const AccountStorage::LinkedFiles linked_;
+  const std::unique_ptr<RetentionPin> pin_;
+};
+
+Error make_beyond_end_error(Sequence sequence, Head end) {
+  return make_error(ErrorCode::kNotFound, "the log ends earlier: sequence={} last_sequence={}",
+                    to_number(sequence), to_number(end.sequence));
+}
+
+}  // namespace
+
+Result<Head> find_head(const History& history, Sequence sequence) {
+  const Head end = history.log.get_end().head;
+  for (const Head head : {end, history.log.get_applied_head(), Head{}}) {
+    if (head.sequence == sequence) {
+      return head;
+    }
+  }
+  HistoryReader reader(history, Sequence{to_number(sequence) - 1});
+  while (true) {
+    TDB_ASSIGN(const std::optional<changelog::Record> record, reader.read_next(sequence));
+    if (!record.has_value()) {
+      return make_beyond_end_error(sequence, end);
+    }
+    if (record->header.is_last_part()) {
+      return Head{sequence, record->header.hash};
+    }
+  }
+}
+
+Result<std::unique_ptr<CommitStream>> open_stream(const History& history, Sequence after,
+                                                  StreamEnd end) {
+  auto stream = std::make_unique<HistoryStream>(history, after, end);
+  TDB_TRY(history.log.check_health());
+  const Progress progress = history.log.get_progress();
+  if (after > progress.sequenced.sequence) {
+    return make_beyond_end_error(after, progress.sequenced);
+  }
+  if (after < progress.applied) {
+    TDB_ASSIGN(const auto storage, history.storage_manager.open());
+    TDB_TRY(storage->get_logs().seek_after(after));
+  }
+  return stream;
+}
+
+std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after) {
+  return std::make_unique<HistoryPin>(history, after, false);
+}
+
+Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history) {
+  TDB_ASSIGN(const auto storage, history.storage_manager.open());
+  auto pin = pin_history(history, history.log.get_applied_head().sequence);
+  ScratchSpace::Path directory = history.context.scratch.allocate_path();
+  TDB_ASSIGN(auto linked, storage->link_files(*directory));
+  pin->advance(linked.contents.head.sequence);
+  return std::make_unique<LinkedSnapshot>(std::move(directory), std::move(linked), std::move(pin));
+}
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,71 @@
+#include "txn/store/owner_policy.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace tenantdb::txn {
+namespace {
+
+// However low the limit or large the commit, no write stalls for longer than this.
+constexpr Duration kMaxThrottleDelay = 1s;
+
+}  // namespace
+
+void OwnerPolicy::set_lease_deadline(TimePoint deadline) {
+  lease_deadline_ = deadline;
+  wake_waiters();
+}
+
+void OwnerPolicy::set_write_rate_limit(std::uint64_t bytes_per_second) {
+  bytes_per_second_ = bytes_per_second;
+  wake_waiters();
+}
+
+void OwnerPolicy::wake_waiters() {
+  const std::lock_guard guard(lock_);
+  changed_.notify_all();
+}
+
+bool OwnerPolicy::has_lease() const {
+  const TimePoint deadline = lease_deadline_;
+  return deadline == kNoDeadline || runtime_.now() < deadline;
+}
+
+Result<void> OwnerPolicy::check_lease(const Term& term) {
+  if (!has_lease()) {
+    TDB_PROBE("store.lease_expired");
+    std::unique_lock lock(lock_);
+    if (!changed_.wait_until(lock, runtime_.now() + lease_timeout_,
+                             [&] { return !term.is_active || has_lease(); })) {
+      return make_error(ErrorCode::kUnavailable,
+                        "this server's lease on the account has expired: epoch={}",
+                        to_number(get_epoch()));
+    }
+  }
+  if (!term.is_active) {
+    return make_error(ErrorCode::kNotOwner, "this server is no longer the account's owner: epoch={}",
+                      to_number(get_epoch()));
+  }
+  return {};
+}
+
+void OwnerPolicy::throttle_commit(std::uint64_t byte_count, const Term& term) {
+  const std::uint64_t bytes_per_second = bytes_per_second_.load(std::memory_order_relaxed);
+  if (bytes_per_second == 0) {
+    return;
+  }
+  using Seconds = std::chrono::duration<double>;
+  const Seconds cost(static_cast<double>(byte_count) /
+                                           static_cast<double>(bytes_per_second));
+  const TimePoint now = runtime_.now();
+  std::unique_lock lock(lock_);
+  const TimePoint commit_time = std::max(now, next_commit_time_);
+  next_commit_time_ = now + std::chrono::duration_cast<Duration>(std::min<Seconds>(
+                                commit_time - now + cost, kMaxThrottleDelay));
+  if (commit_time > now) {
+    changed_.wait_until(lock, commit_time, [&] { return bytes_per_second_ == 0 || !term.is_active; });
+  }
+}
+
+}  // namespace tenantdb::txn

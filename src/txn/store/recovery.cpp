@@ -1,0 +1,129 @@
+#include "txn/store/recovery.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace tenantdb::txn {
+namespace {
+
+constexpr std::size_t kChunkBytes = std::size_t{256} << 10;
+
+}  // namespace
+
+Recovery::Recovery(const std::vector<CopyImage>& images) {
+  for (const CopyImage& image : images) {
+    copies_[image.key].image = image;
+  }
+}
+
+Result<void> Recovery::apply_entry(std::string_view entry) {
+  ByteReader body(entry);
+  const auto header = body.read_fixed<EntryHeader>();
+  const CopyKey key{header.account, header.copy};
+  if (header.type == EntryType::kCreation && !copies_.contains(key)) {
+    create_copy(key, body);
+  }
+  if (!body.ok() || header.type < EntryType::kRecords || header.type > EntryType::kDeletion) {
+    return make_error(ErrorCode::kCorruption, "malformed WAL entry: type={} size={}",
+                      to_number(header.type), entry.size());
+  }
+  const auto found = copies_.find(key);
+  if (found == copies_.end()) {
+    TDB_PROBE("recovery.entry_of_deleted_copy");
+    return {};
+  }
+  if (header.type == EntryType::kDeletion) {
+    copies_.erase(found);
+    return {};
+  }
+  State& copy = found->second;
+  if (header.number <= copy.image.entry_number) {
+    TDB_PROBE("recovery.entry_in_checkpoint");
+    return {};
+  }
+  copy.image.entry_number = header.number;
+  copy.image.decided = header.decided;
+
+  if (header.type == EntryType::kMetadata) {
+    copy.image.metadata = body.get_remaining();
+  } else if (header.type == EntryType::kInstallation) {
+    copy.image.is_awaiting_snapshot = false;
+  } else if (header.type == EntryType::kDiscard) {
+    TDB_PROBE("recovery.discard_repeated");
+    copy.truncate_to(body.read_fixed<Head>());
+  } else if (header.type == EntryType::kRecords && copy.damage.ok()) {
+    copy.damage = copy.append_records(body.get_remaining());
+  }
+  return {};
+}
+
+void Recovery::create_copy(CopyKey key, ByteReader& body) {
+  CopyImage& image = copies_[key].image;
+  image.key = key;
+  image.is_awaiting_snapshot = body.read_fixed<std::uint8_t>() != 0;
+  image.storage.flushed = body.read_fixed<Head>();
+  image.end.rewind_to(image.storage.flushed);
+  image.metadata = body.get_remaining();
+}
+
+std::vector<RecoveredCopy> Recovery::finish() {
+  std::vector<RecoveredCopy> recovered;
+  for (auto& [key, copy] : copies_) {
+    CopyImage& image = copy.image;
+    if (image.end.part_count > 0) {
+      TDB_PROBE("recovery.incomplete_commit_dropped");
+    }
+    copy.truncate_to(image.end.head);
+    if (image.end.head.sequence < image.storage.flushed.sequence) {
+      copy.damage = make_error(
+          ErrorCode::kCorruption, "the files are ahead of the WAL: sequence={} wal_sequence={}",
+          to_number(image.storage.flushed.sequence), to_number(image.end.head.sequence));
+      copy.truncate_to(image.storage.flushed);
+    }
+    image.decided = std::min(image.decided, image.end.head.sequence);
+    if (image.decided > image.storage.flushed.sequence) {
+      TDB_PROBE("recovery.redo_needed");
+    }
+    if (image.decided < image.end.head.sequence) {
+      TDB_PROBE("recovery.commits_in_doubt");
+    }
+    recovered.push_back({std::move(image), copy.damage});
+  }
+  return recovered;
+}
+
+Result<void> Recovery::State::append_records(std::string_view new_records) {
+  while (!new_records.empty()) {
+    const changelog::Record record = changelog::take_record(new_records);
+    if (record.header.part == 0 && image.end.part_count > 0) {
+      truncate_to(image.end.head);
+    }
+    TDB_TRY(image.end.advance(record.header, ErrorCode::kCorruption));
+    if (records.size() + record.bytes.size() > kChunkBytes) {
+      end_chunk();
+      records.reserve(kChunkBytes);
+    }
+    records.append(record.bytes);
+  }
+  return {};
+}
+
+void Recovery::State::end_chunk() {
+  if (!records.empty()) {
+    image.chunks.push_back(Chunk::from_records(std::exchange(records, {})));
+  }
+}
+
+void Recovery::State::truncate_to(Head head) {
+  end_chunk();
+  image.end.rewind_to(head);
+  const RecordIndex end = image.end.get_next_index();
+  std::erase_if(image.chunks, [end](const Chunk& chunk) { return chunk.first >= end; });
+  for (Chunk& chunk : image.chunks) {
+    chunk.end = std::min(chunk.end, end);
+  }
+}
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/coding.h"
+#include "base/result.h"
+#include "txn/store/checkpoint_file.h"
+#include "txn/store/wal_entry.h"
+
+namespace tenantdb::txn {
+
+struct RecoveredCopy {
+  CopyImage image;
+  Result<void> damage;  // The copy must be quarantined.
+};
+
+// Brings a checkpoint's images up to the end of the WAL. It performs no I/O and opens no account.
+// docs/storage.md has the decision table.
+class Recovery {
+ public:
+  explicit Recovery(const std::vector<CopyImage>& images);
+
+  // Fails only for an entry that is malformed in spite of the WAL's checksum.
+  Result<void> apply_entry(std::string_view entry);
+  std::vector<RecoveredCopy> finish();
+
+ private:
+  struct State : RecoveredCopy {
+    std::string records;  // Follow `image.chunks`.
+
+    Result<void> append_records(std::string_view new_records);
+    void end_chunk();
+    void truncate_to(Head head);
+  };
+
+  void create_copy(CopyKey key, ByteReader& body);
+
+  std::map<CopyKey, State> copies_;
+};
+
+}  // namespace tenantdb::txn

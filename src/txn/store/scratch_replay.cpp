@@ -1,0 +1,133 @@
+#include "txn/store/scratch_replay.h"
+
+#include <absl/strings/escaping.h>
+
+#include "base/task.h"
+#include "txn/store/account_state.h"
+#include "txn/store/account_storage.h"
+
+namespace tenantdb::txn {
+namespace {
+
+using changelog::Mutation;
+
+constexpr std::size_t kCopyBufferBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxPrintedKeyBytes = 64;
+
+Result<void> copy_file(FileSystem& file_system, const std::string& source_path,
+                       const std::string& target_path) {
+  TDB_ASSIGN(auto source, file_system.open_file(source_path, {}));
+  TDB_ASSIGN(auto target, file_system.open_file(target_path, {.mode = OpenMode::kTruncate}));
+  std::string buffer(kCopyBufferBytes, '\0');
+  for (std::uint64_t offset = 0;; offset += buffer.size()) {
+    TDB_ASSIGN(const std::size_t byte_count, source->read_at(offset, buffer));
+    TDB_TRY(target->write_at(offset, {buffer.data(), byte_count}));
+    if (byte_count < buffer.size()) {
+      return {};
+    }
+  }
+}
+
+// SST files never change, so they are linked where the file system allows it.
+Result<void> clone_engine_files(FileSystem& file_system, const std::string& source_directory,
+                                const std::string& target_directory) {
+  TDB_ASSIGN(const auto names, file_system.list_directory(source_directory));
+  TDB_TRY(file_system.create_directory(target_directory));
+  for (const std::string& name : names) {
+    const std::string source_path = source_directory + "/" + name;
+    const std::string target_path = target_directory + "/" + name;
+    if (!name.ends_with(".sst") || !file_system.link_file(source_path, target_path).ok()) {
+      TDB_TRY(copy_file(file_system, source_path, target_path));
+    }
+  }
+  return {};
+}
+
+// Each record is a commit of the scratch engine, so that a bulk commit needs no special case.
+class ScratchReplay final : public Replay {
+ public:
+  ScratchReplay(StoreContext& context, ScratchSpace::Path directory,
+                std::unique_ptr<engine::Engine> engine, AccountState state)
+      : context_(context),
+        directory_(std::move(directory)),
+        engine_(std::move(engine)),
+        state_(std::move(state)) {}
+
+  AccountContents get_contents() override { return state_.get_contents(); }
+  engine::Snapshot get_snapshot() override { return engine_->get_snapshot(); }
+
+  Result<void> apply_records(std::string_view records) override {
+    TDB_TRY(context_.disk_budget.check_write(records.size()));
+    while (!records.empty()) {
+      TDB_ASSIGN(const changelog::Record record, changelog::parse_record(records));
+      TDB_TRY(state_.apply_record(record));
+      TDB_TRY(check_before_images(record));
+      const Sequence sequence = get_successor(engine_->get_staged_sequence());
+      engine_->stage(sequence,
+                     [&](engine::Writer& writer) { write_to_engine(record, writer).value(); });
+      engine_->publish(sequence);
+      if (engine_->get_unflushed_bytes() >= context_.options.account_flush_bytes) {
+        TDB_TRY(engine_->flush(sequence, {}));
+      }
+      yield_if_due();
+    }
+    return {};
+  }
+
+  Result<AccountContents> verify_contents() override {
+    TDB_TRY(engine_->verify_files());
+    TDB_TRY(state_.check_against(engine_->get_snapshot()));
+    return get_contents();
+  }
+
+ private:
+  Result<void> check_before_images(const changelog::Record& record) {
+    const engine::Snapshot snapshot = engine_->get_snapshot();
+    return record.visit_mutations([&](const Mutation& mutation) -> Result<void> {
+      if (mutation.kind != Mutation::Kind::kWrite) {
+        return {};
+      }
+      key_.clear();
+      append_engine_key(key_, {record.header.database, mutation.space}, mutation.key);
+      TDB_ASSIGN(const engine::Snapshot::Lookup lookup, snapshot.get(key_, value_buffer_));
+      if (lookup.value == mutation.before) {
+        return {};
+      }
+      const std::string key(mutation.key.substr(0, kMaxPrintedKeyBytes));
+      return make_error(ErrorCode::kCorruption,
+                        "a before image differs from the replayed data: database_id={} "
+                        "position={} space_id={} key={}",
+                        to_number(record.header.database), to_number(record.header.position),
+                        to_number(mutation.space), absl::BytesToHexString(key));
+    });
+  }
+
+  StoreContext& context_;
+  const ScratchSpace::Path directory_;
+  const std::unique_ptr<engine::Engine> engine_;
+  AccountState state_;
+  std::string key_;
+  std::string value_buffer_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Replay>> open_scratch_replay(StoreContext& context,
+                                                    const std::string& snapshot_directory) {
+  ScratchSpace::Path directory = context.scratch.allocate_path();
+  if (!snapshot_directory.empty()) {
+    TDB_TRY(context.runtime.run_blocking([&] {
+      return clone_engine_files(context.file_system,
+                                fmt::format("{}/{}", snapshot_directory, kEngineDirectory),
+                                *directory);
+    }));
+  }
+  TDB_ASSIGN(auto engine, engine::Engine::open(context.engine_environment, *directory));
+  std::string_view log_manifest;
+  TDB_ASSIGN(AccountState state,
+             AccountState::decode_metadata(engine->get_metadata(), log_manifest));
+  return std::make_unique<ScratchReplay>(context, std::move(directory), std::move(engine),
+                                         std::move(state));
+}
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,230 @@
+#include "txn/store/sequencer.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "changelog/log_readers.h"
+
+namespace tenantdb::txn {
+namespace {
+
+using changelog::Mutation;
+using changelog::RecordHeader;
+
+// A large commit adds its next part to the WAL only when less than this is queued there.
+constexpr std::size_t kPacedWalQueueBytes = std::size_t{512} << 10;
+// A bulk commit is written to a backlog file, the change logs and the engine.
+constexpr std::uint64_t kBulkAmplification = 3;
+
+}  // namespace
+
+std::shared_ptr<Sequencer> Sequencer::create(Dependencies dependencies) {
+  const auto sequencer = std::make_shared<Sequencer>(std::move(dependencies));
+  StoreContext& context = sequencer->context_;
+  sequencer->transactions_ =
+      TransactionManager::create({.runtime = context.runtime,
+                                  .file_system = context.file_system,
+                                  .spill_directory = context.scratch.get_directory(),
+                                  .engine = sequencer->storage_->get_engine(),
+                                  .pipeline = *sequencer,
+                                  .keep_alive = sequencer,
+                                  .limits = context.options.transactions});
+  return sequencer;
+}
+
+Sequencer::Sequencer(Dependencies dependencies)
+    : context_(dependencies.context),
+      log_(dependencies.log),
+      applier_(dependencies.applier),
+      policy_(dependencies.policy),
+      order_mutex_(dependencies.order_mutex),
+      storage_(std::move(dependencies.storage)),
+      term_(std::move(dependencies.term)),
+      end_(log_.get_end()) {}
+
+Result<void> Sequencer::admit_commit(std::uint64_t byte_count) {
+  policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, *term_);
+  TDB_TRY(context_.wait_for_wal_capacity());
+  return applier_.wait_for_flush_capacity(*storage_);
+}
+
+Result<Sequence> Sequencer::sequence_commit(const CommitRequest& request) {
+  TDB_ASSIGN(const CommitSummary summary, summarize_commit(request));
+  TDB_TRY(storage_->prepare(summary, policy_.get_data_quota()));
+  return request.is_spilled ? sequence_bulk(request, summary) : sequence_in_memory(request, summary);
+}
+
+// Encoding and hashing happen before the critical section, which only completes the headers.
+Result<Sequence> Sequencer::sequence_in_memory(const CommitRequest& request,
+                                               const CommitSummary& summary) {
+  std::string records;
+  records.reserve(summary.record_bytes);
+  absl::InlinedVector<UnsealedPart, 2> parts;
+  TDB_TRY(build_parts(request, summary, records, [&parts](const UnsealedPart& part) {
+    parts.push_back(part);
+    return Result<void>();
+  }));
+
+  const std::lock_guard guard(order_mutex_);
+  TDB_TRY(begin_commit(summary.has_drops));
+  const LogEnd previous_end = end_;
+  std::span<char> unsealed = records;
+  for (const UnsealedPart& part : parts) {
+    seal_part(request, part, unsealed.first(part.size));
+    unsealed = unsealed.subspan(part.size);
+  }
+  storage_->stage(records);
+  const Result<void> result = records.size() <= kPacedWalQueueBytes
+                                  ? append_parts(std::move(records))
+                                  : append_paced(records, previous_end);
+  if (!result.ok()) {
+    abort_commit();
+    return result.error();
+  }
+  return end_.head.sequence;
+}
+
+// The parts stream through the WAL and overflow to a backlog file. The engine cannot stage such a
+// commit, so the account's later commits wait until it is applied.
+Result<Sequence> Sequencer::sequence_bulk(const CommitRequest& request,
+                                          const CommitSummary& summary) {
+  TDB_PROBE("store.bulk_commit");
+  TDB_ASSIGN(const auto reservation,
+             context_.disk_budget.reserve(kBulkAmplification * summary.record_bytes));
+  const std::lock_guard guard(order_mutex_);
+  TDB_TRY(begin_commit(true));
+  std::string record;
+  const Result<void> result =
+      build_parts(request, summary, record, [&](const UnsealedPart& part) -> Result<void> {
+        TDB_TRY(log_.spill_queue());
+        TDB_TRY(context_.wait_for_wal_capacity());
+        TDB_TRY(limit_wal_queue());
+        seal_part(request, part, record);
+        reservation->release(record.size());
+        return append_parts(std::exchange(record, {}));
+      });
+  if (!result.ok()) {
+    abort_commit();
+    return result.error();
+  }
+  // An unknown outcome ends the term, and wait_until_applied() reports it.
+  std::ignore = log_.wait_for_commit(end_.head.sequence, *term_);
+  return end_.head.sequence;
+}
+
+Result<void> Sequencer::begin_commit(bool needs_applied_state) {
+  if (needs_applied_state) {
+    TDB_TRY(log_.wait_for_progress(&Progress::applied, end_.head.sequence, kNoDeadline, term_.get()));
+  }
+  if (!term_->is_active) {
+    return check_ownership();
+  }
+  end_.time = std::max(end_.time, context_.runtime.get_wall_time());
+  epoch_ = policy_.get_epoch();
+  return {};
+}
+
+void Sequencer::seal_part(const CommitRequest& request, const UnsealedPart& part,
+                          std::span<char> record) {
+  const auto [entry, is_new] = database_heads_.try_emplace(part.database);
+  AccountStorage::DatabaseHead& database = entry->second;
+  if (is_new) {
+    database = storage_->get_database_head(part.database);
+  }
+  if (part.is_first_of_database) {
+    database.position = get_successor(database.position);
+    for (const Space& space : request.dropped_spaces) {
+      if (space.database == part.database) {
+        database.checksum -= storage_->get_space(space).totals.checksum;
+      }
+    }
+    if (std::ranges::binary_search(request.dropped_databases, part.database)) {
+      database.checksum = {};
+    }
+  }
+  database.checksum += part.checksum_change;
+
+  RecordHeader header{
+      .flags = static_cast<std::uint16_t>((part.is_last ? RecordHeader::kLastPart : 0) |
+                                          (request.is_spilled ? RecordHeader::kBulk : 0)),
+      .previous_hash = end_.hash,
+      .sequence = get_successor(end_.head.sequence),
+      .part = end_.part_count,
+      .database = part.database,
+      .position = database.position,
+      .epoch = epoch_,
+      .time = end_.time,
+      .transaction_id = request.id,
+      .checksum = database.checksum};
+  changelog::seal_record(record, header, part.body_hash);
+  end_.advance(header, ErrorCode::kInternal).value();
+}
+
+Result<void> Sequencer::append_parts(std::string records) {
+  return log_.append(Chunk::from_records(std::move(records)), end_, term_.get());
+}
+
+Result<void> Sequencer::append_paced(std::string_view records, LogEnd end) {
+  while (!records.empty()) {
+    const changelog::Record record = changelog::take_record(records);
+    end.advance(record.header, ErrorCode::kInternal).value();
+    TDB_TRY(limit_wal_queue());
+    TDB_TRY(log_.append(Chunk::from_records(std::string(record.bytes)), end, term_.get()));
+  }
+  return {};
+}
+
+Result<void> Sequencer::limit_wal_queue() {
+  if (const Result<void> result = context_.wal.limit_queue(kPacedWalQueueBytes); !result.ok()) {
+    log_.end_term();
+    return Error{ErrorCode::kNotOwner, result.error().message};
+  }
+  return {};
+}
+
+// Either the term has ended or all earlier commits are applied, so no later
+// commit of this sequencer needs what is dropped here.
+void Sequencer::abort_commit() {
+  TDB_PROBE("store.commit_rolled_back");
+  log_.discard_incomplete_commit();
+  storage_->rollback();
+  end_ = log_.get_end();
+  database_heads_.clear();
+}
+
+Result<void> Sequencer::wait_until_applied(Sequence sequence) {
+  return log_.wait_for_commit(sequence, *term_);
+}
+
+SpaceStatistics Sequencer::get_space_statistics(Space space) {
+  const SpaceTotals totals = storage_->get_space(space).totals;
+  return {totals.key_count, totals.byte_count};
+}
+
+std::uint64_t Sequencer::get_stored_counter(Space space) {
+  return storage_->get_space(space).counter;
+}
+
+Result<void> Sequencer::visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
+                                      absl::FunctionRef<void(std::string_view)> visit_drop) {
+  // The engine shows a bulk commit a moment before the change logs do.
+  TDB_TRY(log_.wait_for_progress(&Progress::applied, through, kNoDeadline, term_.get()));
+  std::string key;
+  return changelog::visit_merged(
+      storage_->share_logs(), after, through, [&](const changelog::Record& record) {
+        const DatabaseId database = record.header.database;
+        return record.visit_mutations([&](const Mutation& mutation) -> Result<void> {
+          if (mutation.is_drop()) {
+            visit_drop(get_dropped_prefix(database, mutation));
+          }
+          if (mutation.kind != Mutation::Kind::kWrite) {
+            return {};
+          }
+          key.clear();
+          append_engine_key(key, {database, mutation.space}, mutation.key);
+          return visit_change({key, mutation.before, mutation.after});
+        });
+      });
+}
+
+}  // namespace tenantdb::txn

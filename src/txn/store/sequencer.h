@@ -1,0 +1,76 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <span>
+
+#include "base/sync.h"
+#include "txn/commit_pipeline.h"
+#include "txn/store/account_log.h"
+#include "txn/store/account_storage.h"
+#include "txn/store/commit_applier.h"
+#include "txn/store/commit_builder.h"
+#include "txn/store/owner_policy.h"
+#include "txn/transaction_manager.h"
+
+namespace tenantdb::txn {
+
+// The first phase of commit, for one term and while the account stays open: collects the
+// participants' votes, then gives each commit its sequence, positions and checksums. Thread-safe.
+class Sequencer final : public CommitPipeline {
+ public:
+  struct Dependencies {
+    StoreContext& context;
+    AccountLog& log;
+    CommitApplier& applier;
+    OwnerPolicy& policy;
+    Mutex& order_mutex;  // Held by whoever changes the end of `log`.
+    std::shared_ptr<AccountStorage> storage;
+    std::shared_ptr<const Term> term;
+  };
+
+  // Requires: all of the log is applied.
+  static std::shared_ptr<Sequencer> create(Dependencies dependencies);
+  explicit Sequencer(Dependencies dependencies);
+
+  TransactionManager& get_transactions() { return *transactions_; }
+
+  Result<void> check_ownership() override { return policy_.check_lease(*term_); }
+  Result<void> admit_commit(std::uint64_t byte_count) override;
+  Result<Sequence> sequence_commit(const CommitRequest& request) override;
+  Result<void> wait_until_applied(Sequence sequence) override;
+  SpaceStatistics get_space_statistics(Space space) override;
+  std::uint64_t get_stored_counter(Space space) override;
+  Result<void> visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
+                             absl::FunctionRef<void(std::string_view)> visit_drop) override;
+
+ private:
+  Result<Sequence> sequence_in_memory(const CommitRequest& request, const CommitSummary& summary);
+  Result<Sequence> sequence_bulk(const CommitRequest& request, const CommitSummary& summary);
+
+  // These require `order_mutex_`.
+  Result<void> begin_commit(bool needs_applied_state);
+  void seal_part(const CommitRequest& request, const UnsealedPart& part, std::span<char> record);
+  Result<void> append_parts(std::string records);
+  Result<void> append_paced(std::string_view records, LogEnd end);
+  Result<void> limit_wal_queue();
+  void abort_commit();
+
+  StoreContext& context_;
+  AccountLog& log_;
+  CommitApplier& applier_;
+  OwnerPolicy& policy_;
+  Mutex& order_mutex_;
+  const std::shared_ptr<AccountStorage> storage_;
+  const std::shared_ptr<const Term> term_;
+
+  // Guarded by `order_mutex_`. As of the last sealed record; other databases are as applied.
+  LogEnd end_;
+  Epoch epoch_{};
+  absl::flat_hash_map<DatabaseId, AccountStorage::DatabaseHead> database_heads_;
+
+  std::shared_ptr<TransactionManager> transactions_;
+};
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,214 @@
+#include "txn/store/storage_manager.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/probe.h"
+#include "base/task_group.h"
+#include "txn/store/queue_reader.h"
+
+namespace tenantdb::txn {
+namespace {
+
+bool is_snapshot_file_name(std::string_view name) {
+  const std::size_t separator = name.find('/');
+  const std::string_view directory = name.substr(0, separator);
+  const std::string_view leaf = separator == std::string_view::npos ? "" : name.substr(separator + 1);
+  return (directory == kEngineDirectory || directory == kLogDirectory) && !leaf.empty() &&
+         absl::ascii_isalnum(leaf.front()) && std::ranges::all_of(leaf, [](char character) {
+           return absl::ascii_isalnum(character) || character == '.' || character == '-';
+         });
+}
+
+}  // namespace
+
+StorageManager::StorageManager(StoreContext& context, AccountLog& log, CopyKey key,
+                               const StorageSummary& summary,
+                               std::function<void(const Error&)> on_corruption)
+    : context_(context),
+      log_(log),
+      directory_(get_copy_directory(context.options, key)),
+      on_corruption_(std::move(on_corruption)),
+      closed_summary_(summary) {}
+
+StorageSummary StorageManager::get_summary() const {
+  std::unique_lock lock(lock_);
+  if (storage_ == nullptr) {
+    return closed_summary_;
+  }
+  const std::shared_ptr<AccountStorage> storage = storage_;
+  lock.unlock();
+  return storage->get_summary();
+}
+
+std::shared_ptr<AccountStorage> StorageManager::get_if_open() const {
+  const std::lock_guard guard(lock_);
+  return storage_;
+}
+
+void StorageManager::set_storage(std::shared_ptr<AccountStorage> storage) {
+  const std::lock_guard guard(lock_);
+  storage_.swap(storage);
+}
+
+Result<std::shared_ptr<AccountStorage>> StorageManager::open() {
+  TDB_TRY(log_.check_health());
+  is_used_.store(true, std::memory_order_relaxed);
+  if (std::shared_ptr<AccountStorage> storage = get_if_open()) {
+    return storage;
+  }
+  return report_corruption(open_files());
+}
+
+Result<std::shared_ptr<AccountStorage>> StorageManager::open_files() {
+  const std::lock_guard open_guard(open_mutex_);
+  TDB_TRY(log_.check_health());
+  if (std::shared_ptr<AccountStorage> storage = get_if_open()) {
+    return storage;
+  }
+  if (log_.is_awaiting_snapshot()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the copy has not received its snapshot: directory={}", directory_);
+  }
+  TDB_ASSIGN(auto storage, AccountStorage::open(context_, directory_, get_summary().flushed));
+  TDB_TRY(adopt_head(storage->get_head()));
+  set_storage(storage);
+  return storage;
+}
+
+// A flush after the last checkpoint leaves the files ahead of what recovery assumed.
+Result<void> StorageManager::adopt_head(Head head) {
+  if (head == log_.get_applied_head()) {
+    return {};
+  }
+  QueueReader reader(context_, log_, {head.sequence, 0});
+  while (head.sequence > log_.get_applied_head().sequence) {
+    TDB_ASSIGN(const std::optional<changelog::Record> record, reader.read_next(head.sequence));
+    if (!record.has_value()) {
+      break;
+    }
+    if (record->header.hash == head.hash) {
+      TDB_PROBE("recovery.engine_ahead_of_checkpoint");
+      log_.mark_applied(head, 0);
+      return {};
+    }
+  }
+  TDB_PROBE("recovery.engine_differs_from_wal");
+  return make_error(ErrorCode::kCorruption,
+                    "the engine holds a commit that the WAL lacks: directory={} sequence={} "
+                    "wal_sequence={}",
+                    directory_, to_number(head.sequence), to_number(log_.get_end().head.sequence));
+}
+
+bool StorageManager::try_close() {
+  // An installation holds the mutex for long, and the caller serves other accounts too.
+  const std::unique_lock open_lock(open_mutex_, std::try_to_lock);
+  if (!open_lock.owns_lock()) {
+    return false;
+  }
+  const bool is_deleted = log_.is_deleted();
+  const StorageSummary summary = get_summary();
+  std::shared_ptr<AccountStorage> storage;  // Destroyed after `guard`.
+  const std::lock_guard guard(lock_);
+  if (storage_.use_count() > 1 ||
+      (storage_ != nullptr && !is_deleted &&
+       storage_->get_logs().get_published_sequence() != summary.flushed.sequence)) {
+    return false;
+  }
+  closed_summary_ = summary;
+  storage_.swap(storage);
+  return true;
+}
+
+void StorageManager::release() {
+  const std::lock_guard open_guard(open_mutex_);
+  const StorageSummary summary = get_summary();
+  set_storage(nullptr);
+  const std::lock_guard guard(lock_);
+  closed_summary_ = summary;
+}
+
+changelog::RetentionPolicy StorageManager::get_retention_policy() const {
+  const auto age =
+      std::chrono::duration_cast<WallTime::duration>(context_.options.log_retention_age);
+  return {.max_database_bytes = context_.options.log_retention_bytes,
+          .max_total_bytes = context_.max_account_log_bytes,
+          .oldest_time = context_.runtime.get_wall_time() - age,
+          .pinned_after = log_.get_pinned_sequence().value_or(log_.get_applied_head().sequence)};
+}
+
+Result<void> StorageManager::flush() {
+  const std::shared_ptr<AccountStorage> storage = get_if_open();
+  return storage == nullptr ? Result<void>()
+                            : report_corruption(storage->flush(get_retention_policy()));
+}
+
+bool StorageManager::is_retention_due() const {
+  const changelog::RetentionPolicy policy = get_retention_policy();
+  const StorageSummary summary = get_summary();
+  return (summary.log_bytes > policy.max_total_bytes ||
+          summary.largest_log_bytes > policy.max_database_bytes ||
+          summary.oldest_log_time < policy.oldest_time) &&
+         log_.check_health().ok();
+}
+
+Result<std::unique_ptr<File>> StorageManager::open_snapshot_file(std::string_view name) {
+  const std::lock_guard open_guard(open_mutex_);
+  TDB_TRY(log_.check_health());
+  if (!is_snapshot_file_name(name) || !log_.is_awaiting_snapshot()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unexpected snapshot file: name={} is_awaiting_snapshot={}", name,
+                      log_.is_awaiting_snapshot());
+  }
+  const std::string path = fmt::format("{}/{}", directory_, name);
+  return context_.runtime.run_blocking([&]() -> Result<std::unique_ptr<File>> {
+    TDB_TRY(context_.file_system.create_directory(directory_));
+    TDB_TRY(context_.file_system.create_directory(get_parent_path(path)));
+    return context_.file_system.open_file(path, {.mode = OpenMode::kOpenOrCreate});
+  });
+}
+
+Result<void> StorageManager::sync_snapshot_directories() {
+  for (const std::string_view name : {kEngineDirectory, kLogDirectory}) {
+    const Result<void> result =
+        context_.file_system.sync_directory(fmt::format("{}/{}", directory_, name));
+    if (!result.has_error(ErrorCode::kNotFound)) {
+      TDB_TRY(result);
+    }
+  }
+  TDB_TRY(context_.file_system.sync_directory(directory_));
+  return context_.file_system.sync_directory(get_parent_path(directory_));
+}
+
+Result<void> StorageManager::install_snapshot() {
+  const std::lock_guard open_guard(open_mutex_);
+  TDB_TRY(log_.check_health());
+  if (!log_.is_awaiting_snapshot()) {
+    return context_.wal.sync();
+  }
+  const Head head = log_.get_applied_head();
+  TDB_ASSIGN(auto storage, AccountStorage::open(context_, directory_, head));
+  if (storage->get_head() != head) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the files are of another snapshot: sequence={} expected_sequence={}",
+                      to_number(storage->get_head().sequence), to_number(head.sequence));
+  }
+  Result<void> engine_result;
+  Result<void> log_result;
+  TaskGroup checks(context_.runtime);
+  checks.spawn("verify-engine", [&] { engine_result = storage->get_engine().verify_files(); });
+  checks.spawn("verify-logs", [&] { log_result = storage->verify_logs(); });
+  TDB_TRY(context_.runtime.run_blocking([this] { return sync_snapshot_directories(); }));
+  checks.join();
+  TDB_TRY(engine_result);
+  TDB_TRY(log_result);
+
+  is_used_ = true;
+  set_storage(storage);
+  TDB_TRY(log_.write_installation());
+  return context_.wal.sync();
+}
+
+}  // namespace tenantdb::txn

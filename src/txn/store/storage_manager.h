@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/sync.h"
+#include "txn/store/account_log.h"
+#include "txn/store/account_storage.h"
+#include "txn/store/checkpoint_file.h"
+#include "txn/store/store_context.h"
+
+namespace tenantdb::txn {
+
+// Opens, flushes and closes one copy's AccountStorage. Thread-safe; most functions may suspend.
+class StorageManager {
+ public:
+  // `on_corruption` is called, outside all locks, when the files turn out to be damaged.
+  StorageManager(StoreContext& context, AccountLog& log, CopyKey key, const StorageSummary& summary,
+                 std::function<void(const Error&)> on_corruption);
+
+  const std::string& get_directory() const { return directory_; }
+  StorageSummary get_summary() const;
+  // nullptr if closed. Does not count as a use.
+  std::shared_ptr<AccountStorage> get_if_open() const;
+  Result<std::shared_ptr<AccountStorage>> open();
+  // Returns whether open() has been called since the last call of this function.
+  bool take_usage() { return is_used_.exchange(false); }
+  // Returns whether the storage is closed. It stays open while anyone holds it and, unless the
+  // copy has been deleted, while it has unflushed commits.
+  bool try_close();
+  // Drops this object's reference, flushed or not.
+  void release();
+
+  // Applies retention too. Does nothing if the storage is closed.
+  Result<void> flush();
+  bool is_retention_due() const;
+
+  Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name);
+  Result<void> install_snapshot();
+
+  // Passes `result` through, and reports it if it is kCorruption.
+  template <typename T>
+  Result<T> report_corruption(Result<T> result) const {
+    if (result.has_error(ErrorCode::kCorruption)) {
+      on_corruption_(result.error());
+    }
+    return result;
+  }
+
+ private:
+  changelog::RetentionPolicy get_retention_policy() const;
+  Result<std::shared_ptr<AccountStorage>> open_files();
+  Result<void> adopt_head(Head head);
+  Result<void> sync_snapshot_directories();
+  void set_storage(std::shared_ptr<AccountStorage> storage);
+
+  StoreContext& context_;
+  AccountLog& log_;
+  const std::string directory_;
+  const std::function<void(const Error&)> on_corruption_;
+  std::atomic<bool> is_used_ = false;
+  Mutex open_mutex_;  // Held while the storage opens or closes.
+
+  mutable SpinLock lock_;
+  // Guarded by `lock_`.
+  std::shared_ptr<AccountStorage> storage_;
+  StorageSummary closed_summary_;
+};
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,318 @@
+#include "txn/store.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "txn/replay.h"
+#include "txn/store/checkpointer.h"
+#include "txn/store/copy_table.h"
+#include "txn/store/recovery.h"
+#include "txn/store/scratch_replay.h"
+
+namespace tenantdb::txn {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 100ms;
+constexpr int kIdleChecksPerTimeout = 8;
+
+Result<void> check_options(const StoreOptions& options) {
+  if (options.wal_segment_bytes == 0 || options.wal_segment_bytes % kBlockBytes != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "wal_segment_bytes must be a positive multiple of {}: wal_segment_bytes={}",
+                      kBlockBytes, options.wal_segment_bytes);
+  }
+  return {};
+}
+
+class LocalStore final : public Store {
+ public:
+  LocalStore(Runtime& runtime, FileSystem& file_system, StoreOptions options)
+      : runtime_(runtime),
+        file_system_(file_system),
+        options_(std::move(options)),
+        scratch_(file_system, options_.directory + "/spool", runtime.generate_random()),
+        environment_(runtime, file_system, options_.engine),
+        tasks_(runtime) {}
+  ~LocalStore() override { stop(); }
+
+  Result<void> start() {
+    Checkpoint checkpoint;
+    std::vector<RecoveredCopy> recovered;
+    TDB_TRY(runtime_.run_blocking([&]() -> Result<void> {
+      TDB_TRY(lock_directory());
+      TDB_ASSIGN(checkpoint, begin_incarnation());
+      TDB_ASSIGN(recovered, recover_wal(checkpoint));
+      TDB_TRY(queue_unused_files(checkpoint, recovered));
+      disk_budget_.emplace(*wal_, options_.min_free_bytes, checkpoint.lsn);
+      return measure_disk();
+    }));
+    identity_ = {checkpoint.store_id, checkpoint.incarnation, wal_->get_durable_lsn()};
+    context_.reset(new StoreContext{runtime_, file_system_, options_, *wal_, environment_, scratch_,
+                                    *disk_budget_, tasks_,
+                                    [this](CopyKey key) { report_quarantine(key); }});
+    checkpointer_.emplace(*context_, copies_, std::move(checkpoint));
+
+    // The longest redo starts first.
+    std::ranges::stable_sort(recovered, std::greater{},
+                             [](const RecoveredCopy& copy) { return copy.image.chunks.size(); });
+    for (RecoveredCopy& copy : recovered) {
+      TDB_TRY(copies_.insert(AccountCopy::create(*context_, std::move(copy.image), copy.damage), false));
+    }
+    start_maintenance();
+    return {};
+  }
+
+  void stop() override {
+    const std::lock_guard guard(stop_mutex_);
+    if (context_ != nullptr) {
+      context_->is_stopping = true;
+    }
+    stop_requested_.set();
+    const CopyTable::Copies copies = copies_.close();
+    for (const std::shared_ptr<AccountCopy>& copy : copies) {
+      copy->stop();
+    }
+    if (wal_ != nullptr) {
+      wal_->stop();
+    }
+    tasks_.join();
+    for (const std::shared_ptr<AccountCopy>& copy : copies) {
+      copy->release_storage();
+    }
+  }
+
+  Result<void> run_checkpoint() override { return checkpointer_->run_now(); }
+  StoreIdentity get_identity() const override { return identity_; }
+  Lsn get_durable_lsn() const override { return wal_->get_durable_lsn(); }
+
+  StoreStatistics get_statistics() const override {
+    const wal::WalStatistics wal = wal_->get_statistics();
+    StoreStatistics statistics{
+        .commit_count = copies_.get_deleted_commit_count(),
+        .wal_sync_count = wal.sync_count,
+        .wal_written_bytes = wal.written_bytes,
+        .wal_sync_time = wal.sync_time,
+        .wal_bytes_since_checkpoint = disk_budget_->get_wal_bytes_since_checkpoint(),
+        .checkpoint_count = checkpointer_->get_checkpoint_count(),
+        .disk_total_bytes = disk_budget_->get_total_bytes(),
+        .disk_reserved_bytes = disk_budget_->get_reserved_bytes(),
+        .disk_usable_bytes =
+            static_cast<std::uint64_t>(std::max<std::int64_t>(disk_budget_->get_usable_bytes(), 0)),
+        .engine = environment_.get_statistics()};
+    for (const std::shared_ptr<AccountCopy>& copy : copies_.list()) {
+      const AccountStatistics account = copy->get_statistics();
+      ++statistics.copy_count;
+      statistics.open_count += account.is_open ? 1 : 0;
+      statistics.quarantined_count += copy->get_quarantine_reason().has_value() ? 1 : 0;
+      statistics.commit_count += account.commit_count;
+      statistics.log_bytes += account.log_bytes;
+      statistics.pinned_bytes += account.pinned_bytes;
+    }
+    return statistics;
+  }
+
+  Result<std::shared_ptr<Account>> create_copy(CopyKey key, const CopyOptions& options) override {
+    TDB_TRY(disk_budget_->check_write(0));
+    CopyImage image{.key = key,
+                    .metadata = options.metadata,
+                    .is_awaiting_snapshot = options.snapshot_head.has_value(),
+                    .storage = {.flushed = options.snapshot_head.value_or(Head{})}};
+    image.end.rewind_to(image.storage.flushed);
+    const std::shared_ptr<AccountCopy> copy = AccountCopy::create(*context_, std::move(image));
+    TDB_TRY(copies_.insert(copy, true));
+    TDB_TRY(wal_->sync());
+    return copy;
+  }
+
+  Result<void> delete_copy(CopyKey key) override {
+    if (const std::shared_ptr<AccountCopy> copy = copies_.find(key)) {
+      copy->mark_deleted();
+      TDB_TRY(wal_->sync());
+      copies_.mark_deleted(copy);
+    }
+    return {};
+  }
+
+  std::shared_ptr<Account> find_copy(CopyKey key) const override { return copies_.find(key); }
+
+  std::vector<std::shared_ptr<Account>> list_copies() const override {
+    const CopyTable::Copies copies = copies_.list();
+    return {copies.begin(), copies.end()};
+  }
+
+  void set_quarantine_handler(std::function<void(CopyKey)> handler) override {
+    const std::lock_guard guard(handler_mutex_);
+    quarantine_handler_ = std::move(handler);
+  }
+
+  Result<std::unique_ptr<DiskReservation>> reserve_disk(std::uint64_t byte_count) override {
+    return disk_budget_->reserve(byte_count);
+  }
+
+  Result<std::unique_ptr<Replay>> open_replay(const std::string& snapshot_directory) override {
+    return open_scratch_replay(*context_, snapshot_directory);
+  }
+
+ private:
+  std::string get_wal_directory() const { return options_.directory + "/wal"; }
+
+  Result<void> lock_directory() {
+    TDB_TRY(create_directories(file_system_, options_.directory));
+    TDB_ASSIGN(lock_file_, file_system_.open_file(options_.directory + "/lock",
+                                                  {.mode = OpenMode::kOpenOrCreate}));
+    if (const Result<void> locked = lock_file_->try_lock(); !locked.ok()) {
+      return make_error(locked.error().code, "another process uses the data directory: {}",
+                        locked.error().message);
+    }
+    return {};
+  }
+
+  // Returns the checkpoint with the new incarnation, once that is durable.
+  Result<Checkpoint> begin_incarnation() {
+    TDB_ASSIGN(std::optional<Checkpoint> checkpoint,
+               read_checkpoint(file_system_, options_.directory, scratch_));
+    for (const std::string& directory :
+         {get_wal_directory(), get_copies_directory(options_), scratch_.get_directory()}) {
+      TDB_TRY(file_system_.create_directory(directory));
+      TDB_ASSIGN(const auto names, file_system_.list_directory(directory));
+      if (!checkpoint.has_value() && !names.empty()) {
+        return make_error(ErrorCode::kCorruption,
+                          "the checkpoint file is missing, but there is data: directory={}",
+                          directory);
+      }
+    }
+    if (!checkpoint.has_value()) {
+      checkpoint = {.store_id = runtime_.generate_random(),
+                    .wal_checksum_seed = runtime_.generate_random(),
+                    .wal_segment_bytes = options_.wal_segment_bytes};
+    }
+    ++checkpoint->incarnation;
+    TDB_TRY(write_checkpoint(file_system_, options_.directory, *checkpoint));
+    return std::move(*checkpoint);
+  }
+
+  Result<std::vector<RecoveredCopy>> recover_wal(const Checkpoint& checkpoint) {
+    const TimePoint start_time = runtime_.now();
+    TDB_ASSIGN(const DiskSpace space, file_system_.get_disk_space(options_.directory));
+    Recovery recovery(checkpoint.copies);
+    TDB_ASSIGN(wal_, wal::Wal::open(
+                         runtime_, file_system_,
+                         {.directory = get_wal_directory(),
+                          .segment_bytes = checkpoint.wal_segment_bytes,
+                          .checksum_seed = checkpoint.wal_checksum_seed,
+                          .incarnation = checkpoint.incarnation,
+                          .max_spare_bytes = 2 * get_checkpoint_wal_bytes(options_, space.total_bytes)},
+                         checkpoint.lsn,
+                         [&recovery](std::string_view entry) { return recovery.apply_entry(entry); }));
+    std::vector<RecoveredCopy> copies = recovery.finish();
+    log_info("opened the store: incarnation={} copy_count={} wal_bytes={} duration_ms={:.0f}",
+             checkpoint.incarnation, copies.size(),
+             to_number(wal_->get_durable_lsn()) - to_number(checkpoint.lsn),
+             to_milliseconds(runtime_.now() - start_time));
+    return copies;
+  }
+
+  // Finds what earlier processes left behind: deleted copies, snapshots, old backlog files.
+  Result<void> queue_unused_files(const Checkpoint& checkpoint,
+                                  const std::vector<RecoveredCopy>& copies) {
+    absl::flat_hash_set<std::string> used_paths;
+    for (const CopyImage& image : checkpoint.copies) {
+      for (const Chunk& chunk : image.chunks) {
+        used_paths.insert(*chunk.path);
+      }
+    }
+    for (const RecoveredCopy& copy : copies) {
+      used_paths.insert(get_copy_directory(options_, copy.image.key));
+    }
+    for (const std::string& directory : {get_copies_directory(options_), scratch_.get_directory()}) {
+      TDB_ASSIGN(const auto names, file_system_.list_directory(directory));
+      for (const std::string& name : names) {
+        if (std::string path = directory + "/" + name; !used_paths.contains(path)) {
+          scratch_.queue_removal(std::move(path));
+        }
+      }
+    }
+    return {};
+  }
+
+  Result<void> measure_disk() {
+    const Lsn lsn = wal_->get_durable_lsn();
+    TDB_ASSIGN(const DiskSpace space, file_system_.get_disk_space(options_.directory));
+    disk_budget_->update_space(space, lsn);
+    return {};
+  }
+
+  // Each duty has its own task, so that a slow one does not delay the others.
+  void start_maintenance() {
+    repeat("disk-space", kMaintenanceInterval, Placement::kOwnThread, [this] {
+      std::ignore = measure_disk();  // The last measurement stays in use.
+    });
+    repeat("checkpoint", kMaintenanceInterval, Placement::kAnyLoop,
+           [this] { checkpointer_->run_if_due(); });
+    repeat("remove-files", kMaintenanceInterval, Placement::kAnyLoop, [this] {
+      copies_.release_deleted(scratch_);
+      if (scratch_.has_queued_removals()) {
+        runtime_.run_blocking([this] { scratch_.remove_queued(); });
+      }
+    });
+    repeat("close-idle", std::max(kMaintenanceInterval, options_.idle_timeout / kIdleChecksPerTimeout),
+           Placement::kAnyLoop, [this] {
+             for (const std::shared_ptr<AccountCopy>& copy : copies_.list()) {
+               copy->close_if_idle();
+             }
+           });
+  }
+
+  void repeat(const char* name, Duration interval, Placement placement, TaskFunction function) {
+    tasks_.spawn(
+        name,
+        [this, interval, function = std::move(function)]() mutable {
+          while (!stop_requested_.wait_until(runtime_.now() + interval)) {
+            function();
+          }
+        },
+        placement);
+  }
+
+  void report_quarantine(CopyKey key) {
+    tasks_.spawn("quarantine", [this, key] {
+      const std::lock_guard guard(handler_mutex_);
+      if (quarantine_handler_) {
+        quarantine_handler_(key);
+      }
+    });
+  }
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  const StoreOptions options_;
+  std::unique_ptr<File> lock_file_;
+  StoreIdentity identity_;
+  ScratchSpace scratch_;
+  engine::Environment environment_;
+  std::unique_ptr<wal::Wal> wal_;
+  std::optional<DiskBudget> disk_budget_;
+  std::unique_ptr<StoreContext> context_;
+  CopyTable copies_;
+  std::optional<Checkpointer> checkpointer_;
+
+  Mutex handler_mutex_;
+  std::function<void(CopyKey)> quarantine_handler_;  // Guarded by `handler_mutex_`.
+  Mutex stop_mutex_;
+  Event stop_requested_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, FileSystem& file_system,
+                                           StoreOptions options) {
+  TDB_TRY(check_options(options));
+  auto store = std::make_unique<LocalStore>(runtime, file_system, std::move(options));
+  TDB_TRY(store->start());
+  return store;
+}
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,53 @@
+#include "txn/store/store_context.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace tenantdb::txn {
+namespace {
+
+constexpr std::uint64_t kMaxCheckpointsBehind = 3;
+constexpr Duration kWalCapacityTimeout = 10s;
+constexpr Duration kWalCapacityPollInterval = 5ms;
+
+}  // namespace
+
+Result<void> StoreContext::wait_for_wal_capacity() const {
+  const std::uint64_t limit = kMaxCheckpointsBehind * get_checkpoint_wal_bytes();
+  for (Duration waited{}; disk_budget.get_wal_bytes_since_checkpoint() > limit && !is_stopping;
+       waited += kWalCapacityPollInterval) {
+    TDB_PROBE("store.waited_for_checkpoint");
+    TDB_TRY(disk_budget.check_write(0, true));
+    if (waited >= kWalCapacityTimeout) {
+      return make_error(ErrorCode::kIoError,
+                        "checkpoints do not complete: wal_bytes={} limit_bytes={}",
+                        disk_budget.get_wal_bytes_since_checkpoint(), limit);
+    }
+    runtime.sleep_for(kWalCapacityPollInterval);
+  }
+  return {};
+}
+
+std::uint64_t StoreContext::get_checkpoint_wal_bytes() const {
+  return txn::get_checkpoint_wal_bytes(options, disk_budget.get_total_bytes());
+}
+
+std::uint64_t get_checkpoint_wal_bytes(const StoreOptions& options,
+                                       std::uint64_t disk_total_bytes) {
+  return std::min(options.checkpoint_wal_bytes, disk_total_bytes / 32);
+}
+
+std::string get_copies_directory(const StoreOptions& options) {
+  return options.directory + "/accounts";
+}
+
+std::string get_copy_name(CopyKey key) {
+  return fmt::format("{:016x}-{:016x}", to_number(key.account), to_number(key.copy));
+}
+
+std::string get_copy_directory(const StoreOptions& options, CopyKey key) {
+  return get_copies_directory(options) + "/" + get_copy_name(key);
+}
+
+}  // namespace tenantdb::txn
