@@ -93,6 +93,7 @@ struct Mutation {
   std::string_view annotation;
 
   bool is_drop() const { return kind == Kind::kDropSpace || kind == Kind::kDropDatabase; }
+  bool operator==(const Mutation&) const = default;
 };
 
 // A view of one encoded record.

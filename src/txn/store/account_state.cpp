@@ -13,7 +13,8 @@ constexpr std::uint64_t kKeysPerYield = 256;
 
 Result<absl::btree_map<Space, SpaceTotals>> scan_totals(const engine::Snapshot& snapshot) {
   absl::btree_map<Space, SpaceTotals> totals;
-  const std::unique_ptr<engine::Cursor> cursor = snapshot.open_cursor({});
+  const std::unique_ptr<engine::Cursor> cursor =
+      snapshot.open_cursor({}, Direction::kForward, engine::ScanKind::kBulk);
   for (std::uint64_t key_count = 1;; ++key_count) {
     TDB_ASSIGN(const bool has_key, cursor->next());
     if (!has_key) {

@@ -51,7 +51,8 @@ Result<void> Sequencer::admit_commit(std::uint64_t byte_count) {
 Result<Sequence> Sequencer::sequence_commit(const CommitRequest& request) {
   TDB_ASSIGN(const CommitSummary summary, summarize_commit(request));
   TDB_TRY(storage_->prepare(summary, policy_.get_data_quota()));
-  return request.is_spilled ? sequence_bulk(request, summary) : sequence_in_memory(request, summary);
+  return request.is_spilled ? sequence_bulk(request, summary)
+                            : sequence_in_memory(request, summary);
 }
 
 // Encoding and hashing happen before the critical section, which only completes the headers.
@@ -114,7 +115,8 @@ Result<Sequence> Sequencer::sequence_bulk(const CommitRequest& request,
 
 Result<void> Sequencer::begin_commit(bool needs_applied_state) {
   if (needs_applied_state) {
-    TDB_TRY(log_.wait_for_progress(&Progress::applied, end_.head.sequence, kNoDeadline, term_.get()));
+    TDB_TRY(
+        log_.wait_for_progress(&Progress::applied, end_.head.sequence, kNoDeadline, term_.get()));
   }
   if (!term_->is_active) {
     return check_ownership();
@@ -158,6 +160,9 @@ void Sequencer::seal_part(const CommitRequest& request, const UnsealedPart& part
       .checksum = database.checksum};
   changelog::seal_record(record, header, part.body_hash);
   end_.advance(header, ErrorCode::kInternal).value();
+  if (part.is_last) {
+    request.on_sequenced(header.sequence);
+  }
 }
 
 Result<void> Sequencer::append_parts(std::string records) {
