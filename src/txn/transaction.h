@@ -113,6 +113,8 @@ class Transaction {
 
   virtual TransactionId get_id() const = 0;
   virtual bool has_writes() const = 0;
+  // Whether it has a snapshot that later statements will read too.
+  virtual bool has_lasting_snapshot() const = 0;
 
   // Statements.
 
@@ -133,6 +135,10 @@ class Transaction {
   virtual Result<void> set_savepoint(std::string_view name) = 0;
   virtual Result<void> rollback_to_savepoint(std::string_view name) = 0;
   virtual Result<void> release_savepoint(std::string_view name) = 0;
+
+  // Undoes part of the current statement: the writes made since get_write_mark() returned `mark`.
+  virtual std::uint64_t get_write_mark() const = 0;
+  virtual Result<void> undo_writes(std::uint64_t mark) = 0;
 
   // Reads.
 

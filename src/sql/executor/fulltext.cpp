@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "sql/catalog/words.h"
+#include "sql/executor/stale_entries.h"
 #include "sql/executor/table_reader.h"
 #include "sql/storage_error.h"
 #include "sql/types/ascii.h"
@@ -45,7 +46,7 @@ class Searcher {
         index_(table_.definition->indexes[search.index]),
         type_(table_.definition->columns[index_.parts.front().column_index].type),
         transaction_(execution.get_transaction(table_)),
-        space_(table_.get_index_space(search.index)),
+        index_position_(search.index),
         options_(execution.get_read_options(search.table)),
         is_boolean_mode_(search.is_boolean_mode),
         rest_(pattern) {}
@@ -117,7 +118,7 @@ class Searcher {
     Relevances result;
     OperatorMemory memory(execution_);
     const auto cursor =
-        transaction_.open_cursor(space_, {prefix, end}, txn::Direction::kForward, options_);
+        open_index_cursor(table_, index_position_, {prefix, end}, options_, execution_);
     while (get_or_throw(cursor->next())) {
       execution_.poll();
       result[std::string(get_entry_row_key(cursor->value()))] +=
@@ -180,7 +181,7 @@ class Searcher {
   const IndexDefinition& index_;
   const Type& type_;
   txn::Transaction& transaction_;
-  const txn::Space space_;
+  const std::uint32_t index_position_;
   const txn::ReadOptions options_;
   const bool is_boolean_mode_;
   std::string_view rest_;

@@ -8,9 +8,6 @@
 namespace tenantdb::sql {
 namespace {
 
-// No statement can name this savepoint.
-constexpr std::string_view kRowSavepoint("\0row", 4);
-
 bool is_foreign_key_error(const SqlError& error) {
   return error.number() == ErrorNumber::kRowIsReferenced ||
          error.number() == ErrorNumber::kNoReferencedRow;
@@ -49,9 +46,11 @@ void RowEditor::assign_value(std::uint32_t index, Value value, const Type& type)
     return;
   }
   if (!value.is_null()) {
-    value = convert_for_assignment(value, type, column.type, {column.name, row_number_}, execution_);
+    value =
+        convert_for_assignment(value, type, column.type, {column.name, row_number_}, execution_);
   }
-  const bool is_invalid_null = value.is_null() && !column.type.is_nullable && !column.is_auto_increment;
+  const bool is_invalid_null =
+      value.is_null() && !column.type.is_nullable && !column.is_auto_increment;
   row_[index] = is_invalid_null ? replace_null(column) : value;
 }
 
@@ -61,7 +60,8 @@ Value RowEditor::replace_null(const ColumnDefinition& column) {
   if (rejects_nulls_) throw SqlError(ErrorNumber::kColumnCannotBeNull, std::move(message));
   execution_.warn(ErrorNumber::kColumnCannotBeNull, std::move(message));
   // The empty member, rather than the first one, which is the implicit default.
-  return column.type.id == TypeId::kEnum ? Value::from_unsigned(0) : get_implicit_default(column.type);
+  return column.type.id == TypeId::kEnum ? Value::from_unsigned(0)
+                                         : get_implicit_default(column.type);
 }
 
 void RowEditor::assign_default(std::uint32_t index) {
@@ -84,7 +84,8 @@ void RowEditor::assign_default(std::uint32_t index) {
 
 void RowEditor::assign(const ColumnAssignment& assignment) {
   if (assignment.value) {
-    assign_value(assignment.column, assignment.value->evaluate(execution_), assignment.value->type());
+    assign_value(assignment.column, assignment.value->evaluate(execution_),
+                 assignment.value->type());
   } else {
     assign_default(assignment.column);
   }
@@ -101,9 +102,9 @@ bool RowEditor::complete_row() {
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const ExpressionPtr& expression = target_.column_expressions[index];
     if (!expression || !columns_[index].is_generated()) continue;
-    row_[index] =
-        convert_for_assignment(expression->evaluate(execution_), expression->type(),
-                               columns_[index].type, {columns_[index].name, row_number_}, execution_);
+    row_[index] = convert_for_assignment(expression->evaluate(execution_), expression->type(),
+                                         columns_[index].type, {columns_[index].name, row_number_},
+                                         execution_);
   }
   for (const CheckRule& check : target_.checks) {
     const Value result = check.condition->evaluate(execution_);
@@ -129,7 +130,8 @@ RowEditor::InsertOutcome RowEditor::insert_row() {
 RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
                                                std::span<const ColumnAssignment> assignments) {
   const std::optional<std::uint32_t> counter_column = target_.auto_increment_column;
-  if (counter_column && row_[*counter_column].is_null() && !columns_[*counter_column].type.is_nullable) {
+  if (counter_column && row_[*counter_column].is_null() &&
+      !columns_[*counter_column].type.is_nullable) {
     row_[*counter_column] = replace_null(columns_[*counter_column]);
   }
   const auto is_changed = [&](std::uint32_t column) {
@@ -170,7 +172,7 @@ bool RowEditor::write_with_foreign_keys(absl::FunctionRef<bool()> write,
   if (!foreign_keys_) return write();
   const bool is_ignore = execution_.plan().is_ignore;
   txn::Transaction& transaction = writer_.transaction();
-  if (is_ignore) get_or_throw(transaction.set_savepoint(kRowSavepoint));
+  const std::uint64_t mark = transaction.get_write_mark();
   const bool is_written = write();
   std::optional<SqlError> violation;
   try {
@@ -180,10 +182,10 @@ bool RowEditor::write_with_foreign_keys(absl::FunctionRef<bool()> write,
     violation = error;
   }
   if (violation) {
-    get_or_throw(transaction.rollback_to_savepoint(kRowSavepoint));
+    get_or_throw(transaction.undo_writes(mark));
     report(*violation);
   }
-  if (is_ignore) get_or_throw(transaction.release_savepoint(kRowSavepoint));
+
   return is_written && !violation;
 }
 
@@ -197,8 +199,8 @@ void RowEditor::raise_auto_increment() {
   if (row_[column].is_null()) return;
   const __int128 value = to_integer(row_[column], columns_[column].type, execution_);
   if (value <= 0) return;
-  get_or_throw(
-      writer_.transaction().raise_counter(table_.get_row_space(), static_cast<std::uint64_t>(value)));
+  get_or_throw(writer_.transaction().raise_counter(table_.get_row_space(),
+                                                   static_cast<std::uint64_t>(value)));
 }
 
 }  // namespace tenantdb::sql

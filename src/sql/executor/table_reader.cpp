@@ -4,6 +4,7 @@
 
 #include "sql/executor/buffers.h"
 #include "sql/executor/fulltext.h"
+#include "sql/executor/stale_entries.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -28,7 +29,12 @@ TableReader::TableReader(const Source& source, const AccessPath& path, Execution
       row_(&execution.slots[source.first_slot]),
       key_(execution.acquire_buffer()),
       entry_buffer_(execution.acquire_buffer()),
-      row_buffer_(execution.acquire_buffer()) {}
+      row_buffer_(execution.acquire_buffer()) {
+  if (!path.index->is_row_space) {
+    cursor_ = open_corrected_cursor(table_, *path.index->index, options_, execution);
+    is_cursor_corrected_ = cursor_ != nullptr;
+  }
+}
 
 bool TableReader::read_rows(Continuation consume) {
   const RowScope scope(execution_);
@@ -69,8 +75,8 @@ bool TableReader::read_range_union(Continuation consume) {
   for (const auto& [index, predicate] : path_.union_indexes) {
     build_index_ranges(source_, *index, *predicate, {}, execution_, ranges_);
     for (const IndexRange& range : ranges_) {
-      const auto cursor = transaction_.open_cursor(get_index_space(table_, *index), range.keys,
-                                                   txn::Direction::kForward, options_);
+      const auto cursor =
+          open_index_cursor(table_, *index->index, range.keys, options_, execution_);
       while (get_or_throw(cursor->next())) {
         execution_.poll();
         row_keys.push_back(memory.arena().copy(
@@ -100,6 +106,7 @@ bool TableReader::read_row_keys(std::span<const std::string_view> row_keys, Cont
 }
 
 bool TableReader::read_unique_key(std::string_view key, Continuation consume) {
+  if (is_cursor_corrected_) return scan_range({key, txn::get_prefix_end(key)}, consume);
   const auto value = read_value(space_, key, entry_buffer_);
   return !value || !load_entry(key, *value) || consume();
 }
@@ -122,8 +129,9 @@ bool TableReader::scan_range(txn::KeyRange range, Continuation consume) {
 
 txn::Transaction::OptionalValue TableReader::read_value(txn::Space space, std::string_view key,
                                                         std::string& buffer) {
-  return execution_.has_locking_reads() ? read_into_buffer(transaction_, space, key, buffer, options_)
-                                       : get_or_throw(transaction_.get(space, key, buffer));
+  return execution_.has_locking_reads()
+             ? read_into_buffer(transaction_, space, key, buffer, options_)
+             : get_or_throw(transaction_.get(space, key, buffer));
 }
 
 bool TableReader::load_entry(std::string_view key, std::string_view value) {

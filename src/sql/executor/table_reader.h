@@ -24,7 +24,8 @@ class TableReader {
   bool read_row_keys(std::span<const std::string_view> row_keys, Continuation consume);
   bool read_unique_key(std::string_view key, Continuation consume);
   bool scan_range(txn::KeyRange range, Continuation consume);
-  txn::Transaction::OptionalValue read_value(txn::Space space, std::string_view key, std::string& buffer);
+  txn::Transaction::OptionalValue read_value(txn::Space space, std::string_view key,
+                                             std::string& buffer);
   // Fills the slots from an entry of the path's index. False if its row is to be skipped.
   bool load_entry(std::string_view key, std::string_view value);
   bool fetch_row(std::string_view row_key);
@@ -44,6 +45,7 @@ class TableReader {
   std::string& entry_buffer_;
   std::string& row_buffer_;
   std::unique_ptr<txn::Cursor> cursor_;
+  bool is_cursor_corrected_ = false;  // See stale_entries.h.
   std::vector<IndexRange> ranges_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "sql/executor/stale_entries.h"
 #include "sql/executor/table_reader.h"
 #include "sql/storage_error.h"
 #include "sql/types/comparison.h"
@@ -11,6 +12,9 @@ namespace tenantdb::sql {
 namespace {
 
 constexpr txn::ReadOptions kExclusiveRead{.lock = txn::LockMode::kExclusive};
+
+// Its counter numbers the rows of all of a database's tables that have no primary key.
+constexpr SpaceId kRowIdCounterSpace{1};
 
 }  // namespace
 
@@ -32,8 +36,7 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row(std::span<const Val
     append_index_key(row_key_, definition_, definition_.indexes.front(), row);
     if (is_row_key_taken()) return Conflict{0, row_key_};
   } else {
-    // The row space's own counter may be that of an auto-increment column.
-    const txn::Space counter{table_.database, txn::kCatalogSpace};
+    const txn::Space counter{table_.database, kRowIdCounterSpace};
     append_big_endian(row_key_, get_or_throw(transaction_.advance_counter(counter, 1)));
   }
   for (std::uint32_t index = first_secondary_index_; index < definition_.indexes.size(); ++index) {
@@ -42,7 +45,7 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row(std::span<const Val
 
   row_bytes_.clear();
   append_row(row_bytes_, table_, row);
-  get_or_throw(transaction_.put(table_.get_row_space(), row_key_, std::nullopt, row_bytes_));
+  write_row(row_key_, std::nullopt, row_bytes_);
   for (std::uint32_t index = first_secondary_index_; index < definition_.indexes.size(); ++index) {
     put_entries(index, row_key_, row);
   }
@@ -51,8 +54,8 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row(std::span<const Val
 
 std::optional<TableWriter::Conflict> TableWriter::update_row(const StoredRow& old_row,
                                                              std::span<const Value> row) {
-  const bool has_new_primary_values =
-      definition_.has_primary_key() && has_changed(definition_.indexes.front(), old_row.values, row);
+  const bool has_new_primary_values = definition_.has_primary_key() &&
+                                      has_changed(definition_.indexes.front(), old_row.values, row);
   row_key_.assign(has_new_primary_values ? std::string_view() : old_row.key);
   if (has_new_primary_values) {
     append_index_key(row_key_, definition_, definition_.indexes.front(), row);
@@ -66,10 +69,8 @@ std::optional<TableWriter::Conflict> TableWriter::update_row(const StoredRow& ol
 
   row_bytes_.clear();
   append_row(row_bytes_, table_, row);
-  const txn::Space space = table_.get_row_space();
-  if (has_moved) get_or_throw(transaction_.erase(space, old_row.key, old_row.bytes));
-  get_or_throw(transaction_.put(space, row_key_,
-                                has_moved ? std::nullopt : std::optional(old_row.bytes), row_bytes_));
+  if (has_moved) write_row(old_row.key, old_row.bytes, std::nullopt);
+  write_row(row_key_, has_moved ? std::nullopt : std::optional(old_row.bytes), row_bytes_);
   for (std::uint32_t index = first_secondary_index_; index < definition_.indexes.size(); ++index) {
     if (has_new_primary_values || has_changed(definition_.indexes[index], old_row.values, row)) {
       erase_entries(index, old_row);
@@ -80,7 +81,7 @@ std::optional<TableWriter::Conflict> TableWriter::update_row(const StoredRow& ol
 }
 
 void TableWriter::delete_row(const StoredRow& row) {
-  get_or_throw(transaction_.erase(table_.get_row_space(), row.key, row.bytes));
+  write_row(row.key, row.bytes, std::nullopt);
   for (std::uint32_t index = first_secondary_index_; index < definition_.indexes.size(); ++index) {
     erase_entries(index, row);
   }
@@ -94,7 +95,8 @@ std::optional<TableWriter::Conflict> TableWriter::add_to_index(std::uint32_t ind
   return conflict;
 }
 
-std::optional<StoredRow> TableWriter::read_row(std::string_view row_key, const RowDecoder& decoder) {
+std::optional<StoredRow> TableWriter::read_row(std::string_view row_key,
+                                               const RowDecoder& decoder) {
   Arena& arena = *execution_.arena;
   const std::string_view key = arena.copy(row_key);
   const auto bytes =
@@ -114,7 +116,8 @@ SqlError TableWriter::make_duplicate_error(const Conflict& conflict,
     const Type& type = definition_.columns[part.column_index].type;
     Value value = row[part.column_index];
     if (part.prefix_length != 0 && value.kind() == ValueKind::kString) {
-      value = Value::from_string(get_prefix(value.as_string(), part.prefix_length, type.get_charset()));
+      value =
+          Value::from_string(get_prefix(value.as_string(), part.prefix_length, type.get_charset()));
     }
     if (&part != &index.parts.front()) entry.push_back('-');
     entry += describe_value(value, type, execution_);
@@ -124,20 +127,26 @@ SqlError TableWriter::make_duplicate_error(const Conflict& conflict,
 }
 
 bool TableWriter::has_changed(const IndexDefinition& index, std::span<const Value> old_row,
- std::span<const Value> row) {
+                              std::span<const Value> row) {
   return std::ranges::any_of(index.parts, [&](const KeyPart& part) {
     return !are_identical(old_row[part.column_index], row[part.column_index]);
   });
 }
 
+void TableWriter::write_row(std::string_view row_key, txn::Transaction::OptionalValue before,
+                            txn::Transaction::OptionalValue after) {
+  record_if_stale(transaction_, table_, row_key, before, read_buffer_);
+  get_or_throw(transaction_.write(table_.get_row_space(), row_key, before, after));
+}
+
 bool TableWriter::is_row_key_taken() {
-  return get_or_throw(transaction_.get(table_.get_row_space(), row_key_, read_buffer_, kExclusiveRead))
+  return get_or_throw(
+             transaction_.get(table_.get_row_space(), row_key_, read_buffer_, kExclusiveRead))
       .has_value();
 }
 
-std::optional<TableWriter::Conflict> TableWriter::find_index_conflict(std::uint32_t index,
-                                                                      std::span<const Value> row,
-                                                                      std::string_view own_row_key) {
+std::optional<TableWriter::Conflict> TableWriter::find_index_conflict(
+    std::uint32_t index, std::span<const Value> row, std::string_view own_row_key) {
   const IndexDefinition& definition = definition_.indexes[index];
   if (!definition.is_unique()) return std::nullopt;
   entry_key_.clear();

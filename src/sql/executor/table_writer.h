@@ -44,7 +44,9 @@ class TableWriter {
 
  private:
   static bool has_changed(const IndexDefinition& index, std::span<const Value> old_row,
- std::span<const Value> row);
+                          std::span<const Value> row);
+  void write_row(std::string_view row_key, txn::Transaction::OptionalValue before,
+                 txn::Transaction::OptionalValue after);
   bool is_row_key_taken();
   std::optional<Conflict> find_index_conflict(std::uint32_t index, std::span<const Value> row,
                                               std::string_view own_row_key);

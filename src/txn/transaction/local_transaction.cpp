@@ -139,6 +139,12 @@ Result<void> LocalTransaction::release_savepoint(std::string_view name) {
   return {};
 }
 
+Result<void> LocalTransaction::undo_writes(std::uint64_t mark) {
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  writes_.roll_back_to(mark);
+  return {};
+}
+
 Result<Sequence> LocalTransaction::acquire_snapshot() {
   if (!read_view_) {
     Gate::Entry entry;

@@ -36,6 +36,9 @@ class LocalTransaction final : public Transaction {
 
   TransactionId get_id() const override { return id_; }
   bool has_writes() const override { return writes_.get_mark() > 0; }
+  bool has_lasting_snapshot() const override { return read_view_ && carries_snapshot(); }
+  std::uint64_t get_write_mark() const override { return writes_.get_mark(); }
+  Result<void> undo_writes(std::uint64_t mark) override;
   Result<void> begin_statement(const StatementOptions& options) override;
   Result<void> end_statement() override;
   Result<void> rollback_statement() override;
