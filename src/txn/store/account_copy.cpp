@@ -341,17 +341,13 @@ void AccountCopy::quarantine(Error reason) {
   }
   TDB_PROBE("store.account_quarantined");
   log_error("{}: copy={}", error.message, get_copy_name(key_));
-  {
-    const std::lock_guard guard(lock_);
-    quarantine_reason_ = std::move(reason);
-  }
   become_replica();
   context_.on_quarantine(key_);
 }
 
 std::optional<Error> AccountCopy::get_quarantine_reason() const {
-  const std::lock_guard guard(lock_);
-  return quarantine_reason_;
+  const Result<void> health = log_.check_health();
+  return health.has_error(ErrorCode::kCorruption) ? std::optional(health.error()) : std::nullopt;
 }
 
 }  // namespace tenantdb::txn

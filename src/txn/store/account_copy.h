@@ -92,7 +92,8 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Result<std::shared_ptr<Sequencer>> import_transactions(const std::shared_ptr<const Term>& term,
                                                          std::string_view exported);
   // Lets sessions in, unless `term` has ended. Without a `sequencer`, the first session opens one.
-  bool publish_sequencer(const std::shared_ptr<const Term>& term, const std::shared_ptr<Sequencer>& sequencer);
+  bool publish_sequencer(const std::shared_ptr<const Term>& term,
+                         const std::shared_ptr<Sequencer>& sequencer);
   // Returns whether there is no sequencer any more.
   bool try_close_sequencer();
   Error make_not_owner_error() const;
@@ -104,8 +105,8 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   StorageManager storage_manager_;
   CopyCheckpointer checkpointer_;
   OwnerPolicy policy_;
-  Mutex order_mutex_;      // Held by whoever changes the end of `log_`.
-  Mutex sequencer_mutex_;  // Held while a sequencer is opened or closed within a term.
+  Mutex order_mutex_;        // Held by whoever changes the end of `log_`.
+  Mutex sequencer_mutex_;    // Held while a sequencer is opened or closed within a term.
   TimePoint last_use_time_;  // Used by close_if_idle() only.
 
   mutable SpinLock lock_;
@@ -113,7 +114,6 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   std::shared_ptr<const Term> term_;
   std::shared_ptr<Sequencer> sequencer_;
   bool is_sequencer_used_ = false;
-  std::optional<Error> quarantine_reason_;
 };
 
 }  // namespace tenantdb::txn

@@ -45,7 +45,8 @@ Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& conte
   const std::string metadata = engine->get_metadata();
   std::string_view log_manifest;
   TDB_ASSIGN(AccountState state, AccountState::decode_metadata(metadata, log_manifest));
-  if (const Head head = state.get_end().head; head.sequence <= flushed.sequence && head != flushed) {
+  if (const Head head = state.get_end().head;
+      head.sequence <= flushed.sequence && head != flushed) {
     return make_error(ErrorCode::kCorruption,
                       "the engine lacks a flushed commit: directory={} sequence={} hash={:x} "
                       "expected_sequence={} expected_hash={:x}",
@@ -65,7 +66,8 @@ Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& conte
 
 AccountStorage::AccountStorage(StoreContext& context, std::string directory,
                                std::unique_ptr<engine::Engine> engine,
-                               std::unique_ptr<changelog::LogSet> logs, AccountState state, Head flushed)
+                               std::unique_ptr<changelog::LogSet> logs, AccountState state,
+                               Head flushed)
     : context_(context),
       directory_(std::move(directory)),
       engine_(std::move(engine)),
@@ -156,9 +158,9 @@ std::shared_ptr<const changelog::LogSet> AccountStorage::share_logs() const {
   return {shared_from_this(), logs_.get()};
 }
 
-Head AccountStorage::get_head() const {
+LogEnd AccountStorage::get_end() const {
   const std::lock_guard guard(mutex_);
-  return state_.get_end().head;
+  return state_.get_end();
 }
 
 AccountStorage::DatabaseHead AccountStorage::get_database_head(DatabaseId database) const {
@@ -192,7 +194,7 @@ StorageSummary AccountStorage::get_summary() const {
   StorageSummary summary{.data_bytes = data_bytes_,
                          .engine_bytes = engine_->get_disk_bytes(),
                          .log_bytes = totals.byte_count,
-.largest_log_bytes = totals.largest_byte_count,
+                         .largest_log_bytes = totals.largest_byte_count,
                          .oldest_log_time = totals.oldest_time};
   const std::lock_guard guard(mutex_);
   summary.flushed = flushed_head_;
@@ -266,8 +268,9 @@ Result<AccountStorage::LinkedFiles> AccountStorage::link_files(
     }
     return {};
   }));
-  TDB_ASSIGN(const engine::SnapshotFiles engine_files,
-             engine_->create_snapshot_files(fmt::format("{}/{}", output_directory, kEngineDirectory)));
+  TDB_ASSIGN(
+      const engine::SnapshotFiles engine_files,
+      engine_->create_snapshot_files(fmt::format("{}/{}", output_directory, kEngineDirectory)));
   for (const engine::SnapshotFile& file : engine_files.files) {
     linked.files.push_back({fmt::format("{}/{}", kEngineDirectory, file.name), file.size});
   }

@@ -42,7 +42,8 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
 
   // `flushed` is known to be durable. The files may be further, but after a process was killed that
   // may be so only in the page cache. Suspends, as does the destructor.
-  static Result<std::shared_ptr<AccountStorage>> open(StoreContext& context, std::string directory, Head flushed);
+  static Result<std::shared_ptr<AccountStorage>> open(StoreContext& context, std::string directory,
+                                                      Head flushed);
   AccountStorage(StoreContext& context, std::string directory,
                  std::unique_ptr<engine::Engine> engine, std::unique_ptr<changelog::LogSet> logs,
                  AccountState state, Head flushed);
@@ -66,7 +67,7 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
 
   // As of the applied commit.
 
-  Head get_head() const;
+  LogEnd get_end() const;
   DatabaseHead get_database_head(DatabaseId database) const;
   SpaceState get_space(Space space) const;
   AccountContents get_contents() const;

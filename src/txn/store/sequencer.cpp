@@ -40,7 +40,7 @@ Sequencer::Sequencer(Dependencies dependencies)
       order_mutex_(dependencies.order_mutex),
       storage_(std::move(dependencies.storage)),
       term_(std::move(dependencies.term)),
-      end_(log_.get_end()) {}
+      end_(storage_->get_end()) {}
 
 Result<void> Sequencer::admit_commit(std::uint64_t byte_count) {
   policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, *term_);

@@ -15,7 +15,8 @@ namespace {
 bool is_snapshot_file_name(std::string_view name) {
   const std::size_t separator = name.find('/');
   const std::string_view directory = name.substr(0, separator);
-  const std::string_view leaf = separator == std::string_view::npos ? "" : name.substr(separator + 1);
+  const std::string_view leaf =
+      separator == std::string_view::npos ? "" : name.substr(separator + 1);
   return (directory == kEngineDirectory || directory == kLogDirectory) && !leaf.empty() &&
          absl::ascii_isalnum(leaf.front()) && std::ranges::all_of(leaf, [](char character) {
            return absl::ascii_isalnum(character) || character == '.' || character == '-';
@@ -73,7 +74,7 @@ Result<std::shared_ptr<AccountStorage>> StorageManager::open_files() {
                       "the copy has not received its snapshot: directory={}", directory_);
   }
   TDB_ASSIGN(auto storage, AccountStorage::open(context_, directory_, get_summary().flushed));
-  TDB_TRY(adopt_head(storage->get_head()));
+  TDB_TRY(adopt_head(storage->get_end().head));
   set_storage(storage);
   return storage;
 }
@@ -190,10 +191,10 @@ Result<void> StorageManager::install_snapshot() {
   }
   const Head head = log_.get_applied_head();
   TDB_ASSIGN(auto storage, AccountStorage::open(context_, directory_, head));
-  if (storage->get_head() != head) {
+  if (storage->get_end().head != head) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the files are of another snapshot: sequence={} expected_sequence={}",
-                      to_number(storage->get_head().sequence), to_number(head.sequence));
+                      to_number(storage->get_end().head.sequence), to_number(head.sequence));
   }
   Result<void> engine_result;
   Result<void> log_result;

@@ -1,0 +1,199 @@
+#include "base/task_group.h"
+#include "store_fixture.h"
+#include "txn/replay.h"
+
+namespace tenantdb::txn {
+namespace {
+
+using testing::ElementsAre;
+
+class CommitTest : public StoreTest {};
+
+TEST_F(CommitTest, LogsACommitInEachDatabaseThatItWrote) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  commit_row(account, "a").value();
+  commit_rows(account, "b", 1);
+
+  const auto shop = account.open_log(kShop.database, LogPosition{2}).value();
+  const auto ledger = account.open_log(kLedger.database, LogPosition{1}).value();
+  const changelog::Record shop_record = *shop->read_next().value();
+  const changelog::Record ledger_record = *ledger->read_next().value();
+  EXPECT_EQ(shop_record.header.sequence, Sequence{2});
+  EXPECT_EQ(ledger_record.header.sequence, Sequence{2});
+  EXPECT_EQ(ledger_record.header.position, LogPosition{1});
+  EXPECT_EQ(shop_record.header.transaction_id, ledger_record.header.transaction_id);
+  EXPECT_THAT(shop_record.get_databases(), ElementsAre(kShop.database, kLedger.database));
+  EXPECT_EQ(account.get_contents()->databases.front().checksum, shop_record.header.checksum);
+}
+
+TEST_F(CommitTest, SyncsOnlyTheWal) {
+  TestServer server(runtime_, [](StoreOptions& options) { options.wal_segment_bytes = 4 << 20; });
+  Account& account = server.create_owner();
+  wait_until([&] { return server.find_files(".wal").size() == 2; });
+  const std::uint64_t sync_count = server.get_file_system().get_sync_count();
+  commit_rows(account, "key", 50);
+  EXPECT_EQ(server.get_file_system().get_sync_count() - sync_count, 50);
+}
+
+TEST_F(CommitTest, KeepsConcurrentIncrementsThroughFlushesAndCheckpoints) {
+  constexpr int kWriterCount = 32;
+  constexpr int kIncrementCount = 100;
+  TestServer server(runtime_, [](StoreOptions& options) {
+    options.checkpoint_wal_bytes = 512 << 10;
+    options.account_flush_bytes = 128 << 10;
+  });
+  Account& account = server.create_owner();
+  run_in_parallel(runtime_, kWriterCount, kWriterCount, [&](std::size_t writer) {
+    for (int index = 0; index < kIncrementCount; ++index) {
+      run_transaction(account, [&](Transaction& transaction) -> Result<void> {
+        std::string buffer;
+        TDB_ASSIGN(const auto value, transaction.get(kShop, "sum", buffer, {LockMode::kExclusive}));
+        const std::string sum = std::to_string(std::stoi(std::string(value.value_or("0"))) + 1);
+        TDB_TRY(write_row(transaction, kShop, "sum", sum));
+        return write_row(transaction, kLedger, std::to_string(writer), sum);
+      }).value();
+    }
+  });
+  Account& recovered = server.restart_as_owner();
+  EXPECT_EQ(read_rows(recovered).at("sum"), std::to_string(kWriterCount * kIncrementCount));
+  EXPECT_EQ(read_log_positions(recovered, kLedger.database)->size(),
+            kWriterCount * kIncrementCount);
+  verify_history(server.get_store(), recovered).value();
+}
+
+TEST_F(CommitTest, DropsSpacesAndDatabasesWithTheirChecksums) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  const Space index{kShop.database, SpaceId{2}};
+  commit_rows(account, "key", 3);
+  const Checksum expected = account.get_contents()->databases.front().checksum;
+  run_transaction(account, [&](Transaction& transaction) -> Result<void> {
+    return write_row(transaction, index, "entry", "");
+  }).value();
+  run_transaction(account, [&](Transaction& transaction) -> Result<void> {
+    TDB_TRY(transaction.drop_space(index));
+    return transaction.drop_database(kLedger.database);
+  }).value();
+
+  Account& recovered = server.restart_as_owner();
+  const AccountContents contents = recovered.get_contents().value();
+  EXPECT_EQ(contents.databases[0].checksum, expected);
+  EXPECT_TRUE(contents.databases[1].is_dropped);
+  EXPECT_EQ(contents.databases[1].checksum, Checksum{});
+  EXPECT_TRUE(read_rows(recovered, kLedger).empty());
+  verify_history(server.get_store(), recovered).value();
+}
+
+// The first size spans several parts in memory; the second spills.
+class LargeCommitTest : public StoreTest, public testing::WithParamInterface<int> {
+ protected:
+  static void configure(StoreOptions& options) {
+    options.transactions.write_set_memory_bytes = 2 << 20;
+    options.account_queue_bytes = 512 << 10;
+  }
+
+  void commit_large(Account& account) {
+    run_transaction(account, [&](Transaction& transaction) -> Result<void> {
+      for (int index = 0; index < GetParam(); ++index) {
+        TDB_TRY(write_row(transaction, index % 2 == 0 ? kShop : kLedger, std::to_string(index),
+                          std::string(1000, 'v')));
+      }
+      return {};
+    }).value();
+  }
+};
+
+TEST_P(LargeCommitTest, IsOneCommitOnTheOwnerAndOnAReplica) {
+  TestServer server(runtime_, configure);
+  TestServer standby(runtime_, configure);
+  Account& account = server.create_owner();
+  commit_row(account, "before").value();
+  commit_large(account);
+  commit_row(account, "after").value();
+  replicate(account, standby.create_replica());
+
+  for (TestServer* each : {&server, &standby}) {
+    Account& recovered = each->restart_as_owner();
+    EXPECT_EQ(recovered.get_progress().applied, Sequence{3});
+    EXPECT_EQ(read_rows(recovered).size(), GetParam() / 2 + 2);
+    EXPECT_EQ(read_log_positions(recovered, kLedger.database)->back(), 1);
+    verify_history(each->get_store(), recovered).value();
+  }
+}
+
+TEST_P(LargeCommitTest, LeavesNothingWhenOnlyItsFirstPartsArrive) {
+  TestServer server(runtime_, configure);
+  TestServer standby(runtime_, configure);
+  Account& account = server.create_owner();
+  commit_large(account);
+  std::string first_part;
+  account.open_stream(Sequence{0}, StreamEnd::kSequenced)
+      .value()
+      ->read_records(first_part, 1)
+      .value();
+
+  standby.create_replica().append_records(first_part).value();
+  standby.get_store().run_checkpoint().value();
+  standby.get_copy().append_records(first_part).value();  // A reconnected stream starts over.
+  Account& promoted = standby.restart_as_owner();
+  commit_row(promoted, "key").value();
+  EXPECT_EQ(read_rows(standby.restart_as_owner()), (Rows{{"key", "v"}}));
+}
+
+INSTANTIATE_TEST_SUITE_P(RowCount, LargeCommitTest, testing::Values(1200, 6000));
+
+TEST_F(CommitTest, ReplayDetectsAWrongBeforeImage) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  commit_row(account, "key", "old").value();
+  run_transaction(account, [](Transaction& transaction) -> Result<void> {
+    return transaction.put(kShop, "key", "wrong", "new");
+  }).value();
+
+  const auto stream = account.open_stream(Sequence{0}, StreamEnd::kApplied).value();
+  const auto replay = server.get_store().open_replay("").value();
+  const Result<void> replayed = replay->apply_records(read_stream(*stream).value());
+  EXPECT_THAT(replayed.error().message, testing::HasSubstr("before image"));
+  EXPECT_TRUE(account.verify_contents().has_error(ErrorCode::kCorruption));
+  EXPECT_TRUE(account.get_quarantine_reason().has_value());
+}
+
+TEST_F(CommitTest, RefusesStatementsWithoutTheLease) {
+  TestServer server(runtime_, [](StoreOptions& options) { options.lease_timeout = 10ms; });
+  Account& account = server.create_owner();
+  account.set_lease_deadline(runtime_.now());
+  EXPECT_TRUE(commit_row(account, "key").has_error(ErrorCode::kUnavailable));
+  account.set_lease_deadline(runtime_.now() + 1h);
+  EXPECT_TRUE(commit_row(account, "key").ok());
+  account.become_replica();
+  EXPECT_TRUE(commit_row(account, "key").has_error(ErrorCode::kNotOwner));
+}
+
+TEST_F(CommitTest, ThrottleDelaysCommits) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  account.set_write_rate_limit(100'000);
+  const TimePoint start_time = runtime_.now();
+  commit_rows(account, "key", 11, 500);
+  EXPECT_GE(runtime_.now() - start_time, 100ms);
+}
+
+TEST_F(CommitTest, ClosesAnIdleAccountAndReopensItOnDemand) {
+  TestServer server(runtime_, [](StoreOptions& options) { options.idle_timeout = 1ms; });
+  Account& account = server.create_owner();
+  commit_rows(account, "first", 3);
+  wait_until([&] { return !account.get_statistics().is_open; });
+
+  const auto stream = account.open_stream(Sequence{3}, StreamEnd::kSequenced).value();
+  EXPECT_EQ(account.find_head(Sequence{3}).value(), account.get_progress().sequenced);
+  EXPECT_EQ(read_stream(*stream).value(), "");
+  EXPECT_FALSE(account.get_statistics().is_open);
+
+  commit_rows(account, "second", 3);
+  EXPECT_EQ(read_rows(account).size(), 6);
+  verify_history(server.get_store(), account).value();
+}
+
+}  // namespace
+}  // namespace tenantdb::txn

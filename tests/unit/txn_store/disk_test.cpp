@@ -1,0 +1,151 @@
+#include "store_fixture.h"
+
+namespace tenantdb::txn {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::uint64_t kMebibyte = 1 << 20;
+
+class DiskTest : public StoreTest {
+ protected:
+  // The margin is a tenth of the disk: 100 MiB.
+  void set_available_bytes(TestServer& server, std::uint64_t byte_count) {
+    server.get_file_system().set_disk_space(DiskSpace{1000 * kMebibyte, byte_count});
+    wait_until([&] {
+      const StoreStatistics statistics = server.get_store().get_statistics();
+      return statistics.disk_total_bytes == 1000 * kMebibyte &&
+             (statistics.disk_usable_bytes > 0) == (byte_count > 100 * kMebibyte);
+    });
+  }
+};
+
+TEST_F(DiskTest, ANearlyFullDiskRefusesOnlyWritesThatNeedSpace) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  commit_rows(account, "key", 3);
+  set_available_bytes(server, 90 * kMebibyte);
+
+  const Result<void> refused = commit_row(account, "new");
+  ASSERT_TRUE(refused.has_error(ErrorCode::kNoSpace));
+  EXPECT_THAT(refused.error().message, HasSubstr("nearly full"));
+  EXPECT_TRUE(server.get_store().create_copy(kOtherKey, {}).has_error(ErrorCode::kNoSpace));
+  run_transaction(account, [](Transaction& transaction) -> Result<void> {
+    return write_row(transaction, kShop, "key0", std::nullopt);
+  }).value();
+  EXPECT_EQ(read_rows(account).size(), 2);
+  EXPECT_TRUE(account.create_snapshot().ok());
+
+  set_available_bytes(server, 200 * kMebibyte);
+  EXPECT_TRUE(commit_row(account, "new").ok());
+  verify_history(server.get_store(), account).value();
+}
+
+TEST_F(DiskTest, ReservationsExcludeEachOther) {
+  TestServer server(runtime_);
+  set_available_bytes(server, 200 * kMebibyte);
+  auto reservation = server.get_store().reserve_disk(60 * kMebibyte).value();
+  EXPECT_TRUE(server.get_store().reserve_disk(60 * kMebibyte).has_error(ErrorCode::kNoSpace));
+  reservation.reset();
+  EXPECT_TRUE(server.get_store().reserve_disk(60 * kMebibyte).ok());
+}
+
+TEST_F(DiskTest, TheQuotaRefusesGrowthOnly) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  account.set_data_quota(1000);
+  commit_row(account, "a", std::string(900, 'v')).value();
+  EXPECT_TRUE(
+      commit_row(account, "b", std::string(200, 'v')).has_error(ErrorCode::kResourceExhausted));
+  commit_row(account, "a", "small").value();
+  EXPECT_TRUE(commit_row(account, "b", std::string(200, 'v')).ok());
+}
+
+TEST_F(DiskTest, ACheckpointWithoutSpaceKeepsTheWal) {
+  TestServer server(runtime_);
+  commit_rows(server.create_owner(), "key", 5);
+  server.get_file_system().fail_syncs("/accounts/", ErrorCode::kNoSpace);
+  EXPECT_TRUE(server.get_store().run_checkpoint().has_error(ErrorCode::kNoSpace));
+  EXPECT_GT(server.get_store().get_statistics().wal_bytes_since_checkpoint, 0);
+  server.get_file_system().fail_syncs("");
+  server.get_store().run_checkpoint().value();
+  Account& recovered = server.restart_as_owner();
+  EXPECT_EQ(read_rows(recovered).size(), 5);
+  verify_history(server.get_store(), recovered).value();
+}
+
+TEST_F(DiskTest, AnAccountThatCannotFlushDoesNotPinTheWal) {
+  TestServer server(runtime_);
+  commit_rows(server.create_owner(), "key", 5);
+  server.get_file_system().fail_syncs("/accounts/");
+  server.get_store().run_checkpoint().value();
+  EXPECT_EQ(server.get_store().get_statistics().wal_bytes_since_checkpoint, 0);
+  server.crash();
+  server.get_file_system().fail_syncs("");
+  Account& recovered = server.restart_as_owner();
+  EXPECT_EQ(read_rows(recovered).size(), 5);
+  verify_history(server.get_store(), recovered).value();
+}
+
+TEST_F(DiskTest, RetentionWaitsForPins) {
+  TestServer server(runtime_, [](StoreOptions& options) { options.log_retention_bytes = 20'000; });
+  Account& account = server.create_owner();
+  auto pin = account.pin_history(Sequence{0});
+  commit_rows(account, "key", 100, 1000);
+  for (int count = 0; count < 2; ++count) {
+    server.get_store().run_checkpoint().value();
+  }
+  EXPECT_GT(account.get_statistics().pinned_bytes, 200'000);
+  verify_history(server.get_store(), account).value();
+
+  pin.reset();
+  server.get_store().run_checkpoint().value();
+  EXPECT_LE(account.get_statistics().log_bytes, 40'000);
+  EXPECT_THAT(read_log_positions(account, kShop.database).error().message,
+              HasSubstr("oldest_position="));
+  EXPECT_TRUE(
+      account.open_stream(Sequence{0}, StreamEnd::kApplied).has_error(ErrorCode::kNotFound));
+  EXPECT_TRUE(server.restart_as_owner().verify_contents().ok());
+}
+
+TEST_F(DiskTest, TheLogBudgetTakesFromTheLargestAccount) {
+  TestServer server(runtime_, [](StoreOptions& options) { options.log_budget_bytes = 100'000; });
+  commit_rows(server.create_owner(kOtherKey), "key", 10, 1000);
+  commit_rows(server.create_owner(), "key", 100, 1000);
+  server.get_store().run_checkpoint().value();
+  server.restart().value();  // Retention also reaches closed accounts.
+  server.get_store().run_checkpoint().value();
+  EXPECT_LE(server.get_store().get_statistics().log_bytes, 100'000);
+  verify_history(server.get_store(), server.get_copy(kOtherKey)).value();
+}
+
+TEST_F(DiskTest, ADamagedChangeLogIsNamedAndNeverShipped) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  commit_rows(account, "key", 5);
+  server.get_store().run_checkpoint().value();
+  invert_byte(server.find_files("2-1.log").front(), 100);
+
+  const auto stream = account.open_stream(Sequence{0}, StreamEnd::kSequenced).value();
+  EXPECT_THAT(read_stream(*stream).error().message, HasSubstr("2-1.log offset=0"));
+  EXPECT_TRUE(account.verify_contents().has_error(ErrorCode::kCorruption));
+  EXPECT_TRUE(commit_row(account, "new").ok());
+}
+
+TEST_F(DiskTest, ADamagedEngineFileQuarantinesOnlyItsAccount) {
+  TestServer server(runtime_);
+  commit_rows(server.create_owner(), "key", 5);
+  server.get_store().run_checkpoint().value();
+  invert_byte(server.find_files(".sst").front(), 10);
+  Account& neighbour = server.create_owner(kOtherKey);
+
+  EXPECT_TRUE(server.get_copy().verify_contents().has_error(ErrorCode::kCorruption));
+  EXPECT_THAT(commit_row(server.get_copy(), "new").error().message, HasSubstr(".sst"));
+  EXPECT_FALSE(server.get_copy().create_snapshot().ok());
+  EXPECT_TRUE(commit_row(neighbour, "new").ok());
+  EXPECT_TRUE(server.get_store().run_checkpoint().ok());
+  EXPECT_EQ(server.get_store().get_statistics().quarantined_count, 1);
+}
+
+}  // namespace
+}  // namespace tenantdb::txn

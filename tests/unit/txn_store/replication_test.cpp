@@ -1,0 +1,153 @@
+#include "base/task_group.h"
+#include "store_fixture.h"
+#include "txn/replay.h"
+
+namespace tenantdb::txn {
+namespace {
+
+class ReplicationTest : public StoreTest {
+ protected:
+  Account& create_destination(const FileSnapshot& snapshot) {
+    const CopyOptions options{.snapshot_head = snapshot.get_contents().head};
+    return *standby_.get_store().create_copy(kKey, options).value();
+  }
+
+  TestServer server_{runtime_};
+  TestServer standby_{runtime_, [](StoreOptions& options) { options.account_queue_bytes = 8192; }};
+  Account& owner_ = server_.create_owner();
+};
+
+TEST_F(ReplicationTest, CommitsOnlyAfterTheAcknowledgement) {
+  Account& replica = standby_.create_replica();
+  owner_.set_acknowledgement_required(true);
+  TaskGroup client(runtime_);
+  client.spawn("client", [&] { commit_row(owner_, "key").value(); });
+  owner_.wait_until_durable(Sequence{1}, get_deadline()).value();
+  ship_records(owner_, replica);
+  EXPECT_TRUE(read_rows(owner_).empty());
+  EXPECT_TRUE(read_rows(replica).empty());
+  EXPECT_TRUE(read_log_positions(owner_, kShop.database)->empty());
+
+  owner_.acknowledge(Sequence{1});
+  owner_.become_replica();  // An acknowledged commit still completes.
+  client.join();
+  replicate(owner_, replica);
+  EXPECT_EQ(read_rows(replica), (Rows{{"key", "v"}}));
+}
+
+TEST_F(ReplicationTest, RemovingTheStandbyReleasesWaitingCommits) {
+  owner_.set_acknowledgement_required(true);
+  TaskGroup client(runtime_);
+  client.spawn("client", [&] { commit_row(owner_, "key").value(); });
+  owner_.wait_until_durable(Sequence{1}, get_deadline()).value();
+  owner_.set_acknowledgement_required(false);
+}
+
+TEST_F(ReplicationTest, RefusesGapsDamageAndOtherHistories) {
+  Account& replica = standby_.create_replica();
+  commit_rows(owner_, "key", 2);
+  const auto read_after = [](Account& account, Sequence after) {
+    return read_stream(*account.open_stream(after, StreamEnd::kSequenced).value()).value();
+  };
+  EXPECT_TRUE(replica.append_records(read_after(owner_, Sequence{1}))
+                  .has_error(ErrorCode::kFailedPrecondition));
+  std::string damaged = read_after(owner_, Sequence{0});
+  damaged.back() ^= 1;
+  EXPECT_TRUE(replica.append_records(damaged).has_error(ErrorCode::kCorruption));
+  EXPECT_EQ(replica.get_progress().sequenced, Head{});
+
+  Account& stranger = server_.create_owner(kOtherKey);
+  commit_row(stranger, "other").value();
+  replica.append_records(read_after(stranger, Sequence{0})).value();
+  EXPECT_NE(replica.find_head(Sequence{1}).value(), owner_.find_head(Sequence{1}).value());
+  EXPECT_TRUE(replica.append_records(read_after(owner_, Sequence{1}))
+                  .has_error(ErrorCode::kFailedPrecondition));
+
+  const auto stream = replica.open_stream(Sequence{0}, StreamEnd::kSequenced).value();
+  replica.discard_after(Sequence{0}).value();
+  EXPECT_TRUE(read_stream(*stream).has_error(ErrorCode::kAborted));
+  replicate(owner_, replica);
+  EXPECT_EQ(read_rows(replica), read_rows(owner_));
+}
+
+TEST_F(ReplicationTest, AStreamThatLagsReadsTheChangeLogsAndThenMemory) {
+  const auto stream = owner_.open_stream(Sequence{0}, StreamEnd::kSequenced).value();
+  commit_rows(owner_, "flushed", 20, 100'000);
+  server_.get_store().run_checkpoint().value();
+  commit_rows(owner_, "buffered", 20, 100'000);
+  Account& replica = standby_.create_replica();
+  replica.append_records(read_stream(*stream).value()).value();
+  EXPECT_EQ(replica.get_progress().sequenced, owner_.get_progress().sequenced);
+}
+
+TEST_F(ReplicationTest, InstallsASnapshotUnderItsTailAcrossARestart) {
+  commit_rows(owner_, "before", 50, 500);
+  const auto snapshot = owner_.create_snapshot().value();
+  commit_rows(owner_, "after", 100, 500);
+  server_.get_store().run_checkpoint().value();
+
+  ship_records(owner_, create_destination(*snapshot));
+  standby_.get_copy().commit_through(Sequence{150});
+  standby_.get_store().run_checkpoint().value();
+  standby_.restart().value();
+  Account& destination = standby_.get_copy();
+  EXPECT_TRUE(destination.is_awaiting_snapshot());
+  EXPECT_FALSE(destination.become_owner({}).ok());
+  copy_snapshot_files(*snapshot, destination).value();
+  destination.install_snapshot().value();
+
+  Account& promoted = standby_.restart_as_owner();
+  EXPECT_EQ(read_rows(promoted), read_rows(owner_));
+  verify_history(standby_.get_store(), promoted).value();
+}
+
+TEST_F(ReplicationTest, RefusesASnapshotWithADamagedFile) {
+  commit_rows(owner_, "key", 20, 500);
+  const auto snapshot = owner_.create_snapshot().value();
+  Account& destination = create_destination(*snapshot);
+  for (const char* suffix : {".log", ".sst"}) {
+    copy_snapshot_files(*snapshot, destination).value();
+    const std::string path = standby_.find_files(suffix).front();
+    invert_byte(path, 100);
+    const Result<void> result = destination.install_snapshot();
+    ASSERT_TRUE(result.has_error(ErrorCode::kCorruption)) << suffix;
+    EXPECT_THAT(result.error().message, testing::HasSubstr(path.substr(path.rfind('/') + 1)));
+    EXPECT_TRUE(destination.is_awaiting_snapshot());
+  }
+  for (const char* name : {"../checkpoint", "log/../../x", "engine/", "engine/..", "/etc/x"}) {
+    EXPECT_TRUE(destination.open_snapshot_file(name).has_error(ErrorCode::kInvalidArgument))
+        << name;
+  }
+}
+
+TEST_F(ReplicationTest, ReplaysOntoASnapshotInScratchSpace) {
+  commit_rows(owner_, "key", 5, 1);
+  const auto snapshot = owner_.create_snapshot().value();
+  commit_rows(owner_, "key", 5, 2);
+  const auto replay = server_.get_store().open_replay(snapshot->get_directory()).value();
+  const auto stream =
+      owner_.open_stream(replay->get_contents().head.sequence, StreamEnd::kApplied).value();
+  replay->apply_records(read_stream(*stream).value()).value();
+  EXPECT_EQ(replay->verify_contents()->head, owner_.get_contents()->head);
+}
+
+TEST_F(ReplicationTest, CarriesAnOpenTransactionToTheNewOwner) {
+  Account& destination = standby_.create_replica();
+  commit_row(owner_, "committed").value();
+  const auto source = owner_.get_transactions().value();
+  const auto transaction = source->begin();
+  transaction->begin_statement({}).value();
+  write_row(*transaction, kShop, "open", "v").value();
+  transaction->end_statement().value();
+
+  source->fence(get_deadline()).value();
+  const std::string carried = source->export_transactions(false).value();
+  ship_records(owner_, destination);
+  destination.become_owner({.epoch = Epoch{2}, .carried_transactions = carried}).value();
+  owner_.become_replica();
+  destination.get_transactions().value()->resume(transaction->get_id()).value()->commit().value();
+  EXPECT_EQ(read_rows(destination), (Rows{{"committed", "v"}, {"open", "v"}}));
+}
+
+}  // namespace
+}  // namespace tenantdb::txn
