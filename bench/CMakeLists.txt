@@ -2,3 +2,6 @@ file(GLOB sources CONFIGURE_DEPENDS load/*.cpp)
 add_executable(tenantdb-load ${sources})
 target_include_directories(tenantdb-load PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(tenantdb-load PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_net PkgConfig::mariadb)
+
+add_executable(tenantdb-engine-benchmark engine/main.cpp)
+target_link_libraries(tenantdb-engine-benchmark PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_engine)

@@ -189,7 +189,7 @@ class LayeredEngine final : public Engine {
     const std::shared_ptr<Instance> instance = instance_;
     lock.unlock();
     return resources_.runtime.run_blocking(
-        [&] { return instance->check(instance->get_db().VerifyChecksum()); });
+        [&] { return instance->run_checked([&] { return instance->check(instance->get_db().VerifyChecksum()); }); });
   }
 
  private:

@@ -30,21 +30,16 @@ DiskSnapshot::~DiskSnapshot() {
 }
 
 Result<bool> DiskSnapshot::get(std::string_view key, std::string& value) const {
-  rocksdb::DB& db = instance_->get_db();
   rocksdb::ReadOptions options;
   options.snapshot = snapshot_;
   options.read_tier = rocksdb::kBlockCacheTier;
-  rocksdb::Status status = db.Get(options, key, &value);
-  if (status.IsIncomplete()) {
-    options.read_tier = rocksdb::kReadAllTier;
-    status =
-        read_from_disk(instance_->get_resources(), [&] { return db.Get(options, key, &value); });
+  if (const rocksdb::Status status = instance_->get_db().Get(options, key, &value);
+      status.ok() || status.IsNotFound()) {
+    return status.ok();
   }
-  if (status.IsNotFound()) {
-    return false;
-  }
-  TDB_TRY(instance_->check(status));
-  return true;
+  options.read_tier = rocksdb::kReadAllTier;
+  return read_from_disk(instance_->get_resources(),
+                        [&] { return instance_->read_value(options, key, value); });
 }
 
 std::uint64_t DiskSnapshot::estimate_bytes(KeyRange range) const {
@@ -81,7 +76,9 @@ Result<void> DiskCursor::advance() {
     if (kind_ == ScanKind::kInteractive && !range_.upper.empty() && advance_in_cache()) {
       return {};
     }
-    TDB_TRY(read_from_disk(snapshot_->instance_->get_resources(), [&] { return read_batch(); }));
+    Instance& instance = *snapshot_->instance_;
+    TDB_TRY(read_from_disk(instance.get_resources(),
+                           [&] { return instance.run_checked([&] { return read_batch(); }); }));
   }
   advance_in_batch();
   return {};

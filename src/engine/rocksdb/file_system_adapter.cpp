@@ -31,19 +31,33 @@ IOStatus to_status(const Result<T>& result) {
   }
 }
 
-IOStatus read_slice(File& file, std::uint64_t offset, std::span<char> buffer, Slice* slice) {
-  const Result<std::size_t> byte_count = file.read_at(offset, buffer);
-  *slice = Slice(buffer.data(), byte_count.ok() ? *byte_count : 0);
-  return to_status(byte_count);
+template <typename T>
+IOStatus record_outcome(const Result<T>& result, FileAccessState& state) {
+  if (!result.ok()) {
+    state.is_read_only = true;
+    ++state.error_count;
+  }
+  return to_status(result);
 }
+
+struct OpenFile {
+  IOStatus read(std::uint64_t offset, std::span<char> buffer, Slice* slice) const {
+    const Result<std::size_t> byte_count = file->read_at(offset, buffer);
+    *slice = Slice(buffer.data(), byte_count.ok() ? *byte_count : 0);
+    return record_outcome(byte_count, state);
+  }
+
+  std::unique_ptr<File> file;
+  FileAccessState& state;
+};
 
 class SequentialFile final : public rocksdb::FSSequentialFile {
  public:
-  explicit SequentialFile(std::unique_ptr<File> file) : file_(std::move(file)) {}
+  explicit SequentialFile(OpenFile file) : file_(std::move(file)) {}
 
   IOStatus Read(size_t size, const IOOptions&, Slice* slice, char* scratch,
                 IODebugContext*) override {
-    IOStatus status = read_slice(*file_, offset_, {scratch, size}, slice);
+    IOStatus status = file_.read(offset_, {scratch, size}, slice);
     offset_ += slice->size();
     return status;
   }
@@ -53,44 +67,70 @@ class SequentialFile final : public rocksdb::FSSequentialFile {
   }
 
  private:
-  std::unique_ptr<File> file_;
+  OpenFile file_;
   std::uint64_t offset_ = 0;
 };
 
-class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
+class RandomAccessFile : public rocksdb::FSRandomAccessFile {
  public:
-  explicit RandomAccessFile(std::unique_ptr<File> file) : file_(std::move(file)) {}
+  explicit RandomAccessFile(OpenFile file) : file_(std::move(file)) {}
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions&, Slice* slice, char* scratch,
                 IODebugContext*) const override {
-    return read_slice(*file_, offset, {scratch, size}, slice);
+    return file_.read(offset, {scratch, size}, slice);
   }
 
  private:
-  std::unique_ptr<File> file_;
+  OpenFile file_;
+};
+
+// After a failed read of the file that it ingests, RocksDB 7.8 dereferences an invalid iterator.
+// The file has just been written, so such a read fails only on a broken machine.
+class StagingFile final : public RandomAccessFile {
+ public:
+  StagingFile(OpenFile file, Runtime& runtime)
+      : RandomAccessFile(std::move(file)), runtime_(runtime) {}
+
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, Slice* slice, char* scratch,
+                IODebugContext* context) const override {
+    IOStatus status = RandomAccessFile::Read(offset, size, options, slice, scratch, context);
+    if (!status.ok()) {
+      runtime_.fail_process("cannot read back a new SST file: " + status.ToString());
+    }
+    return status;
+  }
+
+ private:
+  Runtime& runtime_;
 };
 
 class WritableFile final : public rocksdb::FSWritableFile {
  public:
-  explicit WritableFile(std::unique_ptr<File> file) : file_(std::move(file)) {}
+  explicit WritableFile(OpenFile file) : file_(std::move(file.file)), state_(file.state) {}
 
   using FSWritableFile::Append;
   IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
+    if (state_.is_read_only) {
+      return IOStatus::IOError("instance is read-only after an I/O error");
+    }
     Result<void> result = file_->write_at(size_, data.ToStringView());
     size_ += data.size();
     if (result.ok() && size_ - written_back_size_ >= kWriteBackBytes) {
       result = file_->write_back(written_back_size_, size_ - written_back_size_);
       written_back_size_ = size_;
     }
-    return to_status(result);
+    return record_outcome(result, state_);
   }
   IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
-  IOStatus Sync(const IOOptions&, IODebugContext*) override { return to_status(file_->sync()); }
+  IOStatus Sync(const IOOptions&, IODebugContext*) override {
+    return record_outcome(file_->sync(), state_);
+  }
   IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
   uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return size_; }
 
  private:
   std::unique_ptr<File> file_;
+  FileAccessState& state_;
   std::uint64_t size_ = 0;
   std::uint64_t written_back_size_ = 0;
 };
@@ -110,23 +150,24 @@ class DiscardedFile final : public rocksdb::FSWritableFile {
 
 class Directory final : public rocksdb::FSDirectory {
  public:
-  Directory(FileSystem& file_system, std::string path)
-      : file_system_(file_system), path_(std::move(path)) {}
+  Directory(FileSystem& file_system, std::string path, FileAccessState& state)
+      : file_system_(file_system), path_(std::move(path)), state_(state) {}
 
   IOStatus Fsync(const IOOptions&, IODebugContext*) override {
-    return to_status(file_system_.sync_directory(path_));
+    return record_outcome(file_system_.sync_directory(path_), state_);
   }
   IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
 
  private:
   FileSystem& file_system_;
   std::string path_;
+  FileAccessState& state_;
 };
 
 class FileSystemAdapter final : public rocksdb::FileSystem {
  public:
-  FileSystemAdapter(tenantdb::FileSystem& file_system, const std::atomic<bool>& is_read_only)
-      : file_system_(file_system), is_read_only_(is_read_only) {}
+  FileSystemAdapter(Runtime& runtime, tenantdb::FileSystem& file_system, FileAccessState& state)
+      : runtime_(runtime), file_system_(file_system), state_(state) {}
 
   const char* Name() const override { return "TenantdbFileSystem"; }
 
@@ -138,7 +179,7 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext*) override {
-    return open_file<RandomAccessFile>(path, OpenMode::kRead, *file);
+    return path.ends_with(kStagingSuffix) ? open_file<StagingFile>(path, OpenMode::kRead, *file, runtime_) : open_file<RandomAccessFile>(path, OpenMode::kRead, *file);
   }
   // ReopenWritableFile stays unsupported: ingestion would use it to sync a synced file again.
   IOStatus NewWritableFile(const std::string& path, const FileOptions&,
@@ -149,7 +190,7 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
       *file = std::make_unique<DiscardedFile>();
       return IOStatus::OK();
     }
-    if (is_read_only_ || name.starts_with("OPTIONS-")) {
+    if (state_.is_read_only || name.starts_with("OPTIONS-")) {
       return refuse(path);
     }
     return open_file<WritableFile>(path, OpenMode::kTruncate, *file);
@@ -157,7 +198,7 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
   IOStatus NewDirectory(const std::string& path, const IOOptions&,
                         std::unique_ptr<rocksdb::FSDirectory>* directory,
                         IODebugContext*) override {
-    *directory = std::make_unique<Directory>(file_system_, path);
+    *directory = std::make_unique<Directory>(file_system_, path, state_);
     return IOStatus::OK();
   }
 
@@ -190,16 +231,22 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
   }
 
   IOStatus DeleteFile(const std::string& path, const IOOptions&, IODebugContext*) override {
-    return is_read_only_ ? refuse(path) : to_status(file_system_.remove_path(path));
+    return state_.is_read_only ? refuse(path) : to_status(file_system_.remove_path(path));
   }
   IOStatus RenameFile(const std::string& old_path, const std::string& new_path, const IOOptions&,
                       IODebugContext*) override {
-    return is_read_only_ ? refuse(new_path)
-                         : to_status(file_system_.rename_path(old_path, new_path));
+    if (state_.is_read_only) {
+      return refuse(new_path);
+    }
+    // RocksDB does not make a new MANIFEST's directory entry durable before CURRENT names it.
+    const Result<void> synced = new_path.ends_with("/CURRENT")
+                                    ? file_system_.sync_directory(get_parent_path(new_path))
+                                    : Result<void>();
+    return to_status(synced.ok() ? file_system_.rename_path(old_path, new_path) : synced);
   }
   IOStatus LinkFile(const std::string& old_path, const std::string& new_path, const IOOptions&,
                     IODebugContext*) override {
-    return is_read_only_ ? refuse(new_path) : to_status(file_system_.link_file(old_path, new_path));
+    return state_.is_read_only ? refuse(new_path) : to_status(file_system_.link_file(old_path, new_path));
   }
   // An instance has one directory, which exists before it is opened.
   IOStatus CreateDirIfMissing(const std::string&, const IOOptions&, IODebugContext*) override {
@@ -233,25 +280,25 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
  private:
   static IOStatus refuse(const std::string& path) { return IOStatus::NotSupported(path); }
 
-  template <typename Adapter, typename Interface>
-  IOStatus open_file(const std::string& path, OpenMode mode, std::unique_ptr<Interface>& adapter) {
+  template <typename Adapter, typename Interface, typename... Arguments>
+  IOStatus open_file(const std::string& path, OpenMode mode, std::unique_ptr<Interface>& adapter, Arguments&... arguments) {
     Result<std::unique_ptr<File>> file = file_system_.open_file(path, {.mode = mode});
     if (file.ok()) {
-      adapter = std::make_unique<Adapter>(std::move(*file));
+      adapter = std::make_unique<Adapter>(OpenFile{std::move(*file), state_}, arguments...);
     }
     return to_status(file);
   }
 
+  Runtime& runtime_;
   tenantdb::FileSystem& file_system_;
-  const std::atomic<bool>& is_read_only_;
+  FileAccessState& state_;
   rocksdb::FileLock lock_;
 };
 
 }  // namespace
 
-std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(
-    FileSystem& file_system, const std::atomic<bool>& is_read_only) {
-  return std::make_shared<FileSystemAdapter>(file_system, is_read_only);
+std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(Runtime& runtime, FileSystem& file_system, FileAccessState& state) {
+  return std::make_shared<FileSystemAdapter>(runtime, file_system, state);
 }
 
 Result<void> to_result(const rocksdb::Status& status, std::string_view directory) {

@@ -3,17 +3,30 @@
 #include <rocksdb/file_system.h>
 
 #include <atomic>
+#include <cstdint>
 #include <memory>
 
 #include "base/file_system.h"
+#include "base/runtime.h"
 
 namespace tenantdb::engine {
 
+// Ends the name of an SST file that is being written for ingestion.
+inline constexpr std::string_view kStagingSuffix = ".staging";
+
+// RocksDB mishandles some I/O errors. It deletes an ingested file after a failed MANIFEST sync,
+// although the record may reach the disk; and it ignores a failed read of an ingested file's first
+// or last key, and records wrong bounds. So the first failed read, write or sync makes an instance
+// read-only, beneath RocksDB, and readers compare the error count before and after they read.
+struct FileAccessState {
+  std::atomic<bool> is_read_only = false;
+  std::atomic<std::uint64_t> error_count = 0;
+};
+
 // Presents `file_system` to one RocksDB instance. It holds no descriptors for locks or directories,
-// and omits the files that an instance without a WAL does not need. While `is_read_only` is true,
-// it refuses to create, rename or delete files.
-std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(
-    FileSystem& file_system, const std::atomic<bool>& is_read_only);
+// and omits the files that an instance without a WAL does not need.
+std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(Runtime& runtime, FileSystem& file_system,
+                                                              FileAccessState& state);
 
 Result<void> to_result(const rocksdb::Status& status, std::string_view directory);
 

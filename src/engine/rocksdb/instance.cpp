@@ -12,7 +12,6 @@
 #include "base/coding.h"
 #include "base/log.h"
 #include "base/probe.h"
-#include "engine/rocksdb/file_system_adapter.h"
 
 namespace tenantdb::engine {
 namespace {
@@ -31,13 +30,13 @@ class NullLogger final : public rocksdb::Logger {
 // Replaces RocksDB's automatic error recovery, which would retry a failed sync.
 class ErrorListener final : public rocksdb::EventListener {
  public:
-  ErrorListener(const std::string& directory, std::atomic<bool>& has_failed)
-      : directory_(directory), has_failed_(has_failed) {}
+  ErrorListener(const std::string& directory, FileAccessState& files)
+      : directory_(directory), files_(files) {}
 
   void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
     TDB_PROBE("engine.background_error");
     log_warning("compaction failed: directory={} cause={}", directory_, status->ToString());
-    has_failed_ = true;
+    files_.is_read_only = true;
   }
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status,
                             bool* auto_recovery) override {
@@ -46,7 +45,7 @@ class ErrorListener final : public rocksdb::EventListener {
 
  private:
   const std::string& directory_;
-  std::atomic<bool>& has_failed_;
+  FileAccessState& files_;
 };
 
 rocksdb::BlockBasedTableOptions make_table_options(const SharedResources& resources) {
@@ -103,19 +102,20 @@ Result<void> write_new_file(FileSystem& file_system, const std::string& path,
 Instance::Instance(SharedResources& resources, std::string directory, Mode mode)
     : resources_(resources),
       directory_(std::move(directory)),
-      is_read_only_(mode == Mode::kReadOnly),
+      is_retired_(mode == Mode::kReadOnly),
+      files_{.is_read_only = is_retired_},
       jobs_(resources,
-            rocksdb::NewCompositeEnv(make_file_system_adapter(resources.file_system, is_read_only_)),
+            rocksdb::NewCompositeEnv(make_file_system_adapter(resources.runtime, resources.file_system, files_)),
             [this] { handle_layout_change(); }),
       options_(make_options(resources)) {
   options_.env = &jobs_;
-  options_.listeners.push_back(std::make_shared<ErrorListener>(directory_, has_failed_));
+  options_.listeners.push_back(std::make_shared<ErrorListener>(directory_, files_));
 }
 
 Result<std::shared_ptr<Instance>> Instance::open(SharedResources& resources,
                                                  const std::string& directory, Mode mode) {
   auto instance = std::make_shared<Instance>(resources, directory, mode);
-  TDB_TRY(mode == Mode::kReadOnly ? instance->open_read_only() : instance->open_writable());
+  TDB_TRY(instance->run_checked([&] { return mode == Mode::kReadOnly ? instance->open_read_only() : instance->open_writable(); }));
   instance->handle_layout_change();
   instance->jobs_.start();
   return instance;
@@ -152,7 +152,7 @@ Result<void> Instance::open_writable() {
 }
 
 Instance::~Instance() {
-  is_read_only_ = true;
+  files_.is_read_only = true;
   invalidate_iterators();
   if (db_ != nullptr) {
     rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/false);
@@ -161,7 +161,7 @@ Instance::~Instance() {
 }
 
 void Instance::retire() {
-  if (is_read_only_) {
+  if (std::exchange(is_retired_, true)) {
     return;
   }
   Runtime& runtime = resources_.runtime;
@@ -171,15 +171,27 @@ void Instance::retire() {
     invalidate_iterators();
     jobs_.drain();
   });
-  is_read_only_ = true;
+  files_.is_read_only = true;
 }
 
 Result<void> Instance::check(const rocksdb::Status& status) const {
   return to_result(status, directory_);
 }
 
+Result<void> Instance::run_checked(absl::FunctionRef<Result<void>()> operation) const {
+  const std::uint64_t error_count = files_.error_count;
+  Result<void> status = operation();
+  if (files_.error_count != error_count && !status.has_error(ErrorCode::kNoSpace) &&
+      !status.has_error(ErrorCode::kIoError)) {
+    TDB_PROBE("engine.hidden_io_error");
+    return make_error(ErrorCode::kIoError, "I/O error in the storage engine: directory={}",
+                      directory_);
+  }
+  return status;
+}
+
 void Instance::handle_layout_change() {
-  if (has_failed_) {
+  if (!is_writable()) {
     rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/false);
   }
   std::uint64_t byte_count = 0;
@@ -196,18 +208,27 @@ Result<void> Instance::ingest_files(const std::vector<std::string>& paths) {
   // While a snapshot exists, an ingested file gets a new sequence number. Otherwise the first file
   // would get 0, and a compaction drops such keys if a snapshot at sequence number 0 exists.
   const rocksdb::ManagedSnapshot snapshot(db_.get());
-  TDB_TRY(check(db_->IngestExternalFile(paths, options)));
+  TDB_TRY(run_checked([&] { return check(db_->IngestExternalFile(paths, options)); }));
   handle_layout_change();
   return {};
 }
 
+Result<bool> Instance::read_value(const rocksdb::ReadOptions& options, std::string_view key,
+                                  std::string& value) {
+  rocksdb::Status status;
+  TDB_TRY(run_checked([&] {
+    status = db_->Get(options, key, &value);
+    return status.IsNotFound() ? Result<void>() : check(status);
+  }));
+  return status.ok();
+}
+
 Result<FlushedState> Instance::read_state() {
   std::string value;
-  const rocksdb::Status status = db_->Get({}, kStateKey, &value);
-  if (status.IsNotFound()) {
+  TDB_ASSIGN(const bool exists, read_value({}, kStateKey, value));
+  if (!exists) {
     return FlushedState{};
   }
-  TDB_TRY(check(status));
   if (value.size() < sizeof(Sequence)) {
     return make_error(ErrorCode::kCorruption, "invalid stored sequence: directory={} size={}",
                       directory_, value.size());

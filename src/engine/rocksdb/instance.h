@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "base/sync.h"
 #include "engine/engine.h"
+#include "engine/rocksdb/file_system_adapter.h"
 #include "engine/rocksdb/job_queue.h"
 #include "engine/shared_resources.h"
 
@@ -23,8 +24,6 @@ struct FlushedState {
   std::string metadata;
 };
 inline constexpr std::string_view kStateKey = "";
-// Ends the name of an SST file that is being written for ingestion.
-inline constexpr std::string_view kStagingSuffix = ".staging";
 
 // An iterator that fails with Status::Incomplete where it would read from disk. Its bounds may
 // change before each seek.
@@ -56,12 +55,15 @@ class Instance {
   // Ends background work and all changes to the directory, so that another instance may open it.
   // Reads go on, because every SST file is open. Suspends.
   void retire();
-  // False once it is retired or a compaction has failed.
-  bool is_writable() const { return !is_read_only_ && !has_failed_; }
+  // False once it is retired, or after any error.
+  bool is_writable() const { return !files_.is_read_only; }
 
   // Adds the files atomically and durably. After an error they may or may not have been added.
   // Blocks.
   Result<void> ingest_files(const std::vector<std::string>& paths);
+  // Returns whether the key exists. Blocks.
+  Result<bool> read_value(const rocksdb::ReadOptions& options, std::string_view key,
+                          std::string& value);
   // Blocks.
   Result<FlushedState> read_state();
   // Blocks. Requires: no concurrent ingestion.
@@ -80,6 +82,8 @@ class Instance {
   const std::string& get_directory() const { return directory_; }
   SharedResources& get_resources() { return resources_; }
   Result<void> check(const rocksdb::Status& status) const;
+  // Runs `operation`, and fails also if RocksDB has hidden an I/O error from it.
+  Result<void> run_checked(absl::FunctionRef<Result<void>()> operation) const;
 
  private:
   Result<void> open_read_only();
@@ -90,8 +94,8 @@ class Instance {
 
   SharedResources& resources_;
   const std::string directory_;
-  std::atomic<bool> is_read_only_;
-  std::atomic<bool> has_failed_ = false;
+  bool is_retired_;
+  FileAccessState files_;
   std::atomic<std::uint64_t> disk_bytes_ = 0;
   JobQueue jobs_;
   rocksdb::Options options_;

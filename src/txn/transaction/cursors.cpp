@@ -15,7 +15,7 @@ class SpaceCursor : public Cursor {
   void reset(KeyRange range, Direction direction) final {
     assign_engine_range(range_, space_, range);
     direction_ = direction;
-    if (writes_.end != transaction_.get_writes().end) {
+    if (writes_ != transaction_.get_writes()) {
       writes_ = transaction_.get_writes();
       source_.reset();
     }

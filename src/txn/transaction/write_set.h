@@ -45,6 +45,8 @@ class WriteSet {
     std::shared_ptr<engine::Memtable> memtable;    // Null if it has no writes.
     std::shared_ptr<const std::vector<Run>> runs;  // Oldest first. Null if there are none.
     Mark end = 0;
+
+    bool operator==(const View&) const = default;
   };
 
   explicit WriteSet(const WriteSetEnvironment& environment) : environment_(environment) {}

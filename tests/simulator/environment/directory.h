@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cluster/memory_directory.h"
+#include "simulator/environment/network.h"
+#include "simulator/environment/scheduler.h"
+
+namespace tenantdb::simulator {
+
+// The directory's name in the Fabric, so that partitions can include it.
+inline const std::string kDirectoryHost = "directory";
+
+// The directory service. It is always linearizable; the faults lie between it and its clients. A
+// request may take effect long after its sender has timed out or died.
+class DirectoryService {
+ public:
+  DirectoryService(Scheduler& scheduler, Fabric& fabric) : scheduler_(scheduler), fabric_(fabric) {}
+
+  // Returns the client of one process. `on_commit` runs after each transaction has been sent, and
+  // may kill the process.
+  std::unique_ptr<cluster::Directory> create_client(std::string host,
+                                                    std::function<void()> on_commit);
+  // Direct access, without delays or faults.
+  cluster::Directory& get_contents() { return contents_; }
+  std::size_t get_pending_commit_count() const { return pending_commit_count_; }
+
+  // The probability that a request is delayed for seconds, sent twice or lost, or its reply lost.
+  void set_fault_probability(double probability) { fault_probability_ = probability; }
+
+ private:
+  friend class DirectoryClient;
+
+  // Runs `operation` at the service, unless the request is lost. Returns whether a reply arrives.
+  bool deliver_request(const std::string& host, const std::function<void()>& operation);
+
+  Scheduler& scheduler_;
+  Fabric& fabric_;
+  cluster::MemoryDirectory contents_;
+  double fault_probability_ = 0;
+  std::size_t pending_commit_count_ = 0;
+};
+
+}  // namespace tenantdb::simulator

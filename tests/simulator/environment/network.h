@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "net/network.h"
+#include "simulator/environment/scheduler.h"
+
+namespace tenantdb::simulator {
+
+struct Connection;
+struct ListenQueue;
+
+struct NetworkOptions {
+  Duration min_latency = 20us;
+  Duration max_latency = 500us;
+  std::uint64_t bytes_per_second = 100'000'000;  // Of each connection, in each direction.
+};
+
+// TCP between named hosts. Each connection delivers in order; connections overtake each other. A
+// blocked link holds data back until it is unblocked, as retransmission does.
+class Fabric {
+ public:
+  Fabric(Scheduler& scheduler, const NetworkOptions& options);
+
+  // Returns the Network of one process on `host`. Its addresses are "<host>:<port>". `on_send` runs
+  // before each write, and may kill the process.
+  std::unique_ptr<net::Network> create_network(std::string host, std::function<void()> on_send);
+
+  // Faults.
+
+  void block_link(const std::string& source, const std::string& destination);
+  void unblock_all_links();
+  void reset_random_connection();
+  // After the death of the process on `host`. If `is_silent`, as after a power loss, its peers
+  // notice nothing until announce_host().
+  void disconnect_host(const std::string& host, bool is_silent);
+  void announce_host(const std::string& host);
+
+  bool is_blocked(const std::string& source, const std::string& destination) const;
+  Duration draw_latency();
+
+ private:
+  friend class SimulatedListener;
+  friend class SimulatedNetwork;
+  friend class SimulatedStream;
+
+  std::vector<std::shared_ptr<Connection>> list_connections();
+  void notify_link_change();
+
+  Scheduler& scheduler_;
+  const NetworkOptions options_;
+  std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::set<std::string> silent_hosts_;
+  std::map<std::string, std::shared_ptr<ListenQueue>> listeners_;  // By address.
+  std::vector<std::weak_ptr<Connection>> connections_;
+  Signal link_changed_;
+};
+
+}  // namespace tenantdb::simulator

@@ -1,0 +1,208 @@
+#include "simulator/fault_injector.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace tenantdb::simulator {
+
+void FaultInjector::run(TimePoint end) {
+  const Scenario& scenario = world_.scenario;
+  if (scenario.server_count > 1) {
+    tasks_.spawn("moves", [this, end] { run_moves(end); });
+  }
+  while (world_.root.now() < end) {
+    world_.root.sleep_for(Duration(random_.draw_below(2 * scenario.fault_interval.count())));
+    Machine& machine = random_.pick(world_.machines);
+    if (scenario.has_fault(Fault::kDiskReplacement) && random_.draw_chance(0.5)) {
+      old_images_[machine.get_name()] = machine.get_disk().take_image();
+    }
+    if (random_.draw_chance(0.4)) {
+      clients_.start_burst();
+      world_.root.sleep_for(random_.draw_duration(2ms, 30ms));
+    }
+    if (!scenario.faults.empty()) {
+      inject_fault(random_.pick(scenario.faults), random_.pick(world_.machines));
+    }
+  }
+  for (Machine& machine : world_.machines) {
+    machine.clear_trigger();
+  }
+  tasks_.join();
+  undo_faults();
+}
+
+void FaultInjector::run_moves(TimePoint end) {
+  while (world_.root.now() < end) {
+    tasks_.spawn("move", [this] { start_move(); });
+    world_.root.sleep_for(Duration(random_.draw_below(2 * world_.scenario.move_interval.count())));
+  }
+}
+
+void FaultInjector::start_move() {
+  const SimulatedAccount& account = random_.pick(world_.accounts);
+  Machine& source = world_.get_machine(world_.get_record(account).owner.server);
+  Machine& destination = random_.pick(world_.machines);
+  bool has_started = false;
+  source.call("move", [&](Server& server) {
+    log_info("move: account={} destination={}", account.name, destination.get_name());
+    has_started =
+        server.node->start_move(account.name, destination.get_name(), server.process.now() + 2s).ok();
+  });
+  if (!has_started || &source == &destination) {
+    return;
+  }
+  // Random times would rarely hit the few milliseconds of a cutover.
+  const std::vector<Fault>& faults = world_.scenario.faults;
+  if (!faults.empty() && random_.draw_chance(0.3)) {
+    if (const Fault fault = random_.pick(faults); fault != Fault::kDiskReplacement) {
+      inject_fault(fault, random_.draw_chance(0.5) ? source : destination);
+    }
+  } else if (random_.draw_chance(0.1)) {
+    world_.root.sleep_for(random_.draw_duration(100us, 100ms));
+    source.call("cancel_move", [&](Server& server) {
+      log_info("cancel move: account={}", account.name);
+      std::ignore = server.node->cancel_move(account.name, server.process.now() + 2s);
+    });
+  }
+}
+
+// Around the lease and the timeouts, which are 0.4 to 0.8 s.
+Duration FaultInjector::draw_outage() {
+  return random_.draw_chance(0.3) ? random_.draw_duration(1ms, 300ms)
+                                  : random_.draw_duration(300ms, 3s);
+}
+
+void FaultInjector::undo_later(Duration delay, std::function<void()> undo) {
+  tasks_.spawn("undo_fault", [this, delay, undo = std::move(undo)] {
+    world_.root.sleep_for(delay);
+    undo();
+  });
+}
+
+void FaultInjector::schedule_fault(Machine& machine, std::function<void()> fault) {
+  switch (random_.draw_below(world_.scenario.server_count > 1 ? 4 : 2)) {
+    case 0:
+      return fault();
+    case 1:
+      return machine.set_trigger(Action::kDiskChange, random_.draw_scale(1, 300), fault);
+    case 2:
+      return machine.set_trigger(Action::kNetworkSend, random_.draw_scale(1, 60), fault);
+    default:
+      return machine.set_trigger(Action::kDirectoryCommit, random_.draw_between(1, 2), fault);
+  }
+}
+
+void FaultInjector::inject_fault(Fault fault, Machine& machine) {
+  switch (fault) {
+    case Fault::kCrash:
+      return schedule_fault(machine, [this, &machine] { crash_machine(machine); });
+    case Fault::kClusterPowerLoss:
+      return cut_all_power();
+    case Fault::kRestart:
+      TDB_PROBE("fault.restart");
+      machine.stop(/*hands_over_accounts=*/random_.draw_chance(0.5));
+      return machine.start();
+    case Fault::kDiskErrors:
+      machine.get_disk().set_error_probability(1.0 / random_.draw_scale(5, 200));
+      return undo_later(draw_outage(), [&] { machine.get_disk().set_error_probability(0); });
+    case Fault::kDiskFull:
+      log_info("disk full: machine={}", machine.get_name());
+      machine.get_disk().limit_free_bytes(random_.draw_scale(1, 10 << 20));
+      return undo_later(draw_outage(), [&] { machine.get_disk().limit_free_bytes(std::nullopt); });
+    case Fault::kSlowDisk:
+      log_info("slow disk: machine={}", machine.get_name());
+      machine.get_disk().set_sync_time_factor(static_cast<int>(random_.draw_scale(5, 500)));
+      return undo_later(draw_outage(), [&] { machine.get_disk().set_sync_time_factor(1); });
+    case Fault::kPause:
+      TDB_PROBE("fault.pause");
+      return schedule_fault(machine, [this, &machine] { machine.pause(draw_outage()); });
+    case Fault::kPartition:
+      return schedule_fault(machine, [this, &machine] { partition_machine(machine); });
+    case Fault::kConnectionReset:
+      return schedule_fault(machine, [this] {
+        TDB_PROBE("fault.connection_reset");
+        log_info("connection reset");
+        for (std::uint64_t count = random_.draw_scale(1, 10); count > 0; --count) {
+          world_.fabric.reset_random_connection();
+        }
+      });
+    case Fault::kDirectoryFaults:
+      log_info("directory faults");
+      world_.directory.set_fault_probability(random_.draw_fraction());
+      return undo_later(draw_outage(), [this] { world_.directory.set_fault_probability(0); });
+    case Fault::kDiskReplacement:
+      return replace_disk(machine);
+  }
+}
+
+void FaultInjector::crash_machine(Machine& machine) {
+  TDB_PROBE("fault.crash");
+  if (random_.draw_chance(0.35)) {
+    // The next crash comes during recovery, or soon after it.
+    machine.set_trigger(Action::kDiskChange, random_.draw_scale(1, 60),
+                        [this, &machine] { crash_machine(machine); });
+  }
+  const Duration downtime = draw_outage() / (world_.scenario.server_count == 1 ? 10 : 1);
+  random_.draw_chance(0.6) ? machine.cut_power(downtime) : machine.kill(downtime);
+}
+
+void FaultInjector::cut_all_power() {
+  TDB_PROBE("fault.cluster_power_loss");
+  for (Machine& machine : world_.machines) {
+    machine.cut_power(draw_outage() / 2);
+  }
+}
+
+void FaultInjector::partition_machine(Machine& machine) {
+  TDB_PROBE("fault.partition");
+  std::vector<std::string> hosts = {kDirectoryHost};
+  for (const Machine& other : world_.machines) {
+    hosts.push_back(other.get_name());
+  }
+  std::erase(hosts, machine.get_name());
+  const double probability = random_.draw_chance(0.4) ? 1 : 0.5;
+  for (const std::string& host : hosts) {
+    for (const auto& [source, destination] :
+         {std::pair(host, machine.get_name()), std::pair(machine.get_name(), host)}) {
+      if (random_.draw_chance(probability)) {
+        log_info("link blocked: source={} destination={}", source, destination);
+        world_.fabric.block_link(source, destination);
+      }
+    }
+  }
+  undo_later(draw_outage(), [this] {
+    log_info("links unblocked");
+    world_.fabric.unblock_all_links();
+  });
+}
+
+// Two copies survive the loss of one disk only if both were complete, so this waits for that.
+void FaultInjector::replace_disk(Machine& machine) {
+  if (!world_.wait_until_settled(3s).empty()) {
+    return;
+  }
+  std::unique_ptr<Disk> disk = std::move(old_images_[machine.get_name()]);
+  log_info("disk replaced: machine={} contents={}", machine.get_name(), disk ? "old" : "empty");
+  if (disk == nullptr) {
+    TDB_PROBE("fault.empty_disk");
+    disk = std::make_unique<Disk>(world_.scheduler, world_.scenario.disk);
+  } else {
+    TDB_PROBE("fault.old_disk");
+  }
+  machine.cut_power(draw_outage());
+  machine.replace_disk(std::move(disk));
+}
+
+void FaultInjector::undo_faults() {
+  // A copy that an I/O error has quarantined may stay so until its server restarts.
+  const bool needs_restart = world_.scenario.has_fault(Fault::kDiskErrors);
+  for (Machine& machine : world_.machines) {
+    machine.clear_trigger();
+    if (needs_restart) {
+      machine.kill(std::nullopt);
+    }
+    machine.start();
+  }
+}
+
+}  // namespace tenantdb::simulator

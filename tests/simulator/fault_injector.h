@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/task_group.h"
+#include "simulator/workload/clients.h"
+#include "simulator/world.h"
+
+namespace tenantdb::simulator {
+
+// Injects the scenario's faults, which overlap freely, and starts and cancels moves.
+class FaultInjector {
+ public:
+  FaultInjector(World& world, Clients& clients)
+      : world_(world), random_(world.random), clients_(clients), tasks_(world.root) {}
+
+  // Returns once `end` has passed and every fault has been undone.
+  void run(TimePoint end);
+
+ private:
+  void run_moves(TimePoint end);
+  void start_move();
+  void inject_fault(Fault fault, Machine& machine);
+  // Runs `fault` now, or at one of the machine's next actions.
+  void schedule_fault(Machine& machine, std::function<void()> fault);
+  void undo_later(Duration delay, std::function<void()> undo);
+  Duration draw_outage();
+
+  void crash_machine(Machine& machine);
+  void cut_all_power();
+  void partition_machine(Machine& machine);
+  void replace_disk(Machine& machine);
+  void undo_faults();
+
+  World& world_;
+  Random& random_;
+  Clients& clients_;
+  std::map<std::string, std::unique_ptr<Disk>> old_images_;  // By machine name.
+  TaskGroup tasks_;
+};
+
+}  // namespace tenantdb::simulator

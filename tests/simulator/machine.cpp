@@ -1,0 +1,166 @@
+#include "simulator/machine.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace tenantdb::simulator {
+
+Machine::Machine(std::string name, const Scenario& scenario, Scheduler& scheduler, Fabric& fabric,
+                 DirectoryService& directory)
+    : name_(std::move(name)),
+      scenario_(scenario),
+      scheduler_(scheduler),
+      fabric_(fabric),
+      directory_(directory) {
+  replace_disk(std::make_unique<Disk>(scheduler, scenario.disk));
+}
+
+void Machine::replace_disk(std::unique_ptr<Disk> disk) {
+  TDB_CHECK(!is_running(), "machine={}", name_);
+  disk_ = std::move(disk);
+  disk_->on_change = [this] { count_action(Action::kDiskChange); };
+}
+
+bool Machine::call(const char* name, const std::function<void(Server&)>& function) {
+  if (!is_ready_) {
+    return false;
+  }
+  Server& server = *server_;
+  ++call_count_;
+  return server.process.call(name, [&] {
+    function(server);
+    --call_count_;
+  });
+}
+
+void Machine::start() {
+  if (is_running()) {
+    return;
+  }
+  Process& process = scheduler_.create_process(fmt::format("{}#{}", name_, ++start_count_));
+  process.on_failure = [this](std::string_view reason) { handle_failure(reason); };
+  fabric_.announce_host(name_);
+  call_count_ = 0;
+  server_ = new Server{
+      process, make_file_system(*disk_),
+      fabric_.create_network(name_, [this] { count_action(Action::kNetworkSend); }),
+      directory_.create_client(name_, [this] { count_action(Action::kDirectoryCommit); })};
+  process.spawn(Placement::kOwnThread, "start", [this, &server = *server_] {
+    log_info("starting");
+    if (const Result<void> status = open_server(server); !status.ok()) {
+      TDB_CHECK(!status.has_error(ErrorCode::kCorruption), "{}", status.error().message);
+      handle_failure(status.error().message);
+    }
+    log_info("ready");
+    is_ready_ = true;
+  });
+}
+
+Result<void> Machine::open_server(Server& server) {
+  TDB_ASSIGN(server.store, txn::Store::open(server.process, *server.file_system, scenario_.store));
+  const cluster::ServerIdentity identity{.name = name_, .peer_address = name_ + ":1"};
+  server.rpc = std::make_unique<net::RpcNode>(server.process, *server.network);
+  server.node =
+      std::make_unique<cluster::Node>(server.process, *server.file_system, *server.directory,
+                                      *server.rpc, *server.store, identity, scenario_.cluster);
+  TDB_TRY(server.rpc->listen(identity.peer_address));
+  return server.node->start(kNoDeadline);
+}
+
+void Machine::handle_failure(std::string_view reason) {
+  TDB_CHECK(scenario_.has_fault(Fault::kDiskErrors) || scenario_.has_fault(Fault::kDiskFull),
+            "server failed although its disk works: {}", reason);
+  TDB_PROBE("fault.server_exited");
+  log_info("exiting: {}", reason);
+  kill(scheduler_.get_random().draw_duration(20ms, 1s));
+}
+
+void Machine::stop(bool hands_over_accounts) {
+  if (hands_over_accounts) {
+    call("hand_over", [](Server& server) {
+      std::ignore = server.node->hand_over_accounts(server.process.now() + 2s);
+    });
+  }
+  Server* const stopping = server_;
+  const bool has_stopped = call("stop", [&](Server& server) {
+    log_info("stopping");
+    is_ready_ = false;
+    server.node->stop();
+    server.rpc->stop();
+    server.store->stop();
+    while (call_count_ > 1) {
+      server.process.sleep_for(10ms);
+    }
+    server.node.reset();
+    server.rpc.reset();
+    server.store.reset();
+  });
+  if (has_stopped) {
+    // A joined task may not have returned from its function's wrapper yet.
+    scheduler_.get_root().sleep_for(1ms);
+  }
+  if (has_stopped && server_ == stopping) {
+    TDB_CHECK(server_->process.get_task_count() == 0, "tasks remain after stop: count={}",
+              server_->process.get_task_count());
+    kill(std::nullopt);
+  }
+}
+
+void Machine::kill(std::optional<Duration> downtime) {
+  end_process(/*loses_power=*/false, downtime);
+}
+
+void Machine::cut_power(std::optional<Duration> downtime) {
+  end_process(/*loses_power=*/true, downtime);
+}
+
+void Machine::end_process(bool loses_power, std::optional<Duration> downtime) {
+  log_info("{}: machine={}", loses_power ? "power loss" : "process ended", name_);
+  if (is_running() && !is_ready_) {
+    TDB_PROBE("fault.crash_before_ready");
+  }
+  if (is_running() && call_count_ >= 1000) {
+    TDB_PROBE("fault.crash_with_1000_transactions");
+  }
+  Server* const server = std::exchange(server_, nullptr);
+  is_ready_ = false;
+  loses_power ? disk_->lose_power() : disk_->close_all_files();
+  fabric_.disconnect_host(name_, /*is_silent=*/loses_power);
+  if (downtime) {
+    Process& root = scheduler_.get_root();
+    root.spawn(Placement::kAnyLoop, "restart", [this, &root, downtime, count = start_count_] {
+      root.sleep_for(*downtime);
+      if (start_count_ == count) {
+        start();
+      }
+    });
+  }
+  if (server != nullptr) {
+    server->process.kill();
+  }
+}
+
+void Machine::pause(Duration duration) {
+  if (!is_running()) {
+    return;
+  }
+  log_info("pause: machine={} seconds={:.3f}", name_, to_seconds(duration));
+  Process& root = scheduler_.get_root();
+  server_->process.pause();
+  root.spawn(Placement::kAnyLoop, "resume", [&root, &process = server_->process, duration] {
+    root.sleep_for(duration);
+    process.resume();
+  });
+}
+
+void Machine::set_trigger(Action action, std::uint64_t count, std::function<void()> fault) {
+  trigger_ = {action, count, std::move(fault)};
+}
+
+void Machine::count_action(Action action) {
+  if (trigger_ && trigger_->action == action && --trigger_->remaining_count == 0) {
+    std::exchange(trigger_, std::nullopt)->fault();
+  }
+}
+
+}  // namespace tenantdb::simulator

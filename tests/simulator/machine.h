@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/node.h"
+#include "simulator/environment/directory.h"
+#include "simulator/environment/disk.h"
+#include "simulator/environment/network.h"
+#include "simulator/scenario.h"
+#include "txn/store.h"
+
+namespace tenantdb::simulator {
+
+// The production components of one server process, without SQL.
+struct Server {
+  Process& process;
+  std::unique_ptr<FileSystem> file_system;
+  std::unique_ptr<net::Network> network;
+  std::unique_ptr<cluster::Directory> directory;
+  std::unique_ptr<txn::Store> store;
+  std::unique_ptr<net::RpcNode> rpc;
+  std::unique_ptr<cluster::Node> node;
+};
+
+// What a server does that a fault can be timed by.
+enum class Action : std::uint8_t { kDiskChange, kNetworkSend, kDirectoryCommit };
+
+// A host with a disk, on which one server process at a time runs.
+class Machine {
+ public:
+  Machine(std::string name, const Scenario& scenario, Scheduler& scheduler, Fabric& fabric,
+          DirectoryService& directory);
+
+  const std::string& get_name() const { return name_; }
+  Disk& get_disk() { return *disk_; }
+  bool is_running() const { return server_ != nullptr; }
+  bool is_ready() const { return is_ready_; }
+
+  // Runs `function` as a task of the server. Returns false if the server is not ready or dies.
+  bool call(const char* name, const std::function<void(Server&)>& function);
+
+  // Starts a process unless one is running, and returns at once.
+  void start();
+  // Stops the server in the order that production does, and checks that no task remains.
+  void stop(bool hands_over_accounts);
+  // The machine starts a new process after `downtime`, if one is given. These do not return to a
+  // task of the server.
+  void kill(std::optional<Duration> downtime);
+  void cut_power(std::optional<Duration> downtime);
+  void pause(Duration duration);
+  // Requires: no process is running.
+  void replace_disk(std::unique_ptr<Disk> disk);
+
+  // Runs `fault` at the `count`-th next `action` of this or a later process. Replaces the last one.
+  void set_trigger(Action action, std::uint64_t count, std::function<void()> fault);
+  void clear_trigger() { trigger_.reset(); }
+
+ private:
+  struct Trigger {
+    Action action;
+    std::uint64_t remaining_count;
+    std::function<void()> fault;
+  };
+
+  Result<void> open_server(Server& server);
+  void handle_failure(std::string_view reason);
+  void end_process(bool loses_power, std::optional<Duration> downtime);
+  void count_action(Action action);
+
+  const std::string name_;
+  const Scenario& scenario_;
+  Scheduler& scheduler_;
+  Fabric& fabric_;
+  DirectoryService& directory_;
+  std::unique_ptr<Disk> disk_;
+  Server* server_ = nullptr;  // Leaked when its process is killed.
+  bool is_ready_ = false;
+  int start_count_ = 0;
+  std::size_t call_count_ = 0;  // Of the current server.
+  std::optional<Trigger> trigger_;
+};
+
+}  // namespace tenantdb::simulator

@@ -1,0 +1,174 @@
+// Runs simulations, each in a child process, and summarizes their failures and probes.
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <cstring>
+#include <fstream>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "base/check.h"
+#include "base/descriptor.h"
+#include "base/probe.h"
+#include "simulator/simulation.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+// CPU time, so that a loaded machine causes no failure. It ends a task that never suspends.
+constexpr rlim_t kCpuLimitSeconds = 300;
+
+struct Options {
+  std::uint64_t first_seed = 1;
+  std::uint64_t seed_count = 100;
+  std::size_t job_count = 2;
+  std::size_t max_failure_count = 10;
+  std::size_t log_line_count = 1;
+  bool prints_probes = false;
+};
+
+std::ifstream reopen_file(const Descriptor& descriptor) {
+  return std::ifstream(fmt::format("/proc/self/fd/{}", descriptor.get()));
+}
+
+class SeedRunner {
+ public:
+  explicit SeedRunner(const Options& options) : options_(options) {}
+
+  // Returns whether all seeds passed.
+  bool run() {
+    for (std::uint64_t index = 0;
+         index < options_.seed_count && failure_count_ < options_.max_failure_count; ++index) {
+      start_child(options_.first_seed + index);
+      if (children_.size() == options_.job_count) {
+        reap_child();
+      }
+    }
+    while (!children_.empty()) {
+      reap_child();
+    }
+    print_summary();
+    return failure_count_ == 0;
+  }
+
+ private:
+  struct Child {
+    std::uint64_t seed;
+    Descriptor log;
+    Descriptor report;  // The fingerprint, then each probe's name and count.
+  };
+  struct ProbeTotal {
+    std::uint64_t hit_count = 0;
+    std::uint64_t seed_count = 0;
+  };
+
+  [[noreturn]] static void run_child(const Child& child) {
+    const rlimit cpu_limit{kCpuLimitSeconds, kCpuLimitSeconds};
+    const rlimit core_limit{0, 0};
+    setrlimit(RLIMIT_CPU, &cpu_limit);
+    setrlimit(RLIMIT_CORE, &core_limit);
+    dup2(child.log.get(), STDERR_FILENO);
+    dup2(child.report.get(), STDOUT_FILENO);
+    fmt::print("{}\n", run_simulation(child.seed, /*logs_debug_messages=*/false));
+    for (const auto& [name, count] : get_probe_counts()) {
+      fmt::print("{} {}\n", name, count);
+    }
+    std::fflush(stdout);
+    _exit(0);
+  }
+
+  void start_child(std::uint64_t seed) {
+    Child child{seed, Descriptor(memfd_create("log", 0)), Descriptor(memfd_create("report", 0))};
+    std::fflush(stdout);
+    const pid_t pid = fork();
+    TDB_CHECK(pid >= 0, "fork failed: {}", std::strerror(errno));
+    if (pid == 0) {
+      run_child(child);
+    }
+    children_.emplace(pid, std::move(child));
+  }
+
+  void reap_child() {
+    int status = 0;
+    const Child child = std::move(children_.extract(wait(&status)).mapped());
+    if (status != 0) {
+      ++failure_count_;
+      print_failure(child, status);
+      return;
+    }
+    ++pass_count_;
+    std::ifstream report = reopen_file(child.report);
+    std::uint64_t number = 0;
+    report >> number;
+    fingerprint_ += number;
+    for (std::string name; report >> name >> number;) {
+      probes_[name].hit_count += number;
+      ++probes_[name].seed_count;
+    }
+  }
+
+  void print_failure(const Child& child, int status) const {
+    fmt::print("FAILED ({}); reproduce with: tenantdb-simulator --seed {}\n",
+               WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "exit status", child.seed);
+    std::vector<std::string> lines;
+    std::ifstream log = reopen_file(child.log);
+    for (std::string line; std::getline(log, line);) {
+      lines.push_back(line);
+    }
+    for (const std::string& line :
+         std::span(lines).last(std::min(lines.size(), options_.log_line_count))) {
+      fmt::print("  {}\n", line);
+    }
+  }
+
+  void print_summary() const {
+    if (options_.prints_probes) {
+      fmt::print("{:<48}{:>12}{:>8}\n", "probe", "hits", "seeds");
+      for (const auto& [name, total] : probes_) {
+        fmt::print("{:<48}{:>12}{:>8}\n", name, total.hit_count, total.seed_count);
+      }
+    }
+    fmt::print("passed={} failed={} fingerprint={:016x}\n", pass_count_, failure_count_,
+               fingerprint_);
+  }
+
+  const Options options_;
+  std::map<pid_t, Child> children_;
+  std::map<std::string, ProbeTotal> probes_;
+  std::uint64_t pass_count_ = 0;
+  std::uint64_t failure_count_ = 0;
+  std::uint64_t fingerprint_ = 0;
+};
+
+}  // namespace
+}  // namespace tenantdb::simulator
+
+int main(int argument_count, char** arguments) {
+  tenantdb::simulator::Options options;
+  std::optional<std::uint64_t> seed;
+  bool is_verbose = false;
+  CLI::App app("Runs tenantdb's storage and cluster code in a deterministic simulation.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", seed, "Run only this seed, in this process, and print its log");
+  app.add_flag("--verbose", is_verbose, "With --seed: include debug messages");
+  app.add_option("--first", options.first_seed, "The first seed");
+  app.add_option("--count", options.seed_count, "The number of seeds");
+  app.add_option("--jobs", options.job_count, "Seeds to run at a time")->check(CLI::PositiveNumber);
+  app.add_option("--max-failures", options.max_failure_count, "Stop after this many failures");
+  app.add_option("--log-lines", options.log_line_count, "Log lines to print for each failure");
+  app.add_flag("--probes", options.prints_probes, "Print how often each TDB_PROBE branch ran");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  if (seed) {
+    fmt::print("passed fingerprint={:016x}\n",
+               tenantdb::simulator::run_simulation(*seed, is_verbose));
+    std::fflush(stdout);
+    _exit(0);  // Killed servers have left RocksDB instances open.
+  }
+  return tenantdb::simulator::SeedRunner(options).run() ? 0 : 1;
+}

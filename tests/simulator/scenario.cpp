@@ -1,0 +1,94 @@
+#include "simulator/scenario.h"
+
+#include <algorithm>
+#include <array>
+
+namespace tenantdb::simulator {
+namespace {
+
+// Indexed by Fault.
+constexpr std::array kFaultNames = {
+    "crash", "cluster_power_loss", "restart",          "disk_errors",      "disk_full",
+    "slow_disk", "pause",          "partition",        "connection_reset", "directory_faults",
+    "disk_replacement"};
+
+std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
+  if (scenario.server_count > 1 && random.draw_chance(0.1)) {
+    return {};
+  }
+  const Fault last = scenario.server_count == 1         ? Fault::kSlowDisk
+                     : scenario.cluster.copy_count == 1 ? Fault::kDirectoryFaults
+                                                        : Fault::kDiskReplacement;
+  std::vector<Fault> faults;
+  while (faults.empty()) {
+    for (int number = 0; number <= to_number(last); ++number) {
+      const auto fault = static_cast<Fault>(number);
+      const bool breaks_disk = fault == Fault::kDiskErrors || fault == Fault::kDiskFull;
+      if (random.draw_chance(fault == Fault::kCrash ? 0.8 : breaks_disk ? 0.2 : 0.4)) {
+        faults.push_back(fault);
+      }
+    }
+  }
+  return faults;
+}
+
+txn::StoreOptions draw_store_options(Random& random) {
+  txn::StoreOptions options;
+  options.directory = "/data";
+  options.wal_segment_bytes = std::uint64_t{64} << 10 << random.draw_below(5);
+  options.checkpoint_wal_bytes = random.draw_scale(64 << 10, 8 << 20);
+  options.checkpoint_interval = random.draw_duration(200ms, 10s);
+  options.account_flush_bytes = random.draw_scale(32 << 10, 4 << 20);
+  options.account_queue_bytes = random.draw_scale(4 << 10, 1 << 20);
+  options.idle_timeout = random.draw_duration(50ms, 10s);
+  options.log_segment_bytes = random.draw_scale(4 << 10, 1 << 20);
+  options.min_free_bytes = 8 << 20;
+  // Evictions would depend on the allocator and on RocksDB's random cache keys.
+  options.engine.block_cache_bytes = random.draw_chance(0.3) ? 0 : 256 << 20;
+  options.engine.row_cache_bytes = random.draw_scale(1 << 10, 1 << 20);
+  options.engine.sst_file_bytes = random.draw_scale(16 << 10, 1 << 20);
+  options.transactions.write_set_memory_bytes = random.draw_scale(16 << 10, 256 << 10);
+  options.transactions.lock_escalation_count = random.draw_scale(20, 2000);
+  return options;
+}
+
+}  // namespace
+
+Scenario Scenario::draw(Random& random) {
+  Scenario scenario;
+  scenario.server_count = random.draw_chance(0.25) ? 1 : random.draw_between(2, 4);
+  scenario.account_count = random.draw_between(1, 4);
+  scenario.cluster.copy_count = scenario.server_count > 1 && random.draw_chance(0.65) ? 2 : 1;
+  scenario.cluster.rebuild_delay = random.draw_duration(200ms, 3s);
+  scenario.cluster.max_transfer_count = random.draw_between(1, 4);
+  scenario.duration = scenario.server_count == 1 ? random.draw_duration(1s, 4s)
+                                                 : random.draw_duration(4s, 15s);
+  scenario.transaction_interval = scenario.duration / random.draw_scale(300, 3000);
+  scenario.burst_size = random.draw_chance(0.15) ? random.draw_between(1000, 3000) : 0;
+  scenario.move_interval = random.draw_duration(100ms, 2s);
+  scenario.fault_interval = scenario.duration / random.draw_between(3, 12);
+  scenario.faults = draw_faults(random, scenario);
+  scenario.disk.min_sync_time = random.draw_duration(20us, 2ms);
+  scenario.disk.max_sync_time = scenario.disk.min_sync_time * random.draw_between(1, 5);
+  scenario.network.min_latency = random.draw_duration(10us, 1ms);
+  scenario.network.max_latency = scenario.network.min_latency * random.draw_between(1, 10);
+  scenario.network.bytes_per_second = random.draw_scale(2'000'000, 1'000'000'000);
+  scenario.store = draw_store_options(random);
+  return scenario;
+}
+
+bool Scenario::has_fault(Fault fault) const {
+  return std::ranges::count(faults, fault) > 0;
+}
+
+std::string Scenario::describe() const {
+  std::string description =
+      fmt::format("servers={} copies={} accounts={} seconds={:.1f} burst_size={} faults=",
+                  server_count, cluster.copy_count, account_count, to_seconds(duration), burst_size);
+  for (const Fault fault : faults) {
+    description.append(kFaultNames.at(to_number(fault))).append(fault == faults.back() ? "" : ",");
+  }
+  return description;
+}
+
+}  // namespace tenantdb::simulator

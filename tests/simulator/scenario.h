@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cluster/options.h"
+#include "simulator/environment/disk.h"
+#include "simulator/environment/network.h"
+#include "simulator/environment/random.h"
+#include "txn/store.h"
+
+namespace tenantdb::simulator {
+
+enum class Fault : std::uint8_t {
+  kCrash,             // Of one server: kill -9 or a power loss, now or at one of its next actions.
+  kClusterPowerLoss,  // Of all servers at once.
+  kRestart,           // An orderly stop.
+  kDiskErrors,
+  kDiskFull,
+  kSlowDisk,
+  // The rest need several servers.
+  kPause,
+  kPartition,
+  kConnectionReset,
+  kDirectoryFaults,
+  kDiskReplacement,  // With an empty disk or an old image. Needs two copies.
+};
+
+// Everything about a simulation that its seed decides in advance. Sizes and intervals are far below
+// the production defaults, so that a few seconds reach the rare paths.
+struct Scenario {
+  static Scenario draw(Random& random);
+
+  bool has_fault(Fault fault) const;
+  std::string describe() const;
+
+  std::size_t server_count = 1;
+  std::size_t account_count = 1;
+  Duration duration{};
+  Duration transaction_interval{};  // The mean time between arrivals.
+  // Commits that start at one instant, a few times in a run. 0 for no bursts.
+  std::size_t burst_size = 0;
+  Duration move_interval{};
+  Duration fault_interval{};
+  // A random subset, so that no kind of fault always masks another. With none, moves must cause no
+  // error and no long stall.
+  std::vector<Fault> faults;
+
+  DiskOptions disk;
+  NetworkOptions network;
+  txn::StoreOptions store;
+  cluster::ClusterOptions cluster;
+};
+
+}  // namespace tenantdb::simulator

@@ -1,0 +1,94 @@
+#include "simulator/simulation.h"
+
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "base/log.h"
+#include "simulator/fault_injector.h"
+#include "simulator/workload/clients.h"
+#include "simulator/workload/final_state.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+constexpr Duration kSettleTimeout = 120s;
+
+// Prefixes each message with the virtual time and the simulated process.
+class SimulationSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit SimulationSink(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    fmt::print(stderr, "{:10.6f} {:<6} {}\n", to_seconds(scheduler_.now().time_since_epoch()),
+               scheduler_.get_current_process().get_name(), message.payload);
+  }
+  void flush_() override {}
+
+  Scheduler& scheduler_;
+};
+
+void require_settled(World& world) {
+  const std::string description = world.wait_until_settled(kSettleTimeout);
+  TDB_CHECK(description.empty(), "cluster does not recover without faults: {}", description);
+}
+
+void create_accounts(World& world) {
+  for (std::size_t index = 0; index < world.scenario.account_count; ++index) {
+    const std::string name = fmt::format("a{}", index);
+    world.random.pick(world.machines).call("create_account", [&](Server& server) {
+      const auto record = server.node->create_account(
+          name, [](const auto&) { return Result<void>(); }, server.process.now() + 10s);
+      world.accounts.push_back({name, record->id});
+    });
+  }
+}
+
+void check_accounts(World& world) {
+  require_settled(world);
+  for (const SimulatedAccount& account : world.accounts) {
+    const Result<FinalState> state = read_final_state(world, account);
+    const Result<void> status = state.ok() ? check_history(account.history, *state) : state.error();
+    TDB_CHECK(status.ok(), "{} account={}", status.error().message, account.name);
+  }
+}
+
+void run_phases(World& world) {
+  log_info("scenario: {}", world.scenario.describe());
+  for (Machine& machine : world.machines) {
+    machine.start();
+  }
+  require_settled(world);
+  create_accounts(world);
+
+  const TimePoint end = world.root.now() + world.scenario.duration;
+  Clients clients(world);
+  clients.start(end);
+  FaultInjector(world, clients).run(end);
+  log_info("faults have ended");
+  clients.join();
+
+  if (world.random.draw_chance(0.5)) {
+    for (Machine& machine : world.machines) {
+      machine.cut_power(1ms);
+    }
+  }
+  check_accounts(world);
+  for (Machine& machine : world.machines) {
+    machine.stop(/*hands_over_accounts=*/false);
+  }
+}
+
+}  // namespace
+
+std::uint64_t run_simulation(std::uint64_t seed, bool logs_debug_messages) {
+  World& world = *new World(seed);
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<SimulationSink>(world.scheduler)));
+  spdlog::set_level(logs_debug_messages ? spdlog::level::debug : spdlog::level::info);
+  world.scheduler.run([&] { run_phases(world); }, 3 * kSettleTimeout);
+  return world.scheduler.get_fingerprint();
+}
+
+}  // namespace tenantdb::simulator

@@ -1,0 +1,99 @@
+#include "simulator/workload/clients.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "simulator/workload/session.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+constexpr int kMaxBurstCount = 2;
+constexpr std::uint64_t kMaxRecordsPerRead = 20;
+
+}  // namespace
+
+void Clients::start(TimePoint end) {
+  tasks_.spawn("arrivals", [this, end] {
+    while (world_.root.now() < end) {
+      // Each account is half as busy as the one before it.
+      const std::size_t rank = std::countr_one(world_.random.draw());
+      start_session(world_.accounts[std::min(rank, world_.accounts.size() - 1)],
+                    draw_program(world_.random, fmt::format("t{}", ++program_count_)));
+      world_.root.sleep_for(Duration(
+          world_.random.draw_below(2 * world_.scenario.transaction_interval.count())));
+    }
+  });
+  tasks_.spawn("log_reader", [this, end] {
+    while (world_.root.now() < end) {
+      world_.random.pick(world_.machines).call("log_reader", [this](Server& server) {
+        read_change_log(server);
+      });
+      world_.root.sleep_for(world_.random.draw_duration(5ms, 500ms));
+    }
+  });
+}
+
+void Clients::start_burst() {
+  if (++burst_count_ <= kMaxBurstCount) {
+    for (std::size_t count = world_.scenario.burst_size; count > 0; --count) {
+      start_session(world_.accounts.front(),
+                    make_burst_program(world_.random, fmt::format("t{}", ++program_count_)));
+    }
+  }
+}
+
+void Clients::start_session(SimulatedAccount& account, Program program) {
+  tasks_.spawn("client", [this, &account, program = std::move(program)] {
+    const TimePoint start = world_.root.now();
+    const Result<void> status = run_session(world_, account, program);
+    const Duration stall = world_.root.now() - start -
+                           program.think_time * static_cast<int>(program.statements.size());
+    check_outcome(status, stall);
+  });
+}
+
+void Clients::check_outcome(const Result<void>& status, Duration stall) const {
+  if (!status.ok()) {
+    log_debug("transaction failed: {}", status.error().message);
+  }
+  TDB_CHECK(!status.has_error(ErrorCode::kCorruption) && !status.has_error(ErrorCode::kInternal),
+            "client saw damage: {}", status.error().message);
+  if (world_.scenario.faults.empty()) {
+    TDB_CHECK(status.ok() || status.has_error(ErrorCode::kDeadlock),
+              "client saw an error without a fault: {}", status.error().message);
+    TDB_CHECK(stall <= 2s, "P3: transaction stalled: seconds={}", to_seconds(stall));
+  }
+}
+
+// Reads the end of one change log, on a copy in any role.
+void Clients::read_change_log(Server& server) {
+  auto copies = server.store->list_copies();
+  if (copies.empty()) {
+    return;
+  }
+  const std::shared_ptr<txn::Account> copy = world_.random.pick(copies);
+  const Result<txn::AccountContents> contents = copy->get_contents();
+  if (!contents.ok() || contents->databases.empty()) {
+    return;
+  }
+  const txn::DatabaseStatus& database = world_.random.pick(contents->databases);
+  const auto reader = copy->open_log(database.id, database.position);
+  History& history =
+      std::ranges::find(world_.accounts, copy->get_key().account, &SimulatedAccount::id)->history;
+  for (std::uint64_t count = 0; reader.ok() && count < kMaxRecordsPerRead; ++count) {
+    const auto record = (*reader)->read_next();
+    TDB_CHECK(!record.has_error(ErrorCode::kCorruption), "{}", record.error().message);
+    if (!record.ok()) {
+      return;
+    }
+    if (*record) {
+      const changelog::RecordHeader& header = (*record)->header;
+      history.seen_records.push_back({header.sequence, header.hash, server.process.get_name()});
+    } else {
+      server.process.sleep_for(1ms);
+    }
+  }
+}
+
+}  // namespace tenantdb::simulator

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/task_group.h"
+#include "simulator/workload/programs.h"
+#include "simulator/world.h"
+
+namespace tenantdb::simulator {
+
+// The load: transactions that arrive at random times, and readers of the change logs.
+class Clients {
+ public:
+  explicit Clients(World& world) : world_(world), tasks_(world.root) {}
+
+  void start(TimePoint end);
+  // Starts Scenario::burst_size commits at once, unless the run has had its bursts.
+  void start_burst();
+  // Waits for all sessions.
+  void join() { tasks_.join(); }
+
+ private:
+  void start_session(SimulatedAccount& account, Program program);
+  void check_outcome(const Result<void>& status, Duration stall) const;
+  void read_change_log(Server& server);
+
+  World& world_;
+  std::uint64_t program_count_ = 0;
+  int burst_count_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace tenantdb::simulator

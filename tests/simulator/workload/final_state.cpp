@@ -1,0 +1,123 @@
+#include "simulator/workload/final_state.h"
+
+#include "simulator/workload/programs.h"
+#include "txn/replay.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+using changelog::Mutation;
+using changelog::Record;
+
+Value to_value(std::optional<std::string_view> bytes) {
+  return bytes ? Value(*bytes) : Value();
+}
+
+Result<void> add_record(const Record& record, LoggedCommit& commit) {
+  const changelog::RecordHeader& header = record.header;
+  commit.id = header.transaction_id;
+  commit.epoch = header.epoch;
+  commit.positions[header.database] = header.position;
+  commit.record_hashes.insert(header.hash);
+  return record.visit_mutations([&](const Mutation& mutation) {
+    std::string key;
+    txn::append_engine_key(key, {header.database, mutation.space}, mutation.key);
+    if (mutation.kind == Mutation::Kind::kWrite) {
+      commit.changes.writes[key] = {to_value(mutation.before), to_value(mutation.after)};
+    } else if (mutation.kind == Mutation::Kind::kDropSpace) {
+      commit.changes.dropped_prefixes.insert(key);
+    } else if (mutation.kind == Mutation::Kind::kDropDatabase) {
+      commit.changes.dropped_prefixes.insert(key.substr(0, sizeof(DatabaseId)));
+    } else if (mutation.kind == Mutation::Kind::kAnnotation) {
+      commit.changes.annotations[header.database] = mutation.annotation;
+    }
+    return Result<void>();
+  });
+}
+
+// Builds the account's log from each database's own, as a subscriber to them would.
+Result<std::vector<LoggedCommit>> read_change_logs(txn::Account& copy,
+                                                   const txn::AccountContents& contents) {
+  std::vector<LoggedCommit> log(to_number(contents.head.sequence));
+  for (const txn::DatabaseStatus& database : contents.databases) {
+    TDB_ASSIGN(const auto reader, copy.open_log(database.id, LogPosition{1}));
+    while (true) {
+      TDB_ASSIGN(const std::optional<Record> record, reader->read_next());
+      if (!record) {
+        break;
+      }
+      TDB_TRY(add_record(*record, log.at(to_number(record->header.sequence) - 1)));
+    }
+  }
+  return log;
+}
+
+Result<void> replay_history(txn::Store& store, txn::Account& copy, txn::Head expected) {
+  TDB_ASSIGN(const auto replay, store.open_replay(""));
+  TDB_ASSIGN(const auto stream, copy.open_stream(Sequence{}, txn::StreamEnd::kApplied));
+  for (std::size_t byte_count = 1; byte_count > 0;) {
+    std::string records;
+    TDB_ASSIGN(byte_count, stream->read_records(records, 1 << 20));
+    TDB_TRY(replay->apply_records(records));
+  }
+  TDB_ASSIGN(const txn::AccountContents replayed, replay->verify_contents());
+  if (replayed.head != expected) {
+    return make_error(ErrorCode::kCorruption, "P2: replay ends elsewhere: sequence={} expected={}",
+                      to_number(replayed.head.sequence), to_number(expected.sequence));
+  }
+  return {};
+}
+
+Result<void> read_owner(txn::Account& copy, FinalState& state, txn::Head& head) {
+  TDB_ASSIGN(const auto manager, copy.get_transactions());
+  const auto transaction = manager->begin();
+  TDB_TRY(transaction->begin_statement({}));
+  TDB_ASSIGN(state.contents, read_contents(*transaction));
+  TDB_ASSIGN(const txn::AccountContents contents, copy.verify_contents());
+  TDB_ASSIGN(state.log, read_change_logs(copy, contents));
+  head = contents.head;
+  return {};
+}
+
+Result<void> check_standby(Server& server, txn::Account& copy, txn::Head expected) {
+  TDB_TRY(copy.wait_until_applied(expected.sequence, server.process.now() + 10s));
+  TDB_ASSIGN(const txn::AccountContents contents, copy.verify_contents());
+  if (contents.head != expected) {
+    return make_error(ErrorCode::kCorruption, "P2: standby differs: sequence={} expected={}",
+                      to_number(contents.head.sequence), to_number(expected.sequence));
+  }
+  return {};
+}
+
+Result<void> call_on_copy(World& world, AccountId id, const cluster::CopyLocation& location,
+                          const std::function<Result<void>(Server&, txn::Account&)>& function) {
+  Result<void> status = make_error(ErrorCode::kNotFound, "no copy: server={}", location.server);
+  world.get_machine(location.server).call("final_check", [&](Server& server) {
+    if (const auto copy = server.store->find_copy({id, location.copy_id})) {
+      status = function(server, *copy);
+    }
+  });
+  return status;
+}
+
+}  // namespace
+
+Result<FinalState> read_final_state(World& world, const SimulatedAccount& account) {
+  const cluster::AccountRecord record = world.get_record(account);
+  FinalState state;
+  txn::Head head;
+  TDB_TRY(call_on_copy(world, account.id, record.owner, [&](Server&, txn::Account& copy) {
+    return read_owner(copy, state, head);
+  }));
+  if (record.standby) {
+    TDB_TRY(call_on_copy(world, account.id, *record.standby, [&](Server& server, txn::Account& copy) {
+      return check_standby(server, copy, head);
+    }));
+  }
+  TDB_TRY(call_on_copy(
+      world, account.id, record.standby.value_or(record.owner),
+      [&](Server& server, txn::Account& copy) { return replay_history(*server.store, copy, head); }));
+  return state;
+}
+
+}  // namespace tenantdb::simulator

@@ -1,0 +1,148 @@
+#include "simulator/workload/session.h"
+
+#include "base/probe.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+constexpr Duration kRoutingTimeout = 3s;
+constexpr Duration kLockTimeout = 3s;
+
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(World& world, SimulatedAccount& account, const Program& program)
+      : world_(world), account_(account), history_(account.history), program_(program) {}
+
+  Result<void> run() {
+    Result<void> status = Error{ErrorCode::kUnavailable, "gateway is down"};
+    world_.random.pick(world_.machines).call("gateway", [&](Server& gateway) {
+      status = run_through_gateway(gateway);
+    });
+    return status;
+  }
+
+ private:
+  Result<void> run_through_gateway(Server& gateway) {
+    const auto get_deadline = [&] { return gateway.process.now() + kRoutingTimeout; };
+    TDB_ASSIGN(const auto routes,
+               gateway.node->get_router().resolve_account(account_.name, get_deadline()));
+    TDB_ASSIGN(auto route, routes->get_route(get_deadline()));
+    for (TimePoint deadline = get_deadline();;) {
+      const std::size_t statement_index = next_statement_;
+      const Result<void> status = route->local_account ? run_on_owner(gateway, *route->local_account)
+                                                       : forward_to_owner(route->server);
+      if (!status.has_error(ErrorCode::kNotOwner)) {
+        return status;
+      }
+      if (next_statement_ > statement_index) {
+        deadline = get_deadline();
+      }
+      TDB_ASSIGN(route, routes->get_next_route(*route, deadline));
+    }
+  }
+
+  Result<void> forward_to_owner(const std::string& name) {
+    Machine& machine = world_.get_machine(name);
+    if (!machine.is_ready()) {
+      return Error{ErrorCode::kNotOwner, "owner is down"};
+    }
+    Result<void> status = Error{ErrorCode::kUnavailable, "connection to the owner was lost"};
+    // The owner's task goes on if the gateway dies.
+    machine.call("session", [&, self = shared_from_this()](Server& owner) {
+      const auto account = owner.node->get_router().get_local_account(
+          account_.id, owner.process.now() + kRoutingTimeout);
+      status = account.ok() ? run_on_owner(owner, **account) : account.error();
+    });
+    return status;
+  }
+
+  Result<void> run_on_owner(Server& server, txn::Account& account) {
+    TDB_ASSIGN(const auto manager, account.get_transactions());
+    TDB_ASSIGN(const auto transaction,
+               carried_id_ ? manager->resume(*carried_id_) : manager->begin(program_.options));
+    const Result<void> status = run_transaction(server, *transaction);
+    if (!status.ok() && !status.has_error(ErrorCode::kNotOwner) && !has_tried_commit_) {
+      failure_ = status;
+    }
+    if (!failure_.ok()) {
+      // The rollback, too, must reach the new owner, or the locks would stay until a timeout.
+      TDB_TRY(transaction->rollback());
+      return failure_;
+    }
+    return status;
+  }
+
+  Result<void> run_transaction(Server& server, txn::Transaction& transaction) {
+    TDB_TRY(failure_);
+    const bool is_single = program_.options.is_single_statement;
+    for (; next_statement_ < program_.statements.size(); ++next_statement_) {
+      const Tick start = history_.advance_clock();
+      TDB_TRY(transaction.begin_statement({.lock_timeout = kLockTimeout}));
+      if (!is_single) {
+        carried_id_ = transaction.get_id();
+      }
+      StatementContext context{transaction, changes_};
+      TDB_TRY(program_.statements[next_statement_](context));
+      TDB_TRY(is_single ? commit(server, transaction, context.changes) : transaction.end_statement());
+      record_reads(server, context, start);
+      changes_ = std::move(context.changes);
+      if (is_single) {
+        return {};
+      }
+      server.process.sleep_for(program_.think_time);
+    }
+    return program_.rolls_back ? transaction.rollback() : commit(server, transaction, changes_);
+  }
+
+  Result<void> commit(Server& server, txn::Transaction& transaction, const Changes& changes) {
+    if (changes == Changes()) {
+      return transaction.commit();
+    }
+    CommitAttempt& attempt = history_.commits[transaction.get_id()];
+    attempt = {changes, Outcome::kUnknown, server.process.get_name(), history_.advance_clock()};
+    const Result<void> status = transaction.commit();
+    has_tried_commit_ = !status.has_error(ErrorCode::kNotOwner);
+    attempt.end = history_.advance_clock();
+    if (status.ok()) {
+      TDB_PROBE("workload.commit_acknowledged");
+      attempt.outcome = Outcome::kAcknowledged;
+    } else if (!status.has_error(ErrorCode::kOutcomeUnknown)) {
+      attempt.outcome = Outcome::kRolledBack;
+    }
+    return status;
+  }
+
+  void record_reads(Server& server, const StatementContext& context, Tick start) {
+    const std::string& process = server.process.get_name();
+    const Tick end = history_.advance_clock();
+    for (const auto& read : context.locking_reads) {
+      history_.observations.push_back({{read}, process, start, end});
+    }
+    if (snapshot_ == nullptr && !context.snapshot_reads.empty()) {
+      snapshot_ = &history_.observations.emplace_back(Observation{{}, process, start, end});
+    }
+    for (const auto& [key, value] : context.snapshot_reads) {
+      TDB_CHECK(snapshot_->values.emplace(key, value).first->second == value,
+                "snapshot has changed: first_process={} process={}", snapshot_->process, process);
+    }
+  }
+
+  World& world_;
+  SimulatedAccount& account_;
+  History& history_;
+  const Program program_;
+  std::size_t next_statement_ = 0;
+  std::optional<TransactionId> carried_id_;
+  Changes changes_;
+  Observation* snapshot_ = nullptr;
+  Result<void> failure_;  // Of a statement; the transaction then has to roll back.
+  bool has_tried_commit_ = false;
+};
+
+}  // namespace
+
+Result<void> run_session(World& world, SimulatedAccount& account, const Program& program) {
+  return std::make_shared<Session>(world, account, program)->run();
+}
+
+}  // namespace tenantdb::simulator

@@ -1,0 +1,92 @@
+#include "simulator/world.h"
+
+#include <algorithm>
+
+namespace tenantdb::simulator {
+namespace {
+
+std::string describe_unsettled_record(const cluster::AccountRecord& record, int copy_count) {
+  const char* problem = record.needs_recovery                ? "needs recovery"
+                        : record.move                        ? "has a move"
+                        : record.candidate                   ? "has a candidate"
+                        : !record.standby && copy_count == 2 ? "lacks a standby"
+                        : record.standby && copy_count == 1  ? "has a standby"
+                                                             : nullptr;
+  return problem == nullptr ? "" : fmt::format("[{} {}]", record.name, problem);
+}
+
+std::string describe_unsettled_copies(Server& server) {
+  std::string description;
+  const std::vector<cluster::CopyStatus> copies = server.node->list_copies();
+  for (const cluster::CopyStatus& copy : copies) {
+    const bool is_settled = copy.role == cluster::CopyRole::kOwner
+                                ? copy.serving
+                                : copy.role == cluster::CopyRole::kStandby;
+    if (!is_settled || !copy.detail.empty()) {
+      description += fmt::format("[{} on {}: {}, {}]", copy.record.name, server.process.get_name(),
+                                 cluster::get_role_name(copy.role), copy.detail);
+    }
+  }
+  if (server.store->list_copies().size() != copies.size()) {
+    description += fmt::format("[{} stores other copies]", server.process.get_name());
+  }
+  return description;
+}
+
+}  // namespace
+
+World::World(std::uint64_t seed)
+    : scheduler(seed),
+      root(scheduler.get_root()),
+      random(scheduler.get_random()),
+      scenario(Scenario::draw(random)),
+      fabric(scheduler, scenario.network),
+      directory(scheduler, fabric) {
+  for (std::size_t index = 0; index < scenario.server_count; ++index) {
+    machines.emplace_back(fmt::format("s{}", index), scenario, scheduler, fabric, directory);
+  }
+}
+
+Machine& World::get_machine(const std::string& name) {
+  const auto machine = std::ranges::find(machines, name, &Machine::get_name);
+  TDB_CHECK(machine != machines.end(), "unknown server: name={}", name);
+  return *machine;
+}
+
+cluster::AccountRecord World::get_record(const SimulatedAccount& account) {
+  return cluster::Registry(directory.get_contents()).get_account(account.name, kNoDeadline).value();
+}
+
+std::string World::describe_unsettled_state() {
+  std::string description;
+  std::size_t copy_count = 0;
+  for (Machine& machine : machines) {
+    if (!machine.call("inspect", [&](Server& server) {
+          description += describe_unsettled_copies(server);
+          copy_count += server.node->list_copies().size();
+        })) {
+      description += fmt::format("[{} is not ready]", machine.get_name());
+    }
+  }
+  for (const SimulatedAccount& account : accounts) {
+    description += describe_unsettled_record(get_record(account), scenario.cluster.copy_count);
+  }
+  if (copy_count != accounts.size() * scenario.cluster.copy_count) {
+    description += fmt::format("[{} copies exist]", copy_count);
+  }
+  if (directory.get_pending_commit_count() > 0) {
+    description += "[directory requests are in flight]";
+  }
+  return description;
+}
+
+std::string World::wait_until_settled(Duration timeout) {
+  const TimePoint deadline = root.now() + timeout;
+  std::string description;
+  while (!(description = describe_unsettled_state()).empty() && root.now() < deadline) {
+    root.sleep_for(random.draw_duration(50ms, 200ms));
+  }
+  return description;
+}
+
+}  // namespace tenantdb::simulator

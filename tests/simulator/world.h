@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "cluster/registry.h"
+#include "simulator/machine.h"
+#include "simulator/workload/history.h"
+
+namespace tenantdb::simulator {
+
+struct SimulatedAccount {
+  std::string name;
+  AccountId id{};
+  History history;
+};
+
+// All state of one simulation.
+struct World {
+  explicit World(std::uint64_t seed);
+
+  Machine& get_machine(const std::string& name);
+  // The directory's current record.
+  cluster::AccountRecord get_record(const SimulatedAccount& account);
+  // Returns why the cluster has not settled, or "" if every account serves from exactly the copies
+  // that it should have.
+  std::string describe_unsettled_state();
+  // Returns the last result of describe_unsettled_state().
+  std::string wait_until_settled(Duration timeout);
+
+  Scheduler scheduler;
+  Process& root;
+  Random& random;
+  const Scenario scenario;
+  Fabric fabric;
+  DirectoryService directory;
+  std::deque<Machine> machines;
+  std::deque<SimulatedAccount> accounts;
+};
+
+}  // namespace tenantdb::simulator
