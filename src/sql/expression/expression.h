@@ -80,7 +80,7 @@ class Expression {
   bool is_statement_constant() const { return volatility_ == Volatility::kPerStatement; }
 
  protected:
-  // Throws error 1436 when the tree would be too deep to evaluate on a fiber's stack.
+  // Throws error 1436 when the tree would be too deep for a fiber's stack, or too large.
   Expression(ExpressionKind kind, Type type, ExpressionList arguments = {},
              Volatility volatility = Volatility::kPerStatement);
 
@@ -88,6 +88,7 @@ class Expression {
   ExpressionKind kind_;
   Volatility volatility_;
   std::uint16_t depth_ = 1;
+  std::uint32_t node_count_ = 1;  // Counts a shared subtree once for each use.
   Type type_;
   ExpressionList arguments_;
 };

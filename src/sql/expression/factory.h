@@ -35,7 +35,7 @@ class ExpressionFactory {
   // 1305 for an unknown name and 1582 for a wrong argument count. The operators are:
   //   + - * / % div | & ^ << >> ~    ("-" and "+" also take one argument)
   //   = <=> <> != < <= > >= and or xor not    ("and" and "or" take two or more)
-  //   between, in, like (with an optional escape), regexp, binary, -> and ->>
+  //   between, in, like (with an optional escape), regexp
   //   "is null", "is not null", "is true", "is not true", "is false", "is not false"
   // Negate the others with "not". Special syntax maps to plain calls: trim, ltrim and rtrim take
   // the string to remove as their second argument; POSITION(a IN b) is locate(a, b).

@@ -12,8 +12,6 @@
 namespace tenantdb::sql {
 namespace {
 
-constexpr std::int64_t kMaxTimestampSeconds = 0x7FFFFFFF;
-
 // The conversion of one non-null value for one column.
 class Assignment {
  public:

@@ -29,6 +29,15 @@ bool is_numeric_text(Value value, const Type& type) {
   return value.kind() == ValueKind::kString && !type.is_hex_literal;
 }
 
+// The string that a numeric context reads.
+Value get_numeric_text(Value value, const Type& type) {
+  if (!type.is_extracted_json) return value;
+  const std::string_view json = value.as_string();
+  if (json.starts_with('"')) return Value::from_string(json.substr(1, json.size() - 2));
+  if (json.starts_with('-') || ascii::count_leading_digits(json) > 0) return value;
+  return Value::from_string(json == "true" ? "1" : "0");
+}
+
 // Unlike an assignment, this stops at a decimal point or an exponent.
 __int128 parse_integer_prefix(Value value, const Type& type, const ConversionContext& context) {
   std::string_view rest = ascii::skip_spaces(value.as_string());
@@ -56,36 +65,6 @@ Value get_temporal_number(const CivilTime& time, const Type& type, Arena& arena)
   if (time.is_negative) number = -number;
   if (type.scale == 0) return make_integer_value(number, false);
   return Value::from_decimal(Decimal::from_integer(number, type.scale), arena);
-}
-
-std::optional<ParsedTemporal> read_temporal_or_warn(Value value, const Type& type,
-                                                    bool prefers_time,
-                                                    const ConversionContext& context) {
-  const auto temporal = read_temporal(value, type, prefers_time, context);
-  const std::string_view target = prefers_time ? "time" : "datetime";
-  if (!temporal) {
-    context.warn(
-        ErrorNumber::kTruncatedWrongValue,
-        fmt::format("Incorrect {} value: '{}'", target, describe_value(value, type, context)));
-  } else if (temporal->has_trailing_text || temporal->is_clamped) {
-    warn_truncated(target, value, type, context);
-  }
-  return temporal;
-}
-
-Value convert_to_string(Value value, const Type& from, Charset to,
-                        const ConversionContext& context) {
-  const std::string_view text = to_text(value, from, context);
-  if (from.get_charset() == to) return Value::from_string(text);
-  const ConvertedText converted = convert_charset(text, from.get_charset(), to, *context.arena);
-  if (converted.error_offset) {
-    context.warn(
-        from.get_charset() == Charset::kBinary ? ErrorNumber::kInvalidCharacterString
-                                               : ErrorNumber::kCannotConvertCharacter,
-        fmt::format("Cannot convert '{}' from {} to {}", describe_value(value, from, context),
-                    get_charset_name(from.get_charset()), get_charset_name(to)));
-  }
-  return Value::from_string(converted.text);
 }
 
 Value convert_to_datetime(Value value, const Type& from, TypeId to,
@@ -121,7 +100,9 @@ Value to_number(Value value, const Type& type, const ConversionContext& context)
 
 __int128 to_integer(Value value, const Type& type, const ConversionContext& context) {
   if (value.is_integral()) return value.as_wide_integer();
-  if (is_numeric_text(value, type)) return parse_integer_prefix(value, type, context);
+  if (is_numeric_text(value, type)) {
+    return parse_integer_prefix(get_numeric_text(value, type), type, context);
+  }
   const Value number = to_number(value, type, context);
   const Rounding rounding =
       type.is_temporal() ? Rounding::kTowardZero : Rounding::kHalfAwayFromZero;
@@ -132,6 +113,7 @@ __int128 to_integer(Value value, const Type& type, const ConversionContext& cont
 
 double to_double(Value value, const Type& type, const ConversionContext& context) {
   if (!is_numeric_text(value, type)) return get_approximation(to_number(value, type, context));
+  value = get_numeric_text(value, type);
   const ParsedDouble parsed = parse_double(value.as_string());
   check_consumed("DOUBLE", parsed.has_overflowed ? 0 : parsed.length, value, type, context);
   return parsed.number;
@@ -140,6 +122,7 @@ double to_double(Value value, const Type& type, const ConversionContext& context
 Decimal to_decimal(Value value, const Type& type, const ConversionContext& context) {
   if (value.kind() == ValueKind::kDouble) return Decimal::from_double(value.as_double());
   if (!is_numeric_text(value, type)) return to_number(value, type, context).as_decimal();
+  value = get_numeric_text(value, type);
   const Decimal::ParseResult parsed = Decimal::parse(value.as_string());
   check_consumed("DECIMAL", parsed.has_overflowed ? 0 : parsed.length, value, type, context);
   return parsed.number;
@@ -156,6 +139,21 @@ bool to_boolean(Value value, const Type& type, const ConversionContext& context)
 std::string_view to_text(Value value, const Type& type, const ConversionContext& context) {
   if (value.kind() == ValueKind::kString) return value.as_string();
   return context.arena->copy(format_value(value, type, *context.time_zone));
+}
+
+std::string_view to_text_in_charset(Value value, const Type& from, Charset to,
+                                    const ConversionContext& context) {
+  const std::string_view text = to_text(value, from, context);
+  if (from.get_charset() == to) return text;
+  const ConvertedText converted = convert_charset(text, from.get_charset(), to, *context.arena);
+  if (converted.error_offset) {
+    context.warn(
+        from.get_charset() == Charset::kBinary ? ErrorNumber::kInvalidCharacterString
+                                               : ErrorNumber::kCannotConvertCharacter,
+        fmt::format("Cannot convert '{}' from {} to {}", describe_value(value, from, context),
+                    get_charset_name(from.get_charset()), get_charset_name(to)));
+  }
+  return converted.text;
 }
 
 std::optional<ParsedTemporal> read_temporal(Value value, const Type& type, bool prefers_time,
@@ -179,6 +177,21 @@ std::optional<ParsedTemporal> read_temporal(Value value, const Type& type, bool 
     return std::nullopt;
   }
   return result;
+}
+
+std::optional<ParsedTemporal> read_temporal_or_warn(Value value, const Type& type,
+                                                    bool prefers_time,
+                                                    const ConversionContext& context) {
+  const auto temporal = read_temporal(value, type, prefers_time, context);
+  const std::string_view target = prefers_time ? "time" : "datetime";
+  if (!temporal) {
+    context.warn(
+        ErrorNumber::kTruncatedWrongValue,
+        fmt::format("Incorrect {} value: '{}'", target, describe_value(value, type, context)));
+  } else if (temporal->has_trailing_text || temporal->is_clamped) {
+    warn_truncated(target, value, type, context);
+  }
+  return temporal;
 }
 
 std::int64_t get_packed_datetime(const ParsedTemporal& temporal, const ConversionContext& context) {
@@ -230,7 +243,7 @@ Value convert_value(Value value, const Type& from, const Type& to,
     case ValueKind::kDouble:
       return Value::from_double(to_double(value, from, context));
     case ValueKind::kString:
-      return convert_to_string(value, from, to.get_charset(), context);
+      return Value::from_string(to_text_in_charset(value, from, to.get_charset(), context));
     case ValueKind::kDatetime:
       return convert_to_datetime(value, from, to.id, context);
     case ValueKind::kTime:

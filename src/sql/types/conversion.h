@@ -36,6 +36,8 @@ Decimal to_decimal(Value value, const Type& type, const ConversionContext& conte
 bool to_boolean(Value value, const Type& type, const ConversionContext& context);
 // The text is in the type's character set, or ASCII when it has none.
 std::string_view to_text(Value value, const Type& type, const ConversionContext& context);
+std::string_view to_text_in_charset(Value value, const Type& from, Charset to,
+                                    const ConversionContext& context);
 // These return a packed value in the session's time zone, or warn and return nullopt.
 std::optional<std::int64_t> to_datetime(Value value, const Type& type,
                                         const ConversionContext& context);
@@ -46,6 +48,10 @@ std::optional<std::int64_t> to_time(Value value, const Type& type,
 // strings and numbers are read. Returns nullopt for a day that its month does not have.
 std::optional<ParsedTemporal> read_temporal(Value value, const Type& type, bool prefers_time,
                                             const ConversionContext& context);
+// Also warns about an invalid value, trailing text and a clamped time.
+std::optional<ParsedTemporal> read_temporal_or_warn(Value value, const Type& type,
+                                                    bool prefers_time,
+                                                    const ConversionContext& context);
 // The packed datetime of `temporal`; a time counts from the start of the current day.
 std::int64_t get_packed_datetime(const ParsedTemporal& temporal, const ConversionContext& context);
 // Whether NO_ZERO_DATE or NO_ZERO_IN_DATE forbids the date.

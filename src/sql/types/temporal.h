@@ -12,6 +12,8 @@ inline constexpr std::int64_t kMicrosecondsPerSecond = 1'000'000;
 inline constexpr std::int64_t kMicrosecondsPerDay = 86'400 * kMicrosecondsPerSecond;
 // 838:59:59.999999, the largest TIME.
 inline constexpr std::int64_t kMaxTime = 839 * 3'600 * kMicrosecondsPerSecond - 1;
+// 2038-01-19 03:14:07 UTC, the largest TIMESTAMP.
+inline constexpr std::int64_t kMaxTimestampSeconds = 0x7FFFFFFF;
 
 enum class IntervalUnit : std::uint8_t {
   kMicrosecond,

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+
+#include "sql/types/value.h"
+
+// Exact arithmetic that operators and aggregates share.
+namespace tenantdb::sql {
+
+// The operands are integers or decimals. Throws error 1690 on overflow.
+Value add_decimals(Value left, Value right, Arena& arena);
+
+// Computes as many digits as MariaDB does, which can exceed the scale of the result's type: they
+// show in 1/3*3. Requires: `divisor` is not zero.
+std::optional<Decimal> divide_decimals(const Decimal& dividend, const Decimal& divisor,
+                                       int scale_increment);
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,251 @@
+#include "sql/expression/call.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "sql/expression/expression_states.h"
+#include "sql/types/numeric.h"
+
+namespace tenantdb::sql {
+namespace {
+
+class FunctionExpression final : public Expression {
+ public:
+  FunctionExpression(Type type, ExpressionList arguments, Implementation implementation,
+                     const FunctionOptions& options)
+      : Expression(ExpressionKind::kOther, std::move(type), std::move(arguments),
+                   options.volatility),
+        implementation_(std::move(implementation)),
+        charset_(options.charset.value_or(this->type().get_charset())),
+        accepts_null_(options.accepts_null) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    std::array<Value, 4> buffer;
+    const std::size_t count = arguments().size();
+    const std::span<Value> values = count <= buffer.size()
+                                        ? std::span(buffer).first(count)
+                                        : context.arena->create_array<Value>(count);
+    for (std::size_t index = 0; index < count; ++index) {
+      values[index] = arguments()[index]->evaluate(context);
+      if (values[index].is_null() && !accepts_null_) return {};
+    }
+    return implementation_({values, *this, charset_, context});
+  }
+
+ private:
+  Implementation implementation_;
+  Charset charset_;
+  bool accepts_null_;
+};
+
+class CachedExpression final : public Expression {
+ public:
+  explicit CachedExpression(const ExpressionPtr& operand)
+      : Expression(ExpressionKind::kOther, operand->type(), {operand}) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    auto& cached = get_state<std::optional<Value>>(*this, context);
+    if (!cached) cached = arguments()[0]->evaluate(context).copy_to(*context.statement_arena);
+    return *cached;
+  }
+};
+
+Type finish_numeric_result(Type type) {
+  type.is_nullable = false;
+  type.coercibility = Coercibility::kNumeric;
+  return type;
+}
+
+[[noreturn]] void throw_out_of_range(std::string_view type_name, std::string_view operation) {
+  throw_error(ErrorNumber::kValueOutOfRange, "{} value is out of range in '{}'", type_name,
+              operation);
+}
+
+}  // namespace
+
+std::int64_t Arguments::get_integer(std::size_t index) const {
+  return static_cast<std::int64_t>(
+      std::min(to_integer(values[index], get_type(index), context), kMaxSigned));
+}
+
+std::uint64_t Arguments::get_bits(std::size_t index) const {
+  return static_cast<std::uint64_t>(to_integer(values[index], get_type(index), context));
+}
+
+double Arguments::get_double(std::size_t index) const {
+  return to_double(values[index], get_type(index), context);
+}
+
+Decimal Arguments::get_decimal(std::size_t index) const {
+  return to_decimal(values[index], get_type(index), context);
+}
+
+std::string_view Arguments::get_text(std::size_t index) const {
+  return to_text_in_charset(values[index], get_type(index), charset, context);
+}
+
+std::string_view Arguments::get_bytes(std::size_t index) const {
+  return to_text(values[index], get_type(index), context);
+}
+
+CivilTime Arguments::get_civil_time(std::size_t index) const {
+  const Value value = values[index];
+  return value.kind() == ValueKind::kTime ? unpack_time(value.as_integer())
+                                          : unpack_datetime(value.as_integer());
+}
+
+Value Arguments::make_string(std::string_view text) const {
+  return check_result_size(text.size()) ? Value::from_string(context.arena->copy(text)) : Value();
+}
+
+bool Arguments::check_result_size(unsigned __int128 byte_count) const {
+  if (byte_count <= kMaxResultBytes) return true;
+  context.warn(ErrorNumber::kResultExceedsPacket,
+               fmt::format("Result of a function was larger than max_allowed_packet ({}) - "
+                           "truncated",
+                           kMaxResultBytes));
+  return false;
+}
+
+ExpressionPtr make_function(Type type, ExpressionList arguments, Implementation implementation,
+                            const FunctionOptions& options) {
+  for (const ExpressionPtr& argument : arguments) {
+    type.is_nullable |= argument->type().is_nullable && !options.accepts_null;
+  }
+  return std::make_shared<FunctionExpression>(std::move(type), std::move(arguments),
+                                              std::move(implementation), options);
+}
+
+ExpressionPtr cache_if_constant(ExpressionPtr operand) {
+  if (!operand->is_statement_constant() || operand->kind() != ExpressionKind::kOther) {
+    return operand;
+  }
+  return std::make_shared<CachedExpression>(operand);
+}
+
+std::optional<std::int64_t> Call::inspect_integer(std::size_t index) const {
+  const std::optional<Value> value = arguments[index]->inspect_constant();
+  if (!value || value->is_null() || get_type(index).is_temporal()) return std::nullopt;
+  Arena arena;
+  Diagnostics ignored_warnings;
+  const ConversionContext context{&arena, &ignored_warnings};
+  return std::min(to_integer(*value, get_type(index), context), kMaxSigned);
+}
+
+std::vector<Type> Call::get_types(std::size_t first, std::size_t count) const {
+  std::vector<Type> types;
+  for (std::size_t index = first; index < size() && index - first < count; ++index) {
+    types.push_back(get_type(index));
+  }
+  return types;
+}
+
+const Collation& Call::get_comparison_collation(std::size_t first, std::size_t count) const {
+  const Collation* collation = unify_collations(get_types(first, count), name, true).collation;
+  return collation != nullptr ? *collation : *factory.options().connection_collation;
+}
+
+Type Call::get_string_result(std::uint64_t length, std::size_t first, std::size_t count) const {
+  const UnifiedCollation unified = unify_collations(get_types(first, count), name, false);
+  if (unified.collation == nullptr) return get_ascii_result(length);
+  const bool is_binary = unified.collation->charset == Charset::kBinary;
+  Type type = make_string_type_for_length(*unified.collation,
+                                          std::min(length, kMaxResultBytes) * (is_binary ? 4 : 1));
+  type.coercibility = unified.coercibility;
+  return type;
+}
+
+Type Call::get_ascii_result(std::uint64_t length) const {
+  Type type = make_string_type_for_length(*factory.options().connection_collation, length);
+  type.coercibility = Coercibility::kLiteral;
+  return type;
+}
+
+ExpressionPtr Call::build(Type type, Implementation implementation,
+                          const FunctionOptions& options) const {
+  return make_function(std::move(type), arguments, std::move(implementation), options);
+}
+
+Type get_boolean_result() {
+  Type type = get_integer_result(1);
+  type.is_boolean = true;
+  return type;
+}
+
+Type get_integer_result(std::uint32_t display_width, bool is_unsigned) {
+  constexpr std::uint32_t kMaxIntWidth = 9;
+  return finish_numeric_result(
+      make_integer_type(display_width <= kMaxIntWidth ? TypeId::kInt : TypeId::kBigInt, is_unsigned,
+                        std::min<std::uint32_t>(display_width, 21)));
+}
+
+Type get_double_result(int scale) {
+  Type type = make_floating_type();
+  type.scale = static_cast<std::uint8_t>(std::min<int>(scale, kFloatingScale));
+  type.length = type.scale < kFloatingScale ? 17 + type.scale : 23;
+  return finish_numeric_result(type);
+}
+
+Type get_decimal_result(int integer_digit_count, int scale, bool is_unsigned) {
+  return finish_numeric_result(make_computed_decimal_type(integer_digit_count, scale, is_unsigned));
+}
+
+Type get_temporal_result(TypeId id, int scale) {
+  return finish_numeric_result(make_temporal_type(id, std::min(scale, kMaxFractionDigits)));
+}
+
+Type get_binary_result(std::uint64_t length) {
+  Type type = make_string_type_for_length(get_default_collation(Charset::kBinary), length);
+  type.coercibility = Coercibility::kLiteral;
+  return type;
+}
+
+NumericClass get_numeric_class(const Type& type) {
+  if (type.is_hex_literal) return NumericClass::kInteger;
+  if (type.is_floating() || type.has_collation() || type.id == TypeId::kNull) {
+    return NumericClass::kDouble;
+  }
+  return type.id == TypeId::kDecimal || type.scale > 0 ? NumericClass::kDecimal
+                                                       : NumericClass::kInteger;
+}
+
+int get_numeric_scale(const Type& type) {
+  return type.is_string() && !type.is_hex_literal ? kFloatingScale : type.scale;
+}
+
+bool is_unsigned_number(const Type& type) {
+  return type.is_unsigned || type.is_hex_literal;
+}
+
+Value check_integer(__int128 number, bool is_unsigned, std::string_view operation) {
+  const Value value = make_integer_value(number, is_unsigned);
+  if (value.as_wide_integer() != number) {
+    throw_out_of_range(is_unsigned ? "BIGINT UNSIGNED" : "BIGINT", operation);
+  }
+  return value;
+}
+
+Value check_double(double number, std::string_view operation) {
+  if (!std::isfinite(number)) throw_out_of_range("DOUBLE", operation);
+  return Value::from_double(number);
+}
+
+Value check_decimal(const std::optional<Decimal>& number, std::string_view operation,
+                    Arena& arena) {
+  if (!number) throw_out_of_range("DECIMAL", operation);
+  return Value::from_decimal(*number, arena);
+}
+
+Value report_division_by_zero(const ConversionContext& context) {
+  if (context.sql_mode.has(SqlMode::kErrorForDivisionByZero)) {
+    context.warn(ErrorNumber::kDivisionByZero, "Division by 0");
+  }
+  return {};
+}
+
+void throw_wrong_argument_count(std::string_view name) {
+  throw_error(ErrorNumber::kWrongParameterCount,
+              "Incorrect parameter count in the call to native function '{}'", name);
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "sql/expression/factory.h"
+#include "sql/types/unification.h"
+
+// The parts from which operators and functions are defined.
+namespace tenantdb::sql {
+
+// The largest string that a function returns; a longer one is NULL with warning 1301.
+inline constexpr std::uint64_t kMaxResultBytes = std::uint64_t{64} << 20;
+
+// The evaluated arguments of a function. The getters convert, and require a non-null value.
+struct Arguments {
+  std::span<const Value> values;
+  const Expression& node;
+  Charset charset;  // Of get_text's results.
+  EvaluationContext& context;
+
+  std::size_t size() const { return values.size(); }
+  bool is_null(std::size_t index) const { return values[index].is_null(); }
+  const Type& get_type(std::size_t index) const { return node.arguments()[index]->type(); }
+
+  // Saturates at the limits of BIGINT.
+  std::int64_t get_integer(std::size_t index) const;
+  // Two's complement.
+  std::uint64_t get_bits(std::size_t index) const;
+  double get_double(std::size_t index) const;
+  Decimal get_decimal(std::size_t index) const;
+  std::string_view get_text(std::size_t index) const;
+  // The text in the argument's own character set.
+  std::string_view get_bytes(std::size_t index) const;
+  // Requires: the argument has a temporal type other than TIMESTAMP.
+  CivilTime get_civil_time(std::size_t index) const;
+
+  Value make_string(std::string_view text) const;
+  // Warns and returns false when a result of `byte_count` would exceed kMaxResultBytes.
+  bool check_result_size(unsigned __int128 byte_count) const;
+};
+
+using Implementation = std::function<Value(const Arguments&)>;
+
+struct FunctionOptions {
+  // Otherwise a NULL argument makes the result NULL without a call.
+  bool accepts_null = false;
+  Volatility volatility = Volatility::kPerStatement;
+  // For Arguments::charset. The default is the result's character set.
+  std::optional<Charset> charset;
+};
+
+// `type.is_nullable` tells whether `implementation` may return NULL.
+ExpressionPtr make_function(Type type, ExpressionList arguments, Implementation implementation,
+                            const FunctionOptions& options = {});
+
+// Evaluates `operand` once per execution if it is a computed statement constant.
+ExpressionPtr cache_if_constant(ExpressionPtr operand);
+
+// A call that is being resolved.
+struct Call {
+  const ExpressionFactory& factory;
+  std::string_view name;
+  ExpressionList arguments;
+
+  std::size_t size() const { return arguments.size(); }
+  const Type& get_type(std::size_t index) const { return arguments[index]->type(); }
+  // The value of an argument that is a numeric literal or parameter.
+  std::optional<std::int64_t> inspect_integer(std::size_t index) const;
+
+  // These consider `count` arguments from `first`.
+  std::vector<Type> get_types(std::size_t first = 0, std::size_t count = -1) const;
+  const Collation& get_comparison_collation(std::size_t first = 0, std::size_t count = -1) const;
+  Type get_string_result(std::uint64_t length, std::size_t first = 0, std::size_t count = -1) const;
+  // A string in the connection's collation.
+  Type get_ascii_result(std::uint64_t length) const;
+
+  ExpressionPtr build(Type type, Implementation implementation,
+                      const FunctionOptions& options = {}) const;
+};
+
+// Result types. They are NOT NULL, except for strings.
+Type get_boolean_result();
+Type get_integer_result(std::uint32_t display_width = 11, bool is_unsigned = false);
+Type get_double_result(int scale = kFloatingScale);
+Type get_decimal_result(int integer_digit_count, int scale, bool is_unsigned = false);
+Type get_temporal_result(TypeId id, int scale = 0);
+Type get_binary_result(std::uint64_t length);
+inline Type make_nullable(const Type& type) {
+  return type.with_nullable(true);
+}
+
+// How a type takes part in arithmetic.
+enum class NumericClass : std::uint8_t { kInteger, kDecimal, kDouble };
+NumericClass get_numeric_class(const Type& type);
+int get_numeric_scale(const Type& type);
+bool is_unsigned_number(const Type& type);
+
+// Throw error 1690 unless the result fits its type.
+Value check_integer(__int128 number, bool is_unsigned, std::string_view operation);
+Value check_double(double number, std::string_view operation);
+Value check_decimal(const std::optional<Decimal>& number, std::string_view operation, Arena& arena);
+// Returns NULL, with warning 1365 under ERROR_FOR_DIVISION_BY_ZERO.
+Value report_division_by_zero(const ConversionContext& context);
+
+inline constexpr std::uint32_t kVariadic = ~0U;
+
+struct FunctionDefinition {
+  std::string_view names;  // Lower-case synonyms, separated by commas.
+  std::uint32_t min_argument_count;
+  std::uint32_t max_argument_count;
+  ExpressionPtr (*build)(const Call& call);
+};
+
+using FunctionTable = std::span<const FunctionDefinition>;
+
+[[noreturn]] void throw_wrong_argument_count(std::string_view name);
+
+}  // namespace tenantdb::sql

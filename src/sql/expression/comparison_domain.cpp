@@ -1,0 +1,219 @@
+#include "sql/expression/comparison_domain.h"
+
+#include <algorithm>
+#include <cfloat>
+
+#include "sql/types/ascii.h"
+#include "sql/types/comparison.h"
+#include "sql/types/numeric.h"
+
+namespace tenantdb::sql {
+namespace {
+
+bool is_column(const Expression& operand) {
+  return operand.kind() == ExpressionKind::kColumn;
+}
+
+bool is_exact_number(const Type& type) {
+  return type.is_numeric() && !type.is_floating();
+}
+
+Type get_temporal_domain(const Expression& temporal, const Expression& other) {
+  const TypeId id = temporal.type().id;
+  if (id == TypeId::kTime && (other.type().id == id || !other.type().is_temporal())) {
+    return make_temporal_type(id, kMaxFractionDigits);
+  }
+  // Converting the other operand to UTC keeps a TIMESTAMP column's index usable.
+  const bool is_utc =
+      id == TypeId::kTimestamp && (other.type().id == id || other.is_statement_constant());
+  return make_temporal_type(is_utc ? id : TypeId::kDatetime, kMaxFractionDigits);
+}
+
+// Whether `number` is compared exactly with `other`, which is not an exact number.
+bool prefers_exact_domain(const Expression& number, const Expression& other) {
+  if (!is_exact_number(number.type())) return false;
+  if (other.type().has_collation()) {
+    return number.type().id != TypeId::kDecimal || other.type().is_hex_literal ||
+           (other.is_statement_constant() && !number.is_statement_constant());
+  }
+  return number.type().id == TypeId::kBigInt && is_column(number) && other.is_statement_constant();
+}
+
+// Returns kVarchar, without a collation, for strings.
+Type get_pair_domain(const Expression& left, const Expression& right) {
+  const Type& left_type = left.type();
+  const Type& right_type = right.type();
+  if (left_type.id == TypeId::kNull && right_type.id == TypeId::kNull) return {};
+  if (right_type.id == TypeId::kNull) return get_pair_domain(left, left);
+  if (left_type.id == TypeId::kNull) return get_pair_domain(right, right);
+  if (right_type.id == TypeId::kTimestamp) return get_temporal_domain(right, left);
+  if (left_type.is_temporal()) return get_temporal_domain(left, right);
+  if (right_type.is_temporal()) return get_temporal_domain(right, left);
+  if (left_type.has_collation() && right_type.has_collation()) return {.id = TypeId::kVarchar};
+  if ((left_type.id == TypeId::kYear && is_column(left) && right.is_statement_constant()) ||
+      (right_type.id == TypeId::kYear && is_column(right) && left.is_statement_constant())) {
+    return make_year_type();
+  }
+  if ((is_exact_number(left_type) && is_exact_number(right_type)) ||
+      prefers_exact_domain(left, right) || prefers_exact_domain(right, left)) {
+    return make_decimal_type(Decimal::kMaxPrecision, 0);
+  }
+  return get_double_result(std::max(get_numeric_scale(left_type), get_numeric_scale(right_type)));
+}
+
+Type get_string_domain(const ExpressionList& operands, std::string_view operation,
+                       bool is_equality) {
+  std::vector<Type> types;
+  for (const ExpressionPtr& operand : operands) types.push_back(operand->type());
+  const Collation& collation = *unify_collations(types, operation, true).collation;
+  // Comparing ordinals keeps an ENUM column's index usable. Ordinal 0 reads as ''.
+  const Type& first = types.front();
+  if (is_equality && first.id == TypeId::kEnum && first.collation == &collation &&
+      std::all_of(operands.begin() + 1, operands.end(),
+                  [](const ExpressionPtr& operand) { return operand->is_statement_constant(); }) &&
+      std::ranges::none_of(*first.members, [&](const std::string& member) {
+        return collation.compare(member, "") == 0;
+      })) {
+    return first;
+  }
+  return make_string_type(TypeId::kLongText, collation);
+}
+
+bool is_ordered_as_domain(const Type& type, const Type& domain) {
+  switch (domain.id) {
+    case TypeId::kDecimal:
+      return is_exact_number(type);
+    case TypeId::kDouble:
+      // make_key_probe relies on the limit of DBL_DIG digits.
+      if (type.is_floating()) return domain.scale == kFloatingScale;
+      return is_exact_number(type) && type.get_precision() <= DBL_DIG;
+    case TypeId::kDatetime:
+      return type.id == TypeId::kDatetime || type.id == TypeId::kDate;
+    case TypeId::kLongText:
+      return type.is_string() && type.collation == domain.collation;
+    default:
+      return type.id == domain.id && type.members == domain.members;
+  }
+}
+
+Value find_ordinal(std::string_view text, const Type& domain) {
+  if (domain.collation->compare(text, "") == 0) return Value::from_unsigned(0);
+  const std::vector<std::string>& members = *domain.members;
+  const auto member = std::ranges::find_if(members, [&](const std::string& candidate) {
+    return domain.collation->compare(candidate, text) == 0;
+  });
+  return Value::from_unsigned(member - members.begin() + 1);
+}
+
+Value convert_to_year(Value value, const Type& type, const ConversionContext& context) {
+  const Decimal number = to_decimal(value, type, context);
+  const __int128 year = number.to_integer();
+  const bool is_short_zero = year == 0 && type.is_string() && value.as_string().size() != 4;
+  if ((year > 0 && year < 100) || is_short_zero) {
+    return Value::from_small_decimal(expand_two_digit_year(static_cast<int>(year)), 0);
+  }
+  return Value::from_decimal(number, *context.arena);
+}
+
+Value convert_operand_value(Value value, const Type& type, const Type& domain,
+                            const ConversionContext& context) {
+  if (domain.id == TypeId::kYear) return convert_to_year(value, type, context);
+  if (domain.id == TypeId::kEnum) {
+    return find_ordinal(to_text_in_charset(value, type, domain.get_charset(), context), domain);
+  }
+  const Value converted = convert_value(value, type, domain, context);
+  if (domain.id == TypeId::kDouble && domain.scale < kFloatingScale) {
+    return Value::from_double(round_double(converted.as_double(), domain.scale, false));
+  }
+  // An invalid date compares as the zero date.
+  return converted.is_null() ? get_implicit_default(domain) : converted;
+}
+
+}  // namespace
+
+Type get_comparison_domain(const ExpressionList& operands, std::string_view operation,
+                           bool is_equality) {
+  Type domain = get_pair_domain(*operands[0], *operands[1]);
+  for (std::size_t index = 2; index < operands.size(); ++index) {
+    const Type next = get_pair_domain(*operands[0], *operands[index]);
+    if (operands[index]->type().id == TypeId::kNull) continue;
+    if (next.id == domain.id || operands[1]->type().id == TypeId::kNull) {
+      domain = next.scale >= domain.scale || next.id != domain.id ? next : domain;
+    } else if (next.is_temporal() || domain.is_temporal()) {
+      const bool is_time = next.is_temporal() != domain.is_temporal() &&
+                           (next.id == TypeId::kTime || domain.id == TypeId::kTime);
+      domain = make_temporal_type(is_time ? TypeId::kTime : TypeId::kDatetime, kMaxFractionDigits);
+    } else {
+      domain = get_double_result();
+    }
+  }
+  return domain.id == TypeId::kVarchar ? get_string_domain(operands, operation, is_equality)
+                                       : domain;
+}
+
+ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr operand,
+                                const Type& domain) {
+  operand = factory.make_result(std::move(operand));
+  if (operand->type().is_extracted_json && domain.is_string()) {
+    operand = factory.make_call("json_unquote", {operand});
+  }
+  if (operand->type().id != TypeId::kNull && !is_ordered_as_domain(operand->type(), domain)) {
+    const Type type = domain.id == TypeId::kYear ? get_decimal_result(4, 0) : domain;
+    operand =
+        make_function(type.with_nullable(false), {operand}, [domain](const Arguments& arguments) {
+          return convert_operand_value(arguments.values[0], arguments.get_type(0), domain,
+                                       arguments.context);
+        });
+  }
+  return cache_if_constant(std::move(operand));
+}
+
+EqualityMatcher::EqualityMatcher(const ExpressionFactory& factory, ExpressionList& operands,
+                                 std::string_view operation) {
+  for (std::size_t index = 1; index < operands.size(); ++index) {
+    Type domain = get_pair_domain(*operands[0], *operands[index]);
+    auto known = std::ranges::find(domains_, domain.id, &Type::id);
+    if (operands[index]->type().id == TypeId::kNull) {
+      domain_indexes_.push_back(0);
+      continue;
+    }
+    if (known == domains_.end()) known = domains_.insert(known, domain);
+    known->scale = std::max(known->scale, domain.scale);
+    domain_indexes_.push_back(static_cast<std::uint8_t>(known - domains_.begin()));
+  }
+  if (domains_.empty()) domains_.push_back(get_pair_domain(*operands[0], *operands[0]));
+  for (Type& domain : domains_) {
+    if (domain.id != TypeId::kVarchar) continue;
+    domain = get_string_domain(operands, operation, domains_.size() == 1);
+  }
+  for (std::size_t index = 1; index < operands.size(); ++index) {
+    operands[index] =
+        convert_to_domain(factory, operands[index], domains_[domain_indexes_[index - 1]]);
+  }
+  operands[0] = domains_.size() == 1 ? convert_to_domain(factory, operands[0], domains_[0])
+                                     : factory.make_result(operands[0]);
+}
+
+EqualityMatcher::Match EqualityMatcher::find_match(const ExpressionList& operands,
+                                                   EvaluationContext& context) const {
+  const Value operand = operands[0]->evaluate(context);
+  Match match{.is_unknown = operand.is_null()};
+  for (std::size_t index = 0; index < domain_indexes_.size() && !operand.is_null(); ++index) {
+    const Value candidate = operands[index + 1]->evaluate(context);
+    if (candidate.is_null()) {
+      match.is_unknown = true;
+      continue;
+    }
+    const Type& domain = domains_[domain_indexes_[index]];
+    const Value converted =
+        domains_.size() == 1 ? operand
+                             : convert_operand_value(operand, operands[0]->type(), domain, context);
+    if (compare_values(converted, candidate, domain.collation) == 0) {
+      match.candidate_index = index;
+      break;
+    }
+  }
+  return match;
+}
+
+}  // namespace tenantdb::sql

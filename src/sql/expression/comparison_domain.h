@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sql/expression/call.h"
+
+// A comparison converts its operands to a domain, which is described by a type: DECIMAL for exact
+// numbers, DOUBLE, a temporal type, YEAR, a string with its collation, or an ENUM.
+namespace tenantdb::sql {
+
+// The domain in which the first operand is compared with all of the others. `is_equality` allows
+// one in which only equality is meaningful.
+Type get_comparison_domain(const ExpressionList& operands, std::string_view operation,
+                           bool is_equality);
+
+// Returns `operand` itself when it orders in `domain` as its own type does.
+ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr operand,
+                                const Type& domain);
+
+// Finds the first candidate that equals an operand, for IN and CASE. The operand is evaluated once
+// although each candidate may need another domain.
+class EqualityMatcher {
+ public:
+  struct Match {
+    std::optional<std::size_t> candidate_index;
+    bool is_unknown = false;  // A comparison before the match was with NULL.
+  };
+
+  // `operands` holds the operand, then the candidates. They are replaced by their converted forms.
+  EqualityMatcher(const ExpressionFactory& factory, ExpressionList& operands,
+                  std::string_view operation);
+
+  // Null unless every candidate has the same domain, to which the operand is then converted too.
+  const Type* get_common_domain() const { return domains_.size() == 1 ? &domains_[0] : nullptr; }
+
+  Match find_match(const ExpressionList& operands, EvaluationContext& context) const;
+
+ private:
+  std::vector<Type> domains_;
+  std::vector<std::uint8_t> domain_indexes_;  // By candidate.
+};
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,259 @@
+#include <algorithm>
+
+#include "sql/expression/comparison_domain.h"
+#include "sql/expression/expression_states.h"
+#include "sql/expression/function_tables.h"
+#include "sql/types/comparison.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// A constant IN list of at least this size is sorted once per execution.
+constexpr std::size_t kMinSortedListSize = 8;
+
+struct ComparisonOperator {
+  std::string_view name;
+  ExpressionKind kind;
+  bool accepts_less;
+  bool accepts_equal;
+  bool accepts_greater;
+};
+
+constexpr ComparisonOperator kComparisons[] = {
+    {"=", ExpressionKind::kEqual, false, true, false},
+    {"<=>", ExpressionKind::kNullSafeEqual, false, true, false},
+    {"<>", ExpressionKind::kNotEqual, true, false, true},
+    {"!=", ExpressionKind::kNotEqual, true, false, true},
+    {"<", ExpressionKind::kLess, true, false, false},
+    {"<=", ExpressionKind::kLessOrEqual, true, true, false},
+    {">", ExpressionKind::kGreater, false, false, true},
+    {">=", ExpressionKind::kGreaterOrEqual, false, true, true},
+};
+
+const ComparisonOperator& get_comparison(std::string_view name) {
+  return *std::ranges::find(kComparisons, name, &ComparisonOperator::name);
+}
+
+Type get_result_type(ExpressionKind kind, const ExpressionList& operands) {
+  return get_boolean_result().with_nullable(
+      kind != ExpressionKind::kNullSafeEqual &&
+      std::ranges::any_of(
+          operands, [](const ExpressionPtr& operand) { return operand->type().is_nullable; }));
+}
+
+class ComparisonExpression final : public Expression {
+ public:
+  ComparisonExpression(const ComparisonOperator& comparison, const ExpressionList& operands,
+                       const Collation* collation)
+      : Expression(comparison.kind, get_result_type(comparison.kind, operands), operands),
+        comparison_(comparison),
+        collation_(collation) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    const bool accepts_null = kind() == ExpressionKind::kNullSafeEqual;
+    const Value left = arguments()[0]->evaluate(context);
+    if (left.is_null() && !accepts_null) return {};
+    const Value right = arguments()[1]->evaluate(context);
+    if (right.is_null() && !accepts_null) return {};
+    const int order = compare_values(left, right, collation_);
+    return Value::from_boolean(order < 0    ? comparison_.accepts_less
+                               : order == 0 ? comparison_.accepts_equal
+                                            : comparison_.accepts_greater);
+  }
+
+ private:
+  const ComparisonOperator& comparison_;
+  const Collation* collation_;
+};
+
+class BetweenExpression final : public Expression {
+ public:
+  BetweenExpression(const ExpressionList& operands, const Collation* collation)
+      : Expression(ExpressionKind::kBetween, get_result_type(ExpressionKind::kBetween, operands),
+                   operands),
+        collation_(collation) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    const Value value = arguments()[0]->evaluate(context);
+    if (value.is_null()) return {};
+    const Value lower = arguments()[1]->evaluate(context);
+    const Value upper = arguments()[2]->evaluate(context);
+    if ((!lower.is_null() && compare_values(value, lower, collation_) < 0) ||
+        (!upper.is_null() && compare_values(value, upper, collation_) > 0)) {
+      return Value::from_boolean(false);
+    }
+    return lower.is_null() || upper.is_null() ? Value() : Value::from_boolean(true);
+  }
+
+ private:
+  const Collation* collation_;
+};
+
+class InExpression final : public Expression {
+ public:
+  InExpression(const ExpressionList& operands, EqualityMatcher matcher)
+      : Expression(matcher.get_common_domain() ? ExpressionKind::kIn : ExpressionKind::kOther,
+                   get_result_type(ExpressionKind::kIn, operands), operands),
+        matcher_(std::move(matcher)),
+        uses_sorted_list_(
+            kind() == ExpressionKind::kIn && operands.size() > kMinSortedListSize &&
+            std::all_of(operands.begin() + 1, operands.end(), [](const ExpressionPtr& operand) {
+              return operand->is_statement_constant();
+            })) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    if (uses_sorted_list_) return search_sorted_list(context);
+    const EqualityMatcher::Match match = matcher_.find_match(arguments(), context);
+    if (match.candidate_index) return Value::from_boolean(true);
+    return match.is_unknown ? Value() : Value::from_boolean(false);
+  }
+
+ private:
+  Value search_sorted_list(EvaluationContext& context) const {
+    const Value operand = arguments()[0]->evaluate(context);
+    if (operand.is_null()) return {};
+    const auto is_less = [collation = matcher_.get_common_domain()->collation](Value left,
+                                                                               Value right) {
+      return compare_values(left, right, collation) < 0;
+    };
+    auto& list = get_state<std::span<Value>>(*this, context);
+    if (list.empty()) {
+      const auto values = context.statement_arena->create_array<Value>(arguments().size() - 1);
+      for (std::size_t index = 0; index < values.size(); ++index) {
+        values[index] = arguments()[index + 1]->evaluate(context).copy_to(*context.statement_arena);
+      }
+      std::stable_sort(values.begin(), values.end(), is_less);
+      list = values;
+    }
+    if (std::binary_search(list.begin(), list.end(), operand, is_less)) {
+      return Value::from_boolean(true);
+    }
+    return list.front().is_null() ? Value() : Value::from_boolean(false);
+  }
+
+  EqualityMatcher matcher_;
+  bool uses_sorted_list_;
+};
+
+class LikeExpression final : public Expression {
+ public:
+  LikeExpression(const ExpressionList& operands, const Collation& collation)
+      : Expression(operands.size() == 2 ? ExpressionKind::kLike : ExpressionKind::kOther,
+                   get_result_type(ExpressionKind::kLike, operands), operands),
+        collation_(collation) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    const char32_t escape = get_escape(context);
+    const Value text = arguments()[0]->evaluate(context);
+    if (text.is_null()) return {};
+    const Value pattern = arguments()[1]->evaluate(context);
+    if (pattern.is_null()) return {};
+    return Value::from_boolean(
+        collation_.matches_like(text.as_string(), pattern.as_string(), escape));
+  }
+
+ private:
+  char32_t get_escape(EvaluationContext& context) const {
+    if (arguments().size() == 2) return '\\';
+    const Value value = arguments()[2]->evaluate(context);
+    if (value.is_null() || value.as_string().empty()) return '\\';
+    const std::string_view text = value.as_string();
+    if (count_characters(text, collation_.charset) > 1) {
+      throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to ESCAPE");
+    }
+    return decode_character(text,
+                            is_utf8(collation_.charset) ? collation_.charset : Charset::kBinary)
+        .code_point;
+  }
+
+  const Collation& collation_;
+};
+
+ExpressionList convert_arguments(const Call& call, const Type& domain) {
+  ExpressionList operands;
+  for (const ExpressionPtr& operand : call.arguments) {
+    operands.push_back(convert_to_domain(call.factory, operand, domain));
+  }
+  return operands;
+}
+
+ExpressionPtr build_comparison(const Call& call) {
+  const ComparisonOperator& comparison = get_comparison(call.name);
+  const Type domain = get_comparison_domain(call.arguments, call.name,
+                                            comparison.accepts_less == comparison.accepts_greater);
+  return std::make_shared<ComparisonExpression>(comparison, convert_arguments(call, domain),
+                                                domain.collation);
+}
+
+ExpressionPtr build_between(const Call& call) {
+  const Type domain = get_comparison_domain(call.arguments, call.name, false);
+  return std::make_shared<BetweenExpression>(convert_arguments(call, domain), domain.collation);
+}
+
+ExpressionPtr build_in(const Call& call) {
+  if (call.size() == 2) return call.factory.make_call("=", call.arguments);
+  ExpressionList operands = call.arguments;
+  EqualityMatcher matcher(call.factory, operands, call.name);
+  return std::make_shared<InExpression>(operands, std::move(matcher));
+}
+
+ExpressionPtr build_like(const Call& call) {
+  const Collation& collation = call.get_comparison_collation(0, 2);
+  Call text_call = call;
+  for (ExpressionPtr& operand : text_call.arguments) {
+    if (operand->type().is_extracted_json) operand = call.factory.make_call("concat", {operand});
+  }
+  return std::make_shared<LikeExpression>(
+      convert_arguments(text_call, make_string_type(TypeId::kLongText, collation)), collation);
+}
+
+constexpr FunctionDefinition kOperators[] = {
+    {"=,<=>,<>,!=,<,<=,>,>=", 2, 2, build_comparison},
+    {"between", 3, 3, build_between},
+    {"in", 2, kVariadic, build_in},
+    {"like", 2, 3, build_like},
+};
+
+}  // namespace
+
+ExpressionPtr ExpressionFactory::make_row_comparison(std::string_view name,
+                                                     const ExpressionList& left,
+                                                     const ExpressionList& right) const {
+  if (left.size() != right.size()) {
+    throw_error(ErrorNumber::kOperandColumnCount, "Operand should contain {} column(s)",
+                left.size());
+  }
+  const ComparisonOperator& comparison = get_comparison(name);
+  if (comparison.accepts_less == comparison.accepts_greater) {
+    ExpressionList terms;
+    for (std::size_t index = 0; index < left.size(); ++index) {
+      terms.push_back(make_call(name, {left[index], right[index]}));
+    }
+    return make_call(comparison.accepts_equal ? "and" : "or", std::move(terms));
+  }
+  // (a, b) < (c, d) is a < c OR (a = c AND b < d), except that a NULL in a or c decides.
+  ExpressionPtr result = make_call(name, {left.back(), right.back()});
+  for (std::size_t index = left.size() - 1; index-- > 0;) {
+    const ExpressionList pair = {left[index], right[index]};
+    result = make_call("or", {make_call(name.substr(0, 1), pair),
+                              make_call("and", {make_call("=", pair), result})});
+  }
+  return result;
+}
+
+std::pair<ExpressionPtr, ExpressionPtr> ExpressionFactory::make_comparable(
+    ExpressionPtr left, ExpressionPtr right) const {
+  const Type domain = get_comparison_domain({left, right}, "=", false);
+  const auto convert = [&](const ExpressionPtr& operand) {
+    const ExpressionPtr converted = convert_to_domain(*this, operand, domain);
+    // An exact number and a double have different keys.
+    return domain.id == TypeId::kDouble ? make_conversion(converted, domain) : converted;
+  };
+  return {convert(left), convert(right)};
+}
+
+FunctionTable get_comparison_operators() {
+  return kOperators;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,198 @@
+#include <algorithm>
+
+#include "sql/expression/comparison_domain.h"
+#include "sql/expression/function_tables.h"
+#include "sql/types/comparison.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// The arguments are the selectors, then the results, the last of which is the ELSE.
+class CaseExpression final : public Expression {
+ public:
+  CaseExpression(Type type, ExpressionList arguments, std::size_t selector_count,
+                 std::optional<EqualityMatcher> matcher)
+      : Expression(ExpressionKind::kOther, std::move(type), std::move(arguments)),
+        selector_count_(selector_count),
+        matcher_(std::move(matcher)) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    const std::optional<std::size_t> branch = find_branch(context);
+    return (branch ? arguments()[selector_count_ + *branch] : arguments().back())
+        ->evaluate(context);
+  }
+
+ private:
+  std::optional<std::size_t> find_branch(EvaluationContext& context) const {
+    if (matcher_) return matcher_->find_match(arguments(), context).candidate_index;
+    for (std::size_t index = 0; index < selector_count_; ++index) {
+      if (arguments()[index]->is_true(context)) return index;
+    }
+    return std::nullopt;
+  }
+
+  std::size_t selector_count_;
+  std::optional<EqualityMatcher> matcher_;
+};
+
+class CoalesceExpression final : public Expression {
+ public:
+  CoalesceExpression(Type type, ExpressionList arguments)
+      : Expression(ExpressionKind::kOther, std::move(type), std::move(arguments)) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    for (const ExpressionPtr& argument : arguments()) {
+      const Value value = argument->evaluate(context);
+      if (!value.is_null()) return value;
+    }
+    return {};
+  }
+};
+
+// Converts `results` to their common type, which is returned.
+Type unify_results(const ExpressionFactory& factory, ExpressionList& results,
+                   std::string_view operation) {
+  Type type = unify_types(Call{factory, operation, results}.get_types(), operation);
+  if (type.is_string() && type.coercibility == Coercibility::kNumeric) {
+    type.collation = factory.options().connection_collation;
+  }
+  for (ExpressionPtr& result : results) result = factory.make_conversion(result, type);
+  return type;
+}
+
+ExpressionPtr build_if(const Call& call) {
+  return call.factory.make_case(nullptr, {call.arguments[0], call.arguments[1]}, call.arguments[2]);
+}
+
+ExpressionPtr build_nvl2(const Call& call) {
+  const ExpressionPtr condition = call.factory.make_call("is not null", {call.arguments[0]});
+  return call.factory.make_case(nullptr, {condition, call.arguments[1]}, call.arguments[2]);
+}
+
+ExpressionPtr build_nullif(const Call& call) {
+  const ExpressionPtr condition = call.factory.make_call("=", call.arguments);
+  return call.factory.make_case(nullptr, {condition, call.factory.make_literal({})},
+                                call.arguments[0]);
+}
+
+ExpressionPtr build_coalesce(const Call& call) {
+  ExpressionList results = call.arguments;
+  Type type = unify_results(call.factory, results, call.name);
+  type.is_nullable = std::ranges::all_of(call.get_types(), &Type::is_nullable);
+  return std::make_shared<CoalesceExpression>(std::move(type), std::move(results));
+}
+
+// Unlike CASE, this prefers temporal types to all others, and numbers to strings.
+Type get_extremum_type(const Call& call) {
+  std::vector<Type> types = call.get_types();
+  if (std::ranges::any_of(types, &Type::is_temporal)) {
+    int scale = 0;
+    for (const Type& type : types) scale = std::max(scale, get_numeric_scale(type));
+    std::erase_if(types, [](const Type& type) { return !type.is_temporal(); });
+    return get_temporal_result(unify_types(types, call.name).id, scale);
+  }
+  if (!std::ranges::any_of(types, &Type::is_numeric)) {
+    unify_collations(types, call.name, true);
+  } else if (std::ranges::any_of(types, &Type::has_collation)) {
+    return get_double_result();
+  }
+  return unify_types(types, call.name);
+}
+
+ExpressionPtr build_extremum(const Call& call) {
+  const Type type = get_extremum_type(call);
+  ExpressionList operands;
+  for (const ExpressionPtr& operand : call.arguments) {
+    operands.push_back(call.factory.make_conversion(operand, type));
+  }
+  const int direction = call.name == "greatest" ? 1 : -1;
+  return make_function(type, std::move(operands), [direction](const Arguments& arguments) {
+    Value result = arguments.values[0];
+    for (const Value value : arguments.values.subspan(1)) {
+      const int order = compare_values(value, result, arguments.node.type().collation);
+      if (order * direction > 0 || (order == 0 && direction > 0)) result = value;
+    }
+    return result;
+  });
+}
+
+Value find_interval(const Arguments& arguments) {
+  if (arguments.is_null(0)) return Value::from_integer(-1);
+  const double number = arguments.get_double(0);
+  std::size_t index = 1;
+  while (index < arguments.size() &&
+         (arguments.is_null(index) || arguments.get_double(index) <= number)) {
+    ++index;
+  }
+  return Value::from_integer(static_cast<std::int64_t>(index) - 1);
+}
+
+ExpressionPtr build_interval(const Call& call) {
+  return call.build(get_integer_result(2), find_interval, {.accepts_null = true});
+}
+
+Type get_field_domain(const Call& call) {
+  const std::vector<Type> types = call.get_types();
+  if (std::ranges::none_of(types, &Type::is_numeric)) {
+    return make_string_type(TypeId::kLongText, call.get_comparison_collation());
+  }
+  const bool is_exact = std::ranges::all_of(
+      types, [](const Type& type) { return type.is_numeric() && !type.is_floating(); });
+  return is_exact ? get_decimal_result(0, 0) : get_double_result();
+}
+
+ExpressionPtr build_field(const Call& call) {
+  const Type domain = get_field_domain(call);
+  ExpressionList operands;
+  for (const ExpressionPtr& operand : call.arguments) {
+    operands.push_back(convert_to_domain(call.factory, operand, domain));
+  }
+  return make_function(
+      get_integer_result(3), std::move(operands),
+      [collation = domain.collation](const Arguments& arguments) {
+        for (std::size_t index = 1; index < arguments.size() && !arguments.is_null(0); ++index) {
+          if (compare_values(arguments.values[0], arguments.values[index], collation) == 0) {
+            return Value::from_integer(static_cast<std::int64_t>(index));
+          }
+        }
+        return Value::from_integer(0);
+      },
+      {.accepts_null = true});
+}
+
+constexpr FunctionDefinition kFunctions[] = {
+    {"if", 3, 3, build_if},
+    {"nvl2", 3, 3, build_nvl2},
+    {"nullif", 2, 2, build_nullif},
+    {"ifnull,nvl", 2, 2, build_coalesce},
+    {"coalesce", 1, kVariadic, build_coalesce},
+    {"greatest,least", 2, kVariadic, build_extremum},
+    {"interval", 2, kVariadic, build_interval},
+    {"field", 2, kVariadic, build_field},
+};
+
+}  // namespace
+
+ExpressionPtr ExpressionFactory::make_case(ExpressionPtr operand, ExpressionList branches,
+                                           ExpressionPtr otherwise) const {
+  ExpressionList arguments;
+  ExpressionList results;
+  if (operand) arguments.push_back(operand);
+  for (std::size_t index = 0; index < branches.size(); ++index) {
+    (index % 2 == 0 ? arguments : results).push_back(std::move(branches[index]));
+  }
+  results.push_back(otherwise ? std::move(otherwise) : make_literal({}));
+  std::optional<EqualityMatcher> matcher;
+  if (operand) matcher.emplace(*this, arguments, "case");
+  Type type = unify_results(*this, results, "case");
+  const std::size_t selector_count = arguments.size();
+  arguments.insert(arguments.end(), results.begin(), results.end());
+  return std::make_shared<CaseExpression>(std::move(type), std::move(arguments), selector_count,
+                                          std::move(matcher));
+}
+
+FunctionTable get_control_flow_functions() {
+  return kFunctions;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,162 @@
+#include "sql/expression/function_tables.h"
+#include "sql/functions/interval.h"
+#include "sql/functions/temporal_arguments.h"
+
+// Functions that take a date or time apart.
+namespace tenantdb::sql {
+namespace {
+
+using GetPart = std::int64_t (*)(const CivilTime&);
+
+enum class PartInput : std::uint8_t { kAnyDate, kCompleteDate, kTime };
+
+ExpressionPtr build_part(const Call& call, PartInput input, GetPart get_part) {
+  const TypeId id = input == PartInput::kTime ? TypeId::kTime : TypeId::kDatetime;
+  return convert_temporal_arguments(call, id).build(
+      make_nullable(get_integer_result(call.name == "to_seconds" ? 12 : 8)),
+      [input, get_part](const Arguments& arguments) {
+        const CivilTime time = arguments.get_civil_time(0);
+        if (input == PartInput::kCompleteDate && !check_complete_date(time, arguments.context)) {
+          return Value();
+        }
+        return Value::from_integer(get_part(time));
+      });
+}
+
+template <PartInput Input, int CivilTime::*Field>
+ExpressionPtr build_field(const Call& call) {
+  return build_part(call, Input, [](const CivilTime& time) -> std::int64_t { return time.*Field; });
+}
+
+template <auto Compute, PartInput Input = PartInput::kCompleteDate>
+ExpressionPtr build_computed(const Call& call) {
+  return build_part(call, Input,
+                    [](const CivilTime& time) -> std::int64_t { return Compute(time); });
+}
+
+int get_quarter(const CivilTime& date) {
+  return (date.month + 2) / 3;
+}
+int get_day_of_week(const CivilTime& date) {
+  return (get_weekday(date) + 1) % 7 + 1;
+}
+int get_iso_week(const CivilTime& date) {
+  return get_week(date, 3).week;
+}
+std::int64_t count_days(const CivilTime& date) {
+  return get_day_number(date.year, date.month, date.day);
+}
+std::int64_t count_seconds(const CivilTime& time) {
+  return to_day_microseconds(time) / kMicrosecondsPerSecond;
+}
+
+ExpressionPtr build_week(const Call& call) {
+  const bool includes_year = call.name == "yearweek";
+  return convert_temporal_arguments(call, TypeId::kDatetime)
+      .build(make_nullable(get_integer_result(6)),
+             [includes_year](const Arguments& arguments) {
+               if (arguments.is_null(0)) return Value();
+               const CivilTime date = arguments.get_civil_time(0);
+               if (!check_complete_date(date, arguments.context)) return Value();
+               const bool has_mode = arguments.size() > 1 && !arguments.is_null(1);
+               const int mode = has_mode ? static_cast<int>(arguments.get_bits(1) & 7) : 0;
+               const WeekOfYear week = get_week(date, includes_year ? mode | 2 : mode);
+               return Value::from_integer((includes_year ? week.year * 100 : 0) + week.week);
+             },
+             {.accepts_null = true});
+}
+
+ExpressionPtr build_day_name(const Call& call) {
+  return convert_temporal_arguments(call, TypeId::kDatetime)
+      .build(call.get_ascii_result(9), [](const Arguments& arguments) {
+        const CivilTime date = arguments.get_civil_time(0);
+        if (!check_complete_date(date, arguments.context)) return Value();
+        return Value::from_string(kWeekdayNames[get_weekday(date)]);
+      });
+}
+
+ExpressionPtr build_month_name(const Call& call) {
+  return convert_temporal_arguments(call, TypeId::kDatetime)
+      .build(call.get_ascii_result(9), [](const Arguments& arguments) {
+        const int month = arguments.get_civil_time(0).month;
+        return month == 0 ? Value() : Value::from_string(kMonthNames[month - 1]);
+      });
+}
+
+ExpressionPtr build_date(const Call& call) {
+  return call.factory.make_cast(call.arguments[0], make_temporal_type(TypeId::kDate));
+}
+
+ExpressionPtr build_time(const Call& call) {
+  return call.factory.make_cast(
+      call.arguments[0], make_temporal_type(TypeId::kTime, inspect_temporal_scale(call, 0, true)));
+}
+
+ExpressionPtr build_time_to_seconds(const Call& call) {
+  return convert_temporal_arguments(call, TypeId::kTime)
+      .build(get_seconds_result(inspect_temporal_scale(call, 0, true)),
+             [](const Arguments& arguments) {
+               return make_seconds_value(arguments.values[0].as_integer(), arguments);
+             });
+}
+
+// Concatenates the fields' digits.
+Value extract_fields(const Arguments& arguments, const IntervalFields& fields) {
+  const Value value = arguments.values[0];
+  const bool prefers_time = fields.last >= IntervalFields::kHour;
+  const auto temporal =
+      read_temporal_or_warn(value, arguments.get_type(0), prefers_time, arguments.context);
+  if (!temporal) return {};
+  CivilTime time = temporal->time;
+  if (temporal->id == TypeId::kTime && fields.counts_months()) {
+    time = unpack_datetime(get_packed_datetime(*temporal, arguments.context));
+  }
+  const int parts[] = {time.year,   time.month,  time.day + time.hour / 24, time.hour % 24,
+                       time.minute, time.second, time.microsecond};
+  std::int64_t number = 0;
+  for (int field = fields.first; field <= fields.last; ++field) {
+    number = number * (field == IntervalFields::kMicrosecond ? kMicrosecondsPerSecond : 100) +
+             parts[field];
+  }
+  return Value::from_integer(time.is_negative ? -number : number);
+}
+
+constexpr FunctionDefinition kFunctions[] = {
+    {"year", 1, 1, build_field<PartInput::kAnyDate, &CivilTime::year>},
+    {"month", 1, 1, build_field<PartInput::kAnyDate, &CivilTime::month>},
+    {"day,dayofmonth", 1, 1, build_field<PartInput::kAnyDate, &CivilTime::day>},
+    {"hour", 1, 1, build_field<PartInput::kTime, &CivilTime::hour>},
+    {"minute", 1, 1, build_field<PartInput::kTime, &CivilTime::minute>},
+    {"second", 1, 1, build_field<PartInput::kTime, &CivilTime::second>},
+    {"microsecond", 1, 1, build_field<PartInput::kTime, &CivilTime::microsecond>},
+    {"quarter", 1, 1, build_computed<get_quarter, PartInput::kAnyDate>},
+    {"weekday", 1, 1, build_computed<get_weekday>},
+    {"dayofweek", 1, 1, build_computed<get_day_of_week>},
+    {"dayofyear", 1, 1, build_computed<get_day_of_year>},
+    {"weekofyear", 1, 1, build_computed<get_iso_week>},
+    {"to_days", 1, 1, build_computed<count_days>},
+    {"to_seconds", 1, 1, build_computed<count_seconds>},
+    {"week,yearweek", 1, 2, build_week},
+    {"dayname", 1, 1, build_day_name},
+    {"monthname", 1, 1, build_month_name},
+    {"date", 1, 1, build_date},
+    {"time", 1, 1, build_time},
+    {"time_to_sec", 1, 1, build_time_to_seconds},
+};
+
+}  // namespace
+
+ExpressionPtr ExpressionFactory::make_extract(IntervalUnit unit, ExpressionPtr date) const {
+  if (unit == IntervalUnit::kWeek) return make_call("week", {std::move(date)});
+  if (unit == IntervalUnit::kQuarter) return make_call("quarter", {std::move(date)});
+  return make_function(make_nullable(get_integer_result(18)), {std::move(date)},
+                       [fields = get_interval_fields(unit)](const Arguments& arguments) {
+                         return extract_fields(arguments, fields);
+                       });
+}
+
+FunctionTable get_date_part_functions() {
+  return kFunctions;
+}
+
+}  // namespace tenantdb::sql

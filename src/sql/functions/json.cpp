@@ -1,0 +1,319 @@
+#include "sql/functions/json.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "sql/types/ascii.h"
+#include "sql/types/numeric.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr int kMaxDepth = 32;
+constexpr std::string_view kEscapeLetters = "bfnrt";
+constexpr std::string_view kEscapedBytes = "\b\f\n\r\t";
+
+bool consume_word(std::string_view& text, std::string_view word) {
+  if (!text.starts_with(word)) return false;
+  text.remove_prefix(word.size());
+  return true;
+}
+
+bool consume_token(std::string_view& text, char symbol) {
+  text = ascii::skip_spaces(text);
+  return ascii::consume(text, symbol);
+}
+
+bool consume_digits(std::string_view& text) {
+  const std::size_t count = ascii::count_leading_digits(text);
+  text.remove_prefix(count);
+  return count > 0;
+}
+
+bool consume_number(std::string_view& text) {
+  ascii::consume(text, '-');
+  if (!ascii::consume(text, '0') && !consume_digits(text)) return false;
+  if (ascii::consume(text, '.') && !consume_digits(text)) return false;
+  if (!ascii::consume(text, 'e') && !ascii::consume(text, 'E')) return true;
+  if (!ascii::consume(text, '-')) ascii::consume(text, '+');
+  return consume_digits(text);
+}
+
+std::optional<char32_t> consume_code_unit(std::string_view& text) {
+  std::uint16_t unit = 0;
+  if (text.size() < 4 ||
+      std::from_chars(text.data(), text.data() + 4, unit, 16).ptr != text.data() + 4) {
+    return std::nullopt;
+  }
+  text.remove_prefix(4);
+  return unit;
+}
+
+// Consumes what follows "\u", including the second half of a surrogate pair.
+std::optional<char32_t> consume_unicode_escape(std::string_view& text) {
+  const std::optional<char32_t> high = consume_code_unit(text);
+  if (!high || *high < 0xD800 || *high > 0xDFFF) return high;
+  const auto low = consume_word(text, "\\u") ? consume_code_unit(text) : std::nullopt;
+  if (*high > 0xDBFF || !low || *low < 0xDC00 || *low > 0xDFFF) return std::nullopt;
+  return 0x10000 + ((*high - 0xD800) << 10) + (*low - 0xDC00);
+}
+
+// Appends the string's characters to `output`, if that is not null.
+bool consume_string(std::string_view& text, std::string* output) {
+  if (!ascii::consume(text, '"')) return false;
+  while (!ascii::consume(text, '"')) {
+    if (consume_word(text, "\\u")) {
+      const std::optional<char32_t> code_point = consume_unicode_escape(text);
+      if (!code_point) return false;
+      if (output != nullptr) append_character(*output, *code_point, Charset::kUtf8mb4);
+      continue;
+    }
+    const bool is_escaped = ascii::consume(text, '\\');
+    if (text.empty() || static_cast<std::uint8_t>(text.front()) < ' ') return false;
+    const std::size_t letter = is_escaped ? kEscapeLetters.find(text.front()) : std::string::npos;
+    if (output != nullptr) {
+      *output += letter == std::string::npos ? text.front() : kEscapedBytes[letter];
+    }
+    text.remove_prefix(1);
+  }
+  return true;
+}
+
+JsonNode* consume_value(std::string_view& text, int depth, Arena& arena);
+
+bool consume_children(std::string_view& text, JsonNode& parent, int depth, Arena& arena) {
+  const char terminator = parent.kind == JsonKind::kArray ? ']' : '}';
+  if (depth >= kMaxDepth) return false;
+  if (consume_token(text, terminator)) return true;
+  JsonNode** link = &parent.first_child;
+  do {
+    std::string_view key;
+    if (parent.kind == JsonKind::kObject) {
+      key = text = ascii::skip_spaces(text);
+      if (!consume_string(text, nullptr)) return false;
+      key.remove_suffix(text.size());
+      if (!consume_token(text, ':')) return false;
+    }
+    *link = consume_value(text, depth, arena);
+    if (*link == nullptr) return false;
+    (*link)->key = key;
+    link = &(*link)->next_sibling;
+  } while (consume_token(text, ','));
+  return consume_token(text, terminator);
+}
+
+JsonNode* consume_value(std::string_view& text, int depth, Arena& arena) {
+  JsonNode& node = *arena.create<JsonNode>();
+  node.text = text = ascii::skip_spaces(text);
+  bool is_valid = true;
+  if (ascii::consume(text, '[') || ascii::consume(text, '{')) {
+    node.kind = node.text.front() == '[' ? JsonKind::kArray : JsonKind::kObject;
+    is_valid = consume_children(text, node, depth + 1, arena);
+  } else if (text.starts_with('"')) {
+    node.kind = JsonKind::kString;
+    is_valid = consume_string(text, nullptr);
+  } else if (consume_word(text, "true") || consume_word(text, "false")) {
+    node.kind = JsonKind::kBoolean;
+  } else if (!consume_word(text, "null")) {
+    node.kind = JsonKind::kNumber;
+    is_valid = consume_number(text);
+  }
+  node.text.remove_suffix(text.size());
+  return is_valid ? &node : nullptr;
+}
+
+bool has_key(const JsonNode& member, std::string_view name) {
+  if (member.key.find('\\') != std::string::npos) return unquote_json_string(member.key) == name;
+  return member.key.substr(1, member.key.size() - 2) == name;
+}
+
+std::optional<JsonPathStep> consume_member_step(std::string_view& text) {
+  if (consume_token(text, '*')) return JsonPathStep{JsonPathStep::kAnyMember};
+  JsonPathStep step{JsonPathStep::kMember};
+  if (text.starts_with('"')) {
+    return consume_string(text, &step.name) ? std::optional(step) : std::nullopt;
+  }
+  step.name = text.substr(0, text.find_first_of(".[*"));
+  text.remove_prefix(step.name.size());
+  return step.name.empty() ? std::nullopt : std::optional(step);
+}
+
+std::optional<JsonPathStep> consume_element_step(std::string_view& text) {
+  JsonPathStep step{JsonPathStep::kElement};
+  const auto consume_index = [&] {
+    text = ascii::skip_spaces(text);
+    std::int32_t index = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), index);
+    text.remove_prefix(end - text.begin());
+    step.index = index;
+    return error == std::errc();
+  };
+  if (consume_token(text, '*')) {
+    step.kind = JsonPathStep::kAnyElement;
+  } else if (consume_word(text, "last")) {
+    if (consume_token(text, '-') && !consume_index()) return std::nullopt;
+    step.index = -1 - step.index;
+  } else if (!consume_index()) {
+    return std::nullopt;
+  }
+  return consume_token(text, ']') ? std::optional(step) : std::nullopt;
+}
+
+// A path with several ** reaches a node in many ways; `visited` holds (node, remaining steps).
+struct JsonSearch {
+  std::vector<JsonNode*>& matches;
+  absl::flat_hash_set<std::pair<const JsonNode*, std::size_t>> visited;
+
+  void visit(JsonNode& node, std::span<const JsonPathStep> steps) {
+    if (steps.empty()) return matches.push_back(&node);
+    const JsonPathStep& step = steps.front();
+    const bool is_array = node.kind == JsonKind::kArray;
+    JsonNode* selected = nullptr;
+    if (step.kind == JsonPathStep::kAnyDepth) {
+      if (!visited.emplace(&node, steps.size()).second) return;
+      visit(node, steps.subspan(1));
+    } else if (step.kind == JsonPathStep::kMember && node.kind == JsonKind::kObject) {
+      selected = node.find_member(step.name);
+    } else if (step.kind == JsonPathStep::kElement) {
+      // Any other value counts as an array of itself.
+      selected = is_array ? node.find_element(step.index) : step.index == 0 ? &node : nullptr;
+    }
+    if (selected != nullptr) visit(*selected, steps.subspan(1));
+    if (step.kind == JsonPathStep::kAnyDepth ||
+        step.kind == (is_array ? JsonPathStep::kAnyElement : JsonPathStep::kAnyMember)) {
+      for (JsonNode* child = node.first_child; child != nullptr; child = child->next_sibling) {
+        visit(*child, steps.subspan(step.kind == JsonPathStep::kAnyDepth ? 0 : 1));
+      }
+    }
+  }
+};
+
+}  // namespace
+
+std::int64_t JsonNode::count_children() const {
+  std::int64_t count = 0;
+  for (const JsonNode* child = first_child; child != nullptr; child = child->next_sibling) ++count;
+  return count;
+}
+
+JsonNode*& JsonNode::find_element(std::int64_t index) {
+  if (index < 0) index += count_children();
+  JsonNode** link = &first_child;
+  for (; *link != nullptr && index != 0; --index) link = &(*link)->next_sibling;
+  return *link;
+}
+
+JsonNode*& JsonNode::find_member(std::string_view name) {
+  JsonNode** link = &first_child;
+  while (*link != nullptr && !has_key(**link, name)) link = &(*link)->next_sibling;
+  return *link;
+}
+
+JsonNode* parse_json(std::string_view text, Arena& arena) {
+  JsonNode* root = consume_value(text, 0, arena);
+  return ascii::skip_spaces(text).empty() ? root : nullptr;
+}
+
+void append_json(std::string& output, const JsonNode& node, bool is_compact) {
+  if (!node.is_container()) {
+    output += node.text;
+    return;
+  }
+  output += node.kind == JsonKind::kArray ? '[' : '{';
+  for (const JsonNode* child = node.first_child; child != nullptr; child = child->next_sibling) {
+    if (child != node.first_child) output += is_compact ? "," : ", ";
+    if (node.kind == JsonKind::kObject) output.append(child->key).append(is_compact ? ":" : ": ");
+    append_json(output, *child, is_compact);
+  }
+  output += node.kind == JsonKind::kArray ? ']' : '}';
+}
+
+bool are_json_equal(const JsonNode& left, const JsonNode& right) {
+  if (left.kind != right.kind || left.count_children() != right.count_children()) return false;
+  if (left.kind == JsonKind::kNumber) {
+    return parse_double(left.text).number == parse_double(right.text).number;
+  }
+  if (!left.is_container()) return left.text == right.text;
+  JsonNode right_copy = right;
+  const JsonNode* element = right.first_child;
+  for (const JsonNode* child = left.first_child; child != nullptr; child = child->next_sibling) {
+    const JsonNode* partner = left.kind == JsonKind::kArray
+                                  ? std::exchange(element, element->next_sibling)
+                                  : right_copy.find_member(unquote_json_string(child->key));
+    if (partner == nullptr || !are_json_equal(*child, *partner)) return false;
+  }
+  return true;
+}
+
+void append_json_string(std::string& output, std::string_view text) {
+  output += '"';
+  for (char byte : text) {
+    if (const std::size_t letter = kEscapedBytes.find(byte); letter != std::string::npos) {
+      output += {'\\', kEscapeLetters[letter]};
+    } else if (static_cast<std::uint8_t>(byte) < ' ') {
+      output += fmt::format("\\u{:04X}", static_cast<int>(byte));
+    } else {
+      if (byte == '"' || byte == '\\') output += '\\';
+      output += byte;
+    }
+  }
+  output += '"';
+}
+
+std::string unquote_json_string(std::string_view quoted) {
+  std::string text;
+  consume_string(quoted, &text);
+  return text;
+}
+
+void append_as_json(std::string& output, Value value, const Type& type,
+                    const ConversionContext& context) {
+  if (value.is_null()) {
+    output += "null";
+  } else if (type.is_boolean) {
+    output += value.as_integer() != 0 ? "true" : "false";
+  } else if (type.id == TypeId::kBit) {
+    output += std::to_string(value.as_unsigned());
+  } else if (type.id == TypeId::kJson || type.is_numeric()) {
+    output += to_text_in_charset(value, type, Charset::kUtf8mb4, context);
+  } else {
+    append_json_string(output, to_text_in_charset(value, type, Charset::kUtf8mb4, context));
+  }
+}
+
+bool JsonPath::has_wildcard() const {
+  return std::ranges::any_of(
+      steps, [](const JsonPathStep& step) { return step.kind >= JsonPathStep::kAnyMember; });
+}
+
+std::optional<JsonPath> parse_json_path(std::string_view text) {
+  if (!consume_token(text, '$')) return std::nullopt;
+  JsonPath path;
+  while (!(text = ascii::skip_spaces(text)).empty()) {
+    std::optional<JsonPathStep> step;
+    if (ascii::consume(text, '.')) {
+      step = consume_member_step(text);
+    } else if (ascii::consume(text, '[')) {
+      step = consume_element_step(text);
+    } else if (consume_word(text, "**") && !text.empty()) {
+      step = JsonPathStep{JsonPathStep::kAnyDepth};
+    }
+    if (!step || path.steps.size() == kMaxDepth) return std::nullopt;
+    path.steps.push_back(*std::move(step));
+  }
+  return path;
+}
+
+void find_json_nodes(JsonNode& root, std::span<const JsonPathStep> steps,
+                     std::vector<JsonNode*>& matches) {
+  const auto first_match = static_cast<std::ptrdiff_t>(matches.size());
+  JsonSearch{matches}.visit(root, steps);
+  // The nodes of one parsed document refer to its text.
+  std::sort(matches.begin() + first_match, matches.end(),
+            [](const JsonNode* a, const JsonNode* b) { return a->text.data() < b->text.data(); });
+  matches.erase(std::unique(matches.begin() + first_match, matches.end()), matches.end());
+}
+
+}  // namespace tenantdb::sql

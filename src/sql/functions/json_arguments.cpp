@@ -1,0 +1,46 @@
+#include "sql/functions/json_arguments.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// As in MariaDB, strict mode does not make these errors.
+void add_warning(const Arguments& arguments, ErrorNumber number, std::string_view problem,
+                 std::size_t index) {
+  arguments.context.diagnostics->add(Severity::kWarning, number,
+                                     fmt::format("{} in argument {}", problem, index + 1));
+}
+
+}  // namespace
+
+Type get_json_result(const Call& call, TypeId id) {
+  const bool is_utf8mb4 = call.size() > 0 && call.get_type(0).get_charset() == Charset::kUtf8mb4;
+  Type type = make_string_type(
+      id, is_utf8mb4 ? *call.get_type(0).collation : get_default_collation(Charset::kUtf8mb4));
+  type.coercibility = is_utf8mb4 ? call.get_type(0).coercibility : Coercibility::kLiteral;
+  return type;
+}
+
+JsonNode* read_document(const Arguments& arguments, std::size_t index) {
+  if (arguments.is_null(index)) return nullptr;
+  JsonNode* root = parse_json(arguments.get_text(index), *arguments.context.arena);
+  if (!root) add_warning(arguments, ErrorNumber::kJsonSyntax, "Syntax error in JSON text", index);
+  return root;
+}
+
+std::optional<JsonPath> read_path(const Arguments& arguments, std::size_t index,
+                                  bool allows_wildcard) {
+  if (arguments.is_null(index)) return std::nullopt;
+  std::optional<JsonPath> path = parse_json_path(arguments.get_text(index));
+  if (path && (allows_wildcard || !path->has_wildcard())) return path;
+  add_warning(arguments, ErrorNumber::kJsonPathSyntax,
+              path ? "Wildcards in JSON path not allowed" : "Syntax error in JSON path", index);
+  return std::nullopt;
+}
+
+Value make_json_value(const Arguments& arguments, const JsonNode& node, bool is_compact) {
+  std::string text;
+  append_json(text, node, is_compact);
+  return arguments.make_string(text);
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "sql/expression/call.h"
+#include "sql/functions/json.h"
+
+// What the JSON functions share. They handle NULL arguments themselves and work in utf8mb4.
+namespace tenantdb::sql {
+
+inline constexpr FunctionOptions kJsonOptions = {.accepts_null = true,
+                                                 .charset = Charset::kUtf8mb4};
+
+// The type of a result that is a JSON document, or of one that is plain text taken from the first
+// argument. Both have the first argument's collation if that is a utf8mb4 string.
+Type get_json_result(const Call& call, TypeId id = TypeId::kJson);
+
+// Both return nothing for NULL, and warn about malformed text.
+JsonNode* read_document(const Arguments& arguments, std::size_t index);
+std::optional<JsonPath> read_path(const Arguments& arguments, std::size_t index,
+                                  bool allows_wildcard);
+
+Value make_json_value(const Arguments& arguments, const JsonNode& node, bool is_compact = false);
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,173 @@
+#define PCRE2_CODE_UNIT_WIDTH 8
+#include <pcre2.h>
+
+#include <memory>
+
+#include "sql/expression/expression_states.h"
+#include "sql/expression/function_tables.h"
+#include "sql/types/ascii.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// A match cannot be interrupted, so these bound how long and how much it takes from other tenants.
+constexpr std::uint32_t kMatchLimit = 10'000'000;
+constexpr std::uint32_t kHeapLimitKibibytes = 64 * 1024;
+
+template <typename T>
+using PcrePointer = std::unique_ptr<T, void (*)(T*)>;
+
+PCRE2_SPTR get_code_units(std::string_view text) {
+  return reinterpret_cast<PCRE2_SPTR>(text.empty() ? "" : text.data());
+}
+
+std::string get_error_message(int error) {
+  PCRE2_UCHAR message[256] = {};
+  pcre2_get_error_message(error, message, sizeof message);
+  return reinterpret_cast<const char*>(message);
+}
+
+// The most recently used pattern of one node.
+class Regexp {
+ public:
+  void compile(std::string_view pattern, const Collation& collation) {
+    if (code_ && pattern == pattern_) return;
+    const std::uint32_t options =
+        (collation.charset == Charset::kBinary ? 0 : PCRE2_UTF | PCRE2_UCP) |
+        (collation.is_case_sensitive() ? 0 : PCRE2_CASELESS) | PCRE2_NEVER_BACKSLASH_C;
+    int error = 0;
+    PCRE2_SIZE error_offset = 0;
+    code_.reset(pcre2_compile(get_code_units(pattern), pattern.size(), options, &error,
+                              &error_offset, nullptr));
+    if (!code_) {
+      throw_error(ErrorNumber::kRegexpError, "Regex error '{} at offset {}'",
+                  get_error_message(error), error_offset);
+    }
+    pattern_ = pattern;
+    match_.reset(pcre2_match_data_create_from_pattern(code_.get(), nullptr));
+    pcre2_set_match_limit(limits_.get(), kMatchLimit);
+    pcre2_set_heap_limit(limits_.get(), kHeapLimitKibibytes);
+  }
+
+  // Searches from `offset`; `text` is validated when that is 0.
+  bool search(std::string_view text, std::size_t offset, const ConversionContext& context) {
+    text_ = text;
+    group_count_ = pcre2_match(code_.get(), get_code_units(text), text.size(), offset,
+                               offset > 0 ? PCRE2_NO_UTF_CHECK : 0, match_.get(), limits_.get());
+    if (group_count_ < PCRE2_ERROR_NOMATCH) {
+      context.warn(ErrorNumber::kRegexpError,
+                   fmt::format("Regex error '{}'", get_error_message(group_count_)));
+    }
+    return group_count_ > 0;
+  }
+
+  std::size_t get_match_offset() const { return pcre2_get_ovector_pointer(match_.get())[0]; }
+
+  // Group 0 is the whole match.
+  std::string_view get_group(int index) const {
+    if (index >= group_count_) return "";
+    const PCRE2_SIZE* bounds = pcre2_get_ovector_pointer(match_.get()) + 2 * std::ptrdiff_t{index};
+    return bounds[0] < bounds[1] ? text_.substr(bounds[0], bounds[1] - bounds[0]) : "";
+  }
+
+ private:
+  std::string pattern_;
+  PcrePointer<pcre2_code> code_{nullptr, pcre2_code_free};
+  PcrePointer<pcre2_match_data> match_{nullptr, pcre2_match_data_free};
+  PcrePointer<pcre2_match_context> limits_{pcre2_match_context_create(nullptr),
+                                           pcre2_match_context_free};
+  std::string_view text_;
+  int group_count_ = 0;
+};
+
+// Results are computed in UTF-8, which PCRE needs, and converted back.
+Value make_text_result(const Arguments& arguments, std::string_view text) {
+  return arguments.make_string(convert_charset(text, arguments.charset,
+                                               arguments.node.type().get_charset(),
+                                               *arguments.context.arena)
+                                   .text);
+}
+
+Value test_match(const Arguments& arguments, Regexp& regexp) {
+  return Value::from_boolean(regexp.search(arguments.get_text(0), 0, arguments.context));
+}
+
+Value find_match_position(const Arguments& arguments, Regexp& regexp) {
+  const std::string_view text = arguments.get_text(0);
+  if (!regexp.search(text, 0, arguments.context)) return Value::from_integer(0);
+  const std::size_t offset =
+      count_characters(text.substr(0, regexp.get_match_offset()), arguments.charset);
+  return Value::from_integer(static_cast<std::int64_t>(offset) + 1);
+}
+
+Value get_matched_text(const Arguments& arguments, Regexp& regexp) {
+  const bool is_found = regexp.search(arguments.get_text(0), 0, arguments.context);
+  return make_text_result(arguments, is_found ? regexp.get_group(0) : "");
+}
+
+void append_replacement(std::string& output, std::string_view replacement, const Regexp& regexp) {
+  for (std::size_t index = 0; index < replacement.size() && output.size() <= kMaxResultBytes;
+       ++index) {
+    if (replacement[index] != '\\') {
+      output += replacement[index];
+    } else if (++index < replacement.size()) {
+      output += ascii::is_digit(replacement[index]) ? regexp.get_group(replacement[index] - '0')
+                                                    : replacement.substr(index, 1);
+    }
+  }
+}
+
+// As in MariaDB, an empty match ends the replacing.
+Value replace_matches(const Arguments& arguments, Regexp& regexp) {
+  const std::string_view text = arguments.get_text(0);
+  const std::string_view replacement = arguments.get_text(2);
+  std::string result;
+  std::size_t offset = 0;
+  while (regexp.search(text, offset, arguments.context) && !regexp.get_group(0).empty()) {
+    result += text.substr(offset, regexp.get_match_offset() - offset);
+    append_replacement(result, replacement, regexp);
+    if (!arguments.check_result_size(result.size())) return {};
+    offset = regexp.get_match_offset() + regexp.get_group(0).size();
+    arguments.context.session->check_interrupt();
+  }
+  return make_text_result(arguments, result.append(text.substr(offset)));
+}
+
+ExpressionPtr build_regexp(const Call& call, Type type,
+                           Value (*evaluate)(const Arguments&, Regexp&)) {
+  const Collation* collation = &call.get_comparison_collation();
+  const bool is_binary = collation->charset == Charset::kBinary;
+  return call.build(std::move(type),
+                    [collation, evaluate](const Arguments& arguments) {
+                      auto& regexp = get_state<Regexp>(arguments.node, arguments.context);
+                      regexp.compile(arguments.get_text(1), *collation);
+                      return evaluate(arguments, regexp);
+                    },
+                    {.charset = is_binary ? Charset::kBinary : Charset::kUtf8mb4});
+}
+
+constexpr FunctionDefinition kFunctions[] = {
+    {"regexp,regexp_like", 2, 2,
+     [](const Call& call) { return build_regexp(call, get_boolean_result(), test_match); }},
+    {"regexp_instr", 2, 2,
+     [](const Call& call) {
+       return build_regexp(call, get_integer_result(), find_match_position);
+     }},
+    {"regexp_substr", 2, 2,
+     [](const Call& call) {
+       return build_regexp(call, call.get_string_result(call.get_type(0).get_display_length()),
+                           get_matched_text);
+     }},
+    {"regexp_replace", 3, 3,
+     [](const Call& call) {
+       return build_regexp(call, call.get_string_result(kMaxResultBytes), replace_matches);
+     }},
+};
+
+}  // namespace
+
+FunctionTable get_regexp_functions() {
+  return kFunctions;
+}
+
+}  // namespace tenantdb::sql

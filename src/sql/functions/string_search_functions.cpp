@@ -1,0 +1,139 @@
+#include <algorithm>
+#include <cstring>
+
+#include "sql/expression/function_tables.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::size_t kNotFound = std::string_view::npos;
+
+// Unlike string_view::find, this takes linear time.
+std::size_t find_bytes(std::string_view text, std::string_view needle, std::size_t offset) {
+  const void* match =
+      memmem(text.data() + offset, text.size() - offset, needle.data(), needle.size());
+  return match != nullptr ? static_cast<const char*>(match) - text.data() : kNotFound;
+}
+
+using CollatedImplementation = Value (*)(const Arguments&, const Collation&);
+
+// The first two arguments are compared in their common collation.
+template <CollatedImplementation Evaluate>
+ExpressionPtr build_collated(const Call& call) {
+  const Collation* collation = &call.get_comparison_collation(0, 2);
+  return call.build(
+      get_integer_result(),
+      [collation](const Arguments& arguments) { return Evaluate(arguments, *collation); },
+      {.charset = collation->charset});
+}
+
+Value compare_strings(const Arguments& arguments, const Collation& collation) {
+  const int order = collation.compare(arguments.get_text(0), arguments.get_text(1));
+  return Value::from_integer((order > 0) - (order < 0));
+}
+
+// As in MariaDB, a match has as many bytes as the needle.
+Value locate_text(const Arguments& arguments, const Collation& collation) {
+  constexpr std::int64_t kInterruptInterval = 1024;
+  const std::string_view needle = arguments.get_text(0);
+  std::string_view text = arguments.get_text(1);
+  std::int64_t position = arguments.size() > 2 ? arguments.get_integer(2) : 1;
+  if (position < 1 ||
+      static_cast<std::size_t>(position) > count_characters(text, collation.charset) + 1) {
+    return Value::from_integer(0);
+  }
+  text.remove_prefix(get_prefix(text, position - 1, collation.charset).size());
+  for (; text.size() >= needle.size(); ++position) {
+    if (collation.compare(text.substr(0, needle.size()), needle) == 0) {
+      return Value::from_integer(position);
+    }
+    text.remove_prefix(decode_character(text, collation.charset).length);
+    if (position % kInterruptInterval == 0) arguments.context.session->check_interrupt();
+  }
+  return Value::from_integer(0);
+}
+
+ExpressionPtr build_instr(const Call& call) {
+  return call.factory.make_call("locate", {call.arguments[1], call.arguments[0]});
+}
+
+Value find_in_set(const Arguments& arguments, const Collation& collation) {
+  const std::string_view needle = arguments.get_text(0);
+  const std::string_view list = arguments.get_text(1);
+  std::int64_t position = 1;
+  for (std::size_t start = 0; !list.empty() && start <= list.size(); ++position) {
+    const std::size_t end = std::min(list.find(',', start), list.size());
+    const std::string_view member = list.substr(start, end - start);
+    // Trailing spaces are significant here.
+    if (member.ends_with(' ') == needle.ends_with(' ') && collation.compare(member, needle) == 0) {
+      return Value::from_integer(position);
+    }
+    start = end + 1;
+  }
+  return Value::from_integer(0);
+}
+
+Value replace_text(const Arguments& arguments) {
+  const std::string_view text = arguments.get_text(0);
+  const std::string_view needle = arguments.get_text(1);
+  const std::string_view replacement = arguments.get_text(2);
+  if (needle.empty()) return Value::from_string(text);
+  std::string result;
+  std::size_t start = 0;
+  for (std::size_t match = 0; (match = find_bytes(text, needle, start)) != kNotFound;) {
+    result.append(text.substr(start, match - start)).append(replacement);
+    if (!arguments.check_result_size(result.size())) return {};
+    start = match + needle.size();
+  }
+  return arguments.make_string(result.append(text.substr(start)));
+}
+
+ExpressionPtr build_replace(const Call& call) {
+  call.get_comparison_collation();
+  const std::uint64_t length = std::uint64_t{call.get_type(0).get_display_length()} *
+                               std::max(call.get_type(2).get_display_length(), 1U);
+  return call.build(call.get_string_result(length), replace_text);
+}
+
+Value get_substring_by_delimiter(const Arguments& arguments) {
+  const std::string_view text = arguments.get_text(0);
+  const std::string_view delimiter = arguments.get_text(1);
+  const std::int64_t count = arguments.get_integer(2);
+  if (delimiter.empty() || count == 0) return Value::from_string("");
+  const auto find_next = [&](std::size_t match) {
+    return find_bytes(text, delimiter, match + delimiter.size());
+  };
+  const std::size_t first_match = find_bytes(text, delimiter, 0);
+  std::int64_t skipped_count = count > 0 ? count - 1 : count;
+  for (std::size_t match = first_match; count < 0 && match != kNotFound; match = find_next(match)) {
+    ++skipped_count;
+  }
+  std::size_t match = skipped_count < 0 ? kNotFound : first_match;
+  for (; skipped_count > 0 && match != kNotFound; --skipped_count) match = find_next(match);
+  if (match == kNotFound) return Value::from_string(text);
+  return Value::from_string(count > 0 ? text.substr(0, match)
+                                      : text.substr(match + delimiter.size()));
+}
+
+ExpressionPtr build_substring_index(const Call& call) {
+  call.get_comparison_collation(0, 2);
+  return call.build(call.get_string_result(call.get_type(0).get_display_length(), 0, 2),
+                    get_substring_by_delimiter);
+}
+
+constexpr FunctionDefinition kFunctions[] = {
+    {"strcmp", 2, 2, build_collated<compare_strings>},
+    {"locate,position", 2, 3, build_collated<locate_text>},
+    {"instr", 2, 2, build_instr},
+    {"find_in_set", 2, 2, build_collated<find_in_set>},
+    {"replace", 3, 3, build_replace},
+    {"substring_index", 3, 3, build_substring_index},
+};
+
+}  // namespace
+
+FunctionTable get_string_search_functions() {
+  return kFunctions;
+}
+
+}  // namespace tenantdb::sql

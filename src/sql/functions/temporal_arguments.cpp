@@ -1,0 +1,107 @@
+#include "sql/functions/temporal_arguments.h"
+
+#include <algorithm>
+
+#include "sql/types/numeric.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr int kDaysPerWeek = 7;
+
+int get_weekday_of(std::int64_t day_number) {
+  return static_cast<int>((day_number + 5 + kDaysPerWeek * 100) % kDaysPerWeek);
+}
+
+}  // namespace
+
+Call convert_temporal_arguments(const Call& call, TypeId id,
+                                std::initializer_list<std::size_t> indexes) {
+  Call converted = call;
+  for (std::size_t index : indexes) {
+    converted.arguments[index] = call.factory.make_conversion(
+        call.arguments[index], get_temporal_result(id, kMaxFractionDigits));
+  }
+  return converted;
+}
+
+int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_time) {
+  const Type& type = call.get_type(index);
+  const auto constant = type.is_string() ? call.arguments[index]->inspect_constant() : std::nullopt;
+  if (constant && !constant->is_null()) {
+    const auto parsed =
+        prefers_time ? parse_time(constant->as_string()) : parse_datetime(constant->as_string());
+    if (parsed) return parsed->scale;
+  }
+  return std::min(get_numeric_scale(type), kMaxFractionDigits);
+}
+
+bool check_complete_date(const CivilTime& time, const ConversionContext& context) {
+  if (!time.has_zero_in_date()) return true;
+  std::string text;
+  append_date(text, time);
+  context.warn(ErrorNumber::kTruncatedWrongValue,
+               fmt::format("Incorrect datetime value: '{}'", text));
+  return false;
+}
+
+Value make_time_value(__int128 microseconds, const Arguments& arguments) {
+  const auto clamped =
+      static_cast<std::int64_t>(std::clamp<__int128>(microseconds, -kMaxTime, kMaxTime));
+  if (clamped != microseconds) {
+    arguments.context.warn(ErrorNumber::kTruncatedWrongValue,
+                           "Truncated incorrect time value: the limit is 838:59:59");
+  }
+  return Value::from_time(truncate_fraction(clamped, arguments.node.type().scale));
+}
+
+__int128 to_microseconds(const Decimal& seconds) {
+  return Decimal::multiply(seconds, Decimal::from_integer(kMicrosecondsPerSecond))
+      .value_or(seconds)
+      .to_integer(Rounding::kTowardZero);
+}
+
+Value make_seconds_value(std::int64_t microseconds, const Arguments& arguments) {
+  const int scale = arguments.node.type().scale;
+  const std::int64_t coefficient = microseconds / kPowersOfTen[kMaxFractionDigits - scale];
+  return scale == 0 ? Value::from_integer(coefficient)
+                    : Value::from_small_decimal(coefficient, scale);
+}
+
+Type get_seconds_result(int scale) {
+  return make_nullable(scale == 0 ? get_integer_result(17) : get_decimal_result(12, scale));
+}
+
+int get_weekday(const CivilTime& date) {
+  return get_weekday_of(get_day_number(date.year, date.month, date.day));
+}
+
+int get_day_of_year(const CivilTime& date) {
+  return static_cast<int>(get_day_number(date.year, date.month, date.day) -
+                          get_day_number(date.year, 1, 1) + 1);
+}
+
+std::int64_t get_first_week_start(int year, int mode) {
+  const bool starts_on_monday = (mode & 1) != 0;
+  const bool needs_four_days = ((mode & 4) != 0) != starts_on_monday;
+  const std::int64_t new_year = get_day_number(year, 1, 1);
+  const int offset = get_weekday_of(new_year + !starts_on_monday);
+  const bool is_first_week = needs_four_days ? offset < 4 : offset == 0;
+  return new_year - offset + (is_first_week ? 0 : kDaysPerWeek);
+}
+
+WeekOfYear get_week(const CivilTime& date, int mode) {
+  const bool has_week_zero = (mode & 2) == 0;
+  const std::int64_t day_number = get_day_number(date.year, date.month, date.day);
+  int year = date.year;
+  if (day_number < get_first_week_start(year, mode)) {
+    if (has_week_zero) return {year, 0};
+    --year;
+  } else if (!has_week_zero && day_number >= get_first_week_start(year + 1, mode)) {
+    ++year;
+  }
+  return {year,
+          static_cast<int>((day_number - get_first_week_start(year, mode)) / kDaysPerWeek) + 1};
+}
+
+}  // namespace tenantdb::sql
