@@ -117,15 +117,15 @@ Result<void> AccountLog::append(Chunk chunk, const LogEnd& new_end, const Term* 
   TDB_TRY(health_);
   TDB_CHECK(chunk.first == end_.get_next_index(), "sequence={} last_sequence={}",
             to_number(chunk.first.sequence), to_number(end_.head.sequence));
+  if (term != nullptr) {
+    owner_commit_count_ += to_number(new_end.head.sequence) - to_number(end_.head.sequence);
+    if (!requires_acknowledgement_) {
+      decided_ = new_end.head.sequence;
+    }
+  }
   end_ = new_end;
   progress_.sequenced = end_.head;
   progress_.sequenced_bytes += chunk.size;
-  if (term != nullptr && end_.part_count == 0) {
-    ++owner_commit_count_;
-    if (!requires_acknowledgement_) {
-      decided_ = end_.head.sequence;
-    }
-  }
   write_entry(EntryType::kRecords, *chunk.bytes);
   queue_.push(std::move(chunk));
   publish_progress();
@@ -313,12 +313,14 @@ Result<void> AccountLog::wait_for_commit(Sequence sequence, const Term& term) {
       }
       if (is_in_doubt || !health_.ok()) {
         TDB_PROBE("store.commit_outcome_unknown");
-        return make_error(ErrorCode::kOutcomeUnknown,
-                          "the commit's outcome is unknown: sequence={}: {}", to_number(sequence),
-                          health_.ok() ? "the account's owner has changed" : health_.error().message);
+        return make_error(
+            ErrorCode::kOutcomeUnknown, "the commit's outcome is unknown: sequence={}: {}",
+            to_number(sequence),
+            health_.ok() ? "the account's owner has changed" : health_.error().message);
       }
-      const auto earlier = std::find_if(committers_.rbegin(), committers_.rend(),
-                                        [&](Committer* other) { return other->sequence <= sequence; });
+      const auto earlier =
+          std::find_if(committers_.rbegin(), committers_.rend(),
+                       [&](Committer* other) { return other->sequence <= sequence; });
       committers_.insert(earlier.base(), &committer);
     }
     committer.event.wait();

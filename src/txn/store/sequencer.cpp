@@ -18,6 +18,17 @@ constexpr std::uint64_t kBulkAmplification = 3;
 
 }  // namespace
 
+struct Sequencer::QueuedCommit {
+  bool is_slow() const { return has_drops || records.size() > kPacedWalQueueBytes; }
+
+  const CommitRequest& request;
+  bool has_drops = false;
+  std::string records;
+  absl::InlinedVector<UnsealedPart, 2> parts;
+  Result<void> status;
+  Sequence sequence{};
+};
+
 std::shared_ptr<Sequencer> Sequencer::create(Dependencies dependencies) {
   const auto sequencer = std::make_shared<Sequencer>(std::move(dependencies));
   StoreContext& context = sequencer->context_;
@@ -55,34 +66,55 @@ Result<Sequence> Sequencer::sequence_commit(const CommitRequest& request) {
                             : sequence_in_memory(request, summary);
 }
 
-// Encoding and hashing happen before the critical section, which only completes the headers.
+// Encoding and hashing happen before the critical section, which only completes the headers and
+// stages the writes. One committer runs it for all that are queued: handing a mutex from fiber to
+// fiber would cost a thread wake-up for each commit of a busy account.
 Result<Sequence> Sequencer::sequence_in_memory(const CommitRequest& request,
                                                const CommitSummary& summary) {
-  std::string records;
-  records.reserve(summary.record_bytes);
-  absl::InlinedVector<UnsealedPart, 2> parts;
-  TDB_TRY(build_parts(request, summary, records, [&parts](const UnsealedPart& part) {
-    parts.push_back(part);
+  QueuedCommit commit{.request = request, .has_drops = summary.has_drops};
+  commit.records.reserve(summary.record_bytes);
+  TDB_TRY(build_parts(request, summary, commit.records, [&commit](const UnsealedPart& part) {
+    commit.parts.push_back(part);
     return Result<void>();
   }));
+  combiner_.submit(commit, [this](std::span<QueuedCommit* const> commits) {
+    const std::lock_guard guard(order_mutex_);
+    while (!commits.empty()) {
+      // A commit that has to wait for something goes alone.
+      const auto first_slow = std::ranges::find_if(commits, &QueuedCommit::is_slow);
+      const auto run = commits.first(std::max<std::size_t>(first_slow - commits.begin(), 1));
+      if (const Result<void> result = sequence_run(run); !result.ok()) {
+        abort_commits();
+        std::ranges::for_each(run, [&](QueuedCommit* failed) { failed->status = result; });
+      }
+      commits = commits.subspan(run.size());
+    }
+  });
+  TDB_TRY(commit.status);
+  return commit.sequence;
+}
 
-  const std::lock_guard guard(order_mutex_);
-  TDB_TRY(begin_commit(summary.has_drops));
+Result<void> Sequencer::sequence_run(std::span<QueuedCommit* const> commits) {
+  TDB_TRY(begin_commits(commits.front()->has_drops));
   const LogEnd previous_end = end_;
-  std::span<char> unsealed = records;
-  for (const UnsealedPart& part : parts) {
-    seal_part(request, part, unsealed.first(part.size));
-    unsealed = unsealed.subspan(part.size);
+  std::string records;
+  for (QueuedCommit* commit : commits) {
+    std::span<char> unsealed = commit->records;
+    for (const UnsealedPart& part : commit->parts) {
+      seal_part(commit->request, part, unsealed.first(part.size));
+      unsealed = unsealed.subspan(part.size);
+    }
+    commit->sequence = end_.head.sequence;
+    if (records.empty()) {
+      records = std::move(commit->records);
+    } else {
+      records.append(commit->records);
+    }
   }
   storage_->stage(records);
-  const Result<void> result = records.size() <= kPacedWalQueueBytes
-                                  ? append_parts(std::move(records))
-                                  : append_paced(records, previous_end);
-  if (!result.ok()) {
-    abort_commit();
-    return result.error();
-  }
-  return end_.head.sequence;
+  return commits.size() == 1 && records.size() > kPacedWalQueueBytes
+             ? append_paced(records, previous_end)
+             : append_parts(std::move(records));
 }
 
 // The parts stream through the WAL and overflow to a backlog file. The engine cannot stage such a
@@ -93,7 +125,7 @@ Result<Sequence> Sequencer::sequence_bulk(const CommitRequest& request,
   TDB_ASSIGN(const auto reservation,
              context_.disk_budget.reserve(kBulkAmplification * summary.record_bytes));
   const std::lock_guard guard(order_mutex_);
-  TDB_TRY(begin_commit(true));
+  TDB_TRY(begin_commits(true));
   std::string record;
   const Result<void> result =
       build_parts(request, summary, record, [&](const UnsealedPart& part) -> Result<void> {
@@ -105,7 +137,7 @@ Result<Sequence> Sequencer::sequence_bulk(const CommitRequest& request,
         return append_parts(std::exchange(record, {}));
       });
   if (!result.ok()) {
-    abort_commit();
+    abort_commits();
     return result.error();
   }
   // An unknown outcome ends the term, and wait_until_applied() reports it.
@@ -113,7 +145,7 @@ Result<Sequence> Sequencer::sequence_bulk(const CommitRequest& request,
   return end_.head.sequence;
 }
 
-Result<void> Sequencer::begin_commit(bool needs_applied_state) {
+Result<void> Sequencer::begin_commits(bool needs_applied_state) {
   if (needs_applied_state) {
     TDB_TRY(
         log_.wait_for_progress(&Progress::applied, end_.head.sequence, kNoDeadline, term_.get()));
@@ -189,7 +221,7 @@ Result<void> Sequencer::limit_wal_queue() {
 
 // Either the term has ended or all earlier commits are applied, so no later
 // commit of this sequencer needs what is dropped here.
-void Sequencer::abort_commit() {
+void Sequencer::abort_commits() {
   TDB_PROBE("store.commit_rolled_back");
   log_.discard_incomplete_commit();
   storage_->rollback();

@@ -9,6 +9,7 @@
 #include "txn/commit_pipeline.h"
 #include "txn/store/account_log.h"
 #include "txn/store/account_storage.h"
+#include "txn/store/combiner.h"
 #include "txn/store/commit_applier.h"
 #include "txn/store/commit_builder.h"
 #include "txn/store/owner_policy.h"
@@ -46,16 +47,20 @@ class Sequencer final : public CommitPipeline {
                              absl::FunctionRef<void(std::string_view)> visit_drop) override;
 
  private:
+  struct QueuedCommit;
+
   Result<Sequence> sequence_in_memory(const CommitRequest& request, const CommitSummary& summary);
   Result<Sequence> sequence_bulk(const CommitRequest& request, const CommitSummary& summary);
 
   // These require `order_mutex_`.
-  Result<void> begin_commit(bool needs_applied_state);
+  // After an error, none of `commits` is sequenced.
+  Result<void> sequence_run(std::span<QueuedCommit* const> commits);
+  Result<void> begin_commits(bool needs_applied_state);
   void seal_part(const CommitRequest& request, const UnsealedPart& part, std::span<char> record);
   Result<void> append_parts(std::string records);
   Result<void> append_paced(std::string_view records, LogEnd end);
   Result<void> limit_wal_queue();
-  void abort_commit();
+  void abort_commits();
 
   StoreContext& context_;
   AccountLog& log_;
@@ -64,6 +69,7 @@ class Sequencer final : public CommitPipeline {
   Mutex& order_mutex_;
   const std::shared_ptr<AccountStorage> storage_;
   const std::shared_ptr<const Term> term_;
+  Combiner<QueuedCommit> combiner_;
 
   // Guarded by `order_mutex_`. As of the last sealed record; other databases are as applied.
   LogEnd end_;
