@@ -64,6 +64,13 @@ class Execution final : public PlanContext {
     for (const ComputedSlot& entry : computed) slots[entry.slot] = entry.expression->evaluate(*this);
   }
 
+  bool are_all_true(std::span<const Expression* const> filters) {
+    for (const Expression* filter : filters) {
+      if (!filter->is_true(*this)) return false;
+    }
+    return true;
+  }
+
   // The order in which the join runs.
   const JoinOrder& get_order(const Join& join) {
     return join.fixed_order ? *join.fixed_order : get_estimated_order(join);

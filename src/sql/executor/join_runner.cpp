@@ -80,14 +80,11 @@ class JoinRunner {
   }
 
  private:
-  bool passes(const std::vector<const Expression*>& filters) {
-    return std::ranges::all_of(filters,
-                               [&](const Expression* filter) { return filter->is_true(execution_); });
-  }
+  
 
   // Continues with the row that `step` has produced. Like run_step, returns false to end the join.
   bool finish_step(std::size_t step) {
-    if (!passes(steps_[step].filters)) return true;
+    if (!execution_.are_all_true(steps_[step].filters)) return true;
     return step + 1 == steps_.size() ? (*consume_)() : run_step(step + 1);
   }
 
@@ -116,7 +113,7 @@ class JoinRunner {
     const Source& source = *steps_[step].source;
     StepState& state = *states_[step];
     if (source.kind == Source::Kind::kTable) {
-      if (!state.reader) state.reader.emplace(source, steps_[step].path, execution_);
+      if (!state.reader) state.reader.emplace(steps_[step], execution_);
       return state.reader->read_rows(consume);
     }
     const auto consume_row = [&](std::span<const Value> row) {
@@ -167,7 +164,7 @@ class JoinRunner {
     state.hash_table = std::make_unique<KeyMap<HashChain>>(execution_);
     OperatorMemory& memory = state.hash_table->memory();
     read_source(step, [&] {
-      if (!passes(steps_[step].build_filters) || !make_hash_key(step, &HashKey::build)) return true;
+      if (!execution_.are_all_true(steps_[step].build_filters) || !make_hash_key(step, &HashKey::build)) return true;
       auto* link = memory.arena().create<HashChain::Link>(
           HashChain::Link{memory.save_slots(steps_[step].source->used_slots), nullptr});
       HashChain& chain = state.hash_table->insert(state.hash_key).mapped;

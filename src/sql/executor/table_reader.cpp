@@ -17,21 +17,20 @@ txn::Transaction::OptionalValue read_into_buffer(txn::Transaction& transaction, 
   return buffer.assign(*value);
 }
 
-TableReader::TableReader(const Source& source, const AccessPath& path, Execution& execution)
-    : source_(source),
-      path_(path),
+TableReader::TableReader(const JoinStep& step, Execution& execution)
+    : step_(step), source_(*step.source), path_(step.path),
       execution_(execution),
-      table_(execution.get_table(source.table)),
+      table_(execution.get_table(source_.table)),
       transaction_(execution.get_transaction(table_)),
-      options_(execution.get_read_options(source.table)),
-      space_(get_index_space(table_, *path.index)),
-      is_index_only_(path.index->is_covering && options_.lock == txn::LockMode::kNone),
-      row_(&execution.slots[source.first_slot]),
+      options_(execution.get_read_options(source_.table)),
+      space_(get_index_space(table_, *path_.index)),
+      is_index_only_(path_.index->is_covering && options_.lock == txn::LockMode::kNone),
+      row_(&execution.slots[source_.first_slot]),
       key_(execution.acquire_buffer()),
       entry_buffer_(execution.acquire_buffer()),
       row_buffer_(execution.acquire_buffer()) {
-  if (!path.index->is_row_space) {
-    cursor_ = open_corrected_cursor(table_, *path.index->index, options_, execution);
+  if (!path_.index->is_row_space) {
+    cursor_ = open_corrected_cursor(table_, *path_.index->index, options_, execution);
     is_cursor_corrected_ = cursor_ != nullptr;
   }
 }
@@ -40,7 +39,7 @@ bool TableReader::read_rows(Continuation consume) {
   const RowScope scope(execution_);
   switch (path_.method) {
     case AccessPath::Method::kScan:
-      return scan_range({}, consume);
+      return locks_only_matches() ? scan_and_lock_matches(consume) : scan_range({}, consume);
     case AccessPath::Method::kUniqueLookup:
       return !build_lookup_key(source_, *path_.index, path_.equalities, execution_, key_) ||
              read_unique_key(key_, consume);
@@ -55,6 +54,26 @@ bool TableReader::read_rows(Continuation consume) {
       break;
   }
   return read_matches(consume);
+}
+
+bool TableReader::locks_only_matches() const {
+  return options_.lock != txn::LockMode::kNone &&
+         execution_.statement().isolation == txn::Isolation::kReadCommitted &&
+         path_.index->is_row_space && !step_.filters.empty() &&
+         std::ranges::count(step_.filters, Volatility::kPerCall, &Expression::volatility) == 0;
+}
+
+// InnoDB's semi-consistent read: under READ COMMITTED, a table scan locks a row only if its
+// committed version matches. The join then tests the locked, newest version again.
+bool TableReader::scan_and_lock_matches(Continuation consume) {
+  const auto cursor = transaction_.open_cursor(space_, {}, path_.direction);
+  while (get_or_throw(cursor->next())) {
+    const RowScope scope(execution_);
+    execution_.poll();
+    load_row(cursor->key(), cursor->value());
+    if (execution_.are_all_true(step_.filters) && fetch_row(cursor->key()) && !consume()) return false;
+  }
+  return true;
 }
 
 bool TableReader::read_ranges(Continuation consume) {

@@ -12,12 +12,14 @@ namespace tenantdb::sql {
 // Reads a base table through one access path into its slots, any number of times.
 class TableReader {
  public:
-  TableReader(const Source& source, const AccessPath& path, Execution& execution);
+  TableReader(const JoinStep& step, Execution& execution);
 
   // Returns false if `consume` does.
   bool read_rows(Continuation consume);
 
  private:
+  bool locks_only_matches() const;
+  bool scan_and_lock_matches(Continuation consume);
   bool read_ranges(Continuation consume);
   bool read_range_union(Continuation consume);
   bool read_matches(Continuation consume);
@@ -31,6 +33,7 @@ class TableReader {
   bool fetch_row(std::string_view row_key);
   void load_row(std::string_view row_key, std::string_view stored_row);
 
+  const JoinStep& step_;
   const Source& source_;
   const AccessPath& path_;
   Execution& execution_;
