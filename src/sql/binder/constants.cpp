@@ -90,7 +90,7 @@ ExpressionPtr StatementBinder::bind_literal(const ast::Literal& literal) {
       return factory_.make_literal(Value());
     case ast::LiteralType::kBoolean:
       return factory_.make_literal(Value::from_boolean(literal.value == "1"),
-                                   make_integer_type(TypeId::kInt, false, 1).with_nullable(false));
+                                   make_boolean_type(false));
     case ast::LiteralType::kInteger:
     case ast::LiteralType::kDecimal:
     case ast::LiteralType::kFloat:

@@ -249,7 +249,7 @@ NamedTable& StatementBinder::add_materialized_table(Source source,
   for (const ResultColumn& inner : columns) {
     ResultColumn column = describe_derived_column({.name = inner.name, .type = inner.type}, table.alias);
     column.type.is_nullable |= join.is_nullable;
-    column.type.is_hex_literal = false;
+    column.type.is_hex_literal = column.type.is_boolean = column.type.is_extracted_json = false;
     if (column.type.has_collation()) column.type.coercibility = Coercibility::kImplicit;
     auto node = std::make_shared<SlotNode>(slot++, column.type);
     table.columns.push_back({std::move(column), std::move(node)});

@@ -37,6 +37,12 @@ struct Recursion {
   bool is_referenced = false;
 };
 
+inline Type make_boolean_type(bool is_nullable) {
+  Type type = make_integer_type(TypeId::kInt, false, 1).with_nullable(is_nullable);
+  type.is_boolean = true;
+  return type;
+}
+
 // Binds one statement. Its methods are defined by clause, in the files named below.
 class StatementBinder {
  public:

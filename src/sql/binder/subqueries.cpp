@@ -13,9 +13,7 @@ void check_column_count(const Query& query, std::size_t expected_count) {
   }
 }
 
-Type make_boolean_type(bool is_nullable) {
-  return make_integer_type(TypeId::kInt, false, 1).with_nullable(is_nullable);
-}
+
 
 // Whether the block's rows are its join's rows, apart from order and duplicates.
 bool is_plain_block(const QueryBlock& block) {

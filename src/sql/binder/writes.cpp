@@ -2,6 +2,7 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/printer.h"
 #include "sql/planner/analyzer.h"
 
 // UPDATE, DELETE, and what they share with INSERT.
@@ -54,7 +55,8 @@ WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot fir
     const bool has_default_expression = column.default_kind == DefaultKind::kExpression;
     target.column_expressions.push_back(
         bind_text(has_default_expression ? column.default_expression : column.generated_expression));
-    if (ExpressionPtr check = bind_text(column.check_expression)) {
+    const bool is_json = column.type.id == TypeId::kJson && column.check_expression.empty();
+    if (ExpressionPtr check = bind_text(is_json ? "json_valid(" + quote_identifier(column.name) + ")" : column.check_expression)) {
       target.checks.push_back({definition->name + "." + column.name, std::move(check)});
     }
   }

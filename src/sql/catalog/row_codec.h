@@ -10,7 +10,7 @@
 
 #include "sql/catalog/definitions.h"
 
-// The stored forms of rows and index entries; docs/sql.md gives the formats. A `row` has one value
+// The stored forms of rows and index entries; docs/queries.md gives the formats. A `row` has one value
 // per column of the definition, each of its column's type. Decoded strings refer to the input.
 // Decoders throw error 1030 for malformed bytes.
 namespace tenantdb::sql {

@@ -6,7 +6,7 @@
 
 #include "sql/catalog/definitions.h"
 
-// The keys and values of the catalog spaces; docs/sql.md gives the formats. Decoders throw error
+// The keys and values of the catalog spaces; docs/queries.md gives the formats. Decoders throw error
 // 1030 for malformed bytes or an unknown format version.
 namespace tenantdb::sql {
 
