@@ -21,7 +21,7 @@ namespace {
 constexpr std::uint64_t kRowCount = 500'000;
 constexpr std::size_t kRowBytes = 192;
 constexpr std::size_t kOperationCount = 200'000;
-constexpr std::size_t kScanCount = 5'000;
+constexpr std::size_t kScanCount = 20'000;
 constexpr std::uint64_t kScanRows = 100;
 
 std::string make_key(std::uint64_t row) {

@@ -35,6 +35,7 @@ void CompactionLimiter::wake_waiters() {
 SharedResources::SharedResources(Runtime& runtime, FileSystem& file_system,
                                  const EnvironmentOptions& options)
     : row_cache(options.row_cache_bytes),
+      range_cache(options.range_cache_bytes),
       runtime(runtime),
       file_system(file_system),
       options(options),
@@ -53,6 +54,7 @@ EnvironmentStatistics Environment::get_statistics() const {
   return {.memtable_bytes = resources_->unflushed_bytes,
           .block_cache_bytes = resources_->block_cache->GetUsage(),
           .row_cache_bytes = resources_->row_cache.get_used_bytes(),
+          .range_cache_bytes = resources_->range_cache.get_used_bytes(),
           .flush_count = resources_->flush_count,
           .compaction_count = resources_->compaction_count,
           .disk_read_count = resources_->disk_read_count};

@@ -14,6 +14,7 @@ struct SharedResources;
 struct EnvironmentOptions {
   std::size_t block_cache_bytes = std::size_t{512} << 20;
   std::size_t row_cache_bytes = std::size_t{256} << 20;
+  std::size_t range_cache_bytes = std::size_t{256} << 20;
   std::size_t sst_file_bytes = std::size_t{64} << 20;
   std::size_t max_concurrent_flushes = 4;
   std::size_t max_concurrent_compactions = 2;
@@ -23,6 +24,7 @@ struct EnvironmentStatistics {
   std::uint64_t memtable_bytes = 0;
   std::uint64_t block_cache_bytes = 0;
   std::uint64_t row_cache_bytes = 0;
+  std::uint64_t range_cache_bytes = 0;
   std::uint64_t flush_count = 0;
   std::uint64_t compaction_count = 0;
   std::uint64_t disk_read_count = 0;  // Reads that left the event loop.

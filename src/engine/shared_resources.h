@@ -7,6 +7,7 @@
 
 #include "base/sync.h"
 #include "engine/environment.h"
+#include "engine/range_cache.h"
 #include "engine/row_cache.h"
 
 namespace rocksdb {
@@ -36,6 +37,7 @@ struct SharedResources {
   SharedResources(Runtime& runtime, FileSystem& file_system, const EnvironmentOptions& options);
 
   RowCache row_cache;
+  RangeCache range_cache;
   Runtime& runtime;
   FileSystem& file_system;
   const EnvironmentOptions options;

@@ -5,6 +5,7 @@
 
 #include "base/task.h"
 #include "engine/generation.h"
+#include "engine/rocksdb/disk_cursor.h"
 
 namespace tenantdb::engine {
 namespace {

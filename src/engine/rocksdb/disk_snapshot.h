@@ -8,17 +8,23 @@
 
 #include "base/result.h"
 #include "engine/key_range.h"
+#include "engine/range_cache.h"
 #include "engine/snapshot.h"
 
 namespace rocksdb {
-class Iterator;
 class Snapshot;
 }  // namespace rocksdb
 
 namespace tenantdb::engine {
 
-struct CachedIterator;
 class Instance;
+
+// Asks for the start of `range` in `direction`: one entry, and then more up to `max_bytes`.
+struct PageRequest {
+  KeyRange range;
+  Direction direction;
+  std::size_t max_bytes;
+};
 
 // The contents of an Instance after one flush. Reads first try the block cache on the calling
 // thread, and suspend for Runtime::run_blocking only if that fails. Thread-safe.
@@ -29,57 +35,23 @@ class DiskSnapshot {
 
   // Returns whether the key exists.
   Result<bool> get(std::string_view key, std::string& value) const;
+  // Requires: an upper bound, unless `kind` is kBulk.
+  Result<std::shared_ptr<const Page>> read_page(PageRequest request, ScanKind kind) const;
   // Requires: `range` has an upper bound. Blocks.
   std::uint64_t estimate_bytes(KeyRange range) const;
   Instance& get_instance() const { return *instance_; }
+  RangeCache::Index& get_pages() const { return pages_; }
 
  private:
-  friend class DiskCursor;
+  // Returns null if a block is not cached.
+  std::shared_ptr<const Page> read_page_from_cache(const PageRequest& request) const;
+  // Blocks.
+  Result<std::shared_ptr<const Page>> read_page_from_disk(const PageRequest& request,
+                                                          ScanKind kind) const;
 
   const std::shared_ptr<Instance> instance_;
   const rocksdb::Snapshot* const snapshot_;
-};
-
-class DiskCursor {
- public:
-  // `snapshot` may be null, for no keys. It must outlive the cursor.
-  DiskCursor(const DiskSnapshot* snapshot, ScanKind kind);
-  ~DiskCursor();
-
-  // The range's bounds must outlive the iteration.
-  void reset(KeyRange range, Direction direction);
-  // Moves to the first or next key.
-  Result<void> advance();
-
-  bool is_valid() const { return source_ != Source::kEnd; }
-  std::string_view get_key() const { return key_; }
-  std::string_view get_value() const { return value_; }
-
- private:
-  enum class Source : std::uint8_t { kNone, kCache, kBatch, kEnd };
-
-  // Positions `iterator` after `key_`, or at the start of the range.
-  void seek(rocksdb::Iterator& iterator) const;
-  void step(rocksdb::Iterator& iterator) const;
-  // Returns false if the next key cannot be determined from the block cache.
-  bool advance_in_cache();
-  // Blocks.
-  Result<void> read_batch();
-  void advance_in_batch();
-
-  const DiskSnapshot* const snapshot_;
-  const ScanKind kind_;
-  KeyRange range_;
-  Direction direction_ = Direction::kForward;
-  Source source_ = Source::kEnd;
-  std::string key_;  // Empty before the first key.
-  std::string_view value_;
-  std::unique_ptr<CachedIterator> cached_;
-
-  std::string batch_;  // Length-prefixed keys and values.
-  std::string_view unread_batch_;
-  std::size_t batch_limit_bytes_ = 0;
-  bool is_last_batch_ = false;
+  mutable RangeCache::Index pages_;
 };
 
 }  // namespace tenantdb::engine

@@ -69,7 +69,7 @@ class EngineTest : public testing::Test {
   Environment environment_{
       runtime_,
       get_posix_file_system(),
-      {.block_cache_bytes = 64 << 10, .row_cache_bytes = 16 << 10, .sst_file_bytes = 32 << 10}};
+      {.block_cache_bytes = 64 << 10, .row_cache_bytes = 16 << 10,  .range_cache_bytes = 64 << 10, .sst_file_bytes = 32 << 10}};
   std::unique_ptr<Engine> engine_;
 };
 

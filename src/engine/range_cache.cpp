@@ -1,0 +1,101 @@
+#include "engine/range_cache.h"
+
+#include <algorithm>
+
+namespace tenantdb::engine {
+namespace {
+
+// An eviction step visits this fraction of an index, so that all pages age at the same rate.
+constexpr std::size_t kEvictionDivisor = 256;
+
+}  // namespace
+
+void Page::append_entry(std::string_view key, std::string_view value) {
+  entries.push_back({static_cast<std::uint32_t>(bytes.size()),
+                     static_cast<std::uint32_t>(key.size()),
+                     static_cast<std::uint32_t>(value.size())});
+  bytes.append(key).append(value);
+}
+
+std::size_t Page::get_memory_bytes() const {
+  return sizeof(Page) + range.lower.capacity() + range.upper.capacity() + bytes.capacity() +
+         entries.capacity() * sizeof(Entry);
+}
+
+RangeCache::Index::Index(RangeCache& cache) : cache_(cache) {
+  const std::lock_guard guard(cache_.mutex_);
+  position_ = cache_.indexes_.insert(cache_.indexes_.end(), this);
+}
+
+RangeCache::Index::~Index() {
+  std::size_t byte_count = 0;
+  const std::lock_guard guard(cache_.mutex_);
+  cache_.indexes_.erase(position_);
+  for (const auto& [lower, page] : pages_) {
+    byte_count += page->get_memory_bytes();
+  }
+  cache_.used_bytes_ -= byte_count;
+}
+
+std::shared_ptr<const Page> RangeCache::Index::find(KeyRange range, Direction direction,
+                                                    OwnedKeyRange& gap) const {
+  const bool is_forward = direction == Direction::kForward;
+  const std::shared_lock lock(mutex_);
+  const auto next = is_forward ? pages_.upper_bound(range.lower) : pages_.lower_bound(range.upper);
+  if (next != pages_.begin()) {
+    const std::shared_ptr<const Page>& page = std::prev(next)->second;
+    if (is_forward ? range.lower < page->range.upper : range.upper <= page->range.upper) {
+      if (!page->is_referenced.load(std::memory_order_relaxed)) {
+        page->is_referenced.store(true, std::memory_order_relaxed);
+      }
+      return page;
+    }
+    range.lower = std::max<std::string_view>(range.lower, page->range.upper);
+  }
+  gap.lower = range.lower;
+  gap.upper = next == pages_.end() ? range.upper : std::min(range.upper, next->first);
+  return nullptr;
+}
+
+void RangeCache::Index::insert(std::shared_ptr<const Page> page) {
+  {
+    const std::lock_guard guard(mutex_);
+    const auto next = pages_.lower_bound(page->range.upper);
+    if (next != pages_.begin() && std::prev(next)->second->range.upper > page->range.lower) {
+      return;
+    }
+    cache_.used_bytes_ += page->get_memory_bytes();
+    const std::string_view lower = page->range.lower;
+    pages_.emplace_hint(next, lower, std::move(page));
+  }
+  cache_.evict_excess();
+}
+
+void RangeCache::Index::evict_some_pages() {
+  const std::lock_guard guard(mutex_);
+  auto entry = pages_.lower_bound(clock_hand_);
+  for (std::size_t count = pages_.size() / kEvictionDivisor + 1; count > 0 && entry != pages_.end();
+       --count) {
+    if (entry->second->is_referenced.exchange(false, std::memory_order_relaxed)) {
+      ++entry;
+    } else {
+      cache_.used_bytes_ -= entry->second->get_memory_bytes();
+      entry = pages_.erase(entry);
+    }
+  }
+  clock_hand_ = entry == pages_.end() ? std::string_view() : entry->first;
+}
+
+void RangeCache::evict_excess() {
+  if (get_used_bytes() <= capacity_bytes_) {
+    return;
+  }
+  // If another thread is evicting, it will cover this excess too.
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  while (lock.owns_lock() && get_used_bytes() > capacity_bytes_) {
+    indexes_.front()->evict_some_pages();
+    indexes_.splice(indexes_.end(), indexes_, indexes_.begin());
+  }
+}
+
+}  // namespace tenantdb::engine

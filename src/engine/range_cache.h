@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <shared_mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "engine/key_range.h"
+
+namespace tenantdb::engine {
+
+// All entries of one flushed state within a key range, merged and decoded. Immutable once shared.
+struct Page {
+  struct Entry {
+    std::uint32_t offset;  // Of the key in `bytes`; the value follows it.
+    std::uint32_t key_size;
+    std::uint32_t value_size;
+  };
+
+  void append_entry(std::string_view key, std::string_view value);
+  std::string_view get_key(const Entry& entry) const {
+    return {bytes.data() + entry.offset, entry.key_size};
+  }
+  std::string_view get_value(const Entry& entry) const {
+    return {bytes.data() + entry.offset + entry.key_size, entry.value_size};
+  }
+  std::size_t get_memory_bytes() const;
+
+  OwnedKeyRange range;
+  std::string bytes;
+  std::vector<Entry> entries;  // In key order.
+  mutable std::atomic<bool> is_referenced = false;
+};
+
+// Caches the results of scans of SST files, for all engines, with CLOCK eviction. A cached scan
+// walks an array, where RocksDB merges its levels anew for every key. Thread-safe.
+class RangeCache {
+ public:
+  // The disjoint pages of one flushed state. They go when it does.
+  class Index {
+   public:
+    explicit Index(RangeCache& cache);
+    ~Index();
+
+    // Returns the page in which a scan of `range` starts. If there is none, it returns null and
+    // sets `gap` to the start of `range`, up to the next page. Requires: an upper bound.
+    std::shared_ptr<const Page> find(KeyRange range, Direction direction, OwnedKeyRange& gap) const;
+    // Does nothing if another page overlaps it.
+    void insert(std::shared_ptr<const Page> page);
+
+   private:
+    friend class RangeCache;
+
+    void evict_some_pages();
+
+    RangeCache& cache_;
+    std::list<Index*>::iterator position_;
+    mutable std::shared_mutex mutex_;
+    absl::btree_map<std::string_view, std::shared_ptr<const Page>> pages_;  // By lower bound.
+    std::string clock_hand_;
+  };
+
+  explicit RangeCache(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  std::size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
+
+ private:
+  void evict_excess();
+
+  const std::size_t capacity_bytes_;
+  std::atomic<std::size_t> used_bytes_ = 0;
+  std::mutex mutex_;           // Taken before an index's.
+  std::list<Index*> indexes_;  // Eviction takes them in turn.
+};
+
+}  // namespace tenantdb::engine

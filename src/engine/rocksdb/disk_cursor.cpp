@@ -1,0 +1,78 @@
+#include "engine/rocksdb/disk_cursor.h"
+
+#include <algorithm>
+
+namespace tenantdb::engine {
+namespace {
+
+constexpr std::size_t kMinPageBytes = std::size_t{2} << 10;
+constexpr std::size_t kMaxPageBytes = std::size_t{256} << 10;
+// One scan adds at most this much to the range cache, so that it cannot flush the cache.
+constexpr std::size_t kMaxCachedBytesPerScan = std::size_t{2} << 20;
+constexpr std::string_view kLowestKey("\0", 1);  // Above kStateKey.
+
+}  // namespace
+
+void DiskCursor::reset(KeyRange range, Direction direction) {
+  direction_ = direction;
+  unread_range_ = {std::max(range.lower, kLowestKey), range.upper};
+  has_unread_range_ = snapshot_ != nullptr && unread_range_.is_below_upper(unread_range_.lower);
+  unread_entries_ = {};
+  uncached_bytes_ = 0;
+}
+
+Result<void> DiskCursor::advance_to_next_page() {
+  entry_ = nullptr;
+  while (unread_entries_.empty()) {
+    if (!has_unread_range_) {
+      return {};
+    }
+    TDB_ASSIGN(std::shared_ptr<const Page> page, load_page());
+    enter_page(std::move(page));
+  }
+  take_entry();
+  return {};
+}
+
+Result<std::shared_ptr<const Page>> DiskCursor::load_page() {
+  if (kind_ == ScanKind::kBulk || unread_range_.upper.empty()) {
+    return snapshot_->read_page({unread_range_, direction_, kMaxPageBytes}, ScanKind::kBulk);
+  }
+  OwnedKeyRange gap;
+  if (auto cached = snapshot_->get_pages().find(unread_range_, direction_, gap)) {
+    return cached;
+  }
+  const std::size_t max_bytes = std::clamp(4 * uncached_bytes_, kMinPageBytes, kMaxPageBytes);
+  TDB_ASSIGN(std::shared_ptr<const Page> page,
+             snapshot_->read_page({gap.view(), direction_, max_bytes}, kind_));
+  uncached_bytes_ += page->bytes.size();
+  if (uncached_bytes_ <= kMaxCachedBytesPerScan) {
+    snapshot_->get_pages().insert(page);
+  }
+  return page;
+}
+
+void DiskCursor::enter_page(std::shared_ptr<const Page> page) {
+  const auto find_entry = [&](std::string_view key) {
+    return std::partition_point(page->entries.begin(), page->entries.end(),
+                                [&](const Page::Entry& entry) { return page->get_key(entry) < key; });
+  };
+  const KeyRange covered = page->range.view();
+  const bool covers_start = covered.lower <= unread_range_.lower;
+  const bool covers_end =
+      covered.upper.empty() || (!unread_range_.upper.empty() && unread_range_.upper <= covered.upper);
+  unread_entries_ = {
+      covered.lower < unread_range_.lower ? find_entry(unread_range_.lower) : page->entries.begin(),
+      covers_end && covered.upper != unread_range_.upper ? find_entry(unread_range_.upper)
+                                                         : page->entries.end()};
+  if (direction_ == Direction::kForward) {
+    has_unread_range_ = !covers_end;
+    unread_range_.lower = covered.upper;
+  } else {
+    has_unread_range_ = !covers_start;
+    unread_range_.upper = covered.lower;
+  }
+  page_ = std::move(page);
+}
+
+}  // namespace tenantdb::engine
