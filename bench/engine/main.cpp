@@ -57,8 +57,8 @@ class EngineSubject final : public Subject {
   }
   std::size_t scan_rows(KeyRange range) override {
     std::size_t byte_count = 0;
-    for (const auto cursor =
-             engine_->get_snapshot().open_cursor(range, Direction::kForward, ScanKind::kInteractive);
+    for (const auto cursor = engine_->get_snapshot().open_cursor(range, Direction::kForward,
+                                                                 ScanKind::kInteractive);
          cursor->next().value();) {
       byte_count += cursor->value().size();
     }
@@ -132,8 +132,12 @@ class Benchmark {
   void run() {
     measure("insert", kRowCount, [&](std::size_t row) { write_row(row); });
     measure("flush of the inserts", 1, [&](std::size_t) { subject_.flush(); });
+    // Warms the caches.
     for (std::uint64_t row = 0; row < kRowCount; ++row) {
       subject_.read_row(make_key(row));
+      if (row % kScanRows == 0) {
+        subject_.scan_rows({make_key(row), make_key(row + kScanRows)});
+      }
     }
     measure_reads("flushed");
     measure("update, skewed", kOperationCount, [&](auto index) { write_row(skewed_rows_[index]); });

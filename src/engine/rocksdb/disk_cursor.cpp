@@ -5,7 +5,7 @@
 namespace tenantdb::engine {
 namespace {
 
-constexpr std::size_t kMinPageBytes = std::size_t{2} << 10;
+constexpr std::size_t kMinPageBytes = std::size_t{8} << 10;
 constexpr std::size_t kMaxPageBytes = std::size_t{256} << 10;
 // One scan adds at most this much to the range cache, so that it cannot flush the cache.
 constexpr std::size_t kMaxCachedBytesPerScan = std::size_t{2} << 20;
@@ -54,13 +54,14 @@ Result<std::shared_ptr<const Page>> DiskCursor::load_page() {
 
 void DiskCursor::enter_page(std::shared_ptr<const Page> page) {
   const auto find_entry = [&](std::string_view key) {
-    return std::partition_point(page->entries.begin(), page->entries.end(),
-                                [&](const Page::Entry& entry) { return page->get_key(entry) < key; });
+    return std::partition_point(
+        page->entries.begin(), page->entries.end(),
+        [&](const Page::Entry& entry) { return page->get_key(entry) < key; });
   };
   const KeyRange covered = page->range.view();
   const bool covers_start = covered.lower <= unread_range_.lower;
-  const bool covers_end =
-      covered.upper.empty() || (!unread_range_.upper.empty() && unread_range_.upper <= covered.upper);
+  const bool covers_end = covered.upper.empty() ||
+                          (!unread_range_.upper.empty() && unread_range_.upper <= covered.upper);
   unread_entries_ = {
       covered.lower < unread_range_.lower ? find_entry(unread_range_.lower) : page->entries.begin(),
       covers_end && covered.upper != unread_range_.upper ? find_entry(unread_range_.upper)
