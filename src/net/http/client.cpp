@@ -1,6 +1,5 @@
 #include "net/http/client.h"
 
-#include <limits>
 #include <utility>
 
 #include "net/http/reader.h"
@@ -17,63 +16,49 @@ Result<std::unique_ptr<HttpConnection>> HttpConnection::open(Network& network,
 HttpConnection::HttpConnection(std::unique_ptr<Stream> stream, std::string address)
     : stream_(std::move(stream)),
       address_(std::move(address)),
-      reader_(std::make_unique<HttpReader<false>>(*stream_)) {}
+      reader_(std::make_unique<HttpReader<false>>(*stream_)) {
+  reader_->start_message();
+}
 
 HttpConnection::~HttpConnection() = default;
 
 Result<HttpResponse> HttpConnection::fetch_response(const HttpRequest& request,
                                                     TimePoint deadline) {
+  TDB_TRY(send_request(request, 0, deadline));
   HttpResponse response;
-  TDB_ASSIGN(response.status, start_request(request, deadline));
-  TDB_ASSIGN(response.body, read_remaining_body(deadline));
+  TDB_ASSIGN(response.status, read_status(deadline));
+  while (!reader_->get_parser().is_done()) {
+    TDB_ASSIGN(const std::string part, read_body_part(deadline));
+    response.body += part;
+  }
   return response;
 }
 
-Result<unsigned> HttpConnection::start_request(const HttpRequest& request, TimePoint deadline) {
-  is_idle_ = false;
-  TDB_TRY(stream_->write_all(
-      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\n"
-                  "Content-Length: {}\r\n\r\n{}",
-                  request.method, request.target, address_, request.body.size(), request.body),
-      deadline));
-  reader_->start_message(std::numeric_limits<std::uint64_t>::max());
-  while (!reader_->get_parser().is_header_done()) {
-    TDB_TRY(parse_some(deadline));
-  }
+Result<void> HttpConnection::send_request(const HttpRequest& request, std::uint64_t appended_bytes,
+                                          TimePoint deadline) {
+  reader_->start_message();
+  return stream_->write_all(
+      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n\r\n{}", request.method,
+                  request.target, address_, request.body.size() + appended_bytes, request.body),
+      deadline);
+}
+
+Result<unsigned> HttpConnection::read_status(TimePoint deadline) {
+  TDB_TRY(reader_->read_header(deadline));
   return reader_->get_parser().get().result_int();
 }
 
 Result<std::string> HttpConnection::read_body_part(TimePoint deadline) {
-  auto& parser = reader_->get_parser();
-  while (parser.get().body().empty() && !parser.is_done()) {
-    TDB_TRY(parse_some(deadline));
-  }
-  is_idle_ = parser.is_done() && parser.keep_alive();
-  return std::exchange(parser.get().body(), {});
+  return reader_->read_body_part(deadline);
 }
 
-Result<std::string> HttpConnection::read_remaining_body(TimePoint deadline) {
-  std::string body;
-  while (true) {
-    TDB_ASSIGN(const std::string part, read_body_part(deadline));
-    if (part.empty()) {
-      return body;
-    }
-    body += part;
-  }
+std::string HttpConnection::get_error_trailer() const {
+  return reader_->get_parser().get()[kErrorTrailer];
 }
 
 bool HttpConnection::is_reusable() const {
-  return is_idle_ && !stream_->is_closed();
-}
-
-Result<void> HttpConnection::parse_some(TimePoint deadline) {
-  Result<void> result = reader_->parse_some(deadline);
-  if (result.has_error(ErrorCode::kEndOfStream)) {
-    return make_error(ErrorCode::kUnavailable, "connection to {} closed before the response ended",
-                      address_);
-  }
-  return result;
+  const auto& parser = reader_->get_parser();
+  return parser.is_done() && parser.keep_alive() && !stream_->is_closed();
 }
 
 }  // namespace tenantdb::net

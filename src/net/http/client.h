@@ -22,12 +22,20 @@ class HttpConnection {
   // Sends `request` and returns the whole response.
   Result<HttpResponse> fetch_response(const HttpRequest& request, TimePoint deadline);
 
-  // Sends `request` and returns the response's status; the body follows through read_body_part().
-  Result<unsigned> start_request(const HttpRequest& request, TimePoint deadline);
-  // Returns "" at the end of the body. A truncated body is kUnavailable. May be called again after
-  // kTimeout.
+  // The steps of fetch_response(), for bodies that are streamed.
+
+  // The caller follows the body with `appended_bytes` more, through write_body_part().
+  Result<void> send_request(const HttpRequest& request, std::uint64_t appended_bytes,
+                            TimePoint deadline);
+  Result<void> write_body_part(std::string_view data, TimePoint deadline) {
+    return stream_->write_all(data, deadline);
+  }
+  // This and read_body_part() may be called again after kTimeout.
+  Result<unsigned> read_status(TimePoint deadline);
+  // Returns "" at the end of the body. A truncated body is kEndOfStream.
   Result<std::string> read_body_part(TimePoint deadline);
-  Result<std::string> read_remaining_body(TimePoint deadline);
+  // After the end of the body: the value of kErrorTrailer, or "".
+  std::string get_error_trailer() const;
 
   // Whether the last response was read completely and the connection is still open.
   bool is_reusable() const;
@@ -35,12 +43,9 @@ class HttpConnection {
   void shut_down() { stream_->shut_down(); }
 
  private:
-  Result<void> parse_some(TimePoint deadline);
-
   const std::unique_ptr<Stream> stream_;
   const std::string address_;
   const std::unique_ptr<HttpReader<false>> reader_;
-  bool is_idle_ = true;
 };
 
 }  // namespace tenantdb::net

@@ -1,15 +1,18 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 
 namespace tenantdb::net {
 
 inline constexpr unsigned kHttpOk = 200;
+// The trailer field that explains why a streamed response ended early.
+inline constexpr std::string_view kErrorTrailer = "Tenantdb-Error";
 
 struct HttpRequest {
   std::string method;
   std::string target;
-  std::string body;  // JSON, or empty.
+  std::string body;
 };
 
 struct HttpResponse {

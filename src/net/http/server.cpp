@@ -10,26 +10,28 @@ namespace {
 
 namespace http = boost::beast::http;
 
-constexpr std::uint64_t kMaxRequestBodyBytes = 1 << 20;
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kIdleTimeout = 120s;
 // Long enough for an operator who pages through a streamed response.
 constexpr Duration kWriteTimeout = 1h;
 
-Result<HttpRequest> read_request(HttpReader<true>& reader, TimePoint deadline) {
-  reader.start_message(kMaxRequestBodyBytes);
-  while (!reader.get_parser().is_done()) {
-    TDB_TRY(reader.parse_some(deadline));
-  }
-  auto& message = reader.get_parser().get();
-  return HttpRequest{std::string(message.method_string()), std::string(message.target()),
-                     std::move(message.body())};
-}
-
 }  // namespace
 
-Result<void> HttpReply::send(unsigned status, std::string_view content_type,
-                             std::string_view body) {
+std::string_view HttpExchange::get_method() const {
+  return reader_.get_parser().get().method_string();
+}
+
+std::string_view HttpExchange::get_target() const {
+  return reader_.get_parser().get().target();
+}
+
+Result<std::string> HttpExchange::read_body_part() {
+  return reader_.read_body_part(runtime_.now() + kIdleTimeout);
+}
+
+Result<void> HttpExchange::send_response(unsigned status, std::string_view content_type,
+                                         std::string_view body) {
+  TDB_TRY(discard_body());
   const std::string_view reason = http::obsolete_reason(http::int_to_status(status));
   TDB_TRY(
       write_bytes(fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n\r\n{}",
@@ -38,26 +40,36 @@ Result<void> HttpReply::send(unsigned status, std::string_view content_type,
   return {};
 }
 
-Result<void> HttpReply::start_stream(std::string_view content_type) {
+Result<void> HttpExchange::start_stream(std::string_view content_type) {
+  TDB_TRY(discard_body());
   is_streaming_ = true;
   return write_bytes(fmt::format(
-      "HTTP/1.1 200 OK\r\nContent-Type: {}\r\nTransfer-Encoding: chunked\r\n\r\n", content_type));
+      "HTTP/1.1 200 OK\r\nContent-Type: {}\r\nTransfer-Encoding: chunked\r\nTrailer: {}\r\n\r\n",
+      content_type, kErrorTrailer));
 }
 
-Result<void> HttpReply::write_chunk(std::string_view data) {
+Result<void> HttpExchange::write_chunk(std::string_view data) {
   if (data.empty()) {
     return {};  // An empty chunk would end the response.
   }
   return write_bytes(fmt::format("{:x}\r\n{}\r\n", data.size(), data));
 }
 
-Result<void> HttpReply::finish_stream() {
-  TDB_TRY(write_bytes("0\r\n\r\n"));
+Result<void> HttpExchange::finish_stream(std::string_view error) {
+  TDB_TRY(write_bytes(error.empty() ? "0\r\n\r\n"
+                                    : fmt::format("0\r\n{}: {}\r\n\r\n", kErrorTrailer, error)));
   is_complete_ = true;
   return {};
 }
 
-Result<void> HttpReply::write_bytes(std::string_view bytes) {
+Result<void> HttpExchange::discard_body() {
+  while (!reader_.get_parser().is_done()) {
+    TDB_TRY(read_body_part());
+  }
+  return {};
+}
+
+Result<void> HttpExchange::write_bytes(std::string_view bytes) {
   Result<void> result = stream_.write_all(bytes, runtime_.now() + kWriteTimeout);
   if (!result) {
     stream_.shut_down();  // Later bytes would follow a partial write.
@@ -77,16 +89,13 @@ void HttpServer::serve_connection(Stream& stream) {
   }
   HttpReader<true> reader(stream);
   while (true) {
-    HttpReply reply(runtime_, stream);
-    const Result<HttpRequest> request = read_request(reader, runtime_.now() + kIdleTimeout);
-    if (!request) {
-      if (request.has_error(ErrorCode::kInvalidArgument)) {
-        (void)reply.send(400, "text/plain", request.error().message);
-      }
+    reader.start_message();
+    if (!reader.read_header(runtime_.now() + kIdleTimeout)) {
       return;
     }
-    handler_(*request, reply);
-    if (!reply.is_complete() || !reader.get_parser().keep_alive()) {
+    HttpExchange exchange(runtime_, stream, reader);
+    handler_(exchange);
+    if (!exchange.is_complete() || !reader.get_parser().keep_alive()) {
       return;
     }
   }

@@ -11,18 +11,28 @@
 
 namespace tenantdb::net {
 
-// The response to one request: either one send(), or start_stream(), any number of write_chunk()
-// and finish_stream(). If the handler leaves it incomplete, the connection closes, and the client
-// sees a truncated response.
-class HttpReply {
- public:
-  HttpReply(Runtime& runtime, Stream& stream) : runtime_(runtime), stream_(stream) {}
+template <bool kIsRequest>
+class HttpReader;
 
-  Result<void> send(unsigned status, std::string_view content_type, std::string_view body);
+// One request and its response. The response is either one send_response(), or start_stream(), any
+// number of write_chunk() and finish_stream(). If the handler leaves it incomplete, the connection
+// closes, and the client sees a truncated response.
+class HttpExchange {
+ public:
+  HttpExchange(Runtime& runtime, Stream& stream, HttpReader<true>& reader)
+      : runtime_(runtime), stream_(stream), reader_(reader) {}
+
+  std::string_view get_method() const;
+  std::string_view get_target() const;
+  // Returns "" at the end of the request's body. A response first discards what is unread.
+  Result<std::string> read_body_part();
+
+  Result<void> send_response(unsigned status, std::string_view content_type, std::string_view body);
 
   Result<void> start_stream(std::string_view content_type);
   Result<void> write_chunk(std::string_view data);
-  Result<void> finish_stream();
+  // An `error` that is not empty is sent as kErrorTrailer, and must be one line.
+  Result<void> finish_stream(std::string_view error = {});
 
   bool is_streaming() const { return is_streaming_; }
   bool is_complete() const { return is_complete_; }
@@ -30,10 +40,12 @@ class HttpReply {
   bool is_abandoned() const { return stream_.is_closed(); }
 
  private:
+  Result<void> discard_body();
   Result<void> write_bytes(std::string_view bytes);
 
   Runtime& runtime_;
   Stream& stream_;
+  HttpReader<true>& reader_;
   bool is_streaming_ = false;
   bool is_complete_ = false;
 };
@@ -41,7 +53,7 @@ class HttpReply {
 // An HTTP/1.1 server with one fiber per connection.
 class HttpServer {
  public:
-  using Handler = std::function<void(const HttpRequest&, HttpReply&)>;
+  using Handler = std::function<void(HttpExchange&)>;
 
   HttpServer(Runtime& runtime, std::unique_ptr<Listener> listener, Handler handler);
 

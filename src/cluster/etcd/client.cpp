@@ -1,0 +1,169 @@
+#include "cluster/etcd/client.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace tenantdb::cluster::etcd {
+namespace {
+
+// The delay grows by a quarter with each resend, so that an overloaded etcd receives few of them.
+constexpr Duration kFirstResendDelay = 100ms;
+constexpr Duration kConnectTimeout = 2s;
+// Just above etcd's own request timeout.
+constexpr Duration kAttemptTimeout = 8s;
+// The first attempt may fail only because its pooled connection was stale.
+constexpr std::size_t kFailedAttemptsPerMember = 2;
+constexpr std::size_t kMaxIdleConnections = 8;
+constexpr unsigned kHttpBadRequest = 400;
+
+}  // namespace
+
+struct Client::Call {
+  net::HttpRequest request;
+  TimePoint deadline;
+
+  Mutex mutex;  // Guards the members below.
+  ConditionVariable changed;
+  std::size_t started_count = 0;
+  std::size_t failed_count = 0;
+  bool may_have_applied = false;  // By a failed attempt.
+  std::optional<Error> last_error;
+  std::optional<std::string> response;
+};
+
+Client::Client(Runtime& runtime, net::Network& network, const std::vector<std::string>& endpoints)
+    : runtime_(runtime), network_(network), members_(endpoints.size()), attempts_(runtime) {
+  TDB_CHECK(!endpoints.empty(), "no etcd endpoints");
+  for (std::size_t index = 0; index < endpoints.size(); ++index) {
+    members_[index].address = endpoints[index];
+  }
+  preferred_index_ = runtime.generate_random() % endpoints.size();
+}
+
+Client::~Client() {
+  stop();
+}
+
+void Client::stop() {
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+  for (net::HttpConnection* connection : busy_connections_) {
+    connection->shut_down();
+  }
+}
+
+Result<std::string> Client::post_request(const net::HttpRequest& request, Delivery delivery,
+                                         TimePoint deadline) {
+  const auto call = std::make_shared<Call>();
+  call->request = request;
+  call->deadline = deadline;
+  const std::size_t first_index = preferred_index_;
+  const bool may_repeat = delivery != Delivery::kAtMostOnceWrite;
+  Duration resend_delay = kFirstResendDelay;
+
+  std::unique_lock lock(call->mutex);
+  while (!call->response && runtime_.now() < deadline) {
+    const std::size_t failed_count = call->failed_count;
+    const bool is_pending = call->started_count > failed_count;
+    const bool may_start = failed_count < kFailedAttemptsPerMember * members_.size() &&
+                           (may_repeat || !call->may_have_applied) &&
+                           (!is_pending || (may_repeat && members_.size() > 1));
+    if (may_start) {
+      start_attempt(call, (first_index + call->started_count++) % members_.size());
+    } else if (!is_pending) {
+      break;
+    }
+    const auto has_news = [&] { return call->response || call->failed_count > failed_count; };
+    if (!call->changed.wait_until(lock, std::min(deadline, runtime_.now() + resend_delay),
+                                  has_news)) {
+      resend_delay += resend_delay / 4;
+    }
+  }
+  if (call->response) {
+    return std::move(*call->response);
+  }
+  const bool is_pending = call->started_count > call->failed_count;
+  ErrorCode code = is_pending ? ErrorCode::kTimeout : ErrorCode::kUnavailable;
+  if (delivery != Delivery::kRead && (is_pending || call->may_have_applied)) {
+    code = ErrorCode::kOutcomeUnknown;
+  }
+  return make_error(code, "directory unavailable: {}",
+                    call->last_error ? call->last_error->message : "etcd did not answer in time");
+}
+
+Result<std::string> Client::post_to_member(std::size_t member_index,
+                                           const net::HttpRequest& request, TimePoint deadline) {
+  return run_attempt(members_.at(member_index), request, deadline);
+}
+
+// Attempts run on the control loop, so that a busy event loop does not delay a cutover.
+void Client::start_attempt(const std::shared_ptr<Call>& call, std::size_t member_index) {
+  attempts_.spawn(
+      "etcd request",
+      [this, call, member_index] {
+        Result<std::string> result =
+            run_attempt(members_[member_index], call->request,
+                        std::min(call->deadline, runtime_.now() + kAttemptTimeout));
+        const std::lock_guard lock(call->mutex);
+        if (!result) {
+          ++call->failed_count;
+          call->may_have_applied |= result.has_error(ErrorCode::kOutcomeUnknown);
+          call->last_error = result.error();
+        } else if (!call->response) {
+          call->response = std::move(*result);
+          prefer_member(member_index);
+        }
+        call->changed.notify_one();
+      },
+      Placement::kControlLoop);
+}
+
+Result<std::string> Client::run_attempt(Member& member, const net::HttpRequest& request,
+                                        TimePoint deadline) {
+  TDB_ASSIGN(auto connection, acquire_connection(member, deadline));
+  Result<net::HttpResponse> response = connection->fetch_response(request, deadline);
+  release_connection(member, std::move(connection));
+  if (!response) {
+    return make_error(ErrorCode::kOutcomeUnknown, "{}", response.error().message);
+  }
+  if (response->status != net::kHttpOk) {
+    // Other errors, such as a timeout or an exceeded quota, can follow an applied proposal.
+    return make_error(response->status == kHttpBadRequest ? ErrorCode::kInvalidArgument
+                                                          : ErrorCode::kOutcomeUnknown,
+                      "endpoint={} http_status={} response={}", member.address, response->status,
+                      response->body);
+  }
+  return std::move(response->body);
+}
+
+Result<std::unique_ptr<net::HttpConnection>> Client::acquire_connection(Member& member,
+                                                                        TimePoint deadline) {
+  std::unique_ptr<net::HttpConnection> connection;
+  std::unique_lock lock(mutex_);
+  std::erase_if(member.idle_connections, [](const auto& idle) { return !idle->is_reusable(); });
+  if (!member.idle_connections.empty()) {
+    connection = std::move(member.idle_connections.back());
+    member.idle_connections.pop_back();
+  } else if (!is_stopped_) {
+    lock.unlock();
+    TDB_ASSIGN(connection,
+               net::HttpConnection::open(network_, member.address,
+                                         std::min(deadline, runtime_.now() + kConnectTimeout)));
+    lock.lock();
+  }
+  if (is_stopped_) {
+    return make_error(ErrorCode::kCancelled, "the etcd client has stopped");
+  }
+  busy_connections_.push_back(connection.get());
+  return connection;
+}
+
+void Client::release_connection(Member& member, std::unique_ptr<net::HttpConnection> connection) {
+  const std::lock_guard lock(mutex_);
+  std::erase(busy_connections_, connection.get());
+  if (connection->is_reusable() && member.idle_connections.size() < kMaxIdleConnections) {
+    member.idle_connections.push_back(std::move(connection));
+  }
+}
+
+}  // namespace tenantdb::cluster::etcd

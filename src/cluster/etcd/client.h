@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/sync.h"
+#include "base/task_group.h"
+#include "net/http/client.h"
+
+namespace tenantdb::cluster::etcd {
+
+enum class Delivery : std::uint8_t {
+  kRead,            // May be repeated, and has no outcome to lose.
+  kRepeatedWrite,   // May be repeated, because its conditions guard it.
+  kAtMostOnceWrite  // Is not sent again once a member may have received it.
+};
+
+// Posts JSON requests to an etcd cluster over pooled connections. Thread-safe.
+//
+// A member that is paused, or that forwarded a proposal to a leader that has died, stays silent for
+// seconds. So a request without a prompt answer is sent to the next member as well, and the first
+// answer wins. Later requests start with the member that gave it.
+class Client {
+ public:
+  Client(Runtime& runtime, net::Network& network, const std::vector<std::string>& endpoints);
+  ~Client();
+
+  // Returns the body of a successful response. A write that may have reached a member fails with
+  // kOutcomeUnknown.
+  Result<std::string> post_request(const net::HttpRequest& request, Delivery delivery,
+                                   TimePoint deadline);
+  // As a read, but from one member only.
+  Result<std::string> post_to_member(std::size_t member_index, const net::HttpRequest& request,
+                                     TimePoint deadline);
+  void prefer_member(std::size_t member_index) { preferred_index_ = member_index; }
+  std::size_t get_member_count() const { return members_.size(); }
+  // Fails running and later requests.
+  void stop();
+
+ private:
+  struct Member {
+    std::string address;
+    std::vector<std::unique_ptr<net::HttpConnection>> idle_connections;  // Guarded by `mutex_`.
+  };
+  struct Call;
+
+  void start_attempt(const std::shared_ptr<Call>& call, std::size_t member_index);
+  Result<std::unique_ptr<net::HttpConnection>> acquire_connection(Member& member,
+                                                                  TimePoint deadline);
+  void release_connection(Member& member, std::unique_ptr<net::HttpConnection> connection);
+  // Errors are kOutcomeUnknown if the member may have acted on the request.
+  Result<std::string> run_attempt(Member& member, const net::HttpRequest& request,
+                                  TimePoint deadline);
+
+  Runtime& runtime_;
+  net::Network& network_;
+  std::vector<Member> members_;
+  std::atomic<std::size_t> preferred_index_;
+  Mutex mutex_;
+  std::vector<net::HttpConnection*> busy_connections_;  // Guarded by `mutex_`.
+  bool is_stopped_ = false;                             // Guarded by `mutex_`.
+  TaskGroup attempts_;
+};
+
+}  // namespace tenantdb::cluster::etcd

@@ -1,0 +1,190 @@
+#include "cluster/etcd/directory.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <google/protobuf/util/json_util.h>
+
+#include "base/ids.h"
+#include "cluster/etcd/api.pb.h"
+#include "cluster/etcd/client.h"
+
+namespace tenantdb::cluster::etcd {
+namespace {
+
+namespace protobuf = google::protobuf;
+
+constexpr Duration kWarmInterval = 15s;
+constexpr Duration kWarmTimeout = 2s;
+// Bounds the connections that a burst of logins opens. Writes never queue behind reads.
+constexpr std::size_t kMaxConcurrentReads = 32;
+
+net::HttpRequest encode_request(const char* path, const protobuf::Message& message) {
+  net::HttpRequest request{"POST", path};
+  protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  const auto status = protobuf::util::MessageToJsonString(message, &request.body, options);
+  TDB_CHECK(status.ok(), "{}", status.ToString());
+  return request;
+}
+
+bool decode_response(const std::string& body, protobuf::Message& message) {
+  protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = true;
+  return protobuf::util::JsonStringToMessage(body, &message, options).ok();
+}
+
+Error make_malformed_error(Delivery delivery) {
+  return {delivery == Delivery::kRead ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown,
+          "directory unavailable: malformed response from etcd"};
+}
+
+DirectoryEntry convert_entry(const KeyValue& entry) {
+  return {entry.key(), entry.value(), Revision{entry.mod_revision()}};
+}
+
+// Pairs the single-key reads in `operations` with their results.
+Result<std::vector<DirectoryEntry>> collect_entries(
+    const protobuf::RepeatedPtrField<RequestOp>& operations, const TxnResponse& response,
+    Delivery delivery) {
+  if (response.responses_size() != operations.size()) {
+    return make_malformed_error(delivery);
+  }
+  std::vector<DirectoryEntry> entries;
+  for (int index = 0; index < operations.size(); ++index) {
+    const RangeResponse& range = response.responses(index).response_range();
+    entries.push_back(range.kvs().empty() ? DirectoryEntry{operations[index].request_range().key()}
+                                          : convert_entry(range.kvs(0)));
+  }
+  return entries;
+}
+
+TxnRequest encode_transaction(const DirectoryTransaction& transaction) {
+  TxnRequest request;
+  for (const auto& condition : transaction.conditions) {
+    Compare& compare = *request.add_compare();
+    compare.set_key(condition.key);
+    compare.set_target("MOD");
+    compare.set_result("EQUAL");
+    compare.set_mod_revision(to_number(condition.revision));
+    request.add_failure()->mutable_request_range()->set_key(condition.key);
+  }
+  for (const auto& write : transaction.writes) {
+    if (write.value) {
+      PutRequest& put = *request.add_success()->mutable_request_put();
+      put.set_key(write.key);
+      put.set_value(*write.value);
+    } else {
+      request.add_success()->mutable_request_delete_range()->set_key(write.key);
+    }
+  }
+  return request;
+}
+
+class EtcdDirectory final : public Directory {
+ public:
+  EtcdDirectory(Runtime& runtime, net::Network& network, const DirectoryOptions& options)
+      : runtime_(runtime), client_(runtime, network, options.endpoints), tasks_(runtime) {
+    for (std::size_t index = 0; options.keep_warm && index < options.endpoints.size(); ++index) {
+      tasks_.spawn(
+          "etcd status", [this, index] { keep_member_warm(index); }, Placement::kControlLoop);
+    }
+  }
+
+  ~EtcdDirectory() override {
+    stopped_.set();
+    client_.stop();
+  }
+
+  Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>& keys,
+                                                  TimePoint deadline) override {
+    TxnRequest request;
+    for (const std::string& key : keys) {
+      request.add_success()->mutable_request_range()->set_key(key);
+    }
+    TxnResponse response;
+    TDB_TRY(send_read("/v3/kv/txn", request, response, deadline));
+    return collect_entries(request.success(), response, Delivery::kRead);
+  }
+
+  Result<DirectoryPage> get_range(const std::string& begin_key, const std::string& end_key,
+                                  std::size_t limit, TimePoint deadline) override {
+    // To etcd, an empty end selects one key, and a limit of 0 selects all.
+    if (begin_key >= end_key || limit == 0) {
+      return DirectoryPage{};
+    }
+    RangeRequest request;
+    request.set_key(begin_key);
+    request.set_range_end(end_key);
+    request.set_limit(static_cast<std::int64_t>(limit));
+    RangeResponse response;
+    TDB_TRY(send_read("/v3/kv/range", request, response, deadline));
+    DirectoryPage page{.has_more = response.more()};
+    for (const KeyValue& entry : response.kvs()) {
+      page.entries.push_back(convert_entry(entry));
+    }
+    return page;
+  }
+
+  Result<DirectoryOutcome> commit(const DirectoryTransaction& transaction,
+                                  TimePoint deadline) override {
+    const Delivery delivery =
+        transaction.conditions.empty() ? Delivery::kAtMostOnceWrite : Delivery::kRepeatedWrite;
+    const TxnRequest request = encode_transaction(transaction);
+    TxnResponse response;
+    TDB_TRY(send_request("/v3/kv/txn", request, response, delivery, deadline));
+    DirectoryOutcome outcome{.applied = response.succeeded()};
+    if (outcome.applied) {
+      outcome.revision = Revision{response.header().revision()};
+    } else {
+      TDB_ASSIGN(outcome.current_entries, collect_entries(request.failure(), response, delivery));
+    }
+    return outcome;
+  }
+
+ private:
+  Result<void> send_read(const char* path, const protobuf::Message& request,
+                         protobuf::Message& response, TimePoint deadline) {
+    if (!read_permits_.acquire_until(deadline)) {
+      return make_error(ErrorCode::kTimeout, "directory unavailable: {} reads are waiting for etcd",
+                        kMaxConcurrentReads);
+    }
+    const absl::Cleanup release_permit = [this] { read_permits_.release(); };
+    return send_request(path, request, response, Delivery::kRead, deadline);
+  }
+
+  Result<void> send_request(const char* path, const protobuf::Message& request,
+                            protobuf::Message& response, Delivery delivery, TimePoint deadline) {
+    TDB_ASSIGN(const std::string body,
+               client_.post_request(encode_request(path, request), delivery, deadline));
+    if (!decode_response(body, response)) {
+      return make_malformed_error(delivery);
+    }
+    return {};
+  }
+
+  void keep_member_warm(std::size_t member_index) {
+    do {
+      const Result<std::string> body = client_.post_to_member(
+          member_index, {"POST", "/v3/maintenance/status", "{}"}, runtime_.now() + kWarmTimeout);
+      StatusResponse status;
+      if (body && decode_response(*body, status) &&
+          status.leader() == status.header().member_id()) {
+        client_.prefer_member(member_index);
+      }
+    } while (!stopped_.wait_until(runtime_.now() + kWarmInterval));
+  }
+
+  Runtime& runtime_;
+  Client client_;
+  Semaphore read_permits_{kMaxConcurrentReads};
+  Event stopped_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Directory> make_directory(Runtime& runtime, net::Network& network,
+                                          const DirectoryOptions& options) {
+  return std::make_unique<EtcdDirectory>(runtime, network, options);
+}
+
+}  // namespace tenantdb::cluster::etcd

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "cluster/directory.h"
+#include "net/network.h"
+
+namespace tenantdb::cluster::etcd {
+
+struct DirectoryOptions {
+  std::vector<std::string> endpoints;  // "host:port" of each member; at least one.
+  // For long-lived processes: keeps a connection to every member open and sends requests to the
+  // leader, so that a compare-and-swap needs no handshake and no forwarding.
+  bool keep_warm = false;
+};
+
+// A Directory in etcd 3.4 or later. `network` provides mutual TLS, and must outlive the result.
+std::unique_ptr<Directory> make_directory(Runtime& runtime, net::Network& network,
+                                          const DirectoryOptions& options);
+
+}  // namespace tenantdb::cluster::etcd
