@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <vector>
 
+#include "mysql/gateway/buffer_budget.h"
 #include "mysql/owner/session_registry.h"
 #include "mysql/server.h"
 
@@ -44,6 +46,7 @@ struct Context : Server::Dependencies {
   const TimePoint start_time = runtime.now();
   Counters counters{runtime};
   SessionRegistry registry;
+  BufferBudget buffer_budget{std::max<std::size_t>(512 << 20, 8 * sql_options.max_allowed_packet)};
   std::atomic<bool> is_stopping = false;
 };
 

@@ -3,7 +3,7 @@
 foreach(name log_record packet sql_parser)
   add_executable(${name}_fuzzer ${name}_fuzzer.cpp)
   target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_fuzzer PRIVATE tenantdb_mysql)
+  target_link_libraries(${name}_fuzzer PRIVATE tenantdb_mysql GTest::gtest)
   if(TENANTDB_SANITIZERS MATCHES fuzzer)
     target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
   else()

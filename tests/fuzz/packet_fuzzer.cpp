@@ -73,7 +73,8 @@ void decode_stream(ByteReader input) {
   const std::size_t read_bytes = input.read_fixed<std::uint8_t>() + 1;
   ScriptedStream stream(input.get_remaining(), read_bytes * read_bytes);
   PacketReader reader(runtime, stream, 1s);
-  StatementTable statements(4, 1000);
+  BufferBudget budget(0);
+  StatementTable statements(4, 1000, budget, AccountId{});
   LoginPacket login;
   while (true) {
     const auto packet = reader.read_packet(0, kMaxPacketBytes);

@@ -1,10 +1,13 @@
 """PyMySQL conveniences."""
 
-from typing import Any, Optional
+from typing import TYPE_CHECKING, Any, Optional
 
 import pymysql
 
-Connection = pymysql.connections.Connection
+if TYPE_CHECKING:
+    Connection = pymysql.connections.Connection[Any]  # Generic only in the type stubs.
+else:
+    Connection = pymysql.connections.Connection
 
 
 def open_connection(

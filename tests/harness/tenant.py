@@ -39,6 +39,13 @@ class Tenant:
     def connect(self, **options: Any) -> Connection:
         return open_connection(self.port, self.user, self.password, self.database, **options)
 
+    def make_command(self, program: str) -> list[str]:
+        """Returns the start of a command line for one of MariaDB's client programs."""
+        return [
+            program, "--no-defaults", "--host=127.0.0.1", f"--port={self.port}",
+            f"--user={self.user}", f"--password={self.password}",
+        ]
+
     def execute(self, *statements: str) -> list[Any]:
         """Runs `statements` on one new connection and returns the rows of the last."""
         with self.connect() as connection:

@@ -50,13 +50,6 @@ def run_driver_program(tenant: Tenant, *command: object) -> None:
     run_with_moves(tenant, [*command, tenant.port, tenant.user, tenant.password, tenant.database])
 
 
-def make_client_command(tenant: Tenant, program: str = "mariadb") -> list[str]:
-    return [
-        program, "--no-defaults", "--host=127.0.0.1", f"--port={tenant.port}",
-        f"--user={tenant.user}", f"--password={tenant.password}",
-    ]
-
-
 @pytest.mark.parametrize("program", ["mysqli_session.php", "pdo_session.php"])
 def test_php(tenant: Tenant, program: str) -> None:
     run_driver_program(tenant, "php", "-ddisplay_errors=1", CLIENTS / program)
@@ -99,7 +92,7 @@ def test_mariadb_client(tenant: Tenant) -> None:
         quit
     """
     options = ["--batch", "--unbuffered", "--skip-column-names", "--skip-reconnect"]
-    output = run_with_moves(tenant, make_client_command(tenant) + options, script)
+    output = run_with_moves(tenant, tenant.make_command("mariadb") + options, script)
     assert output.startswith("1\t41\t7\t+02:00\t2\n2\t41\t7\t+02:00\t2\n")
     assert re.search(rf"Current database:\s+{tenant.database}\n", output)
     assert re.search(r"Server version:\s+10\.11\.", output)
@@ -111,7 +104,7 @@ def test_mariadb_client_over_a_terminal_lists_fields(tenant: Tenant) -> None:
     tenant.execute("INSERT INTO items (id) VALUES (1)")
     primary, secondary = os.openpty()
     with subprocess.Popen(
-        make_client_command(tenant) + [tenant.database], stdin=secondary, stdout=secondary,
+        tenant.make_command("mariadb") + [tenant.database], stdin=secondary, stdout=secondary,
         env=os.environ | {"MYSQL_HISTFILE": os.devnull, "TERM": "dumb"},
     ) as process, open(primary, "r+b", buffering=0) as terminal:
         os.close(secondary)

@@ -1,10 +1,12 @@
 """The wire protocol's limits and rare sequences, on the owner and through another server."""
 
+import itertools
 import socket
 import ssl
 import struct
+from contextlib import ExitStack
 from pathlib import Path
-from typing import Callable, Iterator
+from typing import Callable, Iterator, Optional
 
 import pymysql
 import pytest
@@ -128,6 +130,26 @@ def test_long_data_is_limited(client: RawClient) -> None:
         client.send_command(LONG_DATA + statement + b"\0\0" + b"x" * (MAX_PACKET_BYTES // 4))
     reply = client.run_command(EXECUTE + statement + EXECUTE_OPTIONS + b"\0\1\xfc\0")
     assert get_error_code(reply) == 1210 and b"max_allowed_packet" in (reply or b"")
+
+
+def test_large_commands_of_one_account_share_a_budget(account: Account, port: int) -> None:
+    def send_large_command(tenant: Account) -> Optional[int]:
+        with RawClient(port) as client:
+            client.log_in(tenant.name, tenant.password)
+            return get_error_code(client.run_command(QUERY + b"DO 1" + b" " * (2 << 20)))
+
+    with ExitStack() as stack:
+        for stalled_count in itertools.count():
+            if send_large_command(account) == 1041:
+                break
+            assert stalled_count < 100
+            stalled = stack.enter_context(RawClient(port))
+            stalled.log_in(account.name, account.password)
+            stalled.socket.sendall(struct.pack("<I", MAX_FRAME_BYTES))
+        assert stalled_count >= 8
+        assert send_large_command(account.cluster.create_account(server="s0")) is None
+        assert account.execute("SELECT 1") == [(1,)]
+    wait_until(lambda: send_large_command(account) is None, "the budget is released")
 
 
 def test_idle_connection_is_closed_after_wait_timeout(client: RawClient) -> None:

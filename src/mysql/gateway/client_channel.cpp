@@ -1,6 +1,6 @@
 #include "mysql/gateway/client_channel.h"
 
-#include "mysql/protocol/replies.h"
+#include "mysql/protocol/constants.h"
 #include "net/tls.h"
 
 namespace tenantdb::mysql {
@@ -21,21 +21,35 @@ ClientChannel::ClientChannel(const Context& context, net::Stream& socket)
 Result<std::string_view> ClientChannel::read_packet(std::uint8_t sequence_id, std::size_t max_bytes,
                                                     TimePoint deadline) {
   auto payload = reader_.read_packet(sequence_id, max_bytes, deadline);
-  const bool is_oversized = payload.has_error(ErrorCode::kResourceExhausted);
-  if (is_oversized) {
-    TDB_TRY(reader_.skip_oversized_packet(
-        std::min(deadline, context_.runtime.now() + context_.options.read_timeout)));
-  }
   get_writer().set_sequence_id(reader_.get_reply_sequence_id());
-  if (is_oversized) {
-    write_error(get_writer(), kPacketTooLarge,
-                fmt::format("Got a packet bigger than 'max_allowed_packet' bytes ({})", max_bytes));
-    TDB_TRY(flush());
-  } else if (payload.has_error(ErrorCode::kInvalidArgument)) {
+  if (payload.has_error(ErrorCode::kResourceExhausted)) {
+    return refuse_packet(
+        kPacketTooLarge,
+        fmt::format("Got a packet bigger than 'max_allowed_packet' bytes ({})", max_bytes),
+        deadline);
+  }
+  if (payload.has_error(ErrorCode::kInvalidArgument)) {
     write_error(get_writer(), kPacketsOutOfOrder, "Got " + payload.error().message);
     TDB_TRY(flush());
   }
   return payload;
+}
+
+Result<std::string_view> ClientChannel::read_command(BufferReservation& reservation) {
+  const std::size_t max_bytes = context_.sql_options.max_allowed_packet;
+  TDB_ASSIGN(const std::size_t frame_bytes, reader_.peek_frame_bytes());
+  if (reservation.try_resize(frame_bytes < kMaxFramePayloadBytes ? frame_bytes : max_bytes)) {
+    return read_packet(0, max_bytes);
+  }
+  if (const auto refused = reader_.read_packet(0, 0);
+      !refused.has_error(ErrorCode::kResourceExhausted)) {
+    return refused.error();
+  }
+  return refuse_packet(
+      kOutOfResources,
+      fmt::format("The account's connections hold too many large commands: max_account_bytes={}",
+                  context_.buffer_budget.get_max_account_bytes()),
+      kNoDeadline);
 }
 
 Result<void> ClientChannel::flush() {
@@ -51,6 +65,15 @@ Result<void> ClientChannel::flush() {
     socket_.shut_down();
   }
   return result;
+}
+
+Error ClientChannel::refuse_packet(ErrorNumber number, std::string message, TimePoint deadline) {
+  TDB_TRY(reader_.skip_oversized_packet(
+      std::min(deadline, context_.runtime.now() + context_.options.read_timeout)));
+  get_writer().set_sequence_id(reader_.get_reply_sequence_id());
+  write_error(get_writer(), number, message);
+  TDB_TRY(flush());
+  return {ErrorCode::kResourceExhausted, std::move(message)};
 }
 
 void ClientChannel::start_tls() {

@@ -9,6 +9,7 @@
 #include "mysql/backend.h"
 #include "mysql/context.h"
 #include "mysql/protocol/packet_reader.h"
+#include "mysql/protocol/replies.h"
 #include "net/network.h"
 
 namespace tenantdb::mysql {
@@ -23,6 +24,8 @@ class ClientChannel final : public ReplyChannel {
   // violation it also sends the error packet.
   Result<std::string_view> read_packet(std::uint8_t sequence_id, std::size_t max_bytes,
                                        TimePoint deadline = kNoDeadline);
+  // Reads the packet that starts a command, having reserved its memory.
+  Result<std::string_view> read_command(BufferReservation& reservation);
   Result<void> flush() override;
 
   // Requires: the server has a TLS context.
@@ -34,6 +37,9 @@ class ClientChannel final : public ReplyChannel {
   const std::string& get_client_host() const { return client_host_; }
 
  private:
+  // Discards the packet that the reader has refused, and answers it.
+  Error refuse_packet(ErrorNumber number, std::string message, TimePoint deadline);
+
   const Context& context_;
   net::Stream& socket_;
   std::string client_host_;

@@ -1,5 +1,7 @@
 #include "mysql/gateway/client_connection.h"
 
+#include <optional>
+
 #include "mysql/gateway/authenticator.h"
 #include "mysql/gateway/client_channel.h"
 #include "mysql/gateway/routed_session.h"
@@ -20,17 +22,14 @@ constexpr std::uint16_t kMultiStatementsOff = 1;
 class ClientConnection {
  public:
   ClientConnection(Context& context, net::Stream& socket)
-      : context_(context),
-        channel_(context, socket),
-        authenticator_(context, channel_),
-        statements_(context.options.max_prepared_statements,
-                    context.sql_options.max_allowed_packet) {}
+      : context_(context), channel_(context, socket), authenticator_(context, channel_) {}
 
   void serve_commands() {
-    session_ = authenticator_.perform_handshake();
+    start_session(authenticator_.perform_handshake());
     allows_multiple_statements_ = (authenticator_.get_capabilities() & kClientMultiStatements) != 0;
     while (channel_.flush() && session_ != nullptr && wait_for_command()) {
-      const auto packet = channel_.read_packet(0, context_.sql_options.max_allowed_packet);
+      BufferReservation reservation(context_.buffer_budget, session_->get_account_id());
+      const auto packet = channel_.read_command(reservation);
       if (!packet) {
         return;
       }
@@ -41,6 +40,15 @@ class ClientConnection {
   }
 
  private:
+  void start_session(std::unique_ptr<RoutedSession> session) {
+    session_ = std::move(session);
+    if (session_ != nullptr) {
+      statements_.emplace(context_.options.max_prepared_statements,
+                          context_.sql_options.max_allowed_packet, context_.buffer_budget,
+                          session_->get_account_id());
+    }
+  }
+
   bool wait_for_command() {
     yield_if_due();  // A client that pipelines commands never makes this fiber wait.
     const TimePoint idle_start = context_.runtime.now();
@@ -84,12 +92,11 @@ class ClientConnection {
       case Command::kSetOption:
         return set_option(packet);
       case Command::kResetConnection:
-        statements_.clear();
+        statements_->clear();
         return run_request({RequestKind::kReset});
       case Command::kChangeUser:
-        statements_.clear();
         session_.reset();
-        session_ = authenticator_.change_user(arguments);
+        start_session(authenticator_.change_user(arguments));
         return session_ != nullptr;
       case Command::kPrepare:
         return prepare_statement(arguments);
@@ -100,11 +107,11 @@ class ClientConnection {
       case Command::kSendLongData: {
         const auto id = packet.read_fixed<std::uint32_t>();
         const auto parameter_index = packet.read_fixed<std::uint16_t>();
-        statements_.append_long_data(id, parameter_index, packet.get_remaining());
+        statements_->append_long_data(id, parameter_index, packet.get_remaining());
         return packet.ok();
       }
       case Command::kCloseStatement:
-        statements_.remove_statement(packet.read_fixed<std::uint32_t>());
+        statements_->remove_statement(packet.read_fixed<std::uint32_t>());
         return true;
     }
     return reply_with_error(kUnknownCommand,
@@ -122,7 +129,7 @@ class ClientConnection {
   }
 
   bool prepare_statement(std::string_view text) {
-    const auto id = statements_.allocate_id(text.size());
+    const auto id = statements_->allocate_id(text.size());
     if (!id) {
       return reply_with_error(kTooManyStatements, id.error().message);
     }
@@ -131,20 +138,20 @@ class ClientConnection {
         {.kind = RequestKind::kPrepare, .text = text, .statement_id = *id, .statement = &statement},
         channel_);
     if (response.error_code == 0) {
-      statements_.add_statement(*id, std::move(statement));
+      statements_->add_statement(*id, std::move(statement));
     }
     return response.completion == Completion::kAnswered;
   }
 
   bool handle_statement_command(Command command, ByteReader packet) {
     const auto id = packet.read_fixed<std::uint32_t>();
-    sql::PreparedStatement* const statement = statements_.find_statement(id);
+    sql::PreparedStatement* const statement = statements_->find_statement(id);
     if (statement == nullptr) {
       return reply_with_error(kUnknownStatement,
                               fmt::format("Unknown prepared statement handler ({})", id));
     }
     if (command == Command::kResetStatement) {
-      statements_.discard_long_data(id);
+      statements_->discard_long_data(id);
       return reply_with_ok();
     }
     if (command == Command::kFetch) {
@@ -152,7 +159,8 @@ class ClientConnection {
       return reply_with_error(kNoOpenCursor,
                               fmt::format("The statement ({}) has no open cursor", id));
     }
-    const Result<void> bound = statements_.bind_parameters(id, packet.get_remaining(), parameters_);
+    const Result<void> bound =
+        statements_->bind_parameters(id, packet.get_remaining(), parameters_);
     const bool is_open =
         bound ? run_request(
                     {.kind = RequestKind::kExecute, .data = parameters_, .statement = statement})
@@ -197,7 +205,7 @@ class ClientConnection {
   ClientChannel channel_;
   Authenticator authenticator_;
   std::unique_ptr<RoutedSession> session_;
-  StatementTable statements_;
+  std::optional<StatementTable> statements_;
   std::string parameters_;
   bool allows_multiple_statements_ = false;
   std::uint64_t command_count_ = 0;

@@ -27,6 +27,7 @@ class RoutedSession {
   // Returns when to call it again at the latest, or nullopt if the connection must be closed.
   std::optional<TimePoint> follow_owner(ReplyChannel& channel);
 
+  AccountId get_account_id() const { return header_.account_id; }
   // As of the last response.
   const sql::SessionStatus& get_status() const { return summary_.status; }
   Duration get_wait_timeout() const { return summary_.wait_timeout; }

@@ -8,6 +8,11 @@ namespace {
 // Charged for each parameter with long data, so that empty values count against the limit too.
 constexpr std::size_t kLongDataOverheadBytes = 128;
 
+Error make_budget_error() {
+  return {ErrorCode::kResourceExhausted,
+          "the account's connections hold too much prepared text and long data"};
+}
+
 }  // namespace
 
 Result<std::uint32_t> StatementTable::allocate_id(std::size_t text_bytes) {
@@ -16,6 +21,9 @@ Result<std::uint32_t> StatementTable::allocate_id(std::size_t text_bytes) {
                       "Can't create more than max_prepared_stmt_count statements: max_count={} "
                       "max_total_bytes={}",
                       max_count_, max_bytes_);
+  }
+  if (!update_reservation(text_bytes + sizeof(Entry))) {
+    return make_budget_error();
   }
   do {
     last_id_ = last_id_ % std::numeric_limits<std::int32_t>::max() + 1;
@@ -38,12 +46,14 @@ void StatementTable::remove_statement(std::uint32_t id) {
     discard_long_data(entry->second);
     text_bytes_ -= entry->second.statement.text.size();
     entries_.erase(entry);
+    update_reservation();
   }
 }
 
 void StatementTable::clear() {
   entries_.clear();
   text_bytes_ = long_data_bytes_ = 0;
+  update_reservation();
 }
 
 void StatementTable::append_long_data(std::uint32_t id, std::uint16_t parameter_index,
@@ -63,6 +73,8 @@ void StatementTable::append_long_data(std::uint32_t id, std::uint16_t parameter_
     entry.long_data_result =
         make_error(ErrorCode::kResourceExhausted,
                    "long data exceeds max_allowed_packet: max_bytes={}", max_bytes_);
+  } else if (!update_reservation(added_bytes)) {
+    entry.long_data_result = make_budget_error();
   } else {
     entry.bindings.long_data[parameter_index].append(data);
     long_data_bytes_ += added_bytes;
@@ -92,6 +104,12 @@ void StatementTable::discard_long_data(Entry& entry) {
   }
   entry.bindings.long_data.clear();
   entry.long_data_result = {};
+  update_reservation();
+}
+
+bool StatementTable::update_reservation(std::size_t added_bytes) {
+  return reservation_.try_resize(entries_.size() * sizeof(Entry) + text_bytes_ + long_data_bytes_ +
+                                 added_bytes);
 }
 
 }  // namespace tenantdb::mysql

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "mysql/gateway/buffer_budget.h"
 #include "mysql/protocol/parameters.h"
 #include "sql/session.h"
 
@@ -18,8 +19,9 @@ namespace tenantdb::mysql {
 class StatementTable {
  public:
   // `max_bytes` limits the statements' text and, separately, their pending long data.
-  StatementTable(std::size_t max_count, std::size_t max_bytes)
-      : max_count_(max_count), max_bytes_(max_bytes) {}
+  StatementTable(std::size_t max_count, std::size_t max_bytes, BufferBudget& budget,
+                 AccountId account)
+      : max_count_(max_count), max_bytes_(max_bytes), reservation_(budget, account) {}
 
   // Returns the id for a statement of `text_bytes`, or kResourceExhausted.
   Result<std::uint32_t> allocate_id(std::size_t text_bytes);
@@ -44,9 +46,12 @@ class StatementTable {
   };
 
   void discard_long_data(Entry& entry);
+  // Makes the reservation fit the contents and `added_bytes` more.
+  bool update_reservation(std::size_t added_bytes = 0);
 
   const std::size_t max_count_;
   const std::size_t max_bytes_;
+  BufferReservation reservation_;
   absl::flat_hash_map<std::uint32_t, Entry> entries_;
   std::uint32_t last_id_ = 0;
   std::size_t text_bytes_ = 0;

@@ -129,7 +129,7 @@ Response RequestRunner::use_database(std::string_view name, ReplyChannel& channe
 
 Response RequestRunner::abort_transaction(ReplyChannel& channel) {
   ColumnCollector sink;
-  const sql::Reply& reply = session_.execute("ROLLBACK AND NO CHAIN", false, sink);
+  const sql::Reply& reply = session_.execute("ROLLBACK", false, sink);
   if (reply.outcome == sql::Outcome::kNotOwner) {
     return report_failure(reply, channel);
   }

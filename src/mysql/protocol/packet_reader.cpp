@@ -48,6 +48,11 @@ Result<void> PacketReader::wait_for_packet(TimePoint deadline) {
   return {};
 }
 
+Result<std::size_t> PacketReader::peek_frame_bytes() {
+  TDB_TRY(fill_buffer(kFrameHeaderBytes, kNoDeadline));
+  return load_fixed<std::uint32_t>(get_buffered_bytes().data()) & kMaxFramePayloadBytes;
+}
+
 Result<std::string_view> PacketReader::read_packet(std::uint8_t sequence_id, std::size_t max_bytes,
                                                    TimePoint deadline) {
   sequence_id_ = sequence_id;

@@ -29,6 +29,8 @@ class PacketReader {
 
   // Waits for the first byte of the next packet. Returns kCancelled after interrupt_read().
   Result<void> wait_for_packet(TimePoint deadline);
+  // The size of the next packet's first frame, which stays unread.
+  Result<std::size_t> peek_frame_bytes();
   // Returns the payload, which is valid until the next call on this object. Ignores interrupts.
   // Fails with kResourceExhausted for a payload above `max_bytes`, and with kInvalidArgument unless
   // its frames are numbered from `sequence_id`.

@@ -23,6 +23,7 @@ struct ErrorNumber {
 
 // The errors that arise in the protocol layer rather than in a statement.
 inline constexpr ErrorNumber kTooManyConnections{1040, "08004"};
+inline constexpr ErrorNumber kOutOfResources{1041, "HY000"};
 inline constexpr ErrorNumber kBadHandshake{1043, "08S01"};
 inline constexpr ErrorNumber kAccessDenied{1045, "28000"};
 inline constexpr ErrorNumber kUnknownCommand{1047, "08S01"};

@@ -18,7 +18,8 @@ std::vector<sql::Value> decode_block(const std::string& block) {
 }
 
 TEST(StatementTable, BlocksIncludeEarlierTypesAndLongData) {
-  StatementTable table(1, 1000);
+  BufferBudget budget(0);
+  StatementTable table(1, 1000, budget, AccountId{1});
   table.add_statement(1, {.parameter_count = 3});
   std::string block;
   // A signed TINYINT, a BLOB that is NULL, and an unsigned SMALLINT.
@@ -37,7 +38,8 @@ TEST(StatementTable, BlocksIncludeEarlierTypesAndLongData) {
 }
 
 TEST(StatementTable, LimitsAreReleasedWithTheStatement) {
-  StatementTable table(2, 1000);
+  BufferBudget budget(0);
+  StatementTable table(2, 1000, budget, AccountId{1});
   for (int round = 0; round < 3; ++round) {
     const std::uint32_t id = *table.allocate_id(600);
     table.add_statement(id, {.text = std::string(600, ' '), .parameter_count = 1});
@@ -57,6 +59,20 @@ TEST(StatementTable, LimitsAreReleasedWithTheStatement) {
   table.add_statement(*table.allocate_id(0), {});
   table.add_statement(*table.allocate_id(0), {});
   EXPECT_FALSE(table.allocate_id(0));
+}
+
+TEST(StatementTable, ConnectionsOfOneAccountShareABudget) {
+  constexpr std::size_t kTextBytes = 1 << 20;
+  BufferBudget budget(kTextBytes);
+  StatementTable first(10, kTextBytes, budget, AccountId{1});
+  StatementTable second(10, kTextBytes, budget, AccountId{1});
+  StatementTable neighbour(10, kTextBytes, budget, AccountId{2});
+  first.add_statement(*first.allocate_id(kTextBytes), {.text = std::string(kTextBytes, ' ')});
+  EXPECT_FALSE(second.allocate_id(kTextBytes));
+  EXPECT_TRUE(second.allocate_id(100));
+  EXPECT_TRUE(neighbour.allocate_id(kTextBytes));
+  first.clear();
+  EXPECT_TRUE(second.allocate_id(kTextBytes));
 }
 
 }  // namespace

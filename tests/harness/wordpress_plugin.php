@@ -1,5 +1,5 @@
 <?php
-// A must-use plugin that keeps the test site offline and records its database errors.
+// A must-use plugin that keeps the test site offline and records its queries and errors.
 
 add_filter('pre_http_request', fn() => new WP_Error('offline', 'The test site is offline.'));
 add_filter('pre_wp_mail', '__return_true');
@@ -13,5 +13,8 @@ add_filter('wp_is_comment_flood', '__return_false', PHP_INT_MAX);
 add_action('shutdown', function () {
     foreach ($GLOBALS['EZSQL_ERROR'] ?? [] as $error) {
         file_put_contents(ABSPATH . 'database-errors.log', json_encode($error) . "\n", FILE_APPEND);
+    }
+    foreach ($GLOBALS['wpdb']->queries ?? [] as [$query]) {
+        file_put_contents(ABSPATH . 'queries.log', json_encode($query) . "\n", FILE_APPEND);
     }
 }, PHP_INT_MAX);
