@@ -80,5 +80,6 @@ backtraces and which change made the failure go away; RocksDB's source was not s
 | The `MANIFEST` named a missing SST file | After a failed `MANIFEST` sync, ingestion deletes the file, but the record survives | The first I/O error makes the instance read-only, in the adapter |
 | A flush succeeded and **lost keys**, once in 2,979 seeds | Ingestion ignores a failed read of the file's first key | The same, and reads compare the adapter's error count |
 | An assertion failed | Ingestion dereferences an invalid iterator after a failed read | Such a read stops the process with a clear message |
+| An assertion failed, once in 4,000 whole-server seeds | A compaction's output has no keys, and writing it fails | The adapter withholds that error; the compaction fails at the `MANIFEST` instead |
 
-With the guards, 9,006 seeds of the disk fault test passed.
+With the first six guards, 9,006 seeds of the disk fault test passed.

@@ -46,7 +46,8 @@ void FaultInjector::start_move() {
   source.call("move", [&](Server& server) {
     log_info("move: account={} destination={}", account.name, destination.get_name());
     has_started =
-        server.node->start_move(account.name, destination.get_name(), server.process.now() + 2s).ok();
+        server.node->start_move(account.name, destination.get_name(), server.process.now() + 2s)
+            .ok();
   });
   if (!has_started || &source == &destination) {
     return;
@@ -202,6 +203,9 @@ void FaultInjector::undo_faults() {
       machine.kill(std::nullopt);
     }
     machine.start();
+  }
+  if (world_.scenario.has_fault(Fault::kDiskFull)) {
+    world_.root.sleep_for(2s);  // Until the stores have measured their free space again.
   }
 }
 

@@ -116,7 +116,7 @@ void Machine::cut_power(std::optional<Duration> downtime) {
 
 void Machine::end_process(bool loses_power, std::optional<Duration> downtime) {
   log_info("{}: machine={}", loses_power ? "power loss" : "process ended", name_);
-  if (is_running() && !is_ready_) {
+  if (is_running() && !is_ready_ && server_->process.get_task_count() > 0) {
     TDB_PROBE("fault.crash_before_ready");
   }
   if (is_running() && call_count_ >= 1000) {

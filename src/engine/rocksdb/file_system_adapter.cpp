@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/log.h"
+
 namespace tenantdb::engine {
 namespace {
 
@@ -34,7 +36,9 @@ IOStatus to_status(const Result<T>& result) {
 template <typename T>
 IOStatus record_outcome(const Result<T>& result, FileAccessState& state) {
   if (!result.ok()) {
-    state.is_read_only = true;
+    if (!state.is_read_only.exchange(true)) {
+      log_warning("storage engine stops writing until its next flush: {}", result.error().message);
+    }
     ++state.error_count;
   }
   return to_status(result);
@@ -104,7 +108,7 @@ class StagingFile final : public RandomAccessFile {
   Runtime& runtime_;
 };
 
-class WritableFile final : public rocksdb::FSWritableFile {
+class WritableFile : public rocksdb::FSWritableFile {
  public:
   explicit WritableFile(OpenFile file) : file_(std::move(file.file)), state_(file.state) {}
 
@@ -133,6 +137,24 @@ class WritableFile final : public rocksdb::FSWritableFile {
   FileAccessState& state_;
   std::uint64_t size_ = 0;
   std::uint64_t written_back_size_ = 0;
+};
+
+// RocksDB 7.8 fails an assertion if it cannot write a compaction's output that has no keys. The
+// error can be withheld, because it has made the instance read-only: the compaction fails when it
+// opens its next file or writes to the MANIFEST.
+class CompactionOutputFile final : public WritableFile {
+ public:
+  using WritableFile::Append;
+  using WritableFile::WritableFile;
+
+  IOStatus Append(const Slice& data, const IOOptions& options, IODebugContext* context) override {
+    WritableFile::Append(data, options, context).PermitUncheckedError();
+    return IOStatus::OK();
+  }
+  IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
+    WritableFile::Sync(options, context).PermitUncheckedError();
+    return IOStatus::OK();
+  }
 };
 
 // Stands in for the WAL file that every writable open creates, and that stays empty.
@@ -179,7 +201,9 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext*) override {
-    return path.ends_with(kStagingSuffix) ? open_file<StagingFile>(path, OpenMode::kRead, *file, runtime_) : open_file<RandomAccessFile>(path, OpenMode::kRead, *file);
+    return path.ends_with(kStagingSuffix)
+               ? open_file<StagingFile>(path, OpenMode::kRead, *file, runtime_)
+               : open_file<RandomAccessFile>(path, OpenMode::kRead, *file);
   }
   // ReopenWritableFile stays unsupported: ingestion would use it to sync a synced file again.
   IOStatus NewWritableFile(const std::string& path, const FileOptions&,
@@ -193,7 +217,9 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
     if (state_.is_read_only || name.starts_with("OPTIONS-")) {
       return refuse(path);
     }
-    return open_file<WritableFile>(path, OpenMode::kTruncate, *file);
+    return name.ends_with(".sst")
+               ? open_file<CompactionOutputFile>(path, OpenMode::kTruncate, *file)
+               : open_file<WritableFile>(path, OpenMode::kTruncate, *file);
   }
   IOStatus NewDirectory(const std::string& path, const IOOptions&,
                         std::unique_ptr<rocksdb::FSDirectory>* directory,
@@ -246,7 +272,8 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
   }
   IOStatus LinkFile(const std::string& old_path, const std::string& new_path, const IOOptions&,
                     IODebugContext*) override {
-    return state_.is_read_only ? refuse(new_path) : to_status(file_system_.link_file(old_path, new_path));
+    return state_.is_read_only ? refuse(new_path)
+                               : to_status(file_system_.link_file(old_path, new_path));
   }
   // An instance has one directory, which exists before it is opened.
   IOStatus CreateDirIfMissing(const std::string&, const IOOptions&, IODebugContext*) override {
@@ -281,7 +308,8 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
   static IOStatus refuse(const std::string& path) { return IOStatus::NotSupported(path); }
 
   template <typename Adapter, typename Interface, typename... Arguments>
-  IOStatus open_file(const std::string& path, OpenMode mode, std::unique_ptr<Interface>& adapter, Arguments&... arguments) {
+  IOStatus open_file(const std::string& path, OpenMode mode, std::unique_ptr<Interface>& adapter,
+                     Arguments&... arguments) {
     Result<std::unique_ptr<File>> file = file_system_.open_file(path, {.mode = mode});
     if (file.ok()) {
       adapter = std::make_unique<Adapter>(OpenFile{std::move(*file), state_}, arguments...);
@@ -297,7 +325,9 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
 
 }  // namespace
 
-std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(Runtime& runtime, FileSystem& file_system, FileAccessState& state) {
+std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(Runtime& runtime,
+                                                              FileSystem& file_system,
+                                                              FileAccessState& state) {
   return std::make_shared<FileSystemAdapter>(runtime, file_system, state);
 }
 
