@@ -60,10 +60,31 @@ Value negate_decimal(Value number, Arena& arena) {
   return Value::from_decimal(number.as_decimal().negate(), arena);
 }
 
+// The parser has no negative literals, so this node stands for them.
+class IntegerNegationExpression final : public Expression {
+ public:
+  explicit IntegerNegationExpression(const ExpressionPtr& operand)
+      : Expression(ExpressionKind::kOther,
+                   get_integer_result(operand->type().get_precision() + 1).with_nullable(operand->type().is_nullable),
+                   {operand}) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    const Value value = arguments()[0]->evaluate(context);
+    if (value.is_null()) return value;
+    return check_integer(-to_integer(value, arguments()[0]->type(), context), false, "-");
+  }
+
+  std::optional<Value> inspect_constant() const override {
+    const std::optional<Value> value = arguments()[0]->inspect_constant();
+    if (!value || !value->is_integral()) return std::nullopt;
+    return check_integer(-value->as_wide_integer(), false, "-");
+  }
+};
+
 ExpressionPtr build_negation(const Call& call) {
   const Type& operand = call.get_type(0);
   NumericClass numeric_class = get_numeric_class(operand);
-  if (operand.id == TypeId::kBigInt) {
+  if (operand.id == TypeId::kBigInt && operand.is_unsigned) {
     const std::optional<Value> constant = call.arguments[0]->inspect_constant();
     if (constant && !constant->is_null() && -constant->as_wide_integer() < kMinSigned) {
       numeric_class = NumericClass::kDecimal;
@@ -71,10 +92,7 @@ ExpressionPtr build_negation(const Call& call) {
   }
   switch (numeric_class) {
     case NumericClass::kInteger:
-      return call.build(
-          get_integer_result(operand.get_precision() + 1), [](const Arguments& arguments) {
-            return check_integer(-get_number(arguments, 0).as_wide_integer(), false, "-");
-          });
+      return std::make_shared<IntegerNegationExpression>(call.arguments[0]);
     case NumericClass::kDecimal:
       return call.build(get_decimal_result(count_integer_digits(operand), operand.scale),
                         [](const Arguments& arguments) {

@@ -65,15 +65,11 @@ ExpressionPtr build_floor_or_ceiling(const Call& call) {
   });
 }
 
-// The literal second argument of ROUND, also when it is negated.
-std::optional<std::int64_t> inspect_round_scale(const Call& call) {
-  if (call.size() == 1) return 0;
-  return call.inspect_integer(1);
-}
+
 
 Type get_round_type(const Call& call) {
   const Type& operand = call.get_type(0);
-  const std::optional<std::int64_t> digits = inspect_round_scale(call);
+  const std::optional<std::int64_t> digits = call.size() == 1 ? 0 : call.inspect_integer(1);
   const int scale = digits ? static_cast<int>(std::clamp<std::int64_t>(*digits, 0, kFloatingScale))
                            : get_numeric_scale(operand);
   switch (get_numeric_class(operand)) {
