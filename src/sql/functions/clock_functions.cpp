@@ -62,7 +62,9 @@ Value convert_from_unix_time(const Arguments& arguments) {
 }
 
 ExpressionPtr build_from_unix_time(const Call& call) {
-  const Type type = get_temporal_result(TypeId::kDatetime, get_numeric_scale(call.get_type(0)));
+  const int scale = get_numeric_scale(call.get_type(0));
+  Type type = get_temporal_result(TypeId::kDatetime, scale);
+  type.hides_zero_fraction = scale == kFloatingScale;
   ExpressionPtr datetime =
       make_function(make_nullable(type), {call.arguments[0]}, convert_from_unix_time);
   if (call.size() == 1) return datetime;
@@ -87,8 +89,10 @@ Value convert_time_zone(const Arguments& arguments) {
   if (!from || !to || !check_complete_date(arguments.get_civil_time(0), arguments.context))
     return {};
   const std::int64_t utc = from->to_utc(arguments.values[0].as_integer());
-  return is_timestamp_range(to_unix_microseconds(utc)) ? Value::from_datetime(to->to_local(utc))
-                                                       : arguments.values[0];
+  const std::int64_t instant = to_unix_microseconds(utc);
+  return instant >= kMicrosecondsPerSecond && is_timestamp_range(instant)
+             ? Value::from_datetime(to->to_local(utc))
+             : arguments.values[0];
 }
 
 ExpressionPtr build_convert_time_zone(const Call& call) {

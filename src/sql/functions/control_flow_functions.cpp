@@ -2,6 +2,7 @@
 
 #include "sql/expression/comparison_domain.h"
 #include "sql/expression/function_tables.h"
+#include "sql/functions/temporal_arguments.h"
 #include "sql/types/comparison.h"
 
 namespace tenantdb::sql {
@@ -86,10 +87,13 @@ ExpressionPtr build_coalesce(const Call& call) {
 Type get_extremum_type(const Call& call) {
   std::vector<Type> types = call.get_types();
   if (std::ranges::any_of(types, &Type::is_temporal)) {
-    int scale = 0;
-    for (const Type& type : types) scale = std::max(scale, get_numeric_scale(type));
     std::erase_if(types, [](const Type& type) { return !type.is_temporal(); });
-    return get_temporal_result(unify_types(types, call.name).id, scale);
+    const TypeId id = unify_types(types, call.name).id;
+    int scale = 0;
+    for (std::size_t index = 0; index < call.size(); ++index) {
+      scale = std::max(scale, inspect_temporal_scale(call, index, id == TypeId::kTime));
+    }
+    return get_temporal_result(id, scale);
   }
   if (!std::ranges::any_of(types, &Type::is_numeric)) {
     unify_collations(types, call.name, true);
@@ -110,7 +114,7 @@ ExpressionPtr build_extremum(const Call& call) {
     Value result = arguments.values[0];
     for (const Value value : arguments.values.subspan(1)) {
       const int order = compare_values(value, result, arguments.node.type().collation);
-      if (order * direction > 0 || (order == 0 && direction > 0)) result = value;
+      if (order * direction > 0) result = value;
     }
     return result;
   });

@@ -103,14 +103,14 @@ ExpressionPtr build_time_to_seconds(const Call& call) {
 // Concatenates the fields' digits.
 Value extract_fields(const Arguments& arguments, const IntervalFields& fields) {
   const Value value = arguments.values[0];
-  const bool prefers_time = fields.last >= IntervalFields::kHour;
+  const bool prefers_time =
+      fields.first > IntervalFields::kDay ||
+      (fields.first == IntervalFields::kDay &&
+       !read_temporal(value, arguments.get_type(0), false, arguments.context));
   const auto temporal =
       read_temporal_or_warn(value, arguments.get_type(0), prefers_time, arguments.context);
   if (!temporal) return {};
-  CivilTime time = temporal->time;
-  if (temporal->id == TypeId::kTime && fields.counts_months()) {
-    time = unpack_datetime(get_packed_datetime(*temporal, arguments.context));
-  }
+  const CivilTime& time = temporal->time;
   const int parts[] = {time.year,   time.month,  time.day + time.hour / 24, time.hour % 24,
                        time.minute, time.second, time.microsecond};
   std::int64_t number = 0;

@@ -193,7 +193,7 @@ Value test_contained_paths(const Arguments& arguments) {
   return test_paths(arguments, 2, read_requires_all(arguments));
 }
 
-// Collects the paths of the strings below `scopes` that match a LIKE pattern.
+// Collects the paths of the scalars below `scopes` that match a LIKE pattern.
 struct StringSearch {
   const Collation& collation;
   std::string_view pattern;
@@ -206,8 +206,9 @@ struct StringSearch {
   void visit(const JsonNode& node, const std::string& path, bool is_in_scope) {
     is_in_scope = is_in_scope || scopes.contains(&node);
     if (match_count == max_match_count || paths.size() > kMaxResultBytes) return;
-    if (is_in_scope && node.kind == JsonKind::kString &&
-        collation.matches_like(node.text.substr(1, node.text.size() - 2), pattern, escape)) {
+    const std::string_view text =
+        node.kind == JsonKind::kString ? node.text.substr(1, node.text.size() - 2) : node.text;
+    if (is_in_scope && !node.is_container() && collation.matches_like(text, pattern, escape)) {
       paths += fmt::format("{}\"{}\"", match_count++ > 0 ? ", " : "", path);
     }
     std::size_t index = 0;

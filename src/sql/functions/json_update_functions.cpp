@@ -196,10 +196,14 @@ ExpressionPtr build_merge(const Call& call) {
         JsonNode* root = read_document(arguments, 0);
         for (std::size_t index = 1; index < arguments.size(); ++index) {
           JsonNode* source = read_document(arguments, index);
-          if (root == nullptr || source == nullptr) return Value();
-          Merge(*root, *source, arguments.context);
+          const bool replaces = Merge == merge_patch && source && source->kind != JsonKind::kObject;
+          if (replaces || source == nullptr) {
+            root = source;
+          } else if (root != nullptr) {
+            Merge(*root, *source, arguments.context);
+          }
         }
-        return make_json_value(arguments, *root);
+        return root != nullptr ? make_json_value(arguments, *root) : Value();
       },
       kJsonOptions);
 }

@@ -46,7 +46,15 @@ Value make_exact_result(const Decimal& number, const Arguments& arguments) {
                            : Value::from_decimal(number, *arguments.context.arena);
 }
 
+void refuse_temporal_rounding(const Call& call) {
+  const Type& operand = call.get_type(0);
+  if (operand.is_temporal() && operand.id != TypeId::kDate) {
+    throw_not_supported(fmt::format("{} of a {}", call.name, get_type_name(operand)));
+  }
+}
+
 ExpressionPtr build_floor_or_ceiling(const Call& call) {
+  refuse_temporal_rounding(call);
   const Rounding rounding = call.name == "floor" ? Rounding::kFloor : Rounding::kCeiling;
   const Type& operand = call.get_type(0);
   if (get_numeric_class(operand) == NumericClass::kDouble) {
@@ -64,8 +72,6 @@ ExpressionPtr build_floor_or_ceiling(const Call& call) {
     return make_exact_result(arguments.get_decimal(0).round(0, rounding), arguments);
   });
 }
-
-
 
 Type get_round_type(const Call& call) {
   const Type& operand = call.get_type(0);
@@ -89,6 +95,7 @@ Type get_round_type(const Call& call) {
 }
 
 ExpressionPtr build_round(const Call& call) {
+  refuse_temporal_rounding(call);
   const bool truncates = call.name == "truncate";
   return call.build(get_round_type(call), [truncates](const Arguments& arguments) {
     const Type& type = arguments.node.type();

@@ -32,19 +32,23 @@ Value compare_strings(const Arguments& arguments, const Collation& collation) {
   return Value::from_integer((order > 0) - (order < 0));
 }
 
+bool are_equal_without_padding(std::string_view left, std::string_view right, Collation collation) {
+  collation.pads_with_spaces = false;
+  return collation.compare(left, right) == 0;
+}
+
 // As in MariaDB, a match has as many bytes as the needle.
 Value locate_text(const Arguments& arguments, const Collation& collation) {
   constexpr std::int64_t kInterruptInterval = 1024;
   const std::string_view needle = arguments.get_text(0);
   std::string_view text = arguments.get_text(1);
   std::int64_t position = arguments.size() > 2 ? arguments.get_integer(2) : 1;
-  if (position < 1 ||
-      static_cast<std::size_t>(position) > count_characters(text, collation.charset) + 1) {
+  if (position < 1 || (arguments.size() > 2 && static_cast<std::size_t>(position) > text.size())) {
     return Value::from_integer(0);
   }
   text.remove_prefix(get_prefix(text, position - 1, collation.charset).size());
   for (; text.size() >= needle.size(); ++position) {
-    if (collation.compare(text.substr(0, needle.size()), needle) == 0) {
+    if (are_equal_without_padding(text.substr(0, needle.size()), needle, collation)) {
       return Value::from_integer(position);
     }
     text.remove_prefix(decode_character(text, collation.charset).length);
@@ -64,8 +68,7 @@ Value find_in_set(const Arguments& arguments, const Collation& collation) {
   for (std::size_t start = 0; !list.empty() && start <= list.size(); ++position) {
     const std::size_t end = std::min(list.find(',', start), list.size());
     const std::string_view member = list.substr(start, end - start);
-    // Trailing spaces are significant here.
-    if (member.ends_with(' ') == needle.ends_with(' ') && collation.compare(member, needle) == 0) {
+    if (list.size() >= needle.size() && are_equal_without_padding(member, needle, collation)) {
       return Value::from_integer(position);
     }
     start = end + 1;

@@ -213,16 +213,18 @@ class Assignment {
   // Nullopt when the column cannot hold the packed datetime `local`.
   std::optional<std::int64_t> fit_datetime(std::int64_t local) const {
     const CivilTime time = unpack_datetime(local);
-    if (is_forbidden_date(time, context_.sql_mode)) return std::nullopt;
+    const bool is_invalid = time.day > get_days_in_month(time.year, time.month);
+    if (is_forbidden_date(time, context_.sql_mode) ||
+        (is_invalid && !context_.sql_mode.has(SqlMode::kAllowInvalidDates))) {
+      return std::nullopt;
+    }
     if (to_.id == TypeId::kDate) {
       if (truncate_to_date(local) != local) note_truncated();
       return truncate_to_date(local);
     }
     local = truncate_fraction(local, to_.scale);
     if (to_.id == TypeId::kDatetime || local == 0) return local;
-    if (time.has_zero_in_date() || time.day > get_days_in_month(time.year, time.month)) {
-      return std::nullopt;
-    }
+    if (time.has_zero_in_date() || is_invalid) return std::nullopt;
     const std::int64_t utc = context_.time_zone->to_utc(local);
     const std::int64_t instant = to_unix_microseconds(utc);
     const bool is_in_range =

@@ -60,8 +60,9 @@ void append_text(std::string& output, Value value, const Type& type, const TimeZ
       break;
     case ValueKind::kDatetime: {
       const CivilTime time = get_civil_time(value, type, time_zone);
-      return type.id == TypeId::kDate ? append_date(output, time)
-                                      : append_datetime(output, time, type.scale);
+      if (type.id == TypeId::kDate) return append_date(output, time);
+      return append_datetime(output, time,
+                             type.hides_zero_fraction && time.microsecond == 0 ? 0 : type.scale);
     }
     case ValueKind::kTime:
       return append_time(output, unpack_time(value.as_integer()), type.scale);

@@ -219,8 +219,7 @@ std::optional<ParsedTemporal> parse_time(const Decimal& number) {
   const auto digits = static_cast<std::int64_t>(
       std::min<__int128>(number.get_absolute().to_integer(Rounding::kTowardZero), kMaxSigned));
   if (digits > kMaxTimeNumber && digits < kPowersOfTen[14] && !number.is_negative()) {
-    const std::optional<ParsedTemporal> datetime = parse_datetime(number);
-    return datetime && datetime->id == TypeId::kDatetime ? datetime : std::nullopt;
+    return parse_datetime(number);
   }
   ParsedTemporal result;
   result.time.is_negative = number.is_negative();
