@@ -28,6 +28,11 @@ struct CopyKey {
   CopyId copy{};
 
   auto operator<=>(const CopyKey&) const = default;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const CopyKey& key) {
+    return Hash::combine(std::move(hash), key.account, key.copy);
+  }
 };
 
 // sequenced >= durable >= committed >= applied. All count complete commits only.

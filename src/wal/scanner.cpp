@@ -1,23 +1,69 @@
 #include "wal/scanner.h"
 
 #include <algorithm>
+#include <array>
 #include <string>
 
 #include "base/coding.h"
 #include "base/probe.h"
+#include "base/task_group.h"
 #include "wal/group.h"
 #include "wal/segment_pool.h"
 
 namespace tenantdb::wal {
 namespace {
 
+// Reads the start of a segment on a thread of its own.
+class SegmentReader {
+ public:
+  SegmentReader(Runtime& runtime, FileSystem& file_system, const WalOptions& options)
+      : file_system_(file_system),
+        options_(options),
+        buffer_(options.segment_bytes),
+        task_(runtime) {}
+
+  // Invalidates the previous contents.
+  void start(std::uint64_t index, std::size_t byte_count) {
+    task_.join();
+    task_.spawn_thread("wal-scan", [=, this] { contents_ = read_segment(index, byte_count); });
+  }
+
+  Result<std::string_view> wait_for_contents() {
+    task_.join();
+    return contents_;
+  }
+
+ private:
+  // The sync comes first because a killed process may have left a group that is readable but not
+  // durable, and recovery is about to commit it.
+  Result<std::string_view> read_segment(std::uint64_t index, std::size_t byte_count) {
+    const std::string path = get_segment_path(options_, index);
+    TDB_ASSIGN(auto file, open_segment_file(file_system_, path, OpenMode::kWrite));
+    TDB_TRY(file->sync());
+    const std::span<char> output = buffer_.get_span().first(byte_count);
+    TDB_ASSIGN(const std::size_t read_bytes, file->read_at(0, output));
+    if (read_bytes < byte_count) {
+      return make_error(ErrorCode::kCorruption, "a WAL segment is truncated: path={} size={}", path,
+                        read_bytes);
+    }
+    return std::string_view(output.data(), output.size());
+  }
+
+  FileSystem& file_system_;
+  const WalOptions& options_;
+  BlockBuffer buffer_;
+  Result<std::string_view> contents_ = std::string_view();
+  TaskGroup task_;
+};
+
 class Scanner {
  public:
-  Scanner(FileSystem& file_system, const WalOptions& options, Lsn start, EntryVisitor visitor)
+  Scanner(Runtime& runtime, FileSystem& file_system, const WalOptions& options, Lsn start,
+          EntryVisitor visitor)
       : file_system_(file_system),
         options_(options),
         visitor_(visitor),
-        buffer_(options.segment_bytes),
+        readers_{{{runtime, file_system, options}, {runtime, file_system, options}}},
         index_(to_number(start) / options.segment_bytes),
         offset_(to_number(start) % options.segment_bytes) {}
 
@@ -26,8 +72,10 @@ class Scanner {
     if (offset_ > 0 && !std::ranges::binary_search(indexes, index_)) {
       return make_damage_error("the segment is missing");
     }
+    get_reader(index_).start(index_, options_.segment_bytes);
     while (std::ranges::binary_search(indexes, index_)) {
-      TDB_ASSIGN(const std::string_view segment, read_segment(index_, options_.segment_bytes));
+      get_reader(index_ + 1).start(index_ + 1, options_.segment_bytes);
+      TDB_ASSIGN(const std::string_view segment, get_reader(index_).wait_for_contents());
       TDB_TRY(visit_groups(segment));
       if (offset_ < segment.size()) {
         TDB_TRY(check_remaining_blocks(segment));
@@ -57,20 +105,7 @@ class Scanner {
                       get_segment_path(options_, index_), offset_, reason);
   }
 
-  // The sync comes first because a killed process may have left a group that is readable but not
-  // durable, and recovery is about to commit it.
-  Result<std::string_view> read_segment(std::uint64_t index, std::size_t byte_count) {
-    const std::string path = get_segment_path(options_, index);
-    TDB_ASSIGN(auto file, open_segment_file(file_system_, path, OpenMode::kWrite));
-    TDB_TRY(file->sync());
-    const std::span<char> output = buffer_.get_span().first(byte_count);
-    TDB_ASSIGN(const std::size_t read_bytes, file->read_at(0, output));
-    if (read_bytes < byte_count) {
-      return make_error(ErrorCode::kCorruption, "a WAL segment is truncated: path={} size={}", path,
-                        read_bytes);
-    }
-    return std::string_view(output.data(), output.size());
-  }
+  SegmentReader& get_reader(std::uint64_t index) { return readers_[index % readers_.size()]; }
 
   std::optional<Group> parse_group_at(std::string_view segment, std::uint64_t offset) const {
     return parse_group(segment.substr(offset), get_lsn(index_, offset), options_.checksum_seed);
@@ -124,7 +159,8 @@ class Scanner {
   }
 
   Result<void> check_segment_is_unused(std::uint64_t index) {
-    TDB_ASSIGN(const std::string_view block, read_segment(index, kBlockBytes));
+    get_reader(index).start(index, kBlockBytes);
+    TDB_ASSIGN(const std::string_view block, get_reader(index).wait_for_contents());
     if (load_fixed<GroupHeader>(block.data()).lsn == get_lsn(index, 0)) {
       return make_damage_error("the log continues in " + get_segment_path(options_, index));
     }
@@ -134,7 +170,7 @@ class Scanner {
   FileSystem& file_system_;
   const WalOptions& options_;
   const EntryVisitor visitor_;
-  BlockBuffer buffer_;
+  std::array<SegmentReader, 2> readers_;  // One reads ahead while the other's segment is parsed.
   std::uint64_t index_;
   std::uint64_t offset_;
   std::string partial_entries_;
@@ -142,9 +178,9 @@ class Scanner {
 
 }  // namespace
 
-Result<Lsn> scan_entries(FileSystem& file_system, const WalOptions& options, Lsn start,
-                         EntryVisitor visitor) {
-  return Scanner(file_system, options, start, visitor).run();
+Result<Lsn> scan_entries(Runtime& runtime, FileSystem& file_system, const WalOptions& options,
+                         Lsn start, EntryVisitor visitor) {
+  return Scanner(runtime, file_system, options, start, visitor).run();
 }
 
 }  // namespace tenantdb::wal

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxGroupBytes = std::size_t{4} << 20;
 
 Result<std::unique_ptr<Wal>> Wal::open(Runtime& runtime, FileSystem& file_system,
                                        WalOptions options, Lsn start, EntryVisitor visitor) {
-  TDB_ASSIGN(const Lsn end, scan_entries(file_system, options, start, visitor));
+  TDB_ASSIGN(const Lsn end, scan_entries(runtime, file_system, options, start, visitor));
   TDB_ASSIGN(auto segments, SegmentPool::open(runtime, file_system, options,
                                               to_number(start) / options.segment_bytes));
   return std::make_unique<Wal>(runtime, std::move(options), std::move(segments), end);
@@ -136,7 +136,8 @@ void Wal::notify_durable(Batch& batch, std::uint64_t batch_number) {
 
 Result<void> Wal::write_entries(std::string_view entries) {
   for (bool is_continuation = false; !entries.empty(); is_continuation = true) {
-    const std::uint64_t segment_room = options_.segment_bytes - end_offset_ % options_.segment_bytes;
+    const std::uint64_t segment_room =
+        options_.segment_bytes - end_offset_ % options_.segment_bytes;
     const std::size_t group_bytes = std::min<std::size_t>(segment_room, buffer_.get_span().size());
     const std::string_view payload = entries.substr(0, group_bytes - sizeof(GroupHeader));
     TDB_TRY(write_group(payload, is_continuation));

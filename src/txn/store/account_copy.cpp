@@ -1,5 +1,6 @@
 #include "txn/store/account_copy.h"
 
+#include "base/coding.h"
 #include "base/log.h"
 #include "base/probe.h"
 #include "changelog/log_readers.h"
@@ -258,18 +259,18 @@ Result<void> AccountCopy::append_records(std::string_view records) {
   TDB_TRY(context_.wait_for_wal_capacity());
   TDB_TRY(context_.wal.limit_queue(kReplicaWalQueueBytes));
   TDB_TRY(applier_.limit_queue());
-  Chunk chunk = Chunk::from_records(std::string(records));
 
   const std::lock_guard guard(order_mutex_);
   LogEnd end = log_.get_end();
-  if (end.part_count > 0 && chunk.first == RecordIndex::get_first_after(end.head.sequence)) {
+  if (end.part_count > 0 && load_fixed<changelog::RecordHeader>(records.data()).get_index() ==
+                                RecordIndex::get_first_after(end.head.sequence)) {
     log_.discard_incomplete_commit();
     end = log_.get_end();
   }
-  while (!records.empty()) {
-    TDB_TRY(end.advance(changelog::take_record(records).header, ErrorCode::kFailedPrecondition));
+  for (std::string_view rest = records; !rest.empty();) {
+    TDB_TRY(end.advance(changelog::take_record(rest).header, ErrorCode::kFailedPrecondition));
   }
-  return log_.append(std::move(chunk), end, nullptr);
+  return log_.append(std::string(records), end, nullptr);
 }
 
 Result<void> AccountCopy::discard_after(Sequence sequence) {

@@ -107,7 +107,8 @@ void AccountLog::write_entry(EntryType type, std::string_view body) {
                       to_number(end_.head.sequence));
 }
 
-Result<void> AccountLog::append(Chunk chunk, const LogEnd& new_end, const Term* term) {
+Result<void> AccountLog::append(std::string records, const LogEnd& new_end, const Term* term) {
+  Chunk chunk = Chunk::from_records(std::move(records), new_end.get_next_index());
   const Guard guard(lock_);
   if (term != term_.get()) {
     return make_error(term != nullptr ? ErrorCode::kNotOwner : ErrorCode::kFailedPrecondition,

@@ -68,7 +68,7 @@ class AccountLog final : private wal::DurabilityListener {
   // Changing the end.
 
   // Adds checked records that lead to `new_end`, as the owner in `term`, or else as a replica.
-  Result<void> append(Chunk chunk, const LogEnd& new_end, const Term* term);
+  Result<void> append(std::string records, const LogEnd& new_end, const Term* term);
   void discard_incomplete_commit();
   // Suspends until the removal is durable.
   Result<void> discard_after(Head head);

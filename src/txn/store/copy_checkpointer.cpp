@@ -18,7 +18,8 @@ constexpr std::size_t kBacklogFileBytes = std::size_t{4} << 20;
 bool CopyCheckpointer::is_backlog_image_current() const {
   return backlog_image_.has_value() && backlog_image_->entry_number == log_.get_entry_number() &&
          backlog_applied_ == log_.get_applied_head().sequence &&
-         (backlog_image_->storage.flushed.sequence >= backlog_applied_ || !log_.check_health().ok());
+         (backlog_image_->storage.flushed.sequence >= backlog_applied_ ||
+          !log_.check_health().ok());
 }
 
 bool CopyCheckpointer::has_work() const {
@@ -89,10 +90,12 @@ Result<std::vector<Chunk>> CopyCheckpointer::copy_from_change_logs(Sequence afte
   TDB_TRY(changelog::visit_merged(
       storage->share_logs(), after, through, [&](const changelog::Record& record) -> Result<void> {
         records.append(record.bytes);
-        if (records.size() < kBacklogFileBytes && record.header.get_next_index().sequence <= through) {
+        if (records.size() < kBacklogFileBytes &&
+            record.header.get_next_index().sequence <= through) {
           return {};
         }
-        const Chunk chunk = Chunk::from_records(std::exchange(records, {}));
+        const Chunk chunk =
+            Chunk::from_records(std::exchange(records, {}), record.header.get_next_index());
         return append_backlog({&chunk, 1}, backlog);
       }));
   return backlog;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/coding.h"
 #include "base/probe.h"
 
 namespace tenantdb::txn {
@@ -22,15 +23,9 @@ std::string_view get_live_records(const Chunk& chunk) {
 
 }  // namespace
 
-Chunk Chunk::from_records(std::string records) {
-  std::string_view rest = records;
-  changelog::RecordHeader header = changelog::take_record(rest).header;
-  const RecordIndex first = header.get_index();
-  while (!rest.empty()) {
-    header = changelog::take_record(rest).header;
-  }
-  return {.first = first,
-          .end = header.get_next_index(),
+Chunk Chunk::from_records(std::string records, RecordIndex end) {
+  return {.first = load_fixed<changelog::RecordHeader>(records.data()).get_index(),
+          .end = end,
           .size = records.size(),
           .bytes = std::make_shared<const std::string>(std::move(records))};
 }
@@ -114,7 +109,8 @@ void RecordQueue::mark_applied(RecordIndex end) {
 }
 
 void RecordQueue::trim(RecordIndex first_needed, std::uint64_t max_bytes) {
-  while (applied_count_ > 0 && (chunks_.front().end <= first_needed || applied_bytes_ > max_bytes)) {
+  while (applied_count_ > 0 &&
+         (chunks_.front().end <= first_needed || applied_bytes_ > max_bytes)) {
     applied_bytes_ -= chunks_.front().size;
     chunks_.pop_front();
     --applied_count_;

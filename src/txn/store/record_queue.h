@@ -19,8 +19,8 @@ namespace tenantdb::txn {
 
 using changelog::RecordIndex;
 
-// Consecutive records, in memory or in a synced backlog file. The bytes are immutable, and may go on
-// past `end` with records that have been discarded.
+// Consecutive records, in memory or in a synced backlog file. The bytes are immutable, and may go
+// on past `end` with records that have been discarded.
 struct Chunk {
   RecordIndex first;
   RecordIndex end;
@@ -29,8 +29,8 @@ struct Chunk {
   ScratchSpace::Path path;
   std::uint64_t file_offset = 0;
 
-  // Requires: `records` are checked and not empty.
-  static Chunk from_records(std::string records);
+  // Requires: `records` are checked and not empty, and `end` follows the last one.
+  static Chunk from_records(std::string records, RecordIndex end);
 };
 
 using ChunkList = absl::InlinedVector<Chunk, 4>;

@@ -8,7 +8,9 @@
 namespace tenantdb::txn {
 namespace {
 
-constexpr std::size_t kChunkBytes = std::size_t{256} << 10;
+// Chunks grow between these sizes, so that no record is copied twice.
+constexpr std::size_t kMinChunkBytes = 4000;
+constexpr std::size_t kMaxChunkBytes = 256'000;
 
 }  // namespace
 
@@ -91,6 +93,9 @@ std::vector<RecoveredCopy> Recovery::finish() {
     }
     recovered.push_back({std::move(image), copy.damage});
   }
+  std::ranges::sort(recovered, std::greater{}, [](const RecoveredCopy& copy) {
+    return std::pair(copy.image.chunks.size(), copy.image.key);
+  });
   return recovered;
 }
 
@@ -100,11 +105,12 @@ Result<void> Recovery::State::append_records(std::string_view new_records) {
     if (record.header.part == 0 && image.end.part_count > 0) {
       truncate_to(image.end.head);
     }
-    TDB_TRY(image.end.advance(record.header, ErrorCode::kCorruption));
-    if (records.size() + record.bytes.size() > kChunkBytes) {
+    if (records.size() + record.bytes.size() > records.capacity()) {
+      const std::size_t next_capacity = std::min(2 * records.capacity(), kMaxChunkBytes);
       end_chunk();
-      records.reserve(kChunkBytes);
+      records.reserve(std::max(next_capacity, kMinChunkBytes));
     }
+    TDB_TRY(image.end.advance(record.header, ErrorCode::kCorruption));
     records.append(record.bytes);
   }
   return {};
@@ -112,7 +118,8 @@ Result<void> Recovery::State::append_records(std::string_view new_records) {
 
 void Recovery::State::end_chunk() {
   if (!records.empty()) {
-    image.chunks.push_back(Chunk::from_records(std::exchange(records, {})));
+    image.chunks.push_back(Chunk::from_records(std::move(records), image.end.get_next_index()));
+    records.clear();
   }
 }
 

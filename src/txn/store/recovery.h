@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,11 +26,12 @@ class Recovery {
 
   // Fails only for an entry that is malformed in spite of the WAL's checksum.
   Result<void> apply_entry(std::string_view entry);
+  // Returns the copies, those with the most to redo first.
   std::vector<RecoveredCopy> finish();
 
  private:
   struct State : RecoveredCopy {
-    std::string records;  // Follow `image.chunks`.
+    std::string records;  // Follow `image.chunks`, up to `image.end`.
 
     Result<void> append_records(std::string_view new_records);
     void end_chunk();
@@ -38,7 +40,7 @@ class Recovery {
 
   void create_copy(CopyKey key, ByteReader& body);
 
-  std::map<CopyKey, State> copies_;
+  absl::flat_hash_map<CopyKey, State> copies_;
 };
 
 }  // namespace tenantdb::txn

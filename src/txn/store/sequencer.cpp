@@ -198,7 +198,7 @@ void Sequencer::seal_part(const CommitRequest& request, const UnsealedPart& part
 }
 
 Result<void> Sequencer::append_parts(std::string records) {
-  return log_.append(Chunk::from_records(std::move(records)), end_, term_.get());
+  return log_.append(std::move(records), end_, term_.get());
 }
 
 Result<void> Sequencer::append_paced(std::string_view records, LogEnd end) {
@@ -206,7 +206,7 @@ Result<void> Sequencer::append_paced(std::string_view records, LogEnd end) {
     const changelog::Record record = changelog::take_record(records);
     end.advance(record.header, ErrorCode::kInternal).value();
     TDB_TRY(limit_wal_queue());
-    TDB_TRY(log_.append(Chunk::from_records(std::string(record.bytes)), end, term_.get()));
+    TDB_TRY(log_.append(std::string(record.bytes), end, term_.get()));
   }
   return {};
 }

@@ -54,11 +54,9 @@ class LocalStore final : public Store {
                                     [this](CopyKey key) { report_quarantine(key); }});
     checkpointer_.emplace(*context_, copies_, std::move(checkpoint));
 
-    // The longest redo starts first.
-    std::ranges::stable_sort(recovered, std::greater{},
-                             [](const RecoveredCopy& copy) { return copy.image.chunks.size(); });
     for (RecoveredCopy& copy : recovered) {
-      TDB_TRY(copies_.insert(AccountCopy::create(*context_, std::move(copy.image), copy.damage), false));
+      TDB_TRY(copies_.insert(AccountCopy::create(*context_, std::move(copy.image), copy.damage),
+                             false));
     }
     start_maintenance();
     return {};
@@ -197,15 +195,16 @@ class LocalStore final : public Store {
     const TimePoint start_time = runtime_.now();
     TDB_ASSIGN(const DiskSpace space, file_system_.get_disk_space(options_.directory));
     Recovery recovery(checkpoint.copies);
-    TDB_ASSIGN(wal_, wal::Wal::open(
-                         runtime_, file_system_,
-                         {.directory = get_wal_directory(),
-                          .segment_bytes = checkpoint.wal_segment_bytes,
-                          .checksum_seed = checkpoint.wal_checksum_seed,
-                          .incarnation = checkpoint.incarnation,
-                          .max_spare_bytes = 2 * get_checkpoint_wal_bytes(options_, space.total_bytes)},
-                         checkpoint.lsn,
-                         [&recovery](std::string_view entry) { return recovery.apply_entry(entry); }));
+    TDB_ASSIGN(wal_, wal::Wal::open(runtime_, file_system_,
+                                    {.directory = get_wal_directory(),
+                                     .segment_bytes = checkpoint.wal_segment_bytes,
+                                     .checksum_seed = checkpoint.wal_checksum_seed,
+                                     .incarnation = checkpoint.incarnation,
+                                     .max_spare_bytes =
+                                         2 * get_checkpoint_wal_bytes(options_, space.total_bytes)},
+                                    checkpoint.lsn, [&recovery](std::string_view entry) {
+                                      return recovery.apply_entry(entry);
+                                    }));
     std::vector<RecoveredCopy> copies = recovery.finish();
     log_info("opened the store: incarnation={} copy_count={} wal_bytes={} duration_ms={:.0f}",
              checkpoint.incarnation, copies.size(),
@@ -226,7 +225,8 @@ class LocalStore final : public Store {
     for (const RecoveredCopy& copy : copies) {
       used_paths.insert(get_copy_directory(options_, copy.image.key));
     }
-    for (const std::string& directory : {get_copies_directory(options_), scratch_.get_directory()}) {
+    for (const std::string& directory :
+         {get_copies_directory(options_), scratch_.get_directory()}) {
       TDB_ASSIGN(const auto names, file_system_.list_directory(directory));
       for (const std::string& name : names) {
         if (std::string path = directory + "/" + name; !used_paths.contains(path)) {
@@ -257,7 +257,8 @@ class LocalStore final : public Store {
         runtime_.run_blocking([this] { scratch_.remove_queued(); });
       }
     });
-    repeat("close-idle", std::max(kMaintenanceInterval, options_.idle_timeout / kIdleChecksPerTimeout),
+    repeat("close-idle",
+           std::max(kMaintenanceInterval, options_.idle_timeout / kIdleChecksPerTimeout),
            Placement::kAnyLoop, [this] {
              for (const std::shared_ptr<AccountCopy>& copy : copies_.list()) {
                copy->close_if_idle();
