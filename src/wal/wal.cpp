@@ -10,6 +10,7 @@ namespace tenantdb::wal {
 namespace {
 
 constexpr std::size_t kMaxGroupBytes = std::size_t{4} << 20;
+constexpr Duration kBufferIdleTimeout = 5s;
 
 }  // namespace
 
@@ -27,7 +28,6 @@ Wal::Wal(Runtime& runtime, WalOptions options, std::unique_ptr<SegmentPool> segm
       segments_(std::move(segments)),
       durable_lsn_(end),
       end_offset_(to_number(end)),
-      buffer_(std::min<std::size_t>(kMaxGroupBytes, options_.segment_bytes)),
       tasks_(runtime) {
   tasks_.spawn_thread("wal-writer", [this] { run_writer(); });
 }
@@ -92,18 +92,17 @@ void Wal::stop() {
 }
 
 void Wal::run_writer() {
-  Batch batch;
   std::unique_lock lock(lock_);
   while (!is_stopping_) {
     if (open_batch_.entries.empty()) {
-      idle_writer_.wait(lock_, kNoDeadline);
+      wait_for_entries();
       continue;
     }
-    std::swap(batch, open_batch_);
+    std::swap(batch_, open_batch_);
     const std::uint64_t batch_number = open_batch_number_++;
     lock.unlock();
 
-    if (const Result<void> result = write_entries(batch.entries); !result.ok()) {
+    if (const Result<void> result = write_entries(batch_.entries); !result.ok()) {
       if (!result.has_error(ErrorCode::kCancelled)) {
         runtime_.fail_process("cannot write the WAL: " + result.error().message);
       }
@@ -111,7 +110,7 @@ void Wal::run_writer() {
       break;
     }
     durable_lsn_.store(Lsn{end_offset_}, std::memory_order_release);
-    notify_durable(batch, batch_number);
+    notify_durable(batch_number);
     lock.lock();
   }
   is_stopping_ = true;
@@ -119,15 +118,25 @@ void Wal::run_writer() {
   sync_waiters_.wake_all();
 }
 
-void Wal::notify_durable(Batch& batch, std::uint64_t batch_number) {
+void Wal::wait_for_entries() {
+  const TimePoint deadline =
+      buffer_.has_value() ? runtime_.now() + kBufferIdleTimeout : kNoDeadline;
+  if (!idle_writer_.wait(lock_, deadline) && open_batch_.entries.empty()) {
+    buffer_.reset();
+    batch_.entries.shrink_to_fit();
+    open_batch_.entries.shrink_to_fit();
+  }
+}
+
+void Wal::notify_durable(std::uint64_t batch_number) {
   const WakeBatch wake_batch;
-  for (const Notification& notification : batch.notifications) {
+  for (const Notification& notification : batch_.notifications) {
     notification.listener->on_durable(notification.token);
   }
-  batch.notifications.clear();
-  batch.entries.clear();
-  if (batch.entries.capacity() > kMaxGroupBytes) {
-    batch.entries.shrink_to_fit();
+  batch_.notifications.clear();
+  batch_.entries.clear();
+  if (batch_.entries.capacity() > kMaxGroupBytes) {
+    batch_.entries.shrink_to_fit();
   }
   const std::lock_guard guard(lock_);
   durable_batch_number_ = batch_number;
@@ -138,7 +147,7 @@ Result<void> Wal::write_entries(std::string_view entries) {
   for (bool is_continuation = false; !entries.empty(); is_continuation = true) {
     const std::uint64_t segment_room =
         options_.segment_bytes - end_offset_ % options_.segment_bytes;
-    const std::size_t group_bytes = std::min<std::size_t>(segment_room, buffer_.get_span().size());
+    const std::size_t group_bytes = std::min<std::size_t>(segment_room, kMaxGroupBytes);
     const std::string_view payload = entries.substr(0, group_bytes - sizeof(GroupHeader));
     TDB_TRY(write_group(payload, is_continuation));
     entries.remove_prefix(payload.size());
@@ -151,11 +160,14 @@ Result<void> Wal::write_group(std::string_view payload, bool is_continuation) {
   if (segment_ == nullptr || segment_offset == 0) {
     TDB_ASSIGN(segment_, segments_->acquire_segment(end_offset_ / options_.segment_bytes));
   }
+  if (!buffer_.has_value()) {
+    buffer_.emplace(kMaxGroupBytes);
+  }
   const GroupHeader header{.lsn = Lsn{end_offset_},
                            .incarnation = options_.incarnation,
                            .is_continuation = is_continuation};
   const std::string_view group =
-      encode_group(header, payload, options_.checksum_seed, buffer_.get_span());
+      encode_group(header, payload, options_.checksum_seed, buffer_->get_span());
 
   const TimePoint start_time = runtime_.now();
   TDB_TRY(segment_->write_at(segment_offset, group));

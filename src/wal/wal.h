@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -84,8 +85,10 @@ class Wal {
   };
 
   void run_writer();
-  // Also empties `batch` for reuse.
-  void notify_durable(Batch& batch, std::uint64_t batch_number);
+  // Requires: `lock_`.
+  void wait_for_entries();
+  // Also empties `batch_` for reuse.
+  void notify_durable(std::uint64_t batch_number);
   Result<void> write_entries(std::string_view entries);
   Result<void> write_group(std::string_view payload, bool is_continuation);
 
@@ -97,7 +100,8 @@ class Wal {
   // Used by the writer only.
   std::uint64_t end_offset_;
   std::unique_ptr<File> segment_;
-  BlockBuffer buffer_;
+  Batch batch_;
+  std::optional<BlockBuffer> buffer_;  // Released, like the batches' memory, when the WAL is idle.
 
   // Every commit takes this lock, so it starts a cache line of its own.
   alignas(64) mutable SpinLock lock_;

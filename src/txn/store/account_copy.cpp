@@ -256,7 +256,7 @@ Result<void> AccountCopy::append_records(std::string_view records) {
   TDB_TRY(check_records(records));
   // A replica may use part of the disk's margin, so that it outlasts this server's own writers.
   TDB_TRY(context_.disk_budget.check_write(records.size(), true));
-  TDB_TRY(context_.wait_for_wal_capacity());
+  TDB_TRY(context_.wait_for_wal_capacity(records.size()));
   TDB_TRY(context_.wal.limit_queue(kReplicaWalQueueBytes));
   TDB_TRY(applier_.limit_queue());
 

@@ -66,6 +66,10 @@ void SpaceTotals::remove_entry(SpaceId space, std::string_view key, std::string_
 Result<void> AccountState::apply_record(const changelog::Record& record) {
   const changelog::RecordHeader& header = record.header;
   const bool continues_database = end_.part_count > 0 && header.database == last_database_;
+  if (end_.part_count > 0 && header.database < last_database_) {
+    return make_error(ErrorCode::kCorruption, "a commit's parts are out of order: sequence={}",
+                      to_number(header.sequence));
+  }
   TDB_TRY(end_.advance(header, ErrorCode::kCorruption));
   last_database_ = header.database;
 

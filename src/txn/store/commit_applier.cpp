@@ -62,7 +62,7 @@ Result<void> CommitApplier::apply_committed(bool may_wait) {
     if (!record.has_value()) {
       return apply_batch(*storage, batch);
     }
-    if (record->header.is_bulk()) {
+    if (record->header.is_bulk() && record->header.part == 0) {
       TDB_TRY(apply_batch(*storage, batch));
       return apply_bulk(*storage, record->header.sequence);
     }
@@ -130,14 +130,14 @@ void CommitApplier::start_once(std::atomic<bool>& is_running, const char* name,
   if (is_running || context_.is_stopping || is_running.exchange(true)) {
     return;
   }
-  context_.tasks.spawn(name, [this, &is_running, name, work = std::move(work),
-                              owner = owner_.lock()]() mutable {
-    if (const Result<void> result = work(); !result.ok() && !context_.is_stopping) {
-      log_warning("background {} failed: {}", name, result.error().message);
-      context_.runtime.sleep_for(kRetryInterval);
-    }
-    is_running = false;
-  });
+  context_.tasks.spawn(
+      name, [this, &is_running, name, work = std::move(work), owner = owner_.lock()]() mutable {
+        if (const Result<void> result = work(); !result.ok() && !context_.is_stopping) {
+          log_warning("background {} failed: {}", name, result.error().message);
+          context_.runtime.sleep_for(kRetryInterval);
+        }
+        is_running = false;
+      });
 }
 
 }  // namespace tenantdb::txn

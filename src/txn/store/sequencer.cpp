@@ -55,7 +55,7 @@ Sequencer::Sequencer(Dependencies dependencies)
 
 Result<void> Sequencer::admit_commit(std::uint64_t byte_count) {
   policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, *term_);
-  TDB_TRY(context_.wait_for_wal_capacity());
+  TDB_TRY(context_.wait_for_wal_capacity(byte_count));
   return applier_.wait_for_flush_capacity(*storage_);
 }
 
@@ -130,7 +130,7 @@ Result<Sequence> Sequencer::sequence_bulk(const CommitRequest& request,
   const Result<void> result =
       build_parts(request, summary, record, [&](const UnsealedPart& part) -> Result<void> {
         TDB_TRY(log_.spill_queue());
-        TDB_TRY(context_.wait_for_wal_capacity());
+        TDB_TRY(context_.wait_for_wal_capacity(record.size()));
         TDB_TRY(limit_wal_queue());
         seal_part(request, part, record);
         reservation->release(record.size());

@@ -7,14 +7,14 @@
 namespace tenantdb::txn {
 namespace {
 
-constexpr std::uint64_t kMaxCheckpointsBehind = 3;
+constexpr std::uint64_t kLargeWriteBytes = std::uint64_t{64} << 10;
 constexpr Duration kWalCapacityTimeout = 10s;
 constexpr Duration kWalCapacityPollInterval = 5ms;
 
 }  // namespace
 
-Result<void> StoreContext::wait_for_wal_capacity() const {
-  const std::uint64_t limit = kMaxCheckpointsBehind * get_checkpoint_wal_bytes();
+Result<void> StoreContext::wait_for_wal_capacity(std::uint64_t byte_count) const {
+  const std::uint64_t limit = (byte_count >= kLargeWriteBytes ? 2 : 3) * get_checkpoint_wal_bytes();
   for (Duration waited{}; disk_budget.get_wal_bytes_since_checkpoint() > limit && !is_stopping;
        waited += kWalCapacityPollInterval) {
     TDB_PROBE("store.waited_for_checkpoint");

@@ -33,7 +33,8 @@ struct StoreContext {
   std::atomic<std::uint64_t> max_account_log_bytes = std::numeric_limits<std::uint64_t>::max();
 
   // Suspends while checkpoints lag so far behind that recovery time and memory would be unbounded.
-  Result<void> wait_for_wal_capacity() const;
+  // Large writes wait sooner, so that they cannot make the other accounts wait.
+  Result<void> wait_for_wal_capacity(std::uint64_t byte_count) const;
   std::uint64_t get_checkpoint_wal_bytes() const;
 };
 
