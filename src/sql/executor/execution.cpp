@@ -13,7 +13,7 @@ namespace {
 
 // The engine keeps no statistics of temporary tables.
 constexpr txn::SpaceStatistics kAssumedTemporaryStatistics{1000, 100'000};
-constexpr double kAssumedTemporaryRangeCount = 10;
+constexpr double kAssumedRangeCount = 10;
 
 }  // namespace
 
@@ -123,7 +123,7 @@ txn::SpaceStatistics Execution::get_table_statistics(const Source& source) {
 double Execution::estimate_key_count(const Source& source, const IndexOption& index,
                                      txn::KeyRange range) {
   const Table& table = get_table(source.table);
-  if (table.is_temporary()) return kAssumedTemporaryRangeCount;
+  if (table.is_temporary()) return kAssumedRangeCount;
   return static_cast<double>(
       get_or_throw(get_transaction(table).estimate_key_count(get_index_space(table, index), range)));
 }
@@ -132,9 +132,14 @@ double Execution::estimate_rows_per_key(const Source& source, const IndexOption&
                                         std::size_t part_count) {
   if (index.unique_part_count != 0 && part_count >= index.unique_part_count) return 1;
   const Table& table = get_table(source.table);
-  if (table.is_temporary()) return kAssumedTemporaryRangeCount;
-  return get_rows_per_key(resolver_.get_cache(), table, index, part_count,
-                          get_table_statistics(source).key_count);
+  if (table.is_temporary()) return kAssumedRangeCount;
+  try {
+    return get_rows_per_key(resolver_.get_cache(), table, index, part_count, get_table_statistics(source).key_count);
+  } catch (const StorageError& error) {
+    // A plain read finishes on its snapshot after a move, when no new transaction can sample.
+    if (error.cause().code != ErrorCode::kNotOwner) throw;
+    return kAssumedRangeCount;
+  }
 }
 
 }  // namespace tenantdb::sql

@@ -27,7 +27,19 @@ void Sorter::add_row() {
   if (entries_.size() > kDiscardBatchSize && (entries_.size() - kDiscardBatchSize) / 2 >= row_limit_) {
     discard_excess_rows();
   }
+  if (memory_->arena().allocated_bytes() > execution_.get_memory_limit() / 4) spill_rows();
 }
+
+void Sorter::spill_rows() {
+  if (!spilled_rows_) spilled_rows_ = std::make_unique<SpilledRows>(execution_, saved_slots_.size());
+  for (const Entry& entry : entries_) {
+    spilled_rows_->add_row(entry.key, entry.arrival, {entry.values, saved_slots_.size()});
+  }
+  entries_.clear();
+  cutoff_key_ = {};
+  memory_->arena().reset();
+}
+
 
 bool Sorter::precedes(const Entry& left, const Entry& right) {
   execution_.poll();
@@ -50,6 +62,13 @@ void Sorter::discard_excess_rows() {
 }
 
 bool Sorter::emit_rows(Continuation consume) {
+  if (spilled_rows_) {
+    spill_rows();
+    return spilled_rows_->emit_rows([&](std::span<const Value> row) {
+      restore_slots(execution_, saved_slots_, row.data());
+      return consume();
+    });
+  }
   std::sort(entries_.begin(), entries_.end(),
             [this](const Entry& left, const Entry& right) { return precedes(left, right); });
   RowScope scope(execution_);

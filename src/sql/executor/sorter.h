@@ -7,10 +7,12 @@
 #include <vector>
 
 #include "sql/executor/buffers.h"
+#include "sql/executor/spilled_rows.h"
 
 namespace tenantdb::sql {
 
 // A stable sort that keeps only the first `row_limit` rows, in memory proportional to that limit.
+// Beyond a quarter of the statement's memory, it continues on disk.
 class Sorter {
  public:
   Sorter(Execution& execution, std::span<const SortKey> keys, std::span<const Slot> saved_slots,
@@ -30,6 +32,7 @@ class Sorter {
 
   bool precedes(const Entry& left, const Entry& right);
   void discard_excess_rows();
+  void spill_rows();
 
   Execution& execution_;
   const std::span<const SortKey> keys_;
@@ -37,6 +40,7 @@ class Sorter {
   const std::uint64_t row_limit_;
   std::unique_ptr<OperatorMemory> memory_;
   std::vector<Entry> entries_;
+  std::unique_ptr<SpilledRows> spilled_rows_;
   std::uint64_t row_count_ = 0;
   std::string key_;
   std::string_view cutoff_key_;  // Unless empty, no row with this key or a later one is needed.
