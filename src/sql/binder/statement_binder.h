@@ -147,6 +147,8 @@ class StatementBinder {
   ExpressionPtr bind_subquery_comparison(Subquery::Kind kind, std::string_view comparison,
                                          const ast::Expression& operand, const ast::Query& query,
                                          Scope& scope, bool is_null_false);
+  ExpressionPtr decorrelate_exists(const QueryPtr& query);
+  ExpressionPtr make_subquery_comparison(Subquery subquery, std::string_view comparison, const ExpressionList& operands);
   void add_probe_join(Subquery& subquery, const ExpressionList& operands);
   ExpressionPtr make_subquery_node(Subquery subquery, Type type, const ExpressionList& operands);
 

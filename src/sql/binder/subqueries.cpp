@@ -22,7 +22,13 @@ bool is_plain_block(const QueryBlock& block) {
          block.computed_before_distinct.empty() && !block.join.sources.empty();
 }
 
+// The copy must be analyzed.
+Join copy_join(const Join& join, StateId state) {
+  return {.state = state, .sources = join.sources, .nest = join.nest, .is_straight = join.is_straight};
+}
+
 }  // namespace
+
 
 ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope& scope,
                                              bool is_null_false) {
@@ -41,6 +47,7 @@ ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope&
   const ScopedValue in_subquery(scope.is_in_subquery, true);
   Subquery subquery{.state = allocate_state(), .query = bind_query(*syntax.query, &scope, "SUBQUERY")};
   if (syntax.type == Type::kExists) {
+    if (ExpressionPtr membership = decorrelate_exists(subquery.query)) return membership;
     subquery.kind = Subquery::Kind::kExists;
     return make_subquery_node(std::move(subquery), make_boolean_type(false), {});
   }
@@ -56,8 +63,41 @@ ExpressionPtr StatementBinder::bind_subquery_comparison(Subquery::Kind kind,
                                                         bool is_null_false) {
   const ExpressionList operands = bind_row(operand, scope);
   const ScopedValue in_subquery(scope.is_in_subquery, true);
-  Subquery subquery{
-      .kind = kind, .state = allocate_state(), .query = bind_query(query, &scope, "SUBQUERY")};
+  return make_subquery_comparison({.kind = kind, .is_null_false = is_null_false, .query = bind_query(query, &scope, "SUBQUERY")}, comparison, operands);
+}
+
+// Rewrites EXISTS (... WHERE inner = outer AND rest) as outer IN (SELECT inner ... WHERE rest),
+// which can be materialized and can drive the outer query. Returns null for any other form.
+ExpressionPtr StatementBinder::decorrelate_exists(const QueryPtr& query) {
+  if (query->kind != Query::Kind::kBlock || query->outer_slots.size() != 1) return nullptr;
+  const auto& original = static_cast<const QueryBlock&>(*query);
+  const auto is_correlated = [](const JoinCondition& condition) { return condition.is_correlated; };
+  const std::vector<JoinCondition>& conditions = original.join.nest.conditions;
+  const auto link = std::ranges::find_if(conditions, is_correlated);
+  if (!is_plain_block(original) || link == conditions.end() ||
+      link->expression->kind() != ExpressionKind::kEqual) {
+    return nullptr;
+  }
+  ExpressionList sides = link->expression->arguments();
+  if (get_slot(*sides[0]) != query->outer_slots.front()) std::swap(sides[0], sides[1]);
+  if (get_slot(*sides[0]) != query->outer_slots.front() || !get_slot(*sides[1])) return nullptr;
+
+  auto block = std::make_shared<QueryBlock>();
+  block->role = original.role;
+  block->join = copy_join(original.join, allocate_state());
+  std::vector<JoinCondition>& remaining = block->join.nest.conditions;
+  remaining.erase(remaining.begin() + (link - conditions.begin()));
+  block->outputs = {sides[1]};
+  block->columns = {{.type = sides[1]->type()}};
+  analyze_block(*block, factory_);
+  if (block->is_correlated()) return nullptr;
+  *std::ranges::find(plan_.blocks, query) = block;
+  return make_subquery_comparison({.kind = Subquery::Kind::kAny, .is_null_false = true, .query = block}, "=", {sides[0]});
+}
+
+ExpressionPtr StatementBinder::make_subquery_comparison(Subquery subquery, std::string_view comparison, const ExpressionList& operands) {
+  const Subquery::Kind kind = subquery.kind;
+  subquery.state = allocate_state();
   const bool is_membership = kind == Subquery::Kind::kAny && comparison == "=";
   if (operands.size() > 1 && !is_membership && kind != Subquery::Kind::kRow) {
     throw_error(ErrorNumber::kOperandColumnCount, "Operand should contain 1 column(s)");
@@ -85,7 +125,8 @@ ExpressionPtr StatementBinder::bind_subquery_comparison(Subquery::Kind kind,
   subquery.comparison = operands.size() == 1
                             ? factory_.make_call(comparison, {left.front(), right.front()})
                             : factory_.make_row_comparison(comparison, left, right);
-  if (is_membership && (is_null_false || !is_nullable)) add_probe_join(subquery, left);
+  is_nullable &= !subquery.is_null_false;
+  if (is_membership && !is_nullable) add_probe_join(subquery, left);
   return make_subquery_node(std::move(subquery), make_boolean_type(is_nullable), operands);
 }
 
@@ -93,11 +134,8 @@ void StatementBinder::add_probe_join(Subquery& subquery, const ExpressionList& o
   if (subquery.query->kind != Query::Kind::kBlock) return;
   const auto& block = static_cast<const QueryBlock&>(*subquery.query);
   if (!is_plain_block(block)) return;
-  auto join = std::make_unique<Join>(Join{.state = allocate_state(),
-                                          .sources = block.join.sources,
-                                          .nest = block.join.nest,
-                                          .is_straight = block.join.is_straight,
-                                          .is_correlated = true});
+  auto join = std::make_unique<Join>(copy_join(block.join, allocate_state()));
+  join->is_correlated = true;
   for (std::size_t index = 0; index < operands.size(); ++index) {
     add_conditions(join->nest, factory_.make_call("=", {operands[index], block.outputs[index]}));
   }

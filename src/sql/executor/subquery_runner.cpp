@@ -30,10 +30,9 @@ Value SubqueryRunner::evaluate() {
   if (should_probe()) {
     return Value::from_boolean(!run_join(*subquery_.probe_join, execution_, [] { return false; }));
   }
-  if (subquery_.operand_keys.empty() || subquery_.query->is_correlated()) {
-    return compare_with_each_row();
-  }
-  return test_membership();
+  const bool is_hashable = !subquery_.operand_keys.empty() && !subquery_.query->is_correlated();
+  const Value result = is_hashable ? test_membership() : compare_with_each_row();
+  return result.is_null() && subquery_.is_null_false ? Value::from_boolean(false) : result;
 }
 
 void SubqueryRunner::run_scalar() {
@@ -92,7 +91,7 @@ Value SubqueryRunner::test_membership() {
   key_.clear();
   const bool is_comparable = append_keys(key_, subquery_.operand_keys, execution_);
   if (is_comparable && keys_.find(key_) != nullptr) return Value::from_boolean(true);
-  if (is_comparable && !has_null_) return Value::from_boolean(false);
+  if ((is_comparable && !has_null_) || subquery_.is_null_false) return Value::from_boolean(false);
   // With a NULL among several columns, the others decide between NULL and FALSE.
   if (subquery_.operand_keys.size() > 1) return compare_with_each_row();
   return values_.empty() && !has_null_ ? Value::from_boolean(false) : Value();

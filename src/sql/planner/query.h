@@ -146,6 +146,7 @@ struct Subquery {
   };
 
   Kind kind = Kind::kScalar;
+  bool is_null_false = false;  // Yield FALSE instead of NULL.
   StateId state = 0;
   QueryPtr query;
   SlotList outer_slots;  // Those of the query and of the left operand.
