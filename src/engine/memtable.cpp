@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/coding.h"
 
 namespace tenantdb::engine {
 namespace {
@@ -16,6 +17,20 @@ constexpr std::size_t kInitialSlotCount = 16;
 constexpr std::uint64_t kAddressMask = (std::uint64_t{1} << 48) - 1;
 // Readers scan the tombstones linearly. This charge makes a few hundred of them cause a flush.
 constexpr std::size_t kTombstoneChargeBytes = std::size_t{256} << 10;
+
+// Most keys differ in their first words, which saves the call of memcmp.
+bool is_before(std::string_view left, std::string_view right) {
+  constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+  for (; std::min(left.size(), right.size()) >= kWordBytes;
+       left.remove_prefix(kWordBytes), right.remove_prefix(kWordBytes)) {
+    const auto left_word = load_big_endian<std::uint64_t>(left.data());
+    const auto right_word = load_big_endian<std::uint64_t>(right.data());
+    if (left_word != right_word) {
+      return left_word < right_word;
+    }
+  }
+  return left < right;
+}
 
 }  // namespace
 
@@ -59,12 +74,14 @@ Memtable::Node* Memtable::create_node(HashedKey key, int height) {
 }
 
 void Memtable::find_predecessors(std::optional<std::string_view> key, Path& path) const {
+  link_nodes();
   path.fill(head_);
   Node* node = head_;
   const Node* known_successor = nullptr;
   for (int level = height_.load(std::memory_order_relaxed) - 1; level >= 0; --level) {
     Node* next = node->get_links()[level].load(std::memory_order_acquire);
-    while (next != nullptr && next != known_successor && (!key || next->get_key() < *key)) {
+    while (next != nullptr && next != known_successor &&
+           (!key || is_before(next->get_key(), *key))) {
       node = next;
       next = node->get_links()[level].load(std::memory_order_acquire);
     }
@@ -75,21 +92,15 @@ void Memtable::find_predecessors(std::optional<std::string_view> key, Path& path
 
 Memtable::Node* Memtable::insert_node(HashedKey key) {
   // One node in four reaches the next level.
-  const int height = std::min(1 + std::countr_zero(key.hash >> 26) / 2, kMaxHeight);
-  Path path;
-  find_predecessors(key.bytes, path);
-  Node* node = create_node(key, height);
-  node->previous_.store(path[0] == head_ ? nullptr : path[0], std::memory_order_relaxed);
-  for (int level = 0; level < height; ++level) {
-    Node::Link& link = path[level]->get_links()[level];
-    node->get_links()[level].store(link.load(std::memory_order_relaxed), std::memory_order_relaxed);
-    link.store(node, std::memory_order_release);
+  Node* node = create_node(key, std::min(1 + std::countr_zero(key.hash >> 26) / 2, kMaxHeight));
+  if (unlinked_count_.load(std::memory_order_relaxed) == kLinkBatchSize) {
+    link_nodes();
   }
-  if (Node* successor = node->get_links()[0].load(std::memory_order_relaxed)) {
-    successor->previous_.store(node, std::memory_order_release);
-  }
-  if (height > height_.load(std::memory_order_relaxed)) {
-    height_.store(height, std::memory_order_relaxed);
+  {
+    const std::lock_guard guard(link_lock_);
+    const std::size_t count = unlinked_count_.load(std::memory_order_relaxed);
+    unlinked_nodes_[count] = node;
+    unlinked_count_.store(count + 1, std::memory_order_relaxed);
   }
 
   const std::size_t slot_count = index_.load(std::memory_order_relaxed)->size();
@@ -98,6 +109,76 @@ Memtable::Node* Memtable::insert_node(HashedKey key) {
   }
   add_to_index(*index_.load(std::memory_order_relaxed), *node);
   return node;
+}
+
+// A search is a chain of cache misses. The searches advance in turn, each prefetching its next
+// node, so that their misses overlap.
+void Memtable::link_nodes() const {
+  if (unlinked_count_.load(std::memory_order_acquire) == 0) {
+    return;
+  }
+  struct Search {
+    std::string_view key;
+    Node* position;
+    Node* next;
+    int level;
+    Path path;
+  };
+  const std::lock_guard guard(link_lock_);
+  const std::size_t count = unlinked_count_.load(std::memory_order_relaxed);
+  const int top_level = height_.load(std::memory_order_relaxed) - 1;
+  std::array<Search, kLinkBatchSize> searches;
+  std::array<Search*, kLinkBatchSize> running;
+  for (std::size_t index = 0; index < count; ++index) {
+    Search& search = *(running[index] = &searches[index]);
+    search.key = unlinked_nodes_[index]->get_key();
+    search.position = head_;
+    search.next = head_->get_links()[top_level].load(std::memory_order_relaxed);
+    search.level = top_level;
+    search.path.fill(head_);
+  }
+  for (std::size_t running_count = count; running_count > 0;) {
+    for (std::size_t index = 0; index < running_count; ++index) {
+      Search& search = *running[index];
+      if (search.next != nullptr && is_before(search.next->get_key(), search.key)) {
+        search.position = search.next;
+      } else if (search.path[search.level] = search.position; --search.level < 0) {
+        running[index] = running[--running_count];
+        continue;
+      }
+      search.next = search.position->get_links()[search.level].load(std::memory_order_relaxed);
+      if (search.next != nullptr) {
+        __builtin_prefetch(search.next);
+        __builtin_prefetch(search.next + 2);  // The key, which is usually on the next cache line.
+      }
+    }
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    link_node(unlinked_nodes_[index], searches[index].path);
+  }
+  unlinked_count_.store(0, std::memory_order_release);
+}
+
+void Memtable::link_node(Node* node, Path& path) const {
+  const auto height = static_cast<int>(node->height_);
+  for (int level = 0; level < height; ++level) {
+    // Earlier nodes of the same batch may have come in between.
+    Node* next = path[level]->get_links()[level].load(std::memory_order_relaxed);
+    while (next != nullptr && is_before(next->get_key(), node->get_key())) {
+      path[level] = std::exchange(next, next->get_links()[level].load(std::memory_order_relaxed));
+    }
+    node->get_links()[level].store(next, std::memory_order_relaxed);
+  }
+  node->previous_.store(path[0] == head_ ? nullptr : path[0], std::memory_order_relaxed);
+  for (int level = 0; level < height; ++level) {
+    path[level]->get_links()[level].store(node, std::memory_order_release);
+  }
+  if (Node* successor = node->get_links()[0].load(std::memory_order_relaxed)) {
+    successor->previous_.store(node, std::memory_order_release);
+  }
+  if (height > height_.load(std::memory_order_relaxed)) {
+    height_.store(height, std::memory_order_relaxed);
+  }
 }
 
 void Memtable::add_to_index(const HashIndex& index, const Node& node) {

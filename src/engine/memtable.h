@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/sync.h"
 #include "engine/hashed_key.h"
 #include "engine/key_range.h"
 
@@ -20,7 +21,8 @@ namespace tenantdb::engine {
 // A multi-version ordered map, for one writer and any number of lock-free readers. Each key has
 // one skip list node, which a hash index finds in constant time, and its versions hang off that
 // node. Overwriting a key therefore never searches the list, and a scan passes a hot key in one
-// step. Memory is released only by the destructor.
+// step. New nodes join the list in small batches, or before the next ordered read, which then takes
+// a spin lock. Memory is released only by the destructor.
 class Memtable {
  public:
   class Node;
@@ -118,7 +120,8 @@ class Memtable {
   // For readers.
 
   const Node* find_node(HashedKey key) const;
-  // The first node at or after the start of `range` in `direction`. It may lie past the range's end.
+  // The first node at or after the start of `range` in `direction`. It may lie past the range's
+  // end.
   const Node* seek(KeyRange range, Direction direction) const;
   const RangeTombstone* get_newest_tombstone() const {
     return tombstones_.load(std::memory_order_acquire);
@@ -137,6 +140,7 @@ class Memtable {
 
  private:
   static constexpr int kMaxHeight = 12;
+  static constexpr std::size_t kLinkBatchSize = 32;
   using Path = std::array<Node*, kMaxHeight>;
   // Open addressing. A slot holds a node's address, and 16 bits of its hash above that.
   using HashIndex = std::span<std::atomic<std::uint64_t>>;
@@ -145,6 +149,10 @@ class Memtable {
   std::string_view copy_bytes(std::string_view bytes);
   Node* create_node(HashedKey key, int height);
   Node* insert_node(HashedKey key);
+  // Adds the nodes that only the hash index has so far to the skip list.
+  void link_nodes() const;
+  // `path` holds a node before `node` for each level.
+  void link_node(Node* node, Path& path) const;
   // For each level, the last node before `key`; nullopt stands for a key after all others.
   void find_predecessors(std::optional<std::string_view> key, Path& path) const;
   void resize_index(std::size_t slot_count);
@@ -157,9 +165,13 @@ class Memtable {
   std::size_t node_count_ = 0;
 
   Node* head_;
-  std::atomic<int> height_ = 1;
+  mutable std::atomic<int> height_ = 1;
   std::atomic<const HashIndex*> index_ = nullptr;
   std::atomic<const RangeTombstone*> tombstones_ = nullptr;
+
+  mutable SpinLock link_lock_;  // Held to change the skip list or the unlinked nodes.
+  mutable std::atomic<std::size_t> unlinked_count_ = 0;
+  std::array<Node*, kLinkBatchSize> unlinked_nodes_;
 };
 
 // Visits, for each key in a range, the newest version at or below a number.
