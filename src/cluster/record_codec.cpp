@@ -37,7 +37,7 @@ CopyLocation decode_location(const wire::CopyLocation& message) {
 std::set<std::string> get_index_keys(const AccountRecord* record) {
   std::set<std::string> keys;
   if (record != nullptr) {
-    for (const std::string& server : list_servers(*record)) {
+    for (const std::string& server : get_copy_servers(*record)) {
       keys.insert(make_copy_index_prefix(server) + record->name);
     }
   }

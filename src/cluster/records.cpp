@@ -8,7 +8,7 @@
 
 namespace tenantdb::cluster {
 
-std::vector<std::string> list_servers(const AccountRecord& record) {
+std::vector<std::string> get_copy_servers(const AccountRecord& record) {
   std::vector<std::string> servers{record.owner.server};
   if (record.standby) {
     servers.push_back(record.standby->server);

@@ -53,7 +53,7 @@ struct AccountRecord {
 };
 
 // The servers on which `record` places a copy, the owner first.
-std::vector<std::string> list_servers(const AccountRecord& record);
+std::vector<std::string> get_copy_servers(const AccountRecord& record);
 
 // Valid only while the account called `account_name` exists and has `account_id`.
 struct LoginRecord {

@@ -109,7 +109,7 @@ Result<std::vector<AccountRecord>> Registry::list_accounts_on_server(const std::
   TDB_ASSIGN(auto records, get_accounts(names, deadline));
   std::vector<AccountRecord> accounts;
   for (auto& record : records) {
-    if (record && std::ranges::count(cluster::list_servers(*record), server) != 0) {
+    if (record && std::ranges::count(get_copy_servers(*record), server) != 0) {
       accounts.push_back(std::move(*record));
     }
   }

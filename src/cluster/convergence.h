@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+// The two feedback loops that bring a move to its fence. Neither does I/O or reads a clock.
+namespace tenantdb::cluster {
+
+// Slows an account, gradually, while a replica replays its commits less than twice as fast as they
+// are made and is more than 100 ms behind.
+class WriteThrottle {
+ public:
+  struct Sample {
+    TimePoint time;
+    Sequence sequenced{};
+    std::uint64_t sequenced_bytes = 0;
+    // Empty while a snapshot is being copied: slowing the writer then gains nothing.
+    std::optional<Sequence> replica_applied;
+    bool is_disk_scarce = false;  // The tail must stop growing, whatever the replica does.
+  };
+
+  void add_sample(const Sample& sample);
+
+  // In change log bytes per second; 0 for no limit.
+  std::uint64_t get_rate_limit() const { return static_cast<std::uint64_t>(rate_limit_); }
+  // Empty unless the lag is shrinking.
+  std::optional<Duration> get_catch_up_time() const { return catch_up_time_; }
+
+ private:
+  void adjust_limit(const Sample& start, const Sample& end);
+
+  std::optional<Sample> window_start_;
+  double rate_limit_ = 0;
+  std::optional<Duration> catch_up_time_;
+};
+
+// Decides when to fence. A probe does the work of a cutover without stopping writes, so its latency
+// predicts the pause. The accepted latency starts at a few milliseconds and rises only while probes
+// stop improving, so that a slow disk or a distant directory still lets the move finish.
+class FenceTimer {
+ public:
+  // Returns whether to fence now.
+  bool add_probe(TimePoint now, Duration latency, Duration link_round_trip);
+
+ private:
+  std::optional<TimePoint> first_probe_time_;
+  Duration best_latency_ = Duration::max();
+  TimePoint improvement_time_;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/runtime.h"
+#include "cluster/batcher.h"
+#include "cluster/directory.h"
+#include "cluster/records.h"
+
+namespace tenantdb::cluster {
+
+// A server's access to the directory. Every write is conditional on the server's incarnation key,
+// so no request of an earlier process applies after a later one has registered. Concurrent requests
+// for account records share transactions. Thread-safe.
+class DirectoryWriter {
+ public:
+  struct AccountOutcome {
+    bool applied = false;
+    std::optional<AccountRecord> record;  // As the directory now holds it.
+  };
+
+  DirectoryWriter(Runtime& runtime, Directory& directory, std::string server, Duration timeout);
+
+  // Replaces the incarnation key. Call it before any write.
+  Result<void> begin_incarnation();
+
+  // The errors of these are those of Directory. The process fails if a later one has registered.
+  Result<DirectoryOutcome> commit(DirectoryTransaction transaction);
+  Result<DirectoryEntry> read_entry(const std::string& key);
+  Result<std::optional<AccountRecord>> read_account(const std::string& name);
+  // Replaces `before` if it is still at its revision. `after` == nullptr deletes it.
+  Result<AccountOutcome> write_account(const AccountRecord& before, const AccountRecord* after);
+
+ private:
+  struct AccountWrite {
+    const AccountRecord& before;
+    const AccountRecord* after;
+    std::optional<Result<AccountOutcome>> outcome;
+  };
+
+  Result<void> read_entries(const std::vector<DirectoryEntry*>& entries);
+  Result<void> write_accounts(const std::vector<AccountWrite*>& writes);
+  // Sets the outcome of at least one of `writes`, unless it fails.
+  Result<void> attempt_writes(const std::vector<AccountWrite*>& writes);
+
+  Runtime& runtime_;
+  Directory& directory_;
+  const std::string server_;
+  const Duration timeout_;
+  std::atomic<Revision> incarnation_ = kAbsent;
+  Batcher<DirectoryEntry> reads_;
+  Batcher<AccountWrite> writes_;
+};
+
+}  // namespace tenantdb::cluster

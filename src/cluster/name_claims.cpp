@@ -1,0 +1,90 @@
+#include "cluster/name_claims.h"
+
+#include "cluster/record_codec.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+// Returns the condition under which `account_id` may write the key of `login`.
+Result<DirectoryTransaction::Condition> find_free_login(DirectoryWriter& directory,
+                                                        AccountId account_id,
+                                                        const std::string& login) {
+  TDB_ASSIGN(const DirectoryEntry entry, directory.read_entry(make_login_key(login)));
+  if (entry.revision != kAbsent) {
+    TDB_ASSIGN(const LoginRecord holder, decode_login(entry));
+    if (holder.account_id != account_id) {
+      TDB_ASSIGN(const auto account, directory.read_account(holder.account_name));
+      if (account && account->id == holder.account_id) {
+        return make_error(ErrorCode::kAlreadyExists, "the login exists: login={}", login);
+      }
+    }
+  }
+  return DirectoryTransaction::Condition{entry.key, entry.revision};
+}
+
+// Returns the revision of the writes.
+Result<Revision> commit_or_abort(DirectoryWriter& directory,
+                                 const DirectoryTransaction& transaction) {
+  TDB_ASSIGN(const DirectoryOutcome outcome, directory.commit(transaction));
+  if (!outcome.applied) {
+    return make_error(ErrorCode::kAborted, "concurrent change in the directory: key={}",
+                      transaction.conditions.front().key);
+  }
+  return outcome.revision;
+}
+
+Error make_account_exists_error(const std::string& name) {
+  return make_error(ErrorCode::kAlreadyExists, "the account exists: name={}", name);
+}
+
+}  // namespace
+
+Result<void> check_account_name(DirectoryWriter& directory, const std::string& name) {
+  TDB_ASSIGN(const auto existing, directory.read_account(name));
+  if (existing) {
+    return make_account_exists_error(name);
+  }
+  TDB_TRY(find_free_login(directory, AccountId{}, name));
+  return {};
+}
+
+Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord record) {
+  TDB_ASSIGN(auto existing, directory.read_account(record.name));
+  if (existing) {
+    if (existing->id != record.id) {
+      return make_account_exists_error(record.name);
+    }
+    return std::move(*existing);
+  }
+  TDB_ASSIGN(const auto login, find_free_login(directory, record.id, record.name));
+  DirectoryTransaction transaction{.conditions = {{make_account_key(record.name), kAbsent}, login},
+                                   .writes = make_account_writes(nullptr, &record)};
+  transaction.writes.push_back({login.key, encode_record(LoginRecord{record.name, record.id})});
+  TDB_ASSIGN(record.revision, commit_or_abort(directory, transaction));
+  return record;
+}
+
+Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
+                         const std::string& login) {
+  TDB_ASSIGN(const auto condition, find_free_login(directory, holder.account_id, login));
+  // Written even if it is unchanged, which voids a release whose outcome is unknown.
+  TDB_TRY(commit_or_abort(
+      directory, {.conditions = {condition}, .writes = {{condition.key, encode_record(holder)}}}));
+  return {};
+}
+
+Result<void> release_login(DirectoryWriter& directory, AccountId account_id,
+                           const std::string& login) {
+  TDB_ASSIGN(const DirectoryEntry entry, directory.read_entry(make_login_key(login)));
+  if (entry.revision == kAbsent) {
+    return {};
+  }
+  TDB_ASSIGN(const LoginRecord holder, decode_login(entry));
+  if (holder.account_id == account_id) {
+    TDB_TRY(commit_or_abort(directory, {.conditions = {{entry.key, entry.revision}},
+                                        .writes = {{entry.key, std::nullopt}}}));
+  }
+  return {};
+}
+
+}  // namespace tenantdb::cluster

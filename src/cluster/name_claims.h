@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "cluster/directory_writer.h"
+#include "cluster/records.h"
+
+// The fleet-wide names of accounts and logins. A login whose account no longer exists is free. Each
+// function makes one attempt, and may be repeated after any directory error or kAborted.
+namespace tenantdb::cluster {
+
+// kAlreadyExists if the account `name` or the login `name` exists.
+Result<void> check_account_name(DirectoryWriter& directory, const std::string& name);
+// Creates `record` and claims the login of the same name. Returns the account's current record,
+// which is a later one if an earlier attempt applied. After kAlreadyExists no attempt can apply.
+Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord record);
+
+// kAlreadyExists if another account holds `login`.
+Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
+                         const std::string& login);
+Result<void> release_login(DirectoryWriter& directory, AccountId account_id,
+                           const std::string& login);
+
+}  // namespace tenantdb::cluster

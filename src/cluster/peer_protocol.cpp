@@ -1,0 +1,55 @@
+#include "cluster/peer_protocol.h"
+
+#include "cluster/record_codec.h"
+
+namespace tenantdb::cluster {
+
+Result<void> send_message(net::RpcStream& stream, const google::protobuf::MessageLite& message,
+                          TimePoint deadline) {
+  return stream.send(message.SerializeAsString(), deadline);
+}
+
+Result<void> receive_message(net::RpcStream& stream, google::protobuf::MessageLite& message,
+                             TimePoint deadline) {
+  TDB_ASSIGN(const std::string bytes, stream.receive(deadline));
+  if (!message.ParseFromString(bytes)) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed peer message: type={} size={}",
+                      message.GetTypeName(), bytes.size());
+  }
+  return {};
+}
+
+wire::Record to_wire(const AccountRecord& record) {
+  wire::Record message;
+  message.set_value(encode_record(record));
+  message.set_revision(to_number(record.revision));
+  return message;
+}
+
+wire::Head to_wire(const changelog::Head& head) {
+  wire::Head message;
+  message.set_sequence(to_number(head.sequence));
+  message.set_hash(head.hash);
+  return message;
+}
+
+wire::Failure to_wire(const Error& error) {
+  wire::Failure message;
+  message.set_code(to_number(error.code));
+  message.set_message(error.message);
+  return message;
+}
+
+Result<AccountRecord> from_wire(const wire::Record& message) {
+  return decode_account({"(from a peer)", message.value(), Revision{message.revision()}});
+}
+
+changelog::Head from_wire(const wire::Head& message) {
+  return {Sequence{message.sequence()}, message.hash()};
+}
+
+Error from_wire(const wire::Failure& message) {
+  return {static_cast<ErrorCode>(message.code()), message.message()};
+}
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,90 @@
+#include "cluster/peer_selector.h"
+
+#include <algorithm>
+
+#include "cluster/placement.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+// Enough successors that the peers are in other zones unless one zone holds nearly all servers.
+constexpr std::size_t kSuccessorsPerPeer = 6;
+// Moves bring standbys on arbitrary servers, which are kept up to this many links per peer.
+constexpr std::size_t kMaxLinksPerPeer = 4;
+constexpr Duration kCacheDuration = 1s;
+constexpr Duration kAvoidanceDuration = 30s;
+
+}  // namespace
+
+PeerSelector::PeerSelector(Runtime& runtime, Directory& directory, ServerIdentity identity,
+                           ClusterOptions options)
+    : runtime_(runtime), registry_(directory), identity_(std::move(identity)), options_(options) {}
+
+Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& excluded_servers) {
+  const std::lock_guard guard(mutex_);
+  TDB_TRY(refresh_successors());
+  if (std::ranges::all_of(successors_, &ServerRecord::draining)) {
+    return make_error(ErrorCode::kNotFound, "no other server is available: server={}",
+                      identity_.name);
+  }
+  const TimePoint now = runtime_.now();
+  std::erase_if(avoided_until_, [&](const auto& entry) { return entry.second <= now; });
+  std::vector<ServerRecord> servers = successors_;
+  std::erase_if(servers, [&](const ServerRecord& server) {
+    return avoided_until_.contains(server.identity.name) ||
+           std::ranges::count(excluded_servers, server.identity.name) != 0;
+  });
+  const WallTime wall_time = runtime_.get_wall_time();
+  std::optional<std::string> peer =
+      choose_server(select_peers(identity_.zone, servers, options_.peer_count, wall_time),
+                    wall_time, runtime_.generate_random());
+  if (!peer) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the other servers are unreachable, full or draining: server={}",
+                      identity_.name);
+  }
+  return std::move(*peer);
+}
+
+void PeerSelector::avoid_server(const std::string& server) {
+  const std::lock_guard guard(mutex_);
+  avoided_until_[server] = runtime_.now() + kAvoidanceDuration;
+}
+
+Result<bool> PeerSelector::is_misplaced(const std::string& server, std::size_t link_count) {
+  std::unique_lock lock(mutex_);
+  TDB_TRY(refresh_successors());
+  const std::vector<ServerRecord> peers =
+      select_peers(identity_.zone, successors_, options_.peer_count, runtime_.get_wall_time());
+  lock.unlock();
+  const auto is_server = [&](const ServerRecord& peer) { return peer.identity.name == server; };
+  if (peers.empty() || std::ranges::any_of(peers, is_server)) {
+    return false;
+  }
+  if (link_count > kMaxLinksPerPeer * options_.peer_count) {
+    return true;
+  }
+  if (peers.front().identity.zone == identity_.zone) {
+    return false;
+  }
+  TDB_ASSIGN(const ServerRecord record,
+             registry_.get_server(server, runtime_.now() + options_.directory_timeout));
+  return record.identity.zone == identity_.zone;
+}
+
+Result<void> PeerSelector::refresh_successors() {
+  if (runtime_.now() < expiry_time_) {
+    return read_result_;
+  }
+  auto successors =
+      registry_.list_ring_successors(identity_.name, kSuccessorsPerPeer * options_.peer_count,
+                                     runtime_.now() + options_.directory_timeout);
+  expiry_time_ = runtime_.now() + kCacheDuration;
+  if (!successors.ok()) {
+    return read_result_ = successors.error();
+  }
+  successors_ = std::move(*successors);
+  return read_result_ = {};
+}
+
+}  // namespace tenantdb::cluster

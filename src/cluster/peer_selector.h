@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/runtime.h"
+#include "base/sync.h"
+#include "cluster/options.h"
+#include "cluster/records.h"
+#include "cluster/registry.h"
+
+namespace tenantdb::cluster {
+
+// Chooses the servers for this server's standbys, among its successors on the hash ring. It reads a
+// bounded number of registrations, and only when asked. Thread-safe.
+class PeerSelector {
+ public:
+  PeerSelector(Runtime& runtime, Directory& directory, ServerIdentity identity,
+               ClusterOptions options);
+
+  // Fails with kNotFound if every other server is draining or there is none, with
+  // kResourceExhausted if no other server can take a copy now, or with a directory error.
+  Result<std::string> choose_peer(const std::vector<std::string>& excluded_servers);
+  // Keeps choose_peer() from returning `server` for a while.
+  void avoid_server(const std::string& server);
+  // Whether a standby on `server` should be replaced by one on a peer: for a better zone, or
+  // because this server replicates to too many servers (`link_count`).
+  Result<bool> is_misplaced(const std::string& server, std::size_t link_count);
+
+ private:
+  // Requires: `mutex_` is held.
+  Result<void> refresh_successors();
+
+  Runtime& runtime_;
+  const Registry registry_;
+  const ServerIdentity identity_;
+  const ClusterOptions options_;
+  Mutex mutex_;  // Guards the members below. Held during a read, which its waiters then share.
+  std::vector<ServerRecord> successors_;
+  Result<void> read_result_;
+  TimePoint expiry_time_ = TimePoint::min();
+  std::map<std::string, TimePoint> avoided_until_;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/result.h"
+#include "base/runtime.h"
+#include "base/sync.h"
+#include "cluster/directory_writer.h"
+#include "cluster/records.h"
+#include "txn/store.h"
+
+namespace tenantdb::cluster {
+
+// This server's record in the directory. Thread-safe.
+class Registration {
+ public:
+  Registration(Runtime& runtime, DirectoryWriter& directory, txn::Store& store,
+               ServerIdentity identity);
+
+  // Begins this process's incarnation and compares the disk with the previous registration. Fails
+  // with kFailedPrecondition if the disk holds copies that this directory and name did not create,
+  // since they would look retired and be deleted. Other errors may be retried.
+  Result<ServerRecord> register_server();
+  // Call it once every record that names this server reflects a rolled-back disk.
+  Result<void> clear_rollback();
+  Result<void> set_draining(bool draining);
+  // Rewrites the record if that is due. `load` need not have its disk fields set.
+  Result<void> report_load(const ServerLoad& load);
+
+ private:
+  // Requires: `mutex_` is held.
+  Result<void> write_record(ServerRecord record);
+
+  Runtime& runtime_;
+  DirectoryWriter& directory_;
+  txn::Store& store_;
+  const std::string key_;
+  Mutex mutex_;  // Guards the members below. Held during a write.
+  ServerRecord record_;
+  Revision revision_ = kAbsent;
+  TimePoint write_time_;
+};
+
+}  // namespace tenantdb::cluster

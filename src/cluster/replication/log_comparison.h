@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+
+#include "changelog/record.h"
+
+// How an owner continues a replica's log, as a pure decision.
+namespace tenantdb::cluster {
+
+// The numeric values cross the network.
+enum class CopyState : std::uint8_t { kMissing, kAwaitingSnapshot, kPresent, kDamaged };
+
+// What a replica reports when a feed attaches.
+struct ReplicaLog {
+  CopyState state = CopyState::kMissing;
+  changelog::Head head;
+  changelog::Head committed;  // Records after it are in doubt.
+  // Its in-doubt records include the log with which the owner began.
+  bool contains_base = false;
+  // It has held every committed record since it last followed an owner, without a restart.
+  bool is_current = false;
+};
+
+struct LogComparison {
+  ReplicaLog replica;
+  bool is_standby = false;
+  bool is_owner_current = false;
+  Sequence owner_sequence{};
+  bool owner_has_head = false;       // The owner's log contains `replica.head`.
+  bool owner_has_committed = false;  // The owner's log contains `replica.committed`.
+  bool has_snapshot = false;         // The owner still has the snapshot that it began to send.
+};
+
+enum class AttachAction : std::uint8_t {
+  kContinue,
+  kDiscardAfterBase,
+  kDiscardAfterCommitted,
+  kCreateCopy,
+  kResumeSnapshot,
+  kRejectCopy,  // The copy cannot be continued.
+  kYield,       // The standby holds commits that the restarted owner lacks, and takes over.
+};
+
+AttachAction choose_attach_action(const LogComparison& comparison);
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,169 @@
+#include "cluster/routing/route_table.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+namespace tenantdb::cluster {
+namespace {
+
+// Bounds the directory load that a storm of unknown logins or wrong passwords can cause.
+constexpr std::size_t kMaxConcurrentReads = 8;
+// From this many accounts and logins on, those that nothing uses are forgotten.
+constexpr std::size_t kMinEvictionSize = 250'000;
+
+Error make_stop_error() { return {ErrorCode::kUnavailable, "the router has stopped"}; }
+
+Error make_unavailable(const Error& error) {
+  if (error.code == ErrorCode::kNotFound) {
+    return error;
+  }
+  return make_error(ErrorCode::kUnavailable, "the directory is unavailable: {}", error.message);
+}
+
+}  // namespace
+
+RouteTable::RouteTable(Runtime& runtime, Directory& directory, net::RpcNode& rpc,
+                       std::string local_server)
+    : addresses_(directory),
+      context_{.runtime = runtime,
+               .registry = Registry(directory),
+               .addresses = addresses_,
+               .local_server = std::move(local_server),
+               .watch_owner = std::bind_front(&OwnerWatcher::watch_owner, &watcher_)},
+      watcher_(context_, rpc),
+      read_permits_(kMaxConcurrentReads),
+      eviction_size_(kMinEvictionSize) {}
+
+Result<std::shared_ptr<AccountRoute>> RouteTable::resolve_login(const std::string& login,
+                                                                LoginLookup lookup,
+                                                                TimePoint deadline) {
+  std::shared_ptr<RouteEntry> cached = find_entry(accounts_by_login_, login);
+  if (cached && lookup == LoginLookup::kCached) {
+    return cached;
+  }
+  auto entry = read_login(login, lookup, deadline);
+  if (entry.ok()) {
+    return std::move(*entry);
+  }
+  if (entry.has_error(ErrorCode::kNotFound)) {
+    const std::lock_guard guard(mutex_);
+    accounts_by_login_.erase(login);
+    return entry.error();
+  }
+  // An account's main login has its name, so it needs no earlier lookup.
+  if (cached || (cached = find_entry(accounts_by_name_, login))) {
+    return cached;
+  }
+  return make_unavailable(entry.error());
+}
+
+Result<std::shared_ptr<RouteEntry>> RouteTable::read_login(const std::string& login,
+                                                           LoginLookup lookup, TimePoint deadline) {
+  if (!read_permits_.acquire_until(deadline)) {
+    return make_error(ErrorCode::kTimeout, "too many lookups: limit={}", kMaxConcurrentReads);
+  }
+  const absl::Cleanup release_permit = [&] { read_permits_.release(); };
+  if (auto entry = find_entry(accounts_by_login_, login); entry && lookup == LoginLookup::kCached) {
+    return entry;
+  }
+  TDB_ASSIGN(const LoginRecord holder,
+             context_.registry.get_login(login, context_.get_read_deadline(deadline)));
+  std::shared_ptr<RouteEntry> entry = find_entry(accounts_by_name_, holder.account_name);
+  if (!entry || entry->get_account_id() != holder.account_id) {
+    TDB_ASSIGN(const AccountRecord record,
+               context_.registry.get_account(holder.account_name,
+                                             context_.get_read_deadline(deadline)));
+    entry = observe_record(record);
+  }
+  if (entry->get_account_id() != holder.account_id) {
+    return make_error(ErrorCode::kNotFound, "no such login: name={}", login);
+  }
+  const std::lock_guard guard(mutex_);
+  accounts_by_login_[login] = holder.account_id;
+  return entry;
+}
+
+Result<std::shared_ptr<AccountRoute>> RouteTable::resolve_account(const std::string& account_name,
+                                                                  TimePoint deadline) {
+  const auto record =
+      context_.registry.get_account(account_name, context_.get_read_deadline(deadline));
+  if (record.ok()) {
+    return observe_record(*record);
+  }
+  if (auto cached = find_entry(accounts_by_name_, account_name);
+      cached && !record.has_error(ErrorCode::kNotFound)) {
+    return cached;
+  }
+  return make_unavailable(record.error());
+}
+
+Result<std::shared_ptr<txn::Account>> RouteTable::get_local_account(AccountId account_id,
+                                                                    TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  const auto position = entries_.find(account_id);
+  if (position == entries_.end() || position->second->is_closed()) {
+    return make_error(ErrorCode::kNotOwner, "not the owner: account_id={:016x}",
+                      to_number(account_id));
+  }
+  const std::shared_ptr<RouteEntry> entry = position->second;
+  lock.unlock();
+  return entry->get_local_account(deadline);
+}
+
+void RouteTable::stop() {
+  std::unique_lock lock(mutex_);
+  is_stopped_ = true;
+  const auto entries = std::exchange(entries_, {});
+  lock.unlock();
+  for (const auto& [account_id, entry] : entries) {
+    entry->close(make_stop_error());
+  }
+  watcher_.stop();
+}
+
+std::shared_ptr<RouteEntry> RouteTable::observe_record(const AccountRecord& record) {
+  std::unique_lock lock(mutex_);
+  if (entries_.size() + accounts_by_login_.size() >= eviction_size_) {
+    evict_unused_entries();
+  }
+  std::shared_ptr<RouteEntry>& slot = entries_[record.id];
+  if (!slot) {
+    slot = std::make_shared<RouteEntry>(context_, record);
+  }
+  std::shared_ptr<RouteEntry> entry = slot;
+  if (is_stopped_) {
+    entry->close(make_stop_error());
+  } else if (!entry->is_closed()) {
+    accounts_by_name_[record.name] = record.id;
+  }
+  lock.unlock();
+  entry->observe_record(record);
+  return entry;
+}
+
+std::shared_ptr<RouteEntry> RouteTable::find_entry(const NameIndex& index,
+                                                   const std::string& name) const {
+  const std::lock_guard guard(mutex_);
+  const auto account_id = index.find(name);
+  if (account_id == index.end()) {
+    return nullptr;
+  }
+  const auto entry = entries_.find(account_id->second);
+  return entry == entries_.end() || entry->second->is_closed() ? nullptr : entry->second;
+}
+
+void RouteTable::evict_unused_entries() {
+  std::erase_if(entries_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  const auto is_evicted = [&](const auto& entry) { return !entries_.contains(entry.second); };
+  absl::erase_if(accounts_by_name_, is_evicted);
+  absl::erase_if(accounts_by_login_, is_evicted);
+  eviction_size_ = std::max(kMinEvictionSize, 2 * (entries_.size() + accounts_by_login_.size()));
+}
+
+std::unique_ptr<Router> make_gateway_router(Runtime& runtime, Directory& directory,
+                                            net::RpcNode& rpc) {
+  return std::make_unique<RouteTable>(runtime, directory, rpc, "");
+}
+
+}  // namespace tenantdb::cluster
