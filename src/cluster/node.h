@@ -2,12 +2,14 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/file_system.h"
 #include "base/result.h"
 #include "base/runtime.h"
+#include "changelog/record.h"
 #include "cluster/directory.h"
 #include "cluster/options.h"
 #include "cluster/records.h"
@@ -21,6 +23,13 @@ class Store;
 }  // namespace tenantdb::txn
 
 namespace tenantdb::cluster {
+
+// The history with which a new account begins. The default is the empty one.
+struct AccountSeed {
+  std::optional<changelog::Head> snapshot_head;  // As in txn::CopyOptions.
+  // Runs while the new copy is a replica, to install the snapshot and append records.
+  std::function<Result<void>(txn::Account&)> fill;
+};
 
 // One server's part in the cluster: it gives each copy in the Store the role that the directory
 // assigns, replicates, fails over and moves accounts. Thread-safe.
@@ -51,7 +60,8 @@ class Node {
   // Creates the account on this server and claims the login `name`. Waits for its standby if it can
   // have one. Fails with kAlreadyExists if the account or the login exists.
   Result<AccountRecord> create_account(const std::string& name,
-                                       const AccountInitializer& initialize, TimePoint deadline);
+                                       const AccountInitializer& initialize, TimePoint deadline,
+                                       const AccountSeed& seed = {});
   Result<void> drop_account(const std::string& name, TimePoint deadline);
 
   // Reserves a fleet-wide login name; call it before committing CREATE USER. Succeeds if the
@@ -88,6 +98,7 @@ class Node {
   std::vector<CopyStatus> list_copies() const;
   // For any role; fails with kNotFound if this server has no copy.
   Result<CopyStatus> get_copy_status(const std::string& account_name) const;
+  NodeStatistics get_statistics() const;
 
  private:
   class Implementation;

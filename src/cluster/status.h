@@ -70,4 +70,20 @@ struct CopyStatus {
   std::uint64_t commits_per_second = 0;  // Over the last few seconds.
 };
 
+struct MoveTotals {
+  std::uint64_t completed_count = 0;
+  std::uint64_t cancelled_count = 0;
+  std::uint64_t failed_count = 0;
+  Duration total_write_pause{};
+  Duration max_write_pause{};
+};
+
+// Totals since the process started.
+struct NodeStatistics {
+  MoveTotals moves;                  // From this server.
+  std::uint64_t sent_bytes = 0;      // Of snapshots and catch-up records, for moves and standbys.
+  std::uint64_t failover_count = 0;  // Accounts that this server took over.
+  std::uint64_t standby_removal_count = 0;
+};
+
 }  // namespace tenantdb::cluster

@@ -10,7 +10,7 @@ namespace {
 // After a move, the source's notification arrives within this time of its kNotOwner.
 constexpr Duration kNotificationDelay = 2ms;
 // The least time between two directory reads for one account, and between two attempts of a caller.
-constexpr Duration kRetryInterval = 40ms;
+constexpr Duration kRefreshInterval = 40ms;
 
 }  // namespace
 
@@ -75,7 +75,7 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_next_route(const Route& fai
   };
   if (!wait_for_change(kNotificationDelay)) {
     refresh_route(failed_route, deadline);
-    if (!wait_for_change(kRetryInterval) && context_.runtime.now() >= deadline) {
+    if (!wait_for_change(kRefreshInterval) && context_.runtime.now() >= deadline) {
       return make_error(ErrorCode::kUnavailable, "the owner does not serve: account={} server={}",
                         name_, failed_route.server);
     }
@@ -100,7 +100,7 @@ void RouteEntry::refresh_route(const Route& failed_route, TimePoint deadline) {
     has_new_address = address.ok() && *address != failed_route.peer_address;
   }
   lock.lock();
-  next_refresh_time_ = context_.runtime.now() + kRetryInterval;
+  next_refresh_time_ = context_.runtime.now() + kRefreshInterval;
   if (has_new_address) {
     raise_version(lock);
   }

@@ -1,4 +1,4 @@
-#include "cluster/owner_policy.h"
+#include "cluster/roles/owner_policy.h"
 
 namespace tenantdb::cluster {
 namespace {

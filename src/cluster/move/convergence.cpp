@@ -1,4 +1,4 @@
-#include "cluster/convergence.h"
+#include "cluster/move/convergence.h"
 
 #include <algorithm>
 

@@ -1,0 +1,436 @@
+#include "cluster/node.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/log.h"
+#include "cluster/name_claims.h"
+#include "cluster/peer_protocol.h"
+#include "cluster/registration.h"
+#include "cluster/replication/replica_service.h"
+#include "cluster/roles/controller_table.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr Duration kListTimeout = 10s;
+constexpr Duration kHintTimeout = 1s;
+// A new account is returned without its standby after this long.
+constexpr Duration kStandbyWaitTimeout = 10s;
+
+using State = AccountController::State;
+
+bool is_retryable(ErrorCode code) {
+  return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout ||
+         code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kAborted;
+}
+
+}  // namespace
+
+class Node::Implementation {
+ public:
+  Implementation(Runtime& runtime, FileSystem& file_system, Directory& directory, net::RpcNode& rpc,
+                 txn::Store& store, ServerIdentity identity, ClusterOptions options);
+
+  Result<void> start(TimePoint deadline);
+  void stop();
+  Result<AccountRecord> create_account(const std::string& name,
+                                       const AccountInitializer& initialize, TimePoint deadline,
+                                       const AccountSeed& seed);
+  Result<void> hand_over_accounts(TimePoint deadline);
+  void wake_controllers();
+
+  // Repeats `attempt` after directory errors, until `deadline` or stop().
+  template <typename Attempt>
+  auto retry_until(TimePoint deadline, Attempt attempt) {
+    for (Duration delay = kRetryInterval / 4;; delay = std::min<Duration>(2 * delay, 1s)) {
+      auto result = attempt();
+      // The jitter spreads the requests of a fleet that starts at once.
+      const TimePoint retry_time =
+          runtime.now() + delay / 2 + Duration(runtime.generate_random() % delay.count());
+      if (result.ok() || !is_retryable(result.error().code) || retry_time >= deadline ||
+          context.stopped.wait_until(retry_time)) {
+        return result;
+      }
+    }
+  }
+
+  Runtime& runtime;
+  const ServerIdentity identity;
+  const ClusterOptions options;
+  const Registry registry;
+  DirectoryWriter writer;
+  Registration registration;
+  PeerSelector peers;
+  RouteTable routes;
+  RoutePublisher route_publisher;
+  MoveTable moves;
+  TransferScheduler transfers;
+  TaskGroup tasks;
+  ReplicationContext replication;
+  OutgoingLinks links;
+  NodeContext context;
+  ControllerTable controllers;
+  ReplicaService replica_service;
+
+ private:
+  // Starts a controller for each copy on the disk and each record that names this server.
+  Result<void> load_controllers(bool is_disk_rolled_back);
+  Result<void> fill_account(const std::shared_ptr<txn::Account>& account,
+                            const AccountInitializer& initialize, const AccountSeed& seed);
+  void handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
+                     wire::Attach attach);
+  Result<void> handle_hint(net::RpcStream& stream);
+  void run_housekeeping();
+};
+
+Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
+                                     Directory& directory, net::RpcNode& rpc, txn::Store& store,
+                                     ServerIdentity identity, ClusterOptions options)
+    : runtime(runtime),
+      identity(identity),
+      options(options),
+      registry(directory),
+      writer(runtime, directory, identity.name, options.directory_timeout),
+      registration(runtime, writer, store, identity),
+      peers(runtime, directory, identity, options),
+      routes(runtime, directory, rpc, identity.name),
+      route_publisher(runtime, rpc, routes.get_addresses()),
+      moves(runtime),
+      transfers(runtime, store, options),
+      tasks(runtime),
+      replication{.runtime = runtime,
+                  .file_system = file_system,
+                  .rpc = rpc,
+                  .store = store,
+                  .directory = writer,
+                  .addresses = routes.get_addresses(),
+                  .transfers = transfers,
+                  .tasks = tasks,
+                  .identity = this->identity,
+                  .options = this->options},
+      links(replication),
+      context{replication, links, peers, routes, route_publisher, moves},
+      controllers(context),
+      replica_service(replication, std::bind_front(&Implementation::handle_attach, this)) {
+  routes.get_addresses().remember_address(identity.name, identity.peer_address);
+  rpc.register_stream_handler(kRecordHintMethod,
+                              std::bind_front(&Implementation::handle_hint, this));
+  rpc.register_stream_handler(kRouteWatchMethod,
+                              std::bind_front(&RoutePublisher::serve_watcher, &route_publisher));
+}
+
+Result<void> Node::Implementation::start(TimePoint deadline) {
+  TDB_TRY(validate_name("server", identity.name));
+  TDB_ASSIGN(const ServerRecord record,
+             retry_until(deadline, [&] { return registration.register_server(); }));
+  replication.is_draining = record.draining;
+  replication.store.set_quarantine_handler([this](txn::CopyKey key) {
+    if (const auto controller = controllers.find_controller(key.account)) {
+      controller->handle_quarantine();
+    }
+  });
+  TDB_TRY(retry_until(deadline, [&] { return load_controllers(record.disk_rolled_back); }));
+  replica_service.start();
+  tasks.spawn("cluster housekeeping", [this] { run_housekeeping(); });
+  for (const auto& controller : controllers.list_controllers()) {
+    const State state =
+        controller->wait_for_state([](const State& state) { return state.is_confirmed; }, deadline);
+    if (context.stopped.is_set() || !(state.is_confirmed || state.is_finished)) {
+      return make_error(ErrorCode::kUnavailable, "could not confirm a record: account={}",
+                        state.status.record.name);
+    }
+  }
+  return retry_until(deadline, [&] { return registration.clear_rollback(); });
+}
+
+Result<void> Node::Implementation::load_controllers(bool is_disk_rolled_back) {
+  const TimePoint deadline = runtime.now() + kListTimeout;
+  const auto copies = replication.store.list_copies();
+  std::vector<std::string> names;
+  for (const auto& copy : copies) {
+    names.push_back(copy->get_metadata());
+  }
+  TDB_ASSIGN(const auto named_records, registry.list_accounts_on_server(identity.name, deadline));
+  TDB_ASSIGN(const auto copy_records, registry.get_accounts(names, deadline));
+  const CopyHealth health = is_disk_rolled_back ? CopyHealth::kOutdated : CopyHealth::kIntact;
+  for (std::size_t index = 0; index < copies.size(); ++index) {
+    const std::optional<AccountRecord>& record = copy_records[index];
+    if (record && record->id == copies[index]->get_key().account) {
+      controllers.open_controller(*record, copies[index], health);
+    } else {
+      log_info("deleting the copy of a dropped account: account={}", names[index]);
+      TDB_TRY(replication.store.delete_copy(copies[index]->get_key()));
+    }
+  }
+  for (const AccountRecord& record : named_records) {
+    controllers.open_controller(record, nullptr, health);
+  }
+  return {};
+}
+
+void Node::Implementation::stop() {
+  context.stopped.set();
+  moves.stop();
+  replication.store.set_quarantine_handler([](txn::CopyKey) {});
+  replica_service.stop();
+  wake_controllers();
+  links.stop();
+  route_publisher.stop();
+  routes.stop();
+  tasks.join();
+}
+
+void Node::Implementation::wake_controllers() {
+  for (const auto& controller : controllers.list_controllers()) {
+    controller->wake();
+  }
+}
+
+void Node::Implementation::run_housekeeping() {
+  while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
+    ServerLoad load;
+    for (const auto& controller : controllers.list_controllers()) {
+      controller->tick(runtime.now());
+      const CopyStatus status = controller->get_state().status;
+      load.owner_count += status.role == CopyRole::kOwner ? 1 : 0;
+      load.standby_count += status.role == CopyRole::kStandby ? 1 : 0;
+      load.commits_per_second += status.commits_per_second;
+      yield_if_due();
+    }
+    moves.remove_expired_moves();
+    transfers.sample_wal_latency();
+    if (const Result<void> result = registration.report_load(load); !result.ok()) {
+      log_debug("could not update the registration: {}", result.error().message);
+    }
+  }
+}
+
+void Node::Implementation::handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
+                                         wire::Attach attach) {
+  Result<AccountRecord> record = from_wire(attach.record());
+  if (!record.ok() || record->owner.server == identity.name) {
+    link->get_link().fail({ErrorCode::kInvalidArgument, "invalid record in an attach message"});
+    return;
+  }
+  const auto controller = controllers.open_controller(*record);
+  controller->handle_attach(link, feed_id, std::move(*record), std::move(attach));
+}
+
+Result<void> Node::Implementation::handle_hint(net::RpcStream& stream) {
+  wire::Record message;
+  TDB_TRY(receive_message(stream, message, runtime.now() + kHintTimeout));
+  TDB_ASSIGN(AccountRecord record, from_wire(message));
+  if (const auto controller = controllers.find_controller(record.name, record.id)) {
+    controller->observe_record(std::move(record));
+  }
+  return {};
+}
+
+Result<AccountRecord> Node::Implementation::create_account(const std::string& name,
+                                                           const AccountInitializer& initialize,
+                                                           TimePoint deadline,
+                                                           const AccountSeed& seed) {
+  TDB_TRY(validate_name("account", name));
+  TDB_TRY(replication.check_admission());
+  TDB_TRY(retry_until(deadline, [&] { return check_account_name(writer, name); }));
+  const txn::CopyKey key{context.generate_id<AccountId>(), context.generate_id<CopyId>()};
+  TDB_ASSIGN(const auto account, replication.store.create_copy(
+                                     key, {.metadata = name, .snapshot_head = seed.snapshot_head}));
+  if (const Result<void> result = fill_account(account, initialize, seed); !result.ok()) {
+    std::ignore = replication.store.delete_copy(key);  // Otherwise the next start deletes it.
+    return result.error();
+  }
+  // No deadline applies: the copy can be neither used nor deleted until the outcome is known.
+  const AccountRecord draft{
+      .name = name, .id = key.account, .epoch = Epoch{1}, .owner = {identity.name, key.copy}};
+  const Result<AccountRecord> record =
+      retry_until(kNoDeadline, [&] { return claim_account(writer, draft); });
+  if (record.has_error(ErrorCode::kAlreadyExists)) {
+    std::ignore = replication.store.delete_copy(key);
+  }
+  TDB_TRY(record);
+  const State state =
+      controllers.open_controller(*record, account)
+          ->wait_for_state([](const State& state) { return state.is_placement_settled; },
+                           std::min(deadline, runtime.now() + kStandbyWaitTimeout));
+  return state.status.record;
+}
+
+Result<void> Node::Implementation::fill_account(const std::shared_ptr<txn::Account>& account,
+                                                const AccountInitializer& initialize,
+                                                const AccountSeed& seed) {
+  if (seed.fill) {
+    TDB_TRY(seed.fill(*account));
+  }
+  TDB_TRY(account->become_owner({.epoch = Epoch{1}}));
+  Result<void> result = initialize(account);
+  account->become_replica();
+  return result;
+}
+
+Result<void> Node::Implementation::hand_over_accounts(TimePoint deadline) {
+  replication.is_handing_over = true;
+  wake_controllers();
+  const auto is_done = [](const State& state) {
+    return !state.status.serving || !state.status.record.standby;
+  };
+  for (const auto& controller : controllers.list_controllers()) {
+    if (const State state = controller->wait_for_state(is_done, deadline); !is_done(state)) {
+      return make_error(ErrorCode::kTimeout, "could not hand over: account={} standby={}",
+                        state.status.record.name, state.status.record.standby->server);
+    }
+  }
+  // The new owners need this server as their standby until they have begun to serve, and gateways
+  // need it until they have fetched their sessions.
+  context.stopped.wait_until(std::min(deadline, runtime.now() + 2 * options.heartbeat_interval));
+  return {};
+}
+
+Node::Node(Runtime& runtime, FileSystem& file_system, Directory& directory, net::RpcNode& rpc,
+           txn::Store& store, ServerIdentity identity, ClusterOptions options)
+    : implementation_(std::make_unique<Implementation>(runtime, file_system, directory, rpc, store,
+                                                       std::move(identity), options)) {}
+
+Node::~Node() { stop(); }
+
+Result<void> Node::start(TimePoint deadline) { return implementation_->start(deadline); }
+
+void Node::stop() { implementation_->stop(); }
+
+Router& Node::get_router() { return implementation_->routes; }
+
+Result<AccountRecord> Node::create_account(const std::string& name,
+                                           const AccountInitializer& initialize, TimePoint deadline,
+                                           const AccountSeed& seed) {
+  return implementation_->create_account(name, initialize, deadline, seed);
+}
+
+Result<void> Node::drop_account(const std::string& name, TimePoint deadline) {
+  Implementation& node = *implementation_;
+  TDB_ASSIGN(const auto controller, node.controllers.find_controller(name, ErrorCode::kNotOwner));
+  TDB_TRY(node.retry_until(deadline, [&] { return controller->drop_account(); }));
+  // The login is free already; this only removes its key.
+  std::ignore = cluster::release_login(node.writer, controller->get_state().status.record.id, name);
+  return {};
+}
+
+Result<void> Node::claim_login(AccountId account_id, const std::string& login, TimePoint deadline) {
+  Implementation& node = *implementation_;
+  const auto controller = node.controllers.find_controller(account_id);
+  if (!controller) {
+    return make_error(ErrorCode::kNotOwner, "not the owner: account_id={:016x}",
+                      to_number(account_id));
+  }
+  const LoginRecord holder{controller->get_state().status.record.name, account_id};
+  return node.retry_until(deadline,
+                          [&] { return cluster::claim_login(node.writer, holder, login); });
+}
+
+Result<void> Node::release_login(AccountId account_id, const std::string& login,
+                                 TimePoint deadline) {
+  Implementation& node = *implementation_;
+  return node.retry_until(deadline,
+                          [&] { return cluster::release_login(node.writer, account_id, login); });
+}
+
+Result<MoveStatus> Node::start_move(const std::string& account_name, const std::string& destination,
+                                    TimePoint deadline) {
+  Implementation& node = *implementation_;
+  TDB_ASSIGN(const auto controller,
+             node.controllers.find_controller(account_name, ErrorCode::kNotOwner));
+  if (destination == node.identity.name) {
+    const State state = controller->wait_for_state(
+        [](const State& state) {
+          return state.status.serving || state.status.role != CopyRole::kOwner;
+        },
+        deadline);
+    if (state.status.serving && !state.status.record.move) {
+      return MoveStatus{.account_name = account_name,
+                        .source = destination,
+                        .destination = destination,
+                        .phase = MovePhase::kCompleted};
+    }
+    return make_error(state.status.role == CopyRole::kOwner ? ErrorCode::kFailedPrecondition
+                                                            : ErrorCode::kNotOwner,
+                      "the server does not serve the account, or is moving it: account={} server={}",
+                      account_name, destination);
+  }
+  TDB_ASSIGN(const ServerRecord server, node.retry_until(deadline, [&] {
+    return node.registry.get_server(destination,
+                                    node.runtime.now() + node.options.directory_timeout);
+  }));
+  if (server.draining) {
+    return make_error(ErrorCode::kFailedPrecondition, "the destination is draining: server={}",
+                      destination);
+  }
+  node.routes.get_addresses().remember_address(destination, server.identity.peer_address);
+  TDB_TRY(node.retry_until(deadline, [&] { return controller->start_move(destination); }));
+  return node.moves.wait_for_move(account_name, node.runtime.now());
+}
+
+Result<MoveStatus> Node::wait_for_move(const std::string& account_name, TimePoint deadline) {
+  return implementation_->moves.wait_for_move(account_name, deadline);
+}
+
+Result<MoveStatus> Node::cancel_move(const std::string& account_name, TimePoint deadline) {
+  Implementation& node = *implementation_;
+  TDB_ASSIGN(const auto controller,
+             node.controllers.find_controller(account_name, ErrorCode::kNotOwner));
+  const auto before = node.moves.wait_for_move(account_name, node.runtime.now());
+  const Result<void> result = node.retry_until(deadline, [&] { return controller->cancel_move(); });
+  // A move that was running has ended, one way or another, if there is nothing left to cancel.
+  const bool was_running = before.ok() && !has_ended(before->phase);
+  if (!result.ok() && (!was_running || is_retryable(result.error().code))) {
+    return result.error();
+  }
+  return node.moves.wait_for_move(account_name, deadline);
+}
+
+std::vector<MoveStatus> Node::list_moves() const {
+  return implementation_->moves.list_running_moves();
+}
+
+Result<void> Node::set_draining(bool draining, TimePoint deadline) {
+  Implementation& node = *implementation_;
+  TDB_TRY(node.retry_until(deadline, [&] { return node.registration.set_draining(draining); }));
+  node.replication.is_draining = draining;
+  node.wake_controllers();
+  return {};
+}
+
+Result<void> Node::hand_over_accounts(TimePoint deadline) {
+  return implementation_->hand_over_accounts(deadline);
+}
+
+Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint deadline) {
+  Implementation& node = *implementation_;
+  TDB_ASSIGN(const auto controller, node.controllers.find_controller(name, ErrorCode::kNotFound));
+  TDB_TRY(node.retry_until(deadline, [&] { return controller->recover_account(); }));
+  return controller->wait_for_state([](const State& state) { return state.status.serving; }, deadline)
+      .status.record;
+}
+
+std::vector<CopyStatus> Node::list_copies() const {
+  std::vector<CopyStatus> copies;
+  for (const auto& controller : implementation_->controllers.list_controllers()) {
+    copies.push_back(controller->get_state().status);
+  }
+  return copies;
+}
+
+Result<CopyStatus> Node::get_copy_status(const std::string& account_name) const {
+  TDB_ASSIGN(const auto controller,
+             implementation_->controllers.find_controller(account_name, ErrorCode::kNotFound));
+  return controller->get_state().status;
+}
+
+NodeStatistics Node::get_statistics() const {
+  const Implementation& node = *implementation_;
+  return {.moves = node.moves.get_totals(),
+          .sent_bytes = node.replication.sent_bytes,
+          .failover_count = node.context.failover_count,
+          .standby_removal_count = node.context.standby_removal_count};
+}
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "cluster/move/move_table.h"
+#include "cluster/peer_selector.h"
+#include "cluster/replication/context.h"
+#include "cluster/replication/outgoing_links.h"
+#include "cluster/routing/route_publisher.h"
+#include "cluster/routing/route_table.h"
+
+namespace tenantdb::cluster {
+
+// How soon a controller repeats a step that the directory or a peer has failed.
+inline constexpr Duration kRetryInterval = 50ms;
+
+// What the account controllers of one server share. Everything in it is thread-safe.
+struct NodeContext {
+  ReplicationContext& replication;
+  OutgoingLinks& links;
+  PeerSelector& peers;
+  RouteTable& routes;
+  RoutePublisher& route_publisher;
+  MoveTable& moves;
+
+  Event stopped;
+  std::atomic<std::uint64_t> failover_count = 0;
+  std::atomic<std::uint64_t> standby_removal_count = 0;
+
+  TimePoint now() const { return replication.runtime.now(); }
+  const std::string& get_server() const { return replication.identity.name; }
+  const ClusterOptions& get_options() const { return replication.options; }
+  template <typename Id>
+  Id generate_id() const {
+    return Id{replication.runtime.generate_random()};
+  }
+};
+
+}  // namespace tenantdb::cluster

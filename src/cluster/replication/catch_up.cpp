@@ -1,0 +1,181 @@
+#include "cluster/replication/catch_up.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/peer_protocol.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+// A history up to this size is replayed from its start, which takes fewer syncs than a snapshot.
+constexpr std::uint64_t kMaxReplayedBytes = std::uint64_t{1} << 20;
+constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
+constexpr Duration kQueuePollInterval = 50ms;
+constexpr Duration kTailInterval = 20ms;
+// A dead replica is detected sooner, by its link.
+constexpr Duration kRequestTimeout = 60s;
+constexpr Duration kInstallTimeout = 2h;
+
+}  // namespace
+
+CatchUp::CatchUp(ReplicationContext& context, txn::Account& account, FeedStreams& streams,
+                 CopyProgress& progress, Observer& observer)
+    : context_(context),
+      account_(account),
+      streams_(streams),
+      progress_(progress),
+      observer_(observer) {}
+
+Result<std::unique_ptr<txn::CommitStream>> CatchUp::run(AttachAction action, Sequence start) {
+  if (action != AttachAction::kResumeSnapshot) {
+    progress_.transfer.reset();
+    progress_.snapshot_bytes.set_size(0);
+  }
+  if (action == AttachAction::kCreateCopy) {
+    TDB_TRY(create_copy());
+  } else {
+    TDB_TRY(start_records(start));
+  }
+  if (action == AttachAction::kResumeSnapshot) {
+    TDB_PROBE("cluster.snapshot_resumed");
+    TDB_ASSIGN(const auto slot, admit_transfer(progress_.transfer->get_missing_bytes()));
+    TDB_TRY(finish_transfer());
+  } else if (action == AttachAction::kDiscardAfterBase ||
+             action == AttachAction::kDiscardAfterCommitted) {
+    TDB_PROBE("cluster.tail_discarded");
+    wire::CatchUpRequest request;
+    request.set_discard_after(to_number(start));
+    TDB_TRY(call_replica(request, kRequestTimeout));
+  }
+  observer_.report_phase(FeedPhase::kCatchingUp, "");
+  for (bool is_at_end = records_->get_sequence() == account_.get_progress().sequenced.sequence;
+       !is_at_end;) {
+    TDB_ASSIGN(is_at_end, send_records());
+  }
+  return std::move(records_);
+}
+
+Result<void> CatchUp::create_copy() {
+  const txn::AccountStatistics statistics = account_.get_statistics();
+  const std::uint64_t size_estimate =
+      std::max(statistics.engine_bytes, statistics.data_bytes / 2) + statistics.log_bytes;
+  wire::CatchUpRequest request;
+  if (progress_.may_replay_history && size_estimate <= kMaxReplayedBytes &&
+      start_records(Sequence{}).ok()) {
+    request.set_create_empty_copy(true);
+    return call_replica(request, kRequestTimeout);
+  }
+  progress_.total_bytes = size_estimate;
+  Result<TransferScheduler::Slot> slot = admit_transfer(size_estimate);
+  Result<std::unique_ptr<txn::FileSnapshot>> snapshot =
+      slot.ok() ? account_.create_snapshot() : slot.error();
+  if (!snapshot.ok()) {
+    progress_.snapshot_bytes.set_size(0);
+    return snapshot.error();
+  }
+  const SnapshotTransfer& transfer = progress_.transfer.emplace(context_, std::move(*snapshot));
+  TDB_TRY(start_records(transfer.get_head().sequence));
+  *request.mutable_create_snapshot_copy() = to_wire(transfer.get_head());
+  TDB_TRY(call_replica(request, kRequestTimeout));
+  return finish_transfer();
+}
+
+Result<TransferScheduler::Slot> CatchUp::admit_transfer(std::uint64_t byte_count) {
+  TransferScheduler& scheduler = context_.transfers;
+  for (;;) {
+    auto slot = scheduler.acquire_send_slot(context_.runtime.now() + kQueuePollInterval);
+    if (!slot.ok()) {
+      observer_.report_phase(FeedPhase::kQueued, slot.error().message);
+      TDB_TRY(streams_.sleep_for(Duration::zero()));
+      continue;
+    }
+    const Result<void> admission =
+        progress_.transfer ? Result<void>()
+                           : scheduler.admit_snapshot(byte_count, progress_.snapshot_bytes);
+    if (admission.ok()) {
+      wire::CatchUpRequest request;
+      request.set_reserve_bytes(byte_count);
+      TDB_TRY(call_replica(request, kRequestTimeout));
+      observer_.report_phase(FeedPhase::kCopying, "");
+      return slot;
+    }
+    TDB_PROBE("cluster.transfer_queued_for_budget");
+    slot->reset();
+    observer_.report_phase(FeedPhase::kQueued, admission.error().message);
+    TDB_TRY(streams_.sleep_for(kQueuePollInterval));
+  }
+}
+
+Result<void> CatchUp::finish_transfer() {
+  SnapshotTransfer& transfer = *progress_.transfer;
+  progress_.total_bytes = transfer.get_total_bytes();
+  progress_.copied_bytes = transfer.get_total_bytes() - transfer.get_missing_bytes();
+  Result<void> file_result;
+  Result<bool> tail_result = false;
+  Event files_done;
+  TaskGroup tasks(context_.runtime);
+  tasks.spawn("snapshot sender", [&] {
+    file_result = transfer.send_files(streams_, progress_.copied_bytes);
+    files_done.set();
+  });
+  while (tail_result.ok() &&
+         !files_done.wait_until(context_.runtime.now() +
+                                (*tail_result ? kTailInterval : Duration::zero()))) {
+    tail_result = send_records();
+  }
+  if (!tail_result.ok()) {
+    streams_.cancel();
+  }
+  tasks.join();
+  TDB_TRY(tail_result);
+
+  wire::CatchUpRequest request;
+  request.set_install_snapshot(true);
+  const Result<void> result =
+      file_result.ok() ? call_replica(request, kInstallTimeout) : file_result;
+  if (result.has_error(ErrorCode::kCorruption)) {
+    // If the damage is here and not in transit, this quarantines the copy.
+    TDB_PROBE("cluster.snapshot_damaged");
+    log_error("a snapshot arrived damaged: source_is_intact={}: {}",
+              account_.verify_contents().ok(), result.error().message);
+  }
+  TDB_TRY(result);
+  progress_.transfer.reset();
+  progress_.snapshot_bytes.set_size(0);
+  return {};
+}
+
+Result<void> CatchUp::start_records(Sequence after) {
+  TDB_ASSIGN(records_, account_.open_stream(after, txn::StreamEnd::kSequenced));
+  return {};
+}
+
+Result<bool> CatchUp::send_records() {
+  wire::CatchUpRequest request;
+  TDB_ASSIGN(const std::size_t byte_count,
+             records_->read_records(*request.mutable_records(), kChunkBytes));
+  if (byte_count > 0) {
+    TDB_TRY(call_replica(request, kRequestTimeout));
+    progress_.total_bytes += byte_count;
+    progress_.copied_bytes += byte_count;
+    context_.sent_bytes += byte_count;
+  }
+  return byte_count < kChunkBytes;
+}
+
+Result<void> CatchUp::call_replica(wire::CatchUpRequest& request, Duration timeout) {
+  if (!control_stream_) {
+    TDB_ASSIGN(control_stream_, streams_.open_stream(kCatchUpMethod));
+  }
+  const TimePoint deadline = context_.runtime.now() + timeout;
+  request.set_committed(to_number(account_.get_progress().committed));
+  TDB_TRY(send_message(*control_stream_, request, deadline));
+  wire::CatchUpReply reply;
+  TDB_TRY(receive_message(*control_stream_, reply, deadline));
+  if (request.has_records()) {
+    observer_.report_replica(Sequence{reply.durable()}, Sequence{reply.applied()});
+  }
+  return {};
+}
+
+}  // namespace tenantdb::cluster

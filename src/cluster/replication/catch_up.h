@@ -1,0 +1,81 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "cluster/replication/context.h"
+#include "cluster/replication/feed_streams.h"
+#include "cluster/replication/log_comparison.h"
+#include "cluster/replication/snapshot_transfer.h"
+#include "txn/account.h"
+
+namespace tenantdb::cluster {
+
+enum class FeedPhase : std::uint8_t {
+  kAttaching,
+  kQueued,  // For a transfer slot or the pinned-bytes budget; nothing new is pinned.
+  kCopying,
+  kCatchingUp,  // The replica's log is a prefix of the owner's.
+  kFollowing,   // Records travel on the link as they are sequenced.
+  kFailed,
+};
+
+// The owner's progress in filling one replica's copy. It outlives a feed, so the next one resumes.
+struct CopyProgress {
+  explicit CopyProgress(TransferScheduler& scheduler) : snapshot_bytes(scheduler) {}
+
+  Mutex mutex;                               // Held by the feed that is catching up.
+  std::optional<SnapshotTransfer> transfer;  // Guarded by `mutex`. Until it is installed.
+  TransferScheduler::PinnedBytes snapshot_bytes;
+  std::atomic<std::uint64_t> copied_bytes = 0;
+  std::atomic<std::uint64_t> total_bytes = 0;
+  // False once a copy has failed, perhaps because the start of the history is no longer retained.
+  std::atomic<bool> may_replay_history = true;
+};
+
+// Brings a replica close to the end of the owner's log, on bulk streams, so that the link carries
+// only what commits wait for.
+class CatchUp {
+ public:
+  class Observer {
+   public:
+    virtual void report_phase(FeedPhase phase, std::string detail) = 0;
+    virtual void report_replica(Sequence durable, Sequence applied) = 0;
+
+   protected:
+    ~Observer() = default;
+  };
+
+  // Requires: `progress.mutex` is held while this object exists.
+  CatchUp(ReplicationContext& context, txn::Account& account, FeedStreams& streams,
+          CopyProgress& progress, Observer& observer);
+
+  // Carries out `action`, after which the replica's log ends at `start` unless it is created.
+  // Returns the stream of the records that the replica still lacks.
+  Result<std::unique_ptr<txn::CommitStream>> run(AttachAction action, Sequence start);
+
+ private:
+  Result<void> create_copy();
+  // Waits for a slot on this server, and for disk space and a slot on the replica's.
+  Result<TransferScheduler::Slot> admit_transfer(std::uint64_t byte_count);
+  // Sends the files, and meanwhile the records that follow them.
+  Result<void> finish_transfer();
+  Result<void> start_records(Sequence after);
+  // Sends one chunk, and returns whether it reached the end of the log.
+  Result<bool> send_records();
+  Result<void> call_replica(wire::CatchUpRequest& request, Duration timeout);
+
+  ReplicationContext& context_;
+  txn::Account& account_;
+  FeedStreams& streams_;
+  CopyProgress& progress_;
+  Observer& observer_;
+  std::shared_ptr<net::RpcStream> control_stream_;  // Opened on demand.
+  std::unique_ptr<txn::CommitStream> records_;
+};
+
+}  // namespace tenantdb::cluster

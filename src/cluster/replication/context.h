@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/file_system.h"
+#include "base/runtime.h"
+#include "base/sync.h"
+#include "base/task_group.h"
+#include "cluster/address_book.h"
+#include "cluster/directory_writer.h"
+#include "cluster/options.h"
+#include "cluster/records.h"
+#include "cluster/replication/transfer_scheduler.h"
+#include "net/rpc.h"
+#include "txn/store.h"
+
+namespace tenantdb::cluster {
+
+// Unique within one link.
+enum class FeedId : std::uint64_t {};
+// Random.
+enum class LinkId : std::uint64_t {};
+
+// What the links and feeds of one server share. Everything in it is thread-safe.
+struct ReplicationContext {
+  Runtime& runtime;
+  FileSystem& file_system;
+  net::RpcNode& rpc;
+  txn::Store& store;
+  DirectoryWriter& directory;
+  AddressBook& addresses;
+  TransferScheduler& transfers;
+  TaskGroup& tasks;
+  const ServerIdentity& identity;
+  const ClusterOptions& options;
+
+  std::atomic<bool> is_draining = false;
+  std::atomic<bool> is_handing_over = false;  // Before a planned stop.
+  std::atomic<std::uint64_t> sent_bytes = 0;
+
+  // Fails with kPermissionDenied while this server takes no further copies or accounts.
+  Result<void> check_admission() const {
+    if (is_draining || is_handing_over) {
+      return make_error(ErrorCode::kPermissionDenied, "the server is {}: server={}",
+                        is_draining ? "draining" : "stopping", identity.name);
+    }
+    return {};
+  }
+};
+
+}  // namespace tenantdb::cluster

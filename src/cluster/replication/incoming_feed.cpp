@@ -1,0 +1,304 @@
+#include "cluster/replication/incoming_feed.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "cluster/peer_protocol.h"
+#include "cluster/replication/snapshot_transfer.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+// While a backlog is replayed, its progress is reported after this many commits.
+constexpr std::uint64_t kReportIntervalCommits = 256;
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kSyncTimeout = 30s;
+
+}  // namespace
+
+IncomingFeed::IncomingFeed(ReplicationContext& context, std::shared_ptr<IncomingLink> link,
+                           FeedId id, std::string account_name, std::weak_ptr<Host> host)
+    : Endpoint(id),
+      context_(context),
+      link_(std::move(link)),
+      account_name_(std::move(account_name)),
+      host_(std::move(host)) {}
+
+void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::Welcome welcome) {
+  {
+    const std::lock_guard guard(account_mutex_);
+    account_ = std::move(account);
+  }
+  const Result<Duration> lease = link_->grant_lease();
+  // An ended feed's promise is final, so it may not back a new lease.
+  if (lease.ok() && !get_promise_deadline()) {
+    welcome.set_lease_ns(lease->count());
+    wire::FeedMessage message;
+    *message.mutable_welcome() = std::move(welcome);
+    link_->get_link().send_message(get_id(), std::move(message));
+  }
+}
+
+void IncomingFeed::reject(const Error& error) {
+  {
+    const std::lock_guard guard(account_mutex_);
+    is_writable_ = false;
+  }
+  wire::FeedMessage message;
+  *message.mutable_failure() = to_wire(error);
+  link_->get_link().send_message(get_id(), std::move(message));
+}
+
+void IncomingFeed::refuse_fence(const Error& error) { answer_probe(error); }
+
+void IncomingFeed::close() {
+  {
+    const std::lock_guard guard(account_mutex_);
+    is_writable_ = false;
+    if (std::exchange(is_observing_, false)) {
+      account_->remove_observer(*this);
+    }
+    account_.reset();
+  }
+  link_->get_link().remove_endpoint(get_id());
+  const TimePoint promise_deadline = link_->get_promise_deadline();
+  const std::lock_guard guard(lock_);
+  if (!promise_deadline_) {
+    promise_deadline_ = promise_deadline;
+  }
+}
+
+std::optional<TimePoint> IncomingFeed::get_promise_deadline() const {
+  const std::lock_guard guard(lock_);
+  return promise_deadline_;
+}
+
+std::optional<Sequence> IncomingFeed::get_current_sequence() const {
+  const std::lock_guard guard(lock_);
+  return current_sequence_;
+}
+
+void IncomingFeed::end_and_notify() {
+  close();
+  if (const auto host = host_.lock()) {
+    host->handle_feed_end();
+  }
+}
+
+void IncomingFeed::handle_link_failure(const Error& /*error*/) { end_and_notify(); }
+
+void IncomingFeed::handle_message(wire::FeedMessage& message) {
+  Result<void> result;
+  if (message.has_follow()) {
+    result = start_following(Sequence{message.follow()});
+  }
+  if (result.ok() && (!message.records().empty() || message.committed() > 0)) {
+    result = append_records(message.records(), Sequence{message.committed()});
+  }
+  if (!result.ok() && !result.has_error(ErrorCode::kCancelled)) {
+    reject(result.error());
+  }
+  if (message.has_probe()) {
+    context_.tasks.spawn(
+        "cutover probe",
+        [self = shared_from_this(), sequence = Sequence{message.probe()}] {
+          self->answer_probe(self->run_probe(sequence));
+        },
+        Placement::kControlLoop);
+  }
+  if (const auto host = message.has_fence() ? host_.lock() : nullptr) {
+    host->handle_fence(shared_from_this(), std::move(*message.mutable_fence()));
+  }
+  if (message.detach()) {
+    end_and_notify();
+  }
+}
+
+Result<void> IncomingFeed::start_following(Sequence owner_sequence) {
+  return modify_account([&](txn::Account& account) {
+    if (!std::exchange(is_observing_, true)) {
+      account.add_observer(*this);
+    }
+    const txn::Progress progress = account.get_progress();
+    {
+      const std::lock_guard guard(lock_);
+      current_sequence_ = owner_sequence;
+      durable_ = std::max(durable_, progress.durable);
+      applied_ = std::max(applied_, progress.applied);
+    }
+    link_->get_link().request_fill(*this);
+    return Result<void>();
+  });
+}
+
+void IncomingFeed::on_progress(const txn::Progress& progress) {
+  const bool has_replay_news =
+      progress.applied > reported_applied_ &&
+      (progress.applied == progress.sequenced.sequence ||
+       to_number(progress.applied) - to_number(reported_applied_) >= kReportIntervalCommits);
+  std::unique_lock lock(lock_);
+  const bool has_news = std::exchange(durable_, progress.durable) != progress.durable;
+  applied_ = progress.applied;
+  lock.unlock();
+  if (has_news || has_replay_news) {
+    reported_applied_ = progress.applied;
+    link_->get_link().request_fill(*this);
+  }
+}
+
+bool IncomingFeed::fill_message(wire::FeedMessage& message) {
+  const std::lock_guard guard(lock_);
+  message.set_durable(to_number(durable_));
+  message.set_applied(to_number(applied_));
+  return true;
+}
+
+Result<void> IncomingFeed::modify_account(absl::FunctionRef<Result<void>(txn::Account&)> function) {
+  const std::lock_guard guard(account_mutex_);
+  if (!is_writable_ || !account_) {
+    return make_error(ErrorCode::kCancelled, "the feed has ended: account={}", account_name_);
+  }
+  return function(*account_);
+}
+
+Result<std::shared_ptr<txn::Account>> IncomingFeed::get_account() {
+  std::shared_ptr<txn::Account> account;
+  TDB_TRY(modify_account([&](txn::Account&) {
+    account = account_;
+    return Result<void>();
+  }));
+  return account;
+}
+
+Result<void> IncomingFeed::append_records(std::string_view records, Sequence committed) {
+  return modify_account([&](txn::Account& account) -> Result<void> {
+    if (!records.empty()) {
+      TDB_TRY(account.append_records(records));
+    }
+    account.commit_through(committed);
+    return {};
+  });
+}
+
+Result<void> IncomingFeed::run_probe(Sequence sequence) {
+  TDB_TRY(context_.check_admission());
+  TDB_ASSIGN(const auto account, get_account());
+  // The new owner needs these connections, an open account and a live directory connection.
+  for (const net::Lane lane : {net::Lane::kReplication, net::Lane::kControl}) {
+    context_.rpc.warm_up(link_->get_owner_address(), lane);
+  }
+  TDB_TRY(context_.directory.read_account(account_name_));
+  TDB_TRY(account->wait_until_applied(sequence, context_.runtime.now() + kProbeTimeout));
+  if (!account->get_statistics().is_open) {
+    TDB_TRY(account->get_contents());
+  }
+  return {};
+}
+
+void IncomingFeed::answer_probe(const Result<void>& result) {
+  wire::FeedMessage message;
+  if (result.ok()) {
+    message.set_probe_passed(true);
+  } else {
+    *message.mutable_refusal() = to_wire(result.error());
+  }
+  link_->get_link().send_message(get_id(), std::move(message));
+}
+
+Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
+  std::optional<TransferScheduler::Slot> slot;
+  const auto release_transfer = [&] {
+    slot.reset();
+    std::unique_lock lock(lock_);
+    const auto reservation = std::exchange(reservation_, nullptr);
+    lock.unlock();
+  };
+  const absl::Cleanup release_at_end = release_transfer;
+  for (;;) {
+    wire::CatchUpRequest request;
+    // The owner sends nothing here while it copies an idle account, so only the feed's end counts.
+    Result<void> received;
+    do {
+      received =
+          receive_message(stream, request, context_.runtime.now() + context_.options.lease_duration);
+    } while (received.has_error(ErrorCode::kTimeout) && !get_promise_deadline());
+    TDB_TRY(received);
+    if (request.has_reserve_bytes()) {
+      TDB_TRY(context_.check_admission());
+      TDB_ASSIGN(slot, context_.transfers.acquire_receive_slot());
+      TDB_ASSIGN(std::shared_ptr<txn::DiskReservation> reservation,
+                 context_.store.reserve_disk(request.reserve_bytes()));
+      const std::lock_guard guard(lock_);
+      reservation_.swap(reservation);
+    }
+    TDB_TRY(run_catch_up_step(request));
+    if (request.has_install_snapshot()) {
+      release_transfer();
+    }
+    wire::CatchUpReply reply;
+    if (const auto account = get_account(); account.ok()) {
+      const txn::Progress progress = (*account)->get_progress();
+      reply.set_durable(to_number(progress.durable));
+      reply.set_applied(to_number(progress.applied));
+    }
+    TDB_TRY(send_message(stream, reply));
+  }
+}
+
+Result<void> IncomingFeed::run_catch_up_step(const wire::CatchUpRequest& request) {
+  switch (request.step_case()) {
+    case wire::CatchUpRequest::kReserveBytes:
+      return {};
+    case wire::CatchUpRequest::kCreateEmptyCopy:
+      return create_copy(std::nullopt);
+    case wire::CatchUpRequest::kCreateSnapshotCopy:
+      return create_copy(from_wire(request.create_snapshot_copy()));
+    case wire::CatchUpRequest::kDiscardAfter:
+      return modify_account([&](txn::Account& account) {
+        return account.discard_after(Sequence{request.discard_after()});
+      });
+    case wire::CatchUpRequest::kRecords: {
+      // Waiting for the previous chunk bounds the unsynced bytes, and overlaps its sync with the
+      // transfer of this one.
+      TDB_ASSIGN(const auto account, get_account());
+      TDB_TRY(account->wait_until_durable(account->get_progress().sequenced.sequence,
+                                          context_.runtime.now() + kSyncTimeout));
+      return append_records(request.records(), Sequence{request.committed()});
+    }
+    case wire::CatchUpRequest::kInstallSnapshot: {
+      TDB_ASSIGN(const auto account, get_account());
+      return account->install_snapshot();
+    }
+    case wire::CatchUpRequest::STEP_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "unknown catch-up step: account={}",
+                    account_name_);
+}
+
+Result<void> IncomingFeed::create_copy(std::optional<changelog::Head> snapshot_head) {
+  TDB_TRY(context_.check_admission());
+  const auto host = host_.lock();
+  if (!host) {
+    return make_error(ErrorCode::kCancelled, "the feed has ended: account={}", account_name_);
+  }
+  TDB_ASSIGN(auto account, host->create_copy(*this, snapshot_head));
+  const std::lock_guard guard(account_mutex_);
+  if (is_writable_) {
+    account_ = std::move(account);
+  }
+  return {};
+}
+
+Result<void> IncomingFeed::serve_files(net::RpcStream& stream) {
+  TDB_ASSIGN(const auto account, get_account());
+  return receive_snapshot_files(context_, stream, *account, [this](std::uint64_t byte_count) {
+    std::unique_lock lock(lock_);
+    const auto reservation = reservation_;
+    lock.unlock();
+    if (reservation) {
+      reservation->release(byte_count);
+    }
+  });
+}
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "cluster/replication/incoming_link.h"
+#include "txn/account.h"
+
+namespace tenantdb::cluster {
+
+// The replica's end of a feed: it appends the owner's records and acknowledges them. Thread-safe.
+class IncomingFeed final : public Link::Endpoint,
+                           public std::enable_shared_from_this<IncomingFeed>,
+                           private txn::ProgressObserver {
+ public:
+  // The account's controller on the replica's server.
+  class Host {
+   public:
+    // Creates the copy that the record names, if `feed` is still attached.
+    virtual Result<std::shared_ptr<txn::Account>> create_copy(
+        const IncomingFeed& feed, std::optional<changelog::Head> snapshot_head) = 0;
+    // These two never suspend.
+    virtual void handle_fence(std::shared_ptr<IncomingFeed> feed, wire::Fence fence) = 0;
+    virtual void handle_feed_end() = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
+  IncomingFeed(ReplicationContext& context, std::shared_ptr<IncomingLink> link, FeedId id,
+               std::string account_name, std::weak_ptr<Host> host);
+
+  // Answers the owner's Attach with `welcome` and a lease. `account` is nullptr without a copy.
+  void accept(std::shared_ptr<txn::Account> account, wire::Welcome welcome);
+  void reject(const Error& error);
+  void refuse_fence(const Error& error);
+  // Ends the feed without telling the owner. It does not touch the account afterwards.
+  void close();
+  // Ends every feed of the link, and with them its lease.
+  void close_link(Error reason) { link_->get_link().fail(std::move(reason)); }
+
+  // Empty while the feed is attached, which it remains after an error of its own until the owner
+  // lets go. Then the time at which the leases that it granted have run out.
+  std::optional<TimePoint> get_promise_deadline() const;
+  // Set once the owner has begun to send on the link: a log that reaches this sequence holds every
+  // committed record, and commits wait for it from then on if it is the standby's.
+  std::optional<Sequence> get_current_sequence() const;
+
+  // The handlers of the feed's bulk streams.
+  Result<void> serve_catch_up(net::RpcStream& stream);
+  Result<void> serve_files(net::RpcStream& stream);
+
+ private:
+  bool fill_message(wire::FeedMessage& message) override;
+  void handle_message(wire::FeedMessage& message) override;
+  void handle_link_failure(const Error& error) override;
+  void on_progress(const txn::Progress& progress) override;
+
+  void end_and_notify();
+  Result<std::shared_ptr<txn::Account>> get_account();
+  // Runs `function` on the account, which close() waits for.
+  Result<void> modify_account(absl::FunctionRef<Result<void>(txn::Account&)> function);
+  Result<void> append_records(std::string_view records, Sequence committed);
+  Result<void> run_catch_up_step(const wire::CatchUpRequest& request);
+  Result<void> create_copy(std::optional<changelog::Head> snapshot_head);
+  Result<void> start_following(Sequence owner_sequence);
+  Result<void> run_probe(Sequence sequence);
+  void answer_probe(const Result<void>& result);
+
+  ReplicationContext& context_;
+  const std::shared_ptr<IncomingLink> link_;
+  const std::string account_name_;
+  const std::weak_ptr<Host> host_;
+  Sequence reported_applied_{};  // Guarded by the account's lock.
+
+  Mutex account_mutex_;  // Guards the next three members.
+  std::shared_ptr<txn::Account> account_;
+  bool is_observing_ = false;
+  bool is_writable_ = true;
+
+  mutable SpinLock lock_;  // Guards the members below. Taken under the account's lock.
+  Sequence durable_{};
+  Sequence applied_{};
+  std::optional<TimePoint> promise_deadline_;
+  std::optional<Sequence> current_sequence_;
+  std::shared_ptr<txn::DiskReservation> reservation_;
+};
+
+}  // namespace tenantdb::cluster

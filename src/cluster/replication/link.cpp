@@ -1,0 +1,159 @@
+#include "cluster/replication/link.h"
+
+#include <utility>
+
+#include "base/task_group.h"
+#include "cluster/peer_protocol.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+// A batch is sent early once its records reach this size.
+constexpr std::size_t kBatchBytes = std::size_t{512} << 10;
+
+}  // namespace
+
+Result<void> Link::add_endpoint(std::shared_ptr<Endpoint> endpoint) {
+  const std::lock_guard guard(lock_);
+  TDB_TRY(status_);
+  const FeedId id = endpoint->get_id();
+  endpoints_[id] = std::move(endpoint);
+  return {};
+}
+
+void Link::remove_endpoint(FeedId id) {
+  std::unique_lock lock(lock_);
+  const auto removed = endpoints_.extract(id);
+  lock.unlock();
+}
+
+std::shared_ptr<Link::Endpoint> Link::find_endpoint(FeedId id) const {
+  const std::lock_guard guard(lock_);
+  const auto entry = endpoints_.find(id);
+  return entry == endpoints_.end() ? nullptr : entry->second;
+}
+
+std::vector<std::shared_ptr<Link::Endpoint>> Link::list_endpoints() const {
+  std::vector<std::shared_ptr<Endpoint>> endpoints;
+  const std::lock_guard guard(lock_);
+  for (const auto& [id, endpoint] : endpoints_) {
+    endpoints.push_back(endpoint);
+  }
+  return endpoints;
+}
+
+void Link::send_message(FeedId id, wire::FeedMessage message) {
+  message.set_feed_id(to_number(id));
+  {
+    const std::lock_guard guard(lock_);
+    queued_messages_.push_back(std::move(message));
+  }
+  has_work_.notify_one();
+}
+
+void Link::request_fill(Endpoint& endpoint) {
+  if (endpoint.is_fill_requested_.exchange(true)) {
+    return;
+  }
+  {
+    const std::lock_guard guard(lock_);
+    fill_requests_.push_back(endpoint.get_id());
+  }
+  has_work_.notify_one();
+}
+
+void Link::serve_stream(net::RpcStream& stream,
+                        absl::FunctionRef<void(wire::FeedMessage&)> open_endpoint) {
+  TaskGroup tasks(runtime_);
+  tasks.spawn(
+      "link sender", [&] { fail(send_batches(stream).error()); }, Placement::kCurrentLoop);
+  tasks.spawn(
+      "link receiver", [&] { fail(receive_batches(stream, open_endpoint).error()); },
+      Placement::kCurrentLoop);
+  failed_.wait();
+  stream.close();
+}
+
+void Link::fail(Error error) {
+  std::unique_lock lock(lock_);
+  if (!status_.ok()) {
+    return;
+  }
+  error.code = ErrorCode::kUnavailable;
+  status_ = error;
+  const auto endpoints = std::exchange(endpoints_, {});
+  lock.unlock();
+  failed_.set();
+  has_work_.notify_one();
+  for (const auto& [id, endpoint] : endpoints) {
+    endpoint->handle_link_failure(error);
+  }
+}
+
+Result<void> Link::send_batches(net::RpcStream& stream) {
+  std::vector<wire::FeedMessage> messages;
+  std::vector<FeedId> fill_requests;
+  wire::FeedBatch batch;
+  std::size_t batch_bytes = 0;
+  const auto flush_batch = [&]() -> Result<void> {
+    if (batch.messages_size() > 0) {
+      TDB_TRY(cluster::send_message(stream, batch));
+    }
+    // Clear() keeps the buffers for reuse, which is worthwhile only for small ones.
+    if (std::exchange(batch_bytes, 0) >= kBatchBytes / 4) {
+      batch = wire::FeedBatch();
+    }
+    batch.Clear();
+    return {};
+  };
+  for (;;) {
+    {
+      std::unique_lock lock(lock_);
+      has_work_.wait(lock, [this] {
+        return !status_.ok() || !queued_messages_.empty() || !fill_requests_.empty();
+      });
+      TDB_TRY(status_);
+      messages.swap(queued_messages_);
+      fill_requests.swap(fill_requests_);
+    }
+    for (wire::FeedMessage& message : messages) {
+      *batch.add_messages() = std::move(message);
+    }
+    for (const FeedId id : fill_requests) {
+      const std::shared_ptr<Endpoint> endpoint = find_endpoint(id);
+      if (!endpoint) {
+        continue;
+      }
+      endpoint->is_fill_requested_ = false;
+      wire::FeedMessage& message = *batch.add_messages();
+      message.set_feed_id(to_number(id));
+      if (!endpoint->fill_message(message)) {
+        batch.mutable_messages()->RemoveLast();
+      } else if ((batch_bytes += message.records().size()) >= kBatchBytes) {
+        TDB_TRY(flush_batch());
+      }
+    }
+    TDB_TRY(flush_batch());
+    messages.clear();
+    fill_requests.clear();
+    yield_if_due();
+  }
+}
+
+Result<void> Link::receive_batches(net::RpcStream& stream,
+                                   absl::FunctionRef<void(wire::FeedMessage&)> open_endpoint) {
+  for (;;) {
+    wire::FeedBatch batch;
+    TDB_TRY(receive_message(stream, batch));
+    for (wire::FeedMessage& message : *batch.mutable_messages()) {
+      if (const std::shared_ptr<Endpoint> endpoint = find_endpoint(FeedId{message.feed_id()})) {
+        endpoint->handle_message(message);
+      } else {
+        open_endpoint(message);
+      }
+    }
+    yield_if_due();
+  }
+}
+
+}  // namespace tenantdb::cluster

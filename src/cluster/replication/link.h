@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "base/runtime.h"
+#include "base/sync.h"
+#include "cluster/peer.pb.h"
+#include "cluster/replication/context.h"
+#include "net/rpc.h"
+
+namespace tenantdb::cluster {
+
+// One end of the stream that carries all feeds from one server to another. Whatever the feeds have
+// to send while a batch is on its way goes into the next batch. A link fails once and for good.
+// Thread-safe; only serve_stream() suspends.
+class Link {
+ public:
+  // One feed's end. Calls may still arrive shortly after it has been removed.
+  class Endpoint {
+   public:
+    explicit Endpoint(FeedId id) : id_(id) {}
+    virtual ~Endpoint() = default;
+
+    FeedId get_id() const { return id_; }
+    // Called by the sending task after request_fill(). Returns whether it has set any field.
+    virtual bool fill_message(wire::FeedMessage& message) = 0;
+    // Called by the receiving task, in order.
+    virtual void handle_message(wire::FeedMessage& message) = 0;
+    virtual void handle_link_failure(const Error& error) = 0;
+
+   private:
+    friend class Link;
+    const FeedId id_;
+    std::atomic<bool> is_fill_requested_ = false;
+  };
+
+  Link(Runtime& runtime, LinkId id) : runtime_(runtime), id_(id) {}
+
+  LinkId get_id() const { return id_; }
+  // Fails if the link has failed.
+  Result<void> add_endpoint(std::shared_ptr<Endpoint> endpoint);
+  void remove_endpoint(FeedId id);
+  std::shared_ptr<Endpoint> find_endpoint(FeedId id) const;
+  std::vector<std::shared_ptr<Endpoint>> list_endpoints() const;
+
+  // Queues `message` ahead of whatever is filled later.
+  void send_message(FeedId id, wire::FeedMessage message);
+  // Safe under an account's spin lock.
+  void request_fill(Endpoint& endpoint);
+
+  // Sends and receives until the link fails. `open_endpoint` gets the messages of unknown feeds.
+  void serve_stream(net::RpcStream& stream,
+                    absl::FunctionRef<void(wire::FeedMessage&)> open_endpoint);
+  // Closes the stream and tells every endpoint, unless the link has failed before.
+  void fail(Error error);
+  bool has_failed() const { return failed_.is_set(); }
+  // Returns whether the link has failed.
+  bool wait_for_failure(TimePoint deadline) { return failed_.wait_until(deadline); }
+
+ private:
+  Result<void> send_batches(net::RpcStream& stream);
+  Result<void> receive_batches(net::RpcStream& stream,
+                               absl::FunctionRef<void(wire::FeedMessage&)> open_endpoint);
+
+  Runtime& runtime_;
+  const LinkId id_;
+  Event failed_;
+
+  mutable SpinLock lock_;  // Guards the members below. Taken under account locks, never around one.
+  ConditionVariable has_work_;
+  Result<void> status_;
+  std::map<FeedId, std::shared_ptr<Endpoint>> endpoints_;
+  std::vector<wire::FeedMessage> queued_messages_;
+  std::vector<FeedId> fill_requests_;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,315 @@
+#include "cluster/replication/outgoing_feed.h"
+
+#include "base/probe.h"
+#include "cluster/ownership.h"
+#include "cluster/peer_protocol.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+// A feed's turn on its link.
+constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 10;
+
+Result<bool> contains_head(txn::Account& account, const changelog::Head& head) {
+  const Result<changelog::Head> own_head = account.find_head(head.sequence);
+  if (own_head.has_error(ErrorCode::kNotFound)) {
+    return false;
+  }
+  TDB_TRY(own_head);
+  return *own_head == head;
+}
+
+}  // namespace
+
+OutgoingFeed::OutgoingFeed(ReplicationContext& context, OutgoingLinks& links, Parameters parameters)
+    : OutgoingEndpoint(links.allocate_feed_id()),
+      context_(context),
+      parameters_(std::move(parameters)),
+      account_(*parameters_.account),
+      link_(links.open_link(parameters_.replica.server)),
+      streams_(context, parameters_.replica.server, link_->get_id(), get_id()) {}
+
+void OutgoingFeed::start() {
+  parameters_.quorum->begin_feed(parameters_.replica.copy_id, get_id());
+  account_.add_observer(*this);
+  attach_time_ = context_.runtime.now();
+  if (const Result<void> result = link_->add_endpoint(shared_from_this()); !result.ok()) {
+    fail(result.error());
+    return;
+  }
+  wire::FeedMessage message;
+  wire::Attach& attach = *message.mutable_attach();
+  *attach.mutable_record() = to_wire(parameters_.record);
+  attach.set_copy_id(to_number(parameters_.replica.copy_id));
+  *attach.mutable_base() = to_wire(parameters_.base);
+  attach.set_durable(to_number(account_.get_progress().durable));
+  link_->send_message(get_id(), std::move(message));
+}
+
+void OutgoingFeed::close() {
+  fail({ErrorCode::kCancelled, "the feed was closed"});
+  account_.remove_observer(*this);
+  link_->remove_endpoint(get_id());
+  wire::FeedMessage message;
+  message.set_detach(true);
+  link_->send_message(get_id(), std::move(message));
+}
+
+void OutgoingFeed::fail(Error error, bool must_yield) {
+  {
+    const std::lock_guard guard(lock_);
+    if (status_.phase == FeedPhase::kFailed) {
+      return;
+    }
+    status_.phase = FeedPhase::kFailed;
+    status_.error = std::move(error);
+    status_.must_yield = must_yield;
+    is_following_ = false;
+  }
+  streams_.cancel();
+  parameters_.notify_owner();
+}
+
+FeedStatus OutgoingFeed::get_status() const {
+  const std::lock_guard guard(lock_);
+  return status_;
+}
+
+void OutgoingFeed::watch_durable(Sequence sequence) {
+  std::unique_lock lock(lock_);
+  watched_sequence_ = sequence;
+  if (status_.durable >= sequence) {
+    watched_sequence_.reset();
+    lock.unlock();
+    parameters_.notify_owner();
+  }
+}
+
+void OutgoingFeed::set_eager(bool is_eager) {
+  if (is_eager_.exchange(is_eager) != is_eager && is_following_) {
+    link_->request_fill(*this);
+  }
+}
+
+void OutgoingFeed::send_probe() {
+  const Sequence sequence = account_.get_progress().sequenced.sequence;
+  {
+    const std::lock_guard guard(lock_);
+    unsent_probe_ = sequence;
+    probe_time_ = context_.runtime.now();
+    status_.probe_latency.reset();
+    status_.refusal.reset();
+  }
+  link_->request_fill(*this);
+}
+
+void OutgoingFeed::send_fence(wire::Fence fence) {
+  {
+    const std::lock_guard guard(lock_);
+    unsent_fence_ = std::move(fence);
+    status_.probe_latency.reset();
+    status_.refusal.reset();
+  }
+  link_->request_fill(*this);
+}
+
+void OutgoingFeed::on_progress(const txn::Progress& progress) {
+  const bool has_news = progress.sequenced_bytes != observed_progress_.sequenced_bytes ||
+                        (is_eager_ && progress.committed != observed_progress_.committed);
+  observed_progress_ = progress;
+  if (has_news && is_following_) {
+    link_->request_fill(*this);
+  }
+}
+
+bool OutgoingFeed::fill_message(wire::FeedMessage& message) {
+  if (!is_following_) {
+    return false;
+  }
+  const Sequence committed = account_.get_progress().committed;
+  const auto byte_count = records_->read_records(*message.mutable_records(), kMaxMessageBytes);
+  if (!byte_count.ok()) {
+    fail(byte_count.error());
+    return false;
+  }
+  if (*byte_count >= kMaxMessageBytes) {
+    link_->request_fill(*this);
+  }
+  const Sequence sent = records_->get_sequence();
+  const std::lock_guard guard(lock_);
+  if (*byte_count > 0 && sent == status_.durable) {
+    stall_time_ = context_.runtime.now();  // A commit in many parts is acknowledged at its end.
+  }
+  if (const Sequence watermark = std::min(committed, sent); watermark > sent_committed_) {
+    message.set_committed(to_number(sent_committed_ = watermark));
+  }
+  if (unsent_follow_) {
+    message.set_follow(to_number(*std::exchange(unsent_follow_, std::nullopt)));
+  }
+  if (unsent_probe_ && sent >= *unsent_probe_) {
+    message.set_probe(to_number(*std::exchange(unsent_probe_, std::nullopt)));
+  }
+  if (unsent_fence_ && sent >= Sequence{unsent_fence_->head().sequence()}) {
+    *message.mutable_fence() = *std::exchange(unsent_fence_, std::nullopt);
+  }
+  return *byte_count > 0 || message.committed() > 0 || message.has_follow() ||
+         message.has_probe() || message.has_fence();
+}
+
+void OutgoingFeed::handle_message(wire::FeedMessage& message) {
+  if (message.has_welcome()) {
+    parameters_.quorum->record_lease(parameters_.replica.copy_id, get_id(),
+                                     attach_time_ + Duration(message.welcome().lease_ns()));
+    {
+      const std::lock_guard guard(lock_);
+      is_welcomed_ = true;
+    }
+    context_.tasks.spawn(
+        "catch-up",
+        [self = shared_from_this(), welcome = message.welcome()] {
+          if (const Result<void> result = self->catch_up_replica(welcome); !result.ok()) {
+            self->fail(result.error());
+          }
+        },
+        Placement::kCurrentLoop);
+  }
+  if (message.has_durable()) {
+    report_replica(Sequence{message.durable()}, Sequence{message.applied()});
+  }
+  if (message.probe_passed() || message.has_refusal()) {
+    {
+      const std::lock_guard guard(lock_);
+      if (message.probe_passed()) {
+        status_.probe_latency = context_.runtime.now() - probe_time_;
+      } else {
+        status_.refusal = from_wire(message.refusal());
+      }
+    }
+    parameters_.notify_owner();
+  }
+  if (message.has_failure()) {
+    fail(from_wire(message.failure()));
+  }
+}
+
+void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
+  const txn::Progress progress = account_.get_progress();
+  std::unique_lock lock(lock_);
+  // Before the welcome, the replica has promised nothing for this account.
+  if (!is_welcomed_ || status_.phase == FeedPhase::kFailed) {
+    return;
+  }
+  status_.round_trip = heartbeat.round_trip;
+  const bool has_news =
+      std::exchange(status_.is_peer_draining, heartbeat.is_peer_draining) != heartbeat.is_peer_draining;
+  const bool is_stalled =
+      is_following_ && check_stall(progress.sequenced.sequence, context_.runtime.now());
+  const bool owes_watermark = is_following_ && progress.committed > sent_committed_;
+  lock.unlock();
+  parameters_.quorum->record_lease(parameters_.replica.copy_id, get_id(), heartbeat.lease_deadline);
+  if (is_stalled) {
+    TDB_PROBE("cluster.replica_too_slow");
+    fail(make_error(ErrorCode::kTimeout, "no acknowledgement: server={} timeout_ms={:.0f}",
+                    parameters_.replica.server, to_milliseconds(context_.options.standby_timeout)));
+  } else if (owes_watermark) {
+    link_->request_fill(*this);
+  }
+  if (has_news) {
+    parameters_.notify_owner();
+  }
+}
+
+bool OutgoingFeed::check_stall(Sequence sequenced, TimePoint now) {
+  if (status_.durable >= stall_sequence_) {
+    stall_sequence_ = sequenced;
+    stall_time_ = now;
+  }
+  return now - stall_time_ > context_.options.standby_timeout;
+}
+
+void OutgoingFeed::report_phase(FeedPhase phase, std::string detail) {
+  {
+    const std::lock_guard guard(lock_);
+    status_.detail = std::move(detail);
+    if (status_.phase == FeedPhase::kFailed || std::exchange(status_.phase, phase) == phase) {
+      return;
+    }
+    is_following_ = phase == FeedPhase::kFollowing;
+  }
+  parameters_.notify_owner();
+}
+
+void OutgoingFeed::report_replica(Sequence durable, Sequence applied) {
+  parameters_.quorum->record_durable(parameters_.replica.copy_id, get_id(), durable);
+  std::unique_lock lock(lock_);
+  status_.durable = std::max(status_.durable, durable);
+  status_.applied = std::max(status_.applied, applied);
+  if (watched_sequence_ && status_.durable >= *watched_sequence_) {
+    watched_sequence_.reset();
+    lock.unlock();
+    parameters_.notify_owner();
+  }
+}
+
+Result<void> OutgoingFeed::catch_up_replica(const wire::Welcome& welcome) {
+  const std::lock_guard guard(parameters_.progress->mutex);
+  TDB_TRY(streams_.sleep_for(Duration::zero()));
+  TDB_ASSIGN(const LogComparison comparison, compare_logs(welcome));
+  const ReplicaLog& replica = comparison.replica;
+  const AttachAction action = choose_attach_action(comparison);
+  if (action == AttachAction::kRejectCopy || action == AttachAction::kYield) {
+    fail(make_error(ErrorCode::kFailedPrecondition,
+                    "the replica's log cannot be continued: server={} copy_state={} "
+                    "replica_sequence={} owner_sequence={}",
+                    parameters_.replica.server, welcome.state(), to_number(replica.head.sequence),
+                    to_number(comparison.owner_sequence)),
+         action == AttachAction::kYield);
+    return {};
+  }
+  Sequence start = replica.head.sequence;
+  if (action == AttachAction::kDiscardAfterBase) {
+    start = parameters_.base.sequence;
+  } else if (action == AttachAction::kDiscardAfterCommitted) {
+    start = replica.committed.sequence;
+  }
+  report_replica(std::min(start, Sequence{welcome.durable()}), replica.committed.sequence);
+  CatchUp catch_up(context_, account_, streams_, *parameters_.progress, *this);
+  TDB_ASSIGN(auto records, catch_up.run(action, start));
+  start_following(std::move(records));
+  return {};
+}
+
+Result<LogComparison> OutgoingFeed::compare_logs(const wire::Welcome& welcome) const {
+  LogComparison comparison{
+      .replica = {.state = static_cast<CopyState>(welcome.state()),
+                  .head = from_wire(welcome.head()),
+                  .committed = from_wire(welcome.committed()),
+                  .contains_base = welcome.contains_base(),
+                  .is_current = welcome.is_current()},
+      .is_standby = get_role(parameters_.record, parameters_.replica.server) == CopyRole::kStandby,
+      .is_owner_current = parameters_.is_owner_current,
+      .owner_sequence = account_.get_progress().sequenced.sequence,
+      .has_snapshot = parameters_.progress->transfer.has_value()};
+  if (comparison.replica.state == CopyState::kMissing) {
+    return comparison;
+  }
+  TDB_ASSIGN(comparison.owner_has_head, contains_head(account_, comparison.replica.head));
+  if (!comparison.owner_has_head) {
+    TDB_ASSIGN(comparison.owner_has_committed,
+               contains_head(account_, comparison.replica.committed));
+  }
+  return comparison;
+}
+
+void OutgoingFeed::start_following(std::unique_ptr<txn::CommitStream> records) {
+  records_ = std::move(records);
+  const Sequence sequenced = account_.get_progress().sequenced.sequence;
+  {
+    const std::lock_guard guard(lock_);
+    unsent_follow_ = sequenced;
+  }
+  report_phase(FeedPhase::kFollowing, "");
+  link_->request_fill(*this);
+}
+
+}  // namespace tenantdb::cluster

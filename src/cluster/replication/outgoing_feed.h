@@ -1,0 +1,107 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/replication/catch_up.h"
+#include "cluster/replication/outgoing_links.h"
+#include "cluster/replication/quorum.h"
+
+namespace tenantdb::cluster {
+
+struct FeedStatus {
+  FeedPhase phase = FeedPhase::kAttaching;
+  std::string detail;           // In kQueued, what it waits for.
+  std::optional<Error> error;   // In kFailed.
+  bool must_yield = false;      // In kFailed: see AttachAction::kYield.
+  Sequence durable{};           // On the replica, from kCatchingUp on.
+  Sequence applied{};
+  Duration round_trip{};
+  bool is_peer_draining = false;
+  // Of the latest probe or fence; both are empty while it is unanswered.
+  std::optional<Duration> probe_latency;
+  std::optional<Error> refusal;
+};
+
+// The owner's end of the replication of one account to one copy: it attaches on the link, compares
+// the logs, catches the replica up and then follows. After a failure, the owner starts a new feed.
+// Thread-safe.
+class OutgoingFeed final : public OutgoingEndpoint,
+                           public std::enable_shared_from_this<OutgoingFeed>,
+                           private txn::ProgressObserver,
+                           private CatchUp::Observer {
+ public:
+  struct Parameters {
+    AccountRecord record;
+    CopyLocation replica;
+    changelog::Head base;  // The end of the log when this server became the owner.
+    bool is_owner_current = false;
+    std::shared_ptr<txn::Account> account;
+    std::shared_ptr<Quorum> quorum;
+    std::shared_ptr<CopyProgress> progress;
+    // Called when the status changes, other than in its sequences. Must not suspend.
+    std::function<void()> notify_owner;
+  };
+
+  OutgoingFeed(ReplicationContext& context, OutgoingLinks& links, Parameters parameters);
+
+  // Each is called once, by the owner. Neither waits for the network.
+  void start();
+  void close();
+
+  FeedStatus get_status() const;
+  // Notifies the owner once the replica is durable through `sequence`.
+  void watch_durable(Sequence sequence);
+  // Whether each commit watermark is sent at once. Otherwise it waits for the next records or the
+  // next heartbeat, which saves messages and leaves the replica's replay slightly behind.
+  void set_eager(bool is_eager);
+  // These follow the records that have been sequenced. Require: kFollowing.
+  void send_probe();
+  void send_fence(wire::Fence fence);
+
+ private:
+  bool fill_message(wire::FeedMessage& message) override;
+  void handle_message(wire::FeedMessage& message) override;
+  void handle_link_failure(const Error& error) override { fail(error); }
+  void handle_heartbeat(const Heartbeat& heartbeat) override;
+  void on_progress(const txn::Progress& progress) override;
+  void report_phase(FeedPhase phase, std::string detail) override;
+  void report_replica(Sequence durable, Sequence applied) override;
+
+  Result<void> catch_up_replica(const wire::Welcome& welcome);
+  Result<LogComparison> compare_logs(const wire::Welcome& welcome) const;
+  void start_following(std::unique_ptr<txn::CommitStream> records);
+  // Whether the replica has left a commit unacknowledged for too long. Requires: `lock_` is held.
+  bool check_stall(Sequence sequenced, TimePoint now);
+  void fail(Error error, bool must_yield = false);
+
+  ReplicationContext& context_;
+  const Parameters parameters_;
+  txn::Account& account_;
+  const std::shared_ptr<Link> link_;
+  FeedStreams streams_;
+  TimePoint attach_time_;
+  std::atomic<bool> is_following_ = false;
+  std::atomic<bool> is_eager_ = false;
+  txn::Progress observed_progress_;  // Guarded by the account's lock.
+
+  // Set before `is_following_`, and then used only by the link's sending task.
+  std::unique_ptr<txn::CommitStream> records_;
+
+  mutable SpinLock lock_;  // Guards the members below.
+  FeedStatus status_;
+  bool is_welcomed_ = false;
+  std::optional<Sequence> watched_sequence_;
+  std::optional<Sequence> unsent_follow_;
+  std::optional<Sequence> unsent_probe_;
+  std::optional<wire::Fence> unsent_fence_;
+  TimePoint probe_time_;
+  Sequence sent_committed_{};
+  Sequence stall_sequence_{};  // Was sequenced at `stall_time_`.
+  TimePoint stall_time_;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,128 @@
+#include "cluster/replication/outgoing_links.h"
+
+#include <algorithm>
+
+#include "cluster/peer_protocol.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr Duration kIdleTimeout = 10s;
+// A failed link stands in for its successor for this long, which bounds the rate of connection
+// attempts and address lookups however many feeds retry.
+constexpr Duration kReconnectDelay = 40ms;
+
+Error make_stop_error() { return {ErrorCode::kUnavailable, "the server is stopping"}; }
+
+}  // namespace
+
+std::shared_ptr<Link> OutgoingLinks::open_link(const std::string& server) {
+  const std::lock_guard guard(mutex_);
+  std::shared_ptr<Link>& link = links_[server];
+  if (link) {
+    return link;
+  }
+  link = std::make_shared<Link>(context_.runtime, LinkId{context_.runtime.generate_random()});
+  if (is_stopped_) {
+    link->fail(make_stop_error());
+    return link;
+  }
+  context_.tasks.spawn("outgoing link", [this, server, link] {
+    const Result<void> result = run_link(server, *link);
+    if (!result.ok()) {
+      link->fail(result.error());
+    }
+    context_.runtime.sleep_for(kReconnectDelay);
+    std::unique_lock lock(mutex_);
+    links_.erase(server);
+    const bool is_stopped = is_stopped_;
+    lock.unlock();
+    // The server may have restarted at another address. Without an answer, the old one stays.
+    if (!is_stopped) {
+      std::ignore = context_.addresses.refresh_address(
+          server, context_.runtime.now() + context_.options.directory_timeout);
+    }
+  });
+  return link;
+}
+
+std::size_t OutgoingLinks::get_link_count() const {
+  const std::lock_guard guard(mutex_);
+  return links_.size();
+}
+
+void OutgoingLinks::stop() {
+  std::unique_lock lock(mutex_);
+  is_stopped_ = true;
+  const auto links = links_;
+  lock.unlock();
+  for (const auto& [server, link] : links) {
+    link->fail(make_stop_error());
+  }
+}
+
+Result<void> OutgoingLinks::run_link(const std::string& server, Link& link) {
+  TDB_ASSIGN(const std::string address,
+             context_.addresses.resolve_address(
+                 server, context_.runtime.now() + context_.options.directory_timeout));
+  const auto stream = context_.rpc.open_stream(address, net::Lane::kReplication, kLinkMethod);
+  wire::LinkOpen open;
+  open.set_link_id(to_number(link.get_id()));
+  open.set_server(context_.identity.name);
+  open.set_address(context_.identity.peer_address);
+  open.set_expected_server(server);
+  TDB_TRY(send_message(*stream, open));
+  TaskGroup tasks(context_.runtime);
+  tasks.spawn(
+      "heartbeat", [&] { link.fail(exchange_heartbeats(server, address, link)); },
+      Placement::kControlLoop);
+  link.serve_stream(*stream, [](wire::FeedMessage&) {});
+  return {};
+}
+
+Error OutgoingLinks::exchange_heartbeats(const std::string& server, const std::string& address,
+                                         Link& link) {
+  Runtime& runtime = context_.runtime;
+  const ClusterOptions& options = context_.options;
+  const auto stream = context_.rpc.open_stream(address, net::Lane::kControl, kHeartbeatMethod);
+  wire::Heartbeat request;
+  request.set_link_id(to_number(link.get_id()));
+  request.set_server(context_.identity.name);
+  TimePoint answer_time = runtime.now();
+  TimePoint use_time = answer_time;
+  for (;;) {
+    const TimePoint send_time = runtime.now();
+    const TimePoint deadline = answer_time + options.standby_timeout;
+    wire::HeartbeatReply reply;
+    Result<void> result = send_message(*stream, request, deadline);
+    // Short waits, so that a link that has failed otherwise ends promptly.
+    for (bool is_waiting = result.ok(); is_waiting;) {
+      result = receive_message(*stream, reply,
+                               std::min(deadline, runtime.now() + options.heartbeat_interval));
+      is_waiting =
+          result.has_error(ErrorCode::kTimeout) && runtime.now() < deadline && !link.has_failed();
+    }
+    const TimePoint now = runtime.now();
+    if (!result.ok() || (reply.lease_ns() == 0 && now >= deadline)) {
+      return make_error(ErrorCode::kUnavailable, "no heartbeat: server={} silence_ms={:.0f}: {}",
+                        server, to_milliseconds(now - answer_time),
+                        result.ok() ? "the link is not open" : result.error().message);
+    }
+    const auto endpoints = link.list_endpoints();
+    if (reply.lease_ns() > 0) {
+      answer_time = now;
+      const Heartbeat heartbeat{send_time + Duration(reply.lease_ns()), now - send_time,
+                                reply.draining()};
+      for (const auto& endpoint : endpoints) {
+        static_cast<OutgoingEndpoint&>(*endpoint).handle_heartbeat(heartbeat);
+      }
+    }
+    use_time = endpoints.empty() ? use_time : now;
+    if (now - use_time > kIdleTimeout ||
+        link.wait_for_failure(send_time + options.heartbeat_interval)) {
+      return make_error(ErrorCode::kUnavailable, "the link was closed: server={}", server);
+    }
+  }
+}
+
+}  // namespace tenantdb::cluster

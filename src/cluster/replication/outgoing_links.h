@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "cluster/replication/context.h"
+#include "cluster/replication/link.h"
+
+namespace tenantdb::cluster {
+
+// What an answered heartbeat tells the feeds of its link.
+struct Heartbeat {
+  TimePoint lease_deadline;  // Counted from the time at which the heartbeat was sent.
+  Duration round_trip;
+  bool is_peer_draining = false;
+};
+
+// The only kind of endpoint on an outgoing link.
+class OutgoingEndpoint : public Link::Endpoint {
+ public:
+  using Endpoint::Endpoint;
+  // Runs on the control loop.
+  virtual void handle_heartbeat(const Heartbeat& heartbeat) = 0;
+};
+
+// The links to the servers that hold replicas of this server's accounts, one for each. A link sends
+// heartbeats, fails when they go unanswered for ClusterOptions::standby_timeout, and closes when it
+// has had no feeds for a while. Thread-safe.
+class OutgoingLinks {
+ public:
+  explicit OutgoingLinks(ReplicationContext& context) : context_(context) {}
+
+  // Never suspends: messages queue while the link connects.
+  std::shared_ptr<Link> open_link(const std::string& server);
+  FeedId allocate_feed_id() { return FeedId{++feed_count_}; }
+  std::size_t get_link_count() const;
+  // Fails all current and later links.
+  void stop();
+
+ private:
+  Result<void> run_link(const std::string& server, Link& link);
+  // Returns why the link must end.
+  Error exchange_heartbeats(const std::string& server, const std::string& address, Link& link);
+
+  ReplicationContext& context_;
+  std::atomic<std::uint64_t> feed_count_ = 0;
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::map<std::string, std::shared_ptr<Link>> links_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,109 @@
+#include "cluster/replication/replica_service.h"
+
+#include "cluster/peer_protocol.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+// For the first message of a stream, and between heartbeats.
+constexpr Duration kReceiveTimeout = 10s;
+
+}  // namespace
+
+ReplicaService::ReplicaService(ReplicationContext& context, AttachHandler handle_attach)
+    : context_(context), handle_attach_(std::move(handle_attach)) {
+  net::RpcNode& rpc = context.rpc;
+  rpc.register_stream_handler(kLinkMethod, std::bind_front(&ReplicaService::serve_link, this));
+  rpc.register_stream_handler(kHeartbeatMethod,
+                              std::bind_front(&ReplicaService::serve_heartbeats, this));
+  rpc.register_stream_handler(kCatchUpMethod, [this](net::RpcStream& stream) -> Result<void> {
+    TDB_ASSIGN(const auto feed, find_feed(stream));
+    return feed->serve_catch_up(stream);
+  });
+  rpc.register_stream_handler(kFileMethod, [this](net::RpcStream& stream) -> Result<void> {
+    TDB_ASSIGN(const auto feed, find_feed(stream));
+    return feed->serve_files(stream);
+  });
+}
+
+void ReplicaService::start() {
+  const std::lock_guard guard(mutex_);
+  is_running_ = true;
+}
+
+void ReplicaService::stop() {
+  std::unique_lock lock(mutex_);
+  is_running_ = false;
+  const auto links = std::exchange(links_, {});
+  lock.unlock();
+  for (const auto& [server, link] : links) {
+    link->get_link().fail({ErrorCode::kUnavailable, "the server is stopping"});
+  }
+}
+
+Result<void> ReplicaService::serve_link(net::RpcStream& stream) {
+  wire::LinkOpen open;
+  TDB_TRY(receive_message(stream, open, context_.runtime.now() + kReceiveTimeout));
+  const auto link = std::make_shared<IncomingLink>(context_, open);
+  std::unique_lock lock(mutex_);
+  if (!is_running_ || open.expected_server() != context_.identity.name) {
+    return make_error(ErrorCode::kUnavailable, "not accepting links: server={} expected_server={}",
+                      context_.identity.name, open.expected_server());
+  }
+  const std::shared_ptr<IncomingLink> previous_link = std::exchange(links_[open.server()], link);
+  lock.unlock();
+  if (previous_link) {
+    previous_link->get_link().fail({ErrorCode::kUnavailable, "the owner opened a new link"});
+  }
+  context_.addresses.remember_address(open.server(), open.address());
+
+  TaskGroup tasks(context_.runtime);
+  tasks.spawn(
+      "lease watchdog", [&] { link->enforce_promise(); }, Placement::kControlLoop);
+  link->get_link().serve_stream(stream, [&](wire::FeedMessage& message) {
+    if (message.has_attach()) {
+      handle_attach_(link, FeedId{message.feed_id()}, std::move(*message.mutable_attach()));
+    }
+  });
+  tasks.join();
+  lock.lock();
+  if (const auto entry = links_.find(open.server()); entry != links_.end() && entry->second == link) {
+    links_.erase(entry);
+  }
+  return {};
+}
+
+Result<void> ReplicaService::serve_heartbeats(net::RpcStream& stream) {
+  for (;;) {
+    wire::Heartbeat heartbeat;
+    TDB_TRY(receive_message(stream, heartbeat, context_.runtime.now() + kReceiveTimeout));
+    wire::HeartbeatReply reply;
+    if (const auto link = find_link(heartbeat.server(), LinkId{heartbeat.link_id()})) {
+      TDB_ASSIGN(const Duration lease, link->grant_lease());
+      reply.set_lease_ns(lease.count());
+    }
+    reply.set_draining(context_.is_draining);
+    TDB_TRY(send_message(stream, reply));
+  }
+}
+
+Result<std::shared_ptr<IncomingFeed>> ReplicaService::find_feed(net::RpcStream& stream) {
+  wire::FeedAddress address;
+  TDB_TRY(receive_message(stream, address, context_.runtime.now() + kReceiveTimeout));
+  const auto link = find_link(address.server(), LinkId{address.link_id()});
+  auto endpoint = link ? link->get_link().find_endpoint(FeedId{address.feed_id()}) : nullptr;
+  if (!endpoint) {
+    return make_error(ErrorCode::kUnavailable, "the feed has ended: owner={} feed_id={}",
+                      address.server(), address.feed_id());
+  }
+  return std::static_pointer_cast<IncomingFeed>(std::move(endpoint));
+}
+
+std::shared_ptr<IncomingLink> ReplicaService::find_link(const std::string& server, LinkId id) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = links_.find(server);
+  return entry != links_.end() && entry->second->get_link().get_id() == id ? entry->second
+                                                                           : nullptr;
+}
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "cluster/replication/incoming_feed.h"
+
+namespace tenantdb::cluster {
+
+// Serves the links, heartbeats and bulk streams of the owners that replicate to this server. Each
+// owner's server has at most one link, so all that it says about an account arrives in order.
+class ReplicaService {
+ public:
+  // Opens the feed that `attach` asks for, on `link`. Never suspends.
+  using AttachHandler =
+      std::function<void(const std::shared_ptr<IncomingLink>& link, FeedId id, wire::Attach attach)>;
+
+  // Registers the RPC handlers.
+  ReplicaService(ReplicationContext& context, AttachHandler handle_attach);
+
+  // Links are refused before start() and after stop(), which also fails the open ones.
+  void start();
+  void stop();
+
+ private:
+  Result<void> serve_link(net::RpcStream& stream);
+  Result<void> serve_heartbeats(net::RpcStream& stream);
+  // Reads the FeedAddress that starts a bulk stream.
+  Result<std::shared_ptr<IncomingFeed>> find_feed(net::RpcStream& stream);
+  std::shared_ptr<IncomingLink> find_link(const std::string& server, LinkId id);
+
+  ReplicationContext& context_;
+  const AttachHandler handle_attach_;
+  std::mutex mutex_;  // Guards the members below.
+  std::map<std::string, std::shared_ptr<IncomingLink>> links_;
+  bool is_running_ = false;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,133 @@
+#include "cluster/replication/snapshot_transfer.h"
+
+#include <algorithm>
+
+#include "cluster/peer_protocol.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+// The unit of parallelism and of resumption.
+constexpr std::uint64_t kRangeBytes = std::uint64_t{16} << 20;
+// Encrypting a chunk occupies an event loop, and writing one delays a WAL sync.
+constexpr std::uint64_t kChunkBytes = std::uint64_t{256} << 10;
+constexpr std::size_t kStreamCount = 4;
+constexpr Duration kChunkTimeout = 60s;
+
+Result<void> receive_range(ReplicationContext& context, net::RpcStream& stream, File& file,
+                           const wire::FileRange& range,
+                           absl::FunctionRef<void(std::uint64_t)> on_written) {
+  Runtime& runtime = context.runtime;
+  for (std::uint64_t received_bytes = 0; received_bytes < range.size();) {
+    TDB_ASSIGN(const std::string chunk, stream.receive(runtime.now() + kChunkTimeout));
+    if (chunk.size() > range.size() - received_bytes) {
+      return make_error(ErrorCode::kInvalidArgument, "oversized file range: name={} size={}",
+                        range.name(), range.size());
+    }
+    context.transfers.pace_transfer(chunk.size());
+    const std::uint64_t offset = range.offset() + received_bytes;
+    TDB_TRY(runtime.run_blocking([&]() -> Result<void> {
+      TDB_TRY(file.write_at(offset, chunk));
+      return file.write_back(offset, chunk.size());
+    }));
+    received_bytes += chunk.size();
+    on_written(chunk.size());
+  }
+  return runtime.run_blocking([&] { return file.sync(); });
+}
+
+}  // namespace
+
+SnapshotTransfer::SnapshotTransfer(ReplicationContext& context,
+                                   std::unique_ptr<txn::FileSnapshot> snapshot)
+    : context_(context), snapshot_(std::move(snapshot)) {
+  for (const txn::SnapshotFile& file : snapshot_->get_files()) {
+    total_bytes_ += file.size;
+    std::uint64_t offset = 0;
+    do {
+      ranges_.push_back({file.name, offset, std::min(kRangeBytes, file.size - offset)});
+      offset += kRangeBytes;
+    } while (offset < file.size);
+  }
+  // Largest first, so that the streams finish together.
+  std::ranges::stable_sort(ranges_, std::greater(), &Range::size);
+}
+
+std::uint64_t SnapshotTransfer::get_missing_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const Range& range : ranges_) {
+    byte_count += range.is_durable ? 0 : range.size;
+  }
+  return byte_count;
+}
+
+Result<void> SnapshotTransfer::send_files(FeedStreams& streams,
+                                          std::atomic<std::uint64_t>& copied_bytes) {
+  std::atomic<std::size_t> next_index = 0;
+  const auto send_ranges = [&]() -> Result<void> {
+    TDB_ASSIGN(const auto stream, streams.open_stream(kFileMethod));
+    for (std::size_t index; (index = next_index++) < ranges_.size();) {
+      if (Range& range = ranges_[index]; !range.is_durable) {
+        TDB_TRY(send_range(*stream, range, copied_bytes));
+        range.is_durable = true;
+      }
+    }
+    return {};
+  };
+  std::vector<Result<void>> results(std::min(kStreamCount, ranges_.size()));
+  run_in_parallel(context_.runtime, results.size(), results.size(), [&](std::size_t index) {
+    if (results[index] = send_ranges(); !results[index].ok()) {
+      next_index = ranges_.size();
+    }
+  });
+  for (const Result<void>& result : results) {
+    TDB_TRY(result);
+  }
+  return {};
+}
+
+Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const Range& range,
+                                          std::atomic<std::uint64_t>& copied_bytes) {
+  Runtime& runtime = context_.runtime;
+  const std::string path = fmt::format("{}/{}", snapshot_->get_directory(), range.name);
+  TDB_ASSIGN(const auto file,
+             runtime.run_blocking([&] { return context_.file_system.open_file(path, {}); }));
+  wire::FileRange header;
+  header.set_name(range.name);
+  header.set_offset(range.offset);
+  header.set_size(range.size);
+  TDB_TRY(send_message(stream, header, runtime.now() + kChunkTimeout));
+  std::string chunk;
+  for (std::uint64_t sent_bytes = 0; sent_bytes < range.size; sent_bytes += chunk.size()) {
+    chunk.resize(std::min(kChunkBytes, range.size - sent_bytes));
+    context_.transfers.pace_transfer(chunk.size());
+    TDB_ASSIGN(const std::size_t read_bytes, runtime.run_blocking([&] {
+      return file->read_at(range.offset + sent_bytes, chunk);
+    }));
+    if (read_bytes != chunk.size()) {
+      return make_error(ErrorCode::kCorruption, "truncated file: path={} size={} expected={}", path,
+                        range.offset + sent_bytes + read_bytes, range.offset + range.size);
+    }
+    if (!stream.send(chunk, runtime.now() + kChunkTimeout).ok()) {
+      break;  // The replica's error, if it has sent one, says more.
+    }
+    copied_bytes += chunk.size();
+    context_.sent_bytes += chunk.size();
+  }
+  TDB_TRY(stream.receive(runtime.now() + kChunkTimeout));
+  return {};
+}
+
+Result<void> receive_snapshot_files(ReplicationContext& context, net::RpcStream& stream,
+                                    txn::Account& account,
+                                    absl::FunctionRef<void(std::uint64_t)> on_written) {
+  for (;;) {
+    wire::FileRange range;
+    TDB_TRY(receive_message(stream, range, context.runtime.now() + kChunkTimeout));
+    TDB_ASSIGN(const auto file, account.open_snapshot_file(range.name()));
+    TDB_TRY(receive_range(context, stream, *file, range, on_written));
+    TDB_TRY(stream.send({}));
+  }
+}
+
+}  // namespace tenantdb::cluster

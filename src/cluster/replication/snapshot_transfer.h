@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "cluster/replication/context.h"
+#include "cluster/replication/feed_streams.h"
+#include "txn/account.h"
+
+namespace tenantdb::cluster {
+
+// The sending of one snapshot's files. It remembers which ranges the replica has synced, so it
+// resumes after an interruption, also after the replica's restart. Used by one task at a time.
+class SnapshotTransfer {
+ public:
+  SnapshotTransfer(ReplicationContext& context, std::unique_ptr<txn::FileSnapshot> snapshot);
+
+  changelog::Head get_head() const { return snapshot_->get_contents().head; }
+  std::uint64_t get_total_bytes() const { return total_bytes_; }
+  std::uint64_t get_missing_bytes() const;
+
+  // Sends the missing ranges on parallel streams, adding to `copied_bytes` as it goes. Returns once
+  // all of them are durable on the replica.
+  Result<void> send_files(FeedStreams& streams, std::atomic<std::uint64_t>& copied_bytes);
+
+ private:
+  struct Range {
+    std::string name;
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+    bool is_durable = false;
+  };
+
+  Result<void> send_range(net::RpcStream& stream, const Range& range,
+                          std::atomic<std::uint64_t>& copied_bytes);
+
+  ReplicationContext& context_;
+  const std::unique_ptr<txn::FileSnapshot> snapshot_;
+  std::vector<Range> ranges_;
+  std::uint64_t total_bytes_ = 0;
+};
+
+// The replica's end of one of those streams. `on_written` gets the size of each write.
+Result<void> receive_snapshot_files(ReplicationContext& context, net::RpcStream& stream,
+                                    txn::Account& account,
+                                    absl::FunctionRef<void(std::uint64_t)> on_written);
+
+}  // namespace tenantdb::cluster

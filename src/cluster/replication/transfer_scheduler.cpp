@@ -1,0 +1,131 @@
+#include "cluster/replication/transfer_scheduler.h"
+
+#include <algorithm>
+
+namespace tenantdb::cluster {
+namespace {
+
+// Shares of the pinned-bytes budget. Snapshots may take the first; the rest is for growing tails.
+constexpr double kAdmissionShare = 0.6;
+constexpr double kThrottleShare = 0.8;
+
+constexpr Duration kSampleInterval = 50ms;
+constexpr double kMinRate = 32 << 20;
+constexpr double kUnlimitedRate = 8e9;
+constexpr double kSlowDownFactor = 0.7;
+constexpr double kSpeedUpFactor = 1.25;
+// Fewer syncs in a sample mean that hardly anyone is committing.
+constexpr std::uint64_t kMinSyncCount = 4;
+// Transfers may raise the mean WAL sync latency to twice its idle value plus this.
+constexpr Duration kLatencyAllowance = 500us;
+
+TransferScheduler::Slot make_slot(Semaphore& slots) {
+  return {&slots, [](Semaphore* semaphore) { semaphore->release(); }};
+}
+
+}  // namespace
+
+TransferScheduler::TransferScheduler(Runtime& runtime, txn::Store& store,
+                                     const ClusterOptions& options)
+    : runtime_(runtime),
+      store_(store),
+      budget_bytes_(
+          std::min(options.pinned_bytes_budget, store.get_statistics().disk_total_bytes / 4)),
+      max_rate_(options.transfer_bytes_per_second == 0
+                    ? kUnlimitedRate
+                    : static_cast<double>(options.transfer_bytes_per_second)),
+      send_slots_(options.max_transfer_count),
+      receive_slots_(options.max_transfer_count),
+      rate_(max_rate_) {}
+
+Result<TransferScheduler::Slot> TransferScheduler::acquire_send_slot(TimePoint deadline) {
+  if (!send_slots_.acquire_until(deadline)) {
+    return Error{ErrorCode::kResourceExhausted, "waiting for other transfers from the source"};
+  }
+  return make_slot(send_slots_);
+}
+
+Result<TransferScheduler::Slot> TransferScheduler::acquire_receive_slot() {
+  if (!receive_slots_.acquire_until(runtime_.now())) {
+    return Error{ErrorCode::kResourceExhausted, "waiting for other transfers to the destination"};
+  }
+  return make_slot(receive_slots_);
+}
+
+Result<void> TransferScheduler::admit_snapshot(std::uint64_t byte_count, PinnedBytes& pinned) {
+  const auto limit = static_cast<std::uint64_t>(kAdmissionShare * static_cast<double>(budget_bytes_));
+  const std::uint64_t charge = std::min(byte_count, limit);
+  const std::lock_guard guard(mutex_);
+  if (const std::uint64_t other_bytes = pinned_bytes_ - pinned.get_size();
+      other_bytes + charge > limit) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "waiting for the pinned-bytes budget: pinned_bytes={} snapshot_bytes={} "
+                      "pinned_bytes_budget={}",
+                      other_bytes, byte_count, budget_bytes_);
+  }
+  pinned.set_size(charge);
+  return {};
+}
+
+DiskPressure TransferScheduler::get_disk_pressure() const {
+  const std::uint64_t pinned_bytes = pinned_bytes_;
+  if (pinned_bytes > budget_bytes_) {
+    return DiskPressure::kAbortTransfers;
+  }
+  return static_cast<double>(pinned_bytes) > kThrottleShare * static_cast<double>(budget_bytes_)
+             ? DiskPressure::kThrottleWriters
+             : DiskPressure::kNormal;
+}
+
+void TransferScheduler::pace_transfer(std::size_t byte_count) {
+  std::unique_lock lock(mutex_);
+  const TimePoint now = runtime_.now();
+  adjust_rate(now);
+  bytes_since_sample_ += byte_count;
+  const TimePoint send_time = std::max(now, next_send_time_);
+  next_send_time_ =
+      send_time + std::chrono::duration_cast<Duration>(
+                      std::chrono::duration<double>(static_cast<double>(byte_count) / rate_));
+  lock.unlock();
+  if (send_time > now) {
+    runtime_.sleep_until(send_time);
+  }
+}
+
+void TransferScheduler::sample_wal_latency() {
+  const std::lock_guard guard(mutex_);
+  adjust_rate(runtime_.now());
+}
+
+void TransferScheduler::adjust_rate(TimePoint now) {
+  if (now - sample_time_ < kSampleInterval) {
+    return;
+  }
+  const txn::StoreStatistics statistics = store_.get_statistics();
+  const std::uint64_t sync_count = statistics.wal_sync_count - sampled_sync_count_;
+  const Duration latency = sync_count < kMinSyncCount
+                               ? Duration::zero()
+                               : (statistics.wal_sync_time - sampled_sync_time_) /
+                                     static_cast<Duration::rep>(sync_count);
+  if (bytes_since_sample_ == 0) {
+    rate_ = max_rate_;
+    if (latency > Duration::zero()) {
+      idle_sync_latency_ = idle_sync_latency_ == Duration::zero()
+                               ? latency
+                               : (3 * idle_sync_latency_ + latency) / 4;
+    }
+  } else if (idle_sync_latency_ > Duration::zero() &&
+             latency > 2 * idle_sync_latency_ + kLatencyAllowance) {
+    const double actual_rate =
+        static_cast<double>(bytes_since_sample_) / to_seconds(now - sample_time_);
+    rate_ = std::min(max_rate_, std::max(kMinRate, kSlowDownFactor * actual_rate));
+  } else {
+    rate_ = std::min(max_rate_, kSpeedUpFactor * rate_);
+  }
+  sample_time_ = now;
+  sampled_sync_count_ = statistics.wal_sync_count;
+  sampled_sync_time_ = statistics.wal_sync_time;
+  bytes_since_sample_ = 0;
+}
+
+}  // namespace tenantdb::cluster

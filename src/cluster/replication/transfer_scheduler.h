@@ -1,0 +1,80 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+#include "base/result.h"
+#include "base/runtime.h"
+#include "base/sync.h"
+#include "cluster/options.h"
+#include "txn/store.h"
+
+namespace tenantdb::cluster {
+
+// How close the bytes pinned by transfers are to their budget.
+enum class DiskPressure : std::uint8_t { kNormal, kThrottleWriters, kAbortTransfers };
+
+// Bounds what snapshot transfers cost a server's other tenants: their number, the bytes that they
+// pin and their rate. Thread-safe.
+class TransferScheduler {
+ public:
+  // Releases a slot when it is destroyed.
+  using Slot = std::unique_ptr<Semaphore, void (*)(Semaphore*)>;
+
+  // A share of the pinned bytes, until it is destroyed.
+  class PinnedBytes {
+   public:
+    explicit PinnedBytes(TransferScheduler& scheduler) : scheduler_(scheduler) {}
+    PinnedBytes(const PinnedBytes&) = delete;
+    ~PinnedBytes() { set_size(0); }
+
+    void set_size(std::uint64_t size) { scheduler_.pinned_bytes_ += size - size_.exchange(size); }
+    std::uint64_t get_size() const { return size_; }
+
+   private:
+    TransferScheduler& scheduler_;
+    std::atomic<std::uint64_t> size_ = 0;
+  };
+
+  TransferScheduler(Runtime& runtime, txn::Store& store, const ClusterOptions& options);
+
+  // Both fail with kResourceExhausted, which names what the transfer waits for.
+  Result<Slot> acquire_send_slot(TimePoint deadline);
+  Result<Slot> acquire_receive_slot();
+  // Charges a new snapshot to `pinned`, if the budget admits it. An account that is larger than the
+  // budget is admitted alone.
+  Result<void> admit_snapshot(std::uint64_t byte_count, PinnedBytes& pinned);
+  DiskPressure get_disk_pressure() const;
+
+  // Delays the caller so that all transfers together keep to the current rate. The rate falls while
+  // WAL syncs take much longer than without transfers, and rises otherwise.
+  void pace_transfer(std::size_t byte_count);
+  // Call it periodically, so that the WAL latency without transfers is known.
+  void sample_wal_latency();
+
+ private:
+  // Requires: `mutex_` is held.
+  void adjust_rate(TimePoint now);
+
+  Runtime& runtime_;
+  txn::Store& store_;
+  const std::uint64_t budget_bytes_;
+  const double max_rate_;
+  Semaphore send_slots_;
+  Semaphore receive_slots_;
+  std::atomic<std::uint64_t> pinned_bytes_ = 0;
+
+  Mutex mutex_;  // Guards the members below, and orders admissions.
+  double rate_;  // In bytes per second.
+  TimePoint next_send_time_;
+  TimePoint sample_time_;
+  std::uint64_t sampled_sync_count_ = 0;
+  Duration sampled_sync_time_{};
+  std::uint64_t bytes_since_sample_ = 0;
+  Duration idle_sync_latency_{};
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,443 @@
+#include "cluster/roles/account_controller.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/peer_protocol.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+// How often a retired copy asks whether the account has all its copies again.
+constexpr Duration kCleanupInterval = 2s;
+
+}  // namespace
+
+AccountController::AccountController(NodeContext& context, const AccountRecord& record,
+                                     std::shared_ptr<txn::Account> account,
+                                     std::optional<CopyHealth> restart_health)
+    : Actor(context.replication.runtime, context.replication.tasks),
+      context_(context),
+      name_(record.name),
+      route_(context.routes.observe_record(record)),
+      record_(context, record),
+      account_(std::move(account)),
+      unconfirmed_health_(restart_health),
+      state_{.status = {.record = record, .role = get_role()}},
+      tick_time_(context.now()) {}
+
+AccountController::State AccountController::get_state() const {
+  std::unique_lock lock(state_lock_);
+  State state = state_;
+  const std::shared_ptr<txn::Account> account = published_account_;
+  lock.unlock();
+  if (account) {
+    state.status.applied_sequence = account->get_progress().applied;
+  }
+  return state;
+}
+
+AccountController::State AccountController::wait_for_state(
+    absl::FunctionRef<bool(const State&)> predicate, TimePoint deadline) const {
+  std::unique_lock lock(state_lock_);
+  state_changed_.wait_until(lock, deadline,
+                            [&] { return state_.is_finished || predicate(state_); });
+  return state_;
+}
+
+void AccountController::tick(TimePoint now) {
+  std::unique_lock lock(state_lock_);
+  const std::shared_ptr<txn::Account> account = published_account_;
+  lock.unlock();
+  const std::uint64_t commit_count = account ? account->get_statistics().commit_count : 0;
+  lock.lock();
+  if (now > tick_time_) {
+    const std::uint64_t new_count = commit_count - std::min(commit_count, tick_commit_count_);
+    const double rate = static_cast<double>(new_count) / to_seconds(now - tick_time_);
+    std::uint64_t& average = state_.status.commits_per_second;
+    average = static_cast<std::uint64_t>((static_cast<double>(average) + rate) / 2);
+    tick_commit_count_ = commit_count;
+    tick_time_ = now;
+  }
+  lock.unlock();
+  wake_if_due(now);
+}
+
+void AccountController::observe_record(std::optional<AccountRecord> record) {
+  post([this, record = std::move(record)] { record_.observe(record); });
+}
+
+void AccountController::handle_quarantine() {
+  post([this] {
+    if (account_ && account_->get_quarantine_reason()) {
+      TDB_PROBE("cluster.copy_damaged");
+      unconfirmed_health_ = std::max(CopyHealth::kDamaged,
+                                     unconfirmed_health_.value_or(CopyHealth::kDamaged));
+    }
+  });
+}
+
+TimePoint AccountController::step() {
+  if (is_finished_) {
+    return kNoDeadline;
+  }
+  TimePoint next_time = kNoDeadline;
+  if (context_.stopped.is_set()) {
+    owner_.reset();
+    replica_.reset();
+    account_.reset();
+    is_finished_ = true;
+  } else {
+    // The roles go on without the directory, so a failure here only delays their writes.
+    std::ignore = record_.settle();
+    next_time = reconcile();
+    if (record_.is_uncertain()) {
+      next_time = std::min(next_time, context_.now() + kRetryInterval);
+    }
+  }
+  publish_state();
+  return next_time;
+}
+
+TimePoint AccountController::reconcile() {
+  if (const std::optional<TimePoint> retry_time = release_roles()) {
+    return *retry_time;
+  }
+  const CopyRole role = get_role();
+  if (role == CopyRole::kRetired) {
+    unconfirmed_health_.reset();
+    return clean_up();
+  }
+  if (unconfirmed_health_) {
+    const Result<void> result = confirm_copy();
+    const bool has_progressed = result.ok() || result.has_error(ErrorCode::kAborted);
+    return context_.now() + (has_progressed ? Duration::zero() : kRetryInterval);
+  }
+  if (role == CopyRole::kOwner) {
+    return run_owner();
+  }
+  return prepare_replica().ok() ? replica_->step() : context_.now() + kCleanupInterval;
+}
+
+CopyRole AccountController::get_role() const {
+  return record_.is_dropped() ? CopyRole::kRetired
+                              : cluster::get_role(*record_, context_.get_server());
+}
+
+bool AccountController::has_named_copy() const {
+  return account_ && find_copy_id(*record_, context_.get_server()) == account_->get_key().copy;
+}
+
+std::optional<TimePoint> AccountController::release_roles() {
+  const CopyRole role = get_role();
+  if (owner_ && owner_->must_yield()) {
+    TDB_PROBE("cluster.owner_yielded");
+    unconfirmed_health_ = CopyHealth::kOutdated;
+  }
+  if (owner_ && (role != CopyRole::kOwner || unconfirmed_health_)) {
+    inheritance_ = {.is_current = owner_->is_current()};
+    owner_.reset();
+    if (!record_.is_dropped()) {
+      context_.route_publisher.publish_owner(*record_);
+      route_->set_local_service(*record_, {});
+    }
+  }
+  if (replica_ && role == CopyRole::kOwner) {
+    if (const TimePoint expiry_time = replica_->revoke_lease(); context_.now() < expiry_time) {
+      return expiry_time;
+    }
+    // A record that was merely read grants nothing: this process must write it itself.
+    if (!replica_->has_claimed_ownership() && !unconfirmed_health_) {
+      TDB_PROBE("cluster.ownership_learned");
+      unconfirmed_health_ = CopyHealth::kIntact;
+    }
+    inheritance_ = replica_->take_inheritance();
+    replica_.reset();
+  }
+  if (role == CopyRole::kRetired) {
+    replica_.reset();
+  }
+  return std::nullopt;
+}
+
+Result<void> AccountController::confirm_copy() {
+  CopyHealth health = *unconfirmed_health_;
+  if (!has_named_copy()) {
+    health = CopyHealth::kOutdated;
+  } else if (health == CopyHealth::kIntact && account_->get_quarantine_reason()) {
+    health = CopyHealth::kDamaged;
+  }
+  const CopyRole role = get_role();
+  TDB_TRY(record_.update(confirm_record(*record_, context_.get_server(), health)));
+  unconfirmed_health_.reset();
+  if (health != CopyHealth::kIntact && role != CopyRole::kCandidate) {
+    inheritance_ = {};
+    log_error("the copy is {}: account={} previous_role={} owner={} needs_recovery={}",
+              health == CopyHealth::kDamaged ? "damaged" : "missing or outdated", name_,
+              get_role_name(role), record_->owner.server, record_->needs_recovery);
+  }
+  return {};
+}
+
+std::optional<Error> AccountController::find_owner_error() const {
+  if (record_->needs_recovery || !has_named_copy()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the only copy is missing or outdated, and needs an operator: account={} "
+                      "server={}",
+                      name_, context_.get_server());
+  }
+  if (const std::optional<Error> reason = account_->get_quarantine_reason()) {
+    return make_error(ErrorCode::kUnavailable, "the account is quarantined: account={}: {}", name_,
+                      reason->message);
+  }
+  return std::nullopt;
+}
+
+TimePoint AccountController::run_owner() {
+  if (!owner_) {
+    if (find_owner_error()) {
+      return kNoDeadline;
+    }
+    owner_.emplace(context_, record_, account_, std::exchange(inheritance_, {}),
+                   [actor = weak_from_this()] {
+                     if (const auto self = actor.lock()) {
+                       self->wake();
+                     }
+                   });
+  }
+  const TimePoint next_time = owner_->step();
+  return owner_->must_yield() || get_role() != CopyRole::kOwner ? context_.now() : next_time;
+}
+
+Result<void> AccountController::prepare_replica() {
+  if (!replica_) {
+    replica_.emplace(context_, record_, account_, std::exchange(inheritance_, {}).is_current);
+  }
+  if (account_ && !has_named_copy() && get_role() == CopyRole::kCandidate) {
+    replica_->close_feed();
+    return delete_copy();
+  }
+  return {};
+}
+
+TimePoint AccountController::clean_up() {
+  const auto may_delete = [&] {
+    return record_.is_dropped() || account_->is_awaiting_snapshot() ||
+           context_.replication.is_draining ||
+           (!record_->needs_recovery &&
+            (record_->standby || context_.get_options().copy_count == 1));
+  };
+  if (account_ && !may_delete() && context_.now() >= next_cleanup_time_) {
+    next_cleanup_time_ = context_.now() + kCleanupInterval;
+    if (record_.refresh().ok() && get_role() != CopyRole::kRetired) {
+      return context_.now();
+    }
+  }
+  if (account_ && !may_delete()) {
+    return next_cleanup_time_;
+  }
+  if (account_ && !delete_copy().ok()) {
+    return context_.now() + kCleanupInterval;
+  }
+  is_finished_ = true;
+  return kNoDeadline;
+}
+
+Result<void> AccountController::delete_copy() {
+  TDB_TRY(context_.replication.store.delete_copy(account_->get_key()));
+  account_.reset();
+  return {};
+}
+
+void AccountController::handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
+                                      AccountRecord record, wire::Attach attach) {
+  auto feed = std::make_shared<IncomingFeed>(
+      context_.replication, link, feed_id, name_,
+      std::static_pointer_cast<AccountController>(shared_from_this()));
+  // On a failed link, the controller still learns the record.
+  if (!link->get_link().add_endpoint(feed).ok()) {
+    feed->close();
+  }
+  post([this, feed = std::move(feed), record = std::move(record), attach = std::move(attach)] {
+    if (const Result<void> result = accept_attach(record, attach); result.ok()) {
+      replica_->attach_feed(feed, attach);
+    } else {
+      feed->reject(result.error());
+    }
+  });
+}
+
+Result<void> AccountController::accept_attach(const AccountRecord& record,
+                                              const wire::Attach& attach) {
+  if (is_finished_ || context_.stopped.is_set()) {
+    return make_error(ErrorCode::kAborted, "the copy is being removed: account={}", name_);
+  }
+  record_.observe(record);
+  if (record.epoch != record_->epoch || record_.is_dropped() ||
+      find_copy_id(*record_, context_.get_server()) != CopyId{attach.copy_id()} ||
+      get_role() == CopyRole::kOwner) {
+    TDB_PROBE("cluster.stale_attach");
+    record_.send_hint(record.owner.server);
+    return make_error(ErrorCode::kStaleEpoch, "stale record: account={} epoch={} current_epoch={}",
+                      name_, to_number(record.epoch), to_number(record_->epoch));
+  }
+  if (owner_) {
+    owner_->acknowledge_switch(record.owner.server, Sequence{attach.durable()});
+  }
+  release_roles();
+  // A write of this server, or of its previous process, may yet make it the owner.
+  if (unconfirmed_health_ || record_.is_uncertain()) {
+    return make_error(ErrorCode::kAborted, "the record is not confirmed: account={} server={}",
+                      name_, context_.get_server());
+  }
+  TDB_TRY(prepare_replica());
+  if (account_ && !has_named_copy()) {
+    return make_error(ErrorCode::kCorruption, "the standby's copy is missing: account={}", name_);
+  }
+  return {};
+}
+
+Result<std::shared_ptr<txn::Account>> AccountController::create_copy(
+    const IncomingFeed& feed, std::optional<changelog::Head> snapshot_head) {
+  std::shared_ptr<txn::Account> account;
+  TDB_TRY(call([&]() -> Result<void> {
+    // A replaced owner may name a copy that this server has deleted, whose key must not return.
+    const std::optional<CopyLocation> candidate = record_->candidate;
+    TDB_TRY(record_.refresh());
+    if (!replica_ || !replica_->has_feed(feed) || account_ || get_role() != CopyRole::kCandidate ||
+        record_->candidate != candidate) {
+      return make_error(ErrorCode::kAborted, "the copy is no longer expected: account={}", name_);
+    }
+    TDB_ASSIGN(account_, context_.replication.store.create_copy(
+                             {record_->id, candidate->copy_id},
+                             {.metadata = name_, .snapshot_head = snapshot_head}));
+    account = account_;
+    return {};
+  }));
+  return account;
+}
+
+void AccountController::handle_fence(std::shared_ptr<IncomingFeed> feed, wire::Fence fence) {
+  post([this, feed = std::move(feed), fence = std::move(fence)]() mutable {
+    const Result<void> result = replica_ && replica_->has_feed(*feed) && !unconfirmed_health_
+                                    ? replica_->accept_fence(std::move(fence))
+                                    : Error{ErrorCode::kAborted, "the feed has ended"};
+    if (!result.ok()) {
+      feed->refuse_fence(result.error());
+    }
+  });
+}
+
+Result<void> AccountController::run_owner_command(absl::FunctionRef<Result<void>()> command) {
+  return call([&]() -> Result<void> {
+    for (;;) {
+      TDB_TRY(is_finished_ ? Result<void>() : record_.settle());
+      if (is_finished_ || get_role() != CopyRole::kOwner) {
+        return make_error(ErrorCode::kNotOwner, "not the owner: account={} server={} owner={}",
+                          name_, context_.get_server(), record_->owner.server);
+      }
+      if (Result<void> result = command(); !result.has_error(ErrorCode::kAborted)) {
+        return result;
+      }
+    }
+  });
+}
+
+Result<void> AccountController::start_move(const std::string& destination) {
+  return run_owner_command([&]() -> Result<void> {
+    if (!owner_) {
+      return find_owner_error().value_or(
+          make_error(ErrorCode::kUnavailable, "the owner does not serve yet: account={}", name_));
+    }
+    return owner_->start_move(destination);
+  });
+}
+
+Result<void> AccountController::cancel_move() {
+  return run_owner_command([&]() -> Result<void> {
+    if (!record_->move) {
+      return make_error(ErrorCode::kNotFound, "the account is not moving: account={}", name_);
+    }
+    return record_.update(cluster::cancel_move(*record_));
+  });
+}
+
+Result<void> AccountController::drop_account() {
+  return run_owner_command([&]() -> Result<void> {
+    const Result<void> result = record_.remove();
+    if (!record_.is_dropped()) {
+      return result;
+    }
+    release_roles();
+    route_->observe_record(std::nullopt);
+    return {};
+  });
+}
+
+Result<void> AccountController::recover_account() {
+  return call([&] { return force_ownership(); });
+}
+
+Result<void> AccountController::force_ownership() {
+  TDB_TRY(record_.settle());
+  TDB_TRY(record_.refresh());
+  if (is_finished_ || !account_ || account_->is_awaiting_snapshot() ||
+      account_->get_quarantine_reason() || record_.is_dropped()) {
+    return make_error(ErrorCode::kFailedPrecondition, "no usable copy: account={} server={}", name_,
+                      context_.get_server());
+  }
+  if (owner_ && owner_->is_serving() && get_role() == CopyRole::kOwner) {
+    return {};
+  }
+  if (replica_ && replica_->is_attached()) {
+    return make_error(ErrorCode::kFailedPrecondition, "the owner is running: account={} owner={}",
+                      name_, record_->owner.server);
+  }
+  owner_.reset();
+  if (replica_) {
+    context_.replication.runtime.sleep_until(replica_->revoke_lease());
+  }
+  // If the outcome is unknown, the usual path takes the role from the resulting record.
+  unconfirmed_health_ = unconfirmed_health_.value_or(CopyHealth::kIntact);
+  TDB_TRY(record_.update(force_owner(*record_, {context_.get_server(), account_->get_key().copy})));
+  unconfirmed_health_.reset();
+  replica_.reset();
+  log_warning("recovered by an operator: account={} epoch={}", name_, to_number(record_->epoch));
+  return {};
+}
+
+void AccountController::publish_state() {
+  const bool is_owner = get_role() == CopyRole::kOwner && !is_finished_;
+  const bool is_serving = is_owner && owner_ && owner_->is_serving();
+  const std::optional<Error> error = is_owner && !owner_ && !replica_ && !unconfirmed_health_
+                                         ? find_owner_error()
+                                         : std::nullopt;
+  if (record_.is_dropped()) {
+    route_->observe_record(std::nullopt);
+  } else {
+    route_->set_local_service(*record_, {is_serving ? account_ : nullptr, error});
+  }
+
+  State state{.status = {.record = *record_, .role = get_role(), .serving = is_serving},
+              .is_confirmed = !unconfirmed_health_,
+              .is_placement_settled = owner_ && owner_->is_placement_settled(),
+              .is_finished = is_finished_};
+  if (error) {
+    state.status.detail = error->message;
+  } else if (unconfirmed_health_) {
+    state.status.detail = "confirming the record in the directory";
+  } else if (owner_) {
+    state.status.detail = owner_->describe_delay();
+  } else if (replica_) {
+    state.status.detail = replica_->describe_delay();
+  }
+  std::shared_ptr<txn::Account> account = account_;
+  const std::lock_guard guard(state_lock_);
+  state.status.commits_per_second = state_.status.commits_per_second;
+  std::swap(state_, state);
+  published_account_.swap(account);
+  state_changed_.notify_all();
+}
+
+}  // namespace tenantdb::cluster

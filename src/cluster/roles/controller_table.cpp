@@ -1,0 +1,65 @@
+#include "cluster/roles/controller_table.h"
+
+namespace tenantdb::cluster {
+
+std::shared_ptr<AccountController> ControllerTable::open_controller(
+    const AccountRecord& record, std::shared_ptr<txn::Account> account,
+    std::optional<CopyHealth> restart_health) {
+  const std::lock_guard guard(mutex_);
+  std::shared_ptr<AccountController>& controller = controllers_[{record.name, record.id}];
+  if (!controller || controller->is_finished()) {
+    controller =
+        std::make_shared<AccountController>(context_, record, std::move(account), restart_health);
+    controller->wake();
+  }
+  return controller;
+}
+
+std::shared_ptr<AccountController> ControllerTable::find_controller(const std::string& name,
+                                                                    AccountId id) const {
+  const std::lock_guard guard(mutex_);
+  const auto entry = controllers_.find({name, id});
+  return entry == controllers_.end() ? nullptr : entry->second;
+}
+
+Result<std::shared_ptr<AccountController>> ControllerTable::find_controller(
+    const std::string& name, ErrorCode error_code) const {
+  std::shared_ptr<AccountController> newest;
+  Revision newest_revision = kAbsent;
+  const std::lock_guard guard(mutex_);
+  for (auto entry = controllers_.lower_bound({name, AccountId{}});
+       entry != controllers_.end() && entry->first.first == name; ++entry) {
+    const AccountController::State state = entry->second->get_state();
+    if (!state.is_finished && state.status.record.revision >= newest_revision) {
+      newest = entry->second;
+      newest_revision = state.status.record.revision;
+    }
+  }
+  if (!newest) {
+    return make_error(error_code, "the server has no copy: account={} server={}", name,
+                      context_.get_server());
+  }
+  return newest;
+}
+
+std::shared_ptr<AccountController> ControllerTable::find_controller(AccountId id) const {
+  const std::lock_guard guard(mutex_);
+  for (const auto& [key, controller] : controllers_) {
+    if (key.second == id) {
+      return controller;
+    }
+  }
+  return nullptr;
+}
+
+std::vector<std::shared_ptr<AccountController>> ControllerTable::list_controllers() const {
+  std::vector<std::shared_ptr<AccountController>> controllers;
+  const std::lock_guard guard(mutex_);
+  std::erase_if(controllers_, [](const auto& entry) { return entry.second->is_finished(); });
+  for (const auto& [key, controller] : controllers_) {
+    controllers.push_back(controller);
+  }
+  return controllers;
+}
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,345 @@
+#include "cluster/roles/owner_role.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/ownership.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr Duration kChoiceInterval = 2s;
+constexpr Duration kSyncTimeout = 1s;
+
+}  // namespace
+
+OwnerRole::OwnerRole(NodeContext& context, TrackedRecord& record,
+                     std::shared_ptr<txn::Account> account, RoleInheritance inheritance,
+                     std::function<void()> wake)
+    : context_(context),
+      record_(record),
+      account_(std::move(account)),
+      quorum_(std::make_shared<Quorum>(account_)),
+      base_(account_->get_progress().sequenced),
+      wake_(std::move(wake)),
+      carried_transactions_(std::move(inheritance.carried_transactions)),
+      is_current_(inheritance.is_current) {
+  // The source's waiting commits complete by what this server's first feed reports as durable.
+  std::ignore = account_->wait_until_durable(base_.sequence, context_.now() + kSyncTimeout);
+}
+
+OwnerRole::~OwnerRole() {
+  quorum_->stop_serving();
+  account_->set_write_rate_limit(0);
+}
+
+TimePoint OwnerRole::step() {
+  update_move();
+  TimePoint next_time = update_replicas();
+  if (!move_ || !move_->is_fenced()) {
+    if (const OwnerAction action = choose_owner_action(make_view()); action != OwnerAction::kWait) {
+      const Result<void> result = perform_action(action);
+      if (result.ok() || result.has_error(ErrorCode::kAborted)) {
+        last_error_.reset();
+        return context_.now();
+      }
+      last_error_ = result.error();
+      return context_.now() + kRetryInterval;
+    }
+  }
+  if (next_choice_time_ > context_.now()) {
+    next_time = std::min(next_time, next_choice_time_);
+  }
+  return std::min(next_time, step_move());
+}
+
+void OwnerRole::update_move() {
+  if (move_) {
+    move_->check_fence();
+    if (!record_->move || record_->move->id != move_->get_id()) {
+      move_.reset();
+    }
+  }
+  if (record_->move && !move_) {
+    move_.emplace(context_, record_, *account_);
+  }
+}
+
+TimePoint OwnerRole::step_move() {
+  if (!move_ || !is_serving_ || promotion_) {
+    return kNoDeadline;
+  }
+  const bool is_standby = get_role(*record_, move_->get_destination()) == CopyRole::kStandby;
+  if (const ReplicaTracker* tracker =
+          find_tracker(is_standby ? record_->standby : record_->candidate)) {
+    return move_->step(*tracker);
+  }
+  return kNoDeadline;
+}
+
+TimePoint OwnerRole::update_replicas() {
+  if (promotion_ && promotion_->revision != record_->revision) {
+    promotion_.reset();
+  }
+  if (is_serving_ && epoch_ != record_->epoch) {
+    account_->set_epoch(epoch_ = record_->epoch);
+  }
+  is_current_ |= !record_->standby;
+  update_quorum();
+  std::erase_if(trackers_, [&](const auto& entry) {
+    return find_copy_id(*record_, entry.second.get_location().server) != entry.first;
+  });
+
+  TimePoint next_time = kNoDeadline;
+  std::uint64_t rate_limit = 0;
+  // A candidate may be told to discard records, so it waits until the owner's log is settled.
+  for (const auto& location : {record_->standby, is_serving_ ? record_->candidate : std::nullopt}) {
+    if (!location) {
+      continue;
+    }
+    const OutgoingFeed::Parameters parameters{.replica = *location,
+                                              .base = base_,
+                                              .account = account_,
+                                              .quorum = quorum_,
+                                              .notify_owner = wake_};
+    ReplicaTracker& tracker =
+        trackers_.try_emplace(location->copy_id, context_, parameters).first->second;
+    if (has_failed_copy_) {
+      tracker.forbid_history_replay();
+    }
+    next_time = std::min(next_time, tracker.update(*record_, is_current_));
+    rate_limit = std::max(rate_limit, tracker.get_throttle().get_rate_limit());
+    const FeedPhase phase = tracker.get_status().phase;
+    if (!is_current_ && (phase == FeedPhase::kCatchingUp || phase == FeedPhase::kFollowing)) {
+      is_current_ = true;
+      tracker.restart_timeout();
+    }
+  }
+  if (std::exchange(rate_limit_, rate_limit) != rate_limit) {
+    TDB_PROBE("cluster.write_rate_limit_changed");
+    account_->set_write_rate_limit(rate_limit);
+  }
+  return next_time;
+}
+
+Sequence OwnerRole::update_quorum() {
+  std::vector<CopyId> copies;
+  if (record_->standby) {
+    copies.push_back(record_->standby->copy_id);
+  }
+  if (promotion_) {
+    copies.push_back(promotion_->copy_id);
+  }
+  return quorum_->set_required_copies(std::move(copies));
+}
+
+const ReplicaTracker* OwnerRole::find_tracker(const std::optional<CopyLocation>& location) const {
+  const auto entry = location ? trackers_.find(location->copy_id) : trackers_.end();
+  return entry == trackers_.end() ? nullptr : &entry->second;
+}
+
+OwnerView OwnerRole::make_view() {
+  const ReplicaTracker* standby = find_tracker(record_->standby);
+  const ReplicaTracker* candidate = find_tracker(record_->candidate);
+  OwnerView view{.copy_count = context_.get_options().copy_count,
+                 .is_current = is_current_,
+                 .is_serving = is_serving_,
+                 .has_move = record_->move.has_value(),
+                 .may_choose_server = context_.now() >= next_choice_time_};
+  if (standby != nullptr) {
+    view.standby = standby->get_state(/*is_standby=*/true);
+  }
+  if (candidate != nullptr) {
+    view.candidate = candidate->get_state(/*is_standby=*/false);
+  }
+  if (promotion_) {
+    const bool is_reached = candidate->get_status().durable >= promotion_->sequence;
+    view.promotion = is_reached ? PromotionState::kReached : PromotionState::kWaiting;
+  }
+  const bool is_standby_ready = view.standby == ReplicaState::kReady;
+  view.must_leave = context_.replication.is_draining ||
+                    (context_.replication.is_handing_over && is_standby_ready);
+  if (is_serving_ && is_standby_ready && view.copy_count > 1 && !view.has_move &&
+      !record_->candidate) {
+    view.is_standby_misplaced = standby->get_status().is_peer_draining || is_standby_misplaced();
+  }
+  return view;
+}
+
+bool OwnerRole::is_standby_misplaced() {
+  if (std::exchange(reviewed_standby_, record_->standby->copy_id) != record_->standby->copy_id) {
+    const Result<bool> is_misplaced =
+        context_.peers.is_misplaced(record_->standby->server, context_.links.get_link_count());
+    is_reviewed_standby_misplaced_ = is_misplaced.ok() && *is_misplaced;
+  }
+  return is_reviewed_standby_misplaced_;
+}
+
+Result<void> OwnerRole::perform_action(OwnerAction action) {
+  switch (action) {
+    case OwnerAction::kWait:
+      break;
+    case OwnerAction::kStartServing:
+      return start_serving();
+    case OwnerAction::kRemoveStandby:
+      return drop_standby();
+    case OwnerAction::kRetireReplicas:
+      return record_.update(retire_replicas(*record_));
+    case OwnerAction::kChooseCandidate:
+      return choose_candidate();
+    case OwnerAction::kRenewCandidate:
+      return renew_candidate();
+    case OwnerAction::kRetireCandidate:
+      context_.peers.avoid_server(record_->candidate->server);
+      return record_.update(set_candidate(*record_, std::nullopt));
+    case OwnerAction::kBeginPromotion:
+      return begin_promotion();
+    case OwnerAction::kCancelPromotion:
+      if (record_.is_uncertain()) {
+        return Error{ErrorCode::kUnavailable, "the candidate may have been published"};
+      }
+      TDB_PROBE("cluster.promotion_cancelled");
+      promotion_.reset();
+      break;
+    case OwnerAction::kPublishCandidate:
+      reviewed_standby_ = has_chosen_candidate_ ? std::optional(promotion_->copy_id) : std::nullopt;
+      is_reviewed_standby_misplaced_ = false;
+      return record_.update(publish_candidate(*record_));
+    case OwnerAction::kMoveAway:
+      return move_away();
+  }
+  return {};
+}
+
+Result<void> OwnerRole::start_serving() {
+  TDB_TRY(account_->wait_until_durable(base_.sequence, context_.now() + kSyncTimeout));
+  TDB_TRY(quorum_->start_serving(epoch_ = record_->epoch, carried_transactions_));
+  carried_transactions_ = {};
+  is_serving_ = true;
+  return {};
+}
+
+Result<void> OwnerRole::drop_standby() {
+  const std::string reason = find_tracker(record_->standby)->describe_delay();
+  const std::string server = record_->standby->server;
+  TDB_TRY(record_.update(remove_standby(*record_)));
+  TDB_PROBE("cluster.standby_removed");
+  ++context_.standby_removal_count;
+  log_warning("removed the standby: account={} standby={} epoch={}: {}", record_->name, server,
+              to_number(record_->epoch), reason);
+  return {};
+}
+
+Result<std::string> OwnerRole::choose_peer() {
+  Result<std::string> peer = context_.peers.choose_peer(get_copy_servers(*record_));
+  if (!peer.ok()) {
+    next_choice_time_ = context_.now() + kChoiceInterval;
+  }
+  return peer;
+}
+
+Result<void> OwnerRole::choose_candidate() {
+  if (record_->candidate) {
+    context_.peers.avoid_server(record_->candidate->server);
+  }
+  const Result<std::string> peer = choose_peer();
+  if (peer.has_error(ErrorCode::kNotFound) && (record_->standby || record_->candidate)) {
+    // Every other server is draining, which is the operator's decision for a single copy.
+    const ReplicaTracker* standby = find_tracker(record_->standby);
+    if (standby == nullptr || standby->get_status().is_peer_draining) {
+      return record_.update(retire_replicas(*record_));
+    }
+  }
+  TDB_TRY(peer);
+  has_chosen_candidate_ = true;
+  return record_.update(
+      set_candidate(*record_, CopyLocation{*peer, context_.generate_id<CopyId>()}));
+}
+
+Result<void> OwnerRole::renew_candidate() {
+  const Error error = *find_tracker(record_->candidate)->get_error();
+  const std::string server = record_->candidate->server;
+  TDB_TRY(record_.update(
+      set_candidate(*record_, CopyLocation{server, context_.generate_id<CopyId>()})));
+  TDB_PROBE("cluster.candidate_renewed");
+  log_warning("copying again: account={} server={}: {}", record_->name, server, error.message);
+  has_failed_copy_ = true;
+  if (move_) {
+    move_->record_copy_failure(error);
+  }
+  return {};
+}
+
+Result<void> OwnerRole::begin_promotion() {
+  // With the directory down, commits would come to depend on a candidate that cannot be removed.
+  const Revision revision = record_->revision;
+  TDB_TRY(record_.refresh());
+  if (record_.is_uncertain()) {
+    return Error{ErrorCode::kUnavailable, "the directory is unavailable"};
+  }
+  if (record_->revision == revision && !record_.is_dropped()) {
+    promotion_ = Promotion{record_->candidate->copy_id, revision};
+    promotion_->sequence = update_quorum();
+    find_tracker(record_->candidate)->get_following_feed()->watch_durable(promotion_->sequence);
+  }
+  return {};
+}
+
+Result<void> OwnerRole::move_away() {
+  next_choice_time_ = context_.now() + kChoiceInterval;
+  for (const auto& location : {record_->standby, record_->candidate}) {
+    const ReplicaTracker* tracker = find_tracker(location);
+    if (tracker != nullptr && tracker->get_following_feed() != nullptr &&
+        !tracker->get_status().is_peer_draining) {
+      return start_move(location->server);
+    }
+  }
+  TDB_ASSIGN(const std::string peer, choose_peer());
+  return start_move(peer);
+}
+
+Result<void> OwnerRole::start_move(const std::string& destination) {
+  if (!record_->move) {
+    TDB_TRY(record_.update(begin_move(*record_, {context_.generate_id<MoveId>(), destination},
+                                      context_.generate_id<CopyId>())));
+    log_info("move started: account={} destination={}", record_->name, destination);
+  } else if (record_->move->destination != destination) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the account is moving to another server: account={} destination={}",
+                      record_->name, record_->move->destination);
+  }
+  update_move();
+  return {};
+}
+
+void OwnerRole::acknowledge_switch(const std::string& new_owner, Sequence durable) {
+  if (move_ && move_->is_fenced() && move_->get_destination() == new_owner) {
+    account_->acknowledge(std::min(durable, account_->get_progress().sequenced.sequence));
+  }
+}
+
+bool OwnerRole::must_yield() const {
+  const ReplicaTracker* standby = find_tracker(record_->standby);
+  return !is_current_ && standby != nullptr && standby->get_status().must_yield;
+}
+
+bool OwnerRole::is_placement_settled() const {
+  return is_serving_ && (context_.get_options().copy_count == 1 || record_->standby ||
+                         next_choice_time_ > context_.now() || !describe_delay().empty());
+}
+
+std::string OwnerRole::describe_delay() const {
+  const ReplicaTracker* tracker = find_tracker(is_serving_ ? record_->candidate : record_->standby);
+  const std::string delay = tracker != nullptr ? tracker->describe_delay() : "";
+  if (!is_serving_ && record_->standby) {
+    return fmt::format("waiting to compare logs with the standby{}{}", delay.empty() ? "" : ": ",
+                       delay);
+  }
+  if (is_serving_ && (record_->standby || context_.get_options().copy_count == 1)) {
+    return "";
+  }
+  return delay.empty() && last_error_ ? last_error_->message : delay;
+}
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,184 @@
+#include "cluster/roles/replica_role.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/ownership.h"
+#include "cluster/peer_protocol.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr Duration kMinPollInterval = 250ms;
+constexpr Duration kMaxPollInterval = 10s;
+// An owner that gives the account up closes its feed within this time.
+constexpr Duration kDetachTimeout = 200ms;
+
+}  // namespace
+
+ReplicaRole::ReplicaRole(NodeContext& context, TrackedRecord& record,
+                         const std::shared_ptr<txn::Account>& account, bool is_current)
+    : context_(context),
+      record_(record),
+      account_(account),
+      current_sequence_(is_current ? std::optional(Sequence{}) : std::nullopt),
+      // A former owner has granted no lease. A restarted process may have granted one.
+      promise_deadline_(context.now() + (is_current ? Duration::zero()
+                                                    : 2 * context.get_options().lease_duration)),
+      poll_time_(context.now() + context.get_options().standby_timeout),
+      poll_interval_(kMinPollInterval) {}
+
+ReplicaRole::~ReplicaRole() { close_feed(); }
+
+TimePoint ReplicaRole::step() {
+  if (fence_ && record_->epoch > fence_->epoch && !has_switched()) {
+    fence_.reset();
+  }
+  if (is_attached()) {
+    return kNoDeadline;
+  }
+  close_feed();
+  if (const TimePoint due_time = std::max(poll_time_, promise_deadline_);
+      context_.now() < due_time) {
+    return due_time;
+  }
+  // The read comes first so that, with the directory down, no takeover is left pending that would
+  // keep this copy from following an owner that returns.
+  const Revision revision = record_->revision;
+  Result<void> result = record_.refresh();
+  const bool may_take_over = get_role(*record_, context_.get_server()) == CopyRole::kStandby &&
+                             is_current() && !account_->get_quarantine_reason();
+  if (result.ok() && may_take_over) {
+    result = take_over();
+  }
+  if (record_->revision != revision || record_.is_dropped()) {
+    return context_.now();
+  }
+  poll_time_ = context_.now() + (may_take_over ? kRetryInterval : poll_interval_);
+  poll_interval_ = std::min(kMaxPollInterval, 2 * poll_interval_);
+  return poll_time_;
+}
+
+Result<void> ReplicaRole::take_over() {
+  const std::string previous_owner = record_->owner.server;
+  fence_.reset();
+  TDB_TRY(record_.update(promote_standby(*record_)));
+  has_claimed_ownership_ = true;
+  TDB_PROBE("cluster.failover");
+  ++context_.failover_count;
+  log_warning("took over: account={} previous_owner={} epoch={}", record_->name, previous_owner,
+              to_number(record_->epoch));
+  return {};
+}
+
+void ReplicaRole::attach_feed(std::shared_ptr<IncomingFeed> feed, const wire::Attach& attach) {
+  close_feed();
+  fence_.reset();
+  poll_interval_ = kMinPollInterval;
+  poll_time_ = context_.now();
+  feed_ = std::move(feed);
+  feed_->accept(account_, describe_log(from_wire(attach.base())));
+}
+
+wire::Welcome ReplicaRole::describe_log(const changelog::Head& base) const {
+  wire::Welcome welcome;
+  if (!account_) {
+    welcome.set_state(to_number(CopyState::kMissing));
+    return welcome;
+  }
+  const txn::Progress progress = account_->get_progress();
+  const auto find_head = [&](Sequence sequence) {
+    const Result<changelog::Head> head = sequence == progress.sequenced.sequence
+                                             ? progress.sequenced
+                                             : account_->find_head(sequence);
+    return head.ok() ? *head : changelog::Head{sequence, 0};
+  };
+  CopyState state =
+      account_->is_awaiting_snapshot() ? CopyState::kAwaitingSnapshot : CopyState::kPresent;
+  if (account_->get_quarantine_reason()) {
+    state = CopyState::kDamaged;
+  }
+  welcome.set_state(to_number(state));
+  *welcome.mutable_head() = to_wire(progress.sequenced);
+  *welcome.mutable_committed() = to_wire(find_head(progress.committed));
+  welcome.set_durable(to_number(progress.durable));
+  welcome.set_contains_base(base.sequence >= progress.committed &&
+                            base.sequence <= progress.sequenced.sequence &&
+                            find_head(base.sequence) == base);
+  welcome.set_is_current(is_current());
+  return welcome;
+}
+
+void ReplicaRole::close_feed() {
+  if (!feed_) {
+    return;
+  }
+  const std::shared_ptr<IncomingFeed> feed = std::exchange(feed_, nullptr);
+  feed->close();
+  promise_deadline_ = std::max(promise_deadline_, feed->get_promise_deadline().value());
+  if (!is_current()) {
+    current_sequence_ = feed->get_current_sequence();
+  }
+}
+
+bool ReplicaRole::is_current() const {
+  const auto has_reached = [&](const std::optional<Sequence>& sequence) {
+    return sequence && account_ && account_->get_progress().sequenced.sequence >= *sequence;
+  };
+  return has_reached(current_sequence_) || (feed_ && has_reached(feed_->get_current_sequence()));
+}
+
+Result<void> ReplicaRole::accept_fence(wire::Fence fence) {
+  TDB_ASSIGN(const AccountRecord fenced_record, from_wire(fence.record()));
+  record_.observe(fenced_record);
+  TDB_TRY(context_.replication.check_admission());
+  const changelog::Head head = from_wire(fence.head());
+  if (record_->revision != fenced_record.revision || !record_->move ||
+      record_->move->destination != context_.get_server() || !account_ ||
+      account_->get_progress().sequenced != head || account_->get_quarantine_reason()) {
+    return make_error(ErrorCode::kAborted, "the fence is void: account={} sequence={}",
+                      record_->name, to_number(head.sequence));
+  }
+  fence_ = AcceptedFence{record_->epoch, record_->owner,
+                         std::move(*fence.mutable_carried_transactions())};
+  TDB_TRY(record_.update(switch_owner(*record_)));
+  has_claimed_ownership_ = true;
+  return {};
+}
+
+bool ReplicaRole::has_switched() const {
+  return fence_ && record_->epoch == get_successor(fence_->epoch) &&
+         record_->owner.server == context_.get_server() && record_->standby == fence_->source;
+}
+
+TimePoint ReplicaRole::revoke_lease() {
+  const TimePoint now = context_.now();
+  if (has_claimed_ownership_ || has_switched()) {
+    return now;  // It has run out, or its holder is fenced.
+  }
+  if (is_attached()) {
+    revocation_time_ = revocation_time_.value_or(now + kDetachTimeout);
+    if (now < *revocation_time_) {
+      return *revocation_time_;
+    }
+    TDB_PROBE("cluster.lease_revoked");
+    feed_->close_link({ErrorCode::kUnavailable, "the owner has been replaced"});
+  }
+  close_feed();
+  return promise_deadline_;
+}
+
+RoleInheritance ReplicaRole::take_inheritance() {
+  close_feed();
+  return {is_current(), has_switched() ? std::move(fence_->carried_transactions) : std::string()};
+}
+
+std::string ReplicaRole::describe_delay() const {
+  if (!is_attached()) {
+    return fmt::format("no connection from the owner: owner={}", record_->owner.server);
+  }
+  return "";
+}
+
+}  // namespace tenantdb::cluster

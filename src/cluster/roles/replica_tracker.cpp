@@ -1,0 +1,181 @@
+#include "cluster/roles/replica_tracker.h"
+
+#include <algorithm>
+
+#include "cluster/ownership.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kSampleInterval = 100ms;
+// A candidate is ready once making commits wait for it, or failing over to it, costs little.
+constexpr std::uint64_t kMaxReadyLagCommits = 2048;
+
+// The replica is alive, and the next feed may well succeed.
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::kStaleEpoch || error.code == ErrorCode::kAborted ||
+         error.code == ErrorCode::kResourceExhausted;
+}
+
+bool condemns_copy(const Error& error) {
+  return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kNotFound ||
+         error.code == ErrorCode::kFailedPrecondition;
+}
+
+}  // namespace
+
+ReplicaTracker::ReplicaTracker(NodeContext& context, OutgoingFeed::Parameters parameters)
+    : context_(context),
+      parameters_(std::move(parameters)),
+      retry_time_(context.now()),
+      following_time_(retry_time_),
+      progress_time_(retry_time_),
+      tail_bytes_(context.replication.transfers) {
+  parameters_.progress = std::make_shared<CopyProgress>(context.replication.transfers);
+}
+
+ReplicaTracker::~ReplicaTracker() {
+  close_feed();
+  parameters_.quorum->remove_copy(parameters_.replica.copy_id);
+}
+
+TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_current) {
+  const TimePoint now = context_.now();
+  if (record.epoch != parameters_.record.epoch) {
+    parameters_.record = record;
+    retry_time_ = now;
+    if (error_ && error_->code != ErrorCode::kCorruption) {
+      error_.reset();
+    }
+  }
+  if (feed_) {
+    take_status(now);
+  }
+  if (!feed_ && now >= retry_time_) {
+    parameters_.record = record;
+    parameters_.is_owner_current = is_owner_current;
+    feed_ = std::make_shared<OutgoingFeed>(context_.replication, context_.links, parameters_);
+    feed_->start();
+    feed_->watch_durable(parameters_.base.sequence);
+    status_ = {};
+  }
+  const bool is_standby = get_role(record, parameters_.replica.server) == CopyRole::kStandby;
+  const bool is_destination = record.move && record.move->destination == parameters_.replica.server;
+  if (feed_) {
+    feed_->set_eager(!is_standby || is_destination);
+  }
+  if (is_standby && !is_destination) {
+    throttle_ = {};
+    tail_bytes_.set_size(0);
+    if (status_.phase == FeedPhase::kFollowing) {
+      return kNoDeadline;
+    }
+  } else {
+    sample_lag(now);
+  }
+  if (!feed_) {
+    return is_standby ? std::min(retry_time_, now + kSampleInterval) : retry_time_;
+  }
+  return now + kSampleInterval;
+}
+
+void ReplicaTracker::take_status(TimePoint now) {
+  const FeedStatus previous = std::exchange(status_, feed_->get_status());
+  const std::uint64_t copied_bytes = parameters_.progress->copied_bytes;
+  const bool is_following = status_.phase == FeedPhase::kFollowing;
+  if (is_following || previous.phase == FeedPhase::kFollowing) {
+    following_time_ = progress_time_ = now;
+  }
+  const bool has_advanced = std::exchange(observed_copied_bytes_, copied_bytes) != copied_bytes;
+  if (is_following || has_advanced) {
+    error_.reset();
+    retry_delay_ = kRetryInterval;
+  }
+  if (status_.phase == FeedPhase::kFailed) {
+    error_ = status_.error;
+    close_feed();
+    retry_time_ = now + (is_transient(*error_) ? kRetryInterval : retry_delay_);
+    retry_delay_ = std::min(kMaxRetryDelay, 2 * retry_delay_);
+  } else if (status_.phase >= FeedPhase::kCopying && error_ &&
+             error_->code != ErrorCode::kNoSpace) {
+    error_.reset();
+  }
+  const bool is_working = !error_ && status_.phase != FeedPhase::kAttaching;
+  if (is_working || (error_ && error_->code == ErrorCode::kResourceExhausted)) {
+    progress_time_ = now;
+  }
+}
+
+void ReplicaTracker::close_feed() {
+  if (feed_) {
+    std::exchange(feed_, nullptr)->close();
+  }
+}
+
+void ReplicaTracker::sample_lag(TimePoint now) {
+  const bool has_snapshot = parameters_.progress->snapshot_bytes.get_size() > 0;
+  const bool is_replaying =
+      status_.phase == FeedPhase::kCatchingUp || status_.phase == FeedPhase::kFollowing;
+  if (!has_snapshot && !is_replaying) {
+    throttle_ = {};
+    tail_bytes_.set_size(0);
+    return;
+  }
+  txn::Account& account = *parameters_.account;
+  tail_bytes_.set_size(status_.phase == FeedPhase::kFollowing
+                           ? 0
+                           : account.get_statistics().pinned_bytes);
+  const txn::Progress progress = account.get_progress();
+  throttle_.add_sample(
+      {.time = now,
+       .sequenced = progress.sequenced.sequence,
+       .sequenced_bytes = progress.sequenced_bytes,
+       .replica_applied = is_replaying ? std::optional(status_.applied) : std::nullopt,
+       .is_disk_scarce = tail_bytes_.get_size() > 0 &&
+                         context_.replication.transfers.get_disk_pressure() != DiskPressure::kNormal});
+}
+
+ReplicaState ReplicaTracker::get_state(bool is_standby) const {
+  const ClusterOptions& options = context_.get_options();
+  if (status_.phase == FeedPhase::kFollowing) {
+    const bool is_ready = status_.durable >= parameters_.base.sequence &&
+                          (is_standby || get_lag_commits() <= kMaxReadyLagCommits);
+    if (!is_standby && status_.is_peer_draining) {
+      return ReplicaState::kLost;
+    }
+    return is_ready ? ReplicaState::kReady : ReplicaState::kJoining;
+  }
+  if (error_ && condemns_copy(*error_)) {
+    return ReplicaState::kUnusable;
+  }
+  const bool is_lost =
+      is_standby ? (error_ && !is_transient(*error_)) ||
+                       context_.now() - following_time_ > options.standby_timeout
+                 : (error_ && error_->code == ErrorCode::kPermissionDenied) ||
+                       get_stall_duration() > options.rebuild_delay;
+  return is_lost ? ReplicaState::kLost : ReplicaState::kJoining;
+}
+
+OutgoingFeed* ReplicaTracker::get_following_feed() const {
+  return status_.phase == FeedPhase::kFollowing ? feed_.get() : nullptr;
+}
+
+std::uint64_t ReplicaTracker::get_lag_commits() const {
+  const Sequence sequenced = parameters_.account->get_progress().sequenced.sequence;
+  const bool is_known =
+      status_.phase == FeedPhase::kCatchingUp || status_.phase == FeedPhase::kFollowing;
+  return is_known && sequenced > status_.applied ? to_number(sequenced) - to_number(status_.applied)
+                                                 : 0;
+}
+
+std::uint64_t ReplicaTracker::get_pinned_bytes() const {
+  return parameters_.progress->snapshot_bytes.get_size() + tail_bytes_.get_size();
+}
+
+std::string ReplicaTracker::describe_delay() const {
+  return error_ ? fmt::format("{}: {}", parameters_.replica.server, error_->message)
+                : status_.detail;
+}
+
+}  // namespace tenantdb::cluster
