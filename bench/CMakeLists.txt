@@ -3,5 +3,8 @@ add_executable(tenantdb-load ${sources})
 target_include_directories(tenantdb-load PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(tenantdb-load PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_net PkgConfig::mariadb)
 
-add_executable(tenantdb-engine-benchmark engine/main.cpp)
+add_executable(tenantdb-engine-benchmark engine/engine_benchmark.cpp)
 target_link_libraries(tenantdb-engine-benchmark PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_engine)
+
+add_executable(tenantdb-transaction-benchmark engine/transaction_benchmark.cpp)
+target_link_libraries(tenantdb-transaction-benchmark PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_txn)

@@ -43,7 +43,7 @@ That also removed mechanisms that the first design needed:
 - A spilled transaction takes the same path as a flush.
 - No call waits for a RocksDB thread, which lets the simulator run it on one thread.
 
-Microseconds, lowest to highest of three runs of `bench/engine/main.cpp` on a shared machine. The
+Microseconds, lowest to highest of three runs of `bench/engine/engine_benchmark.cpp` on a shared machine. The
 first two columns are from the same runs, before the range cache existed, with 5,000 scans per case.
 
 | | RocksDB alone | Own memtable and row cache | Plus range cache | RocksDB in those runs |

@@ -69,7 +69,7 @@ class LocalTransactionManager final : public TransactionManager,
     append_fixed(output, get_catalog_version());
     shared_.counters.export_values(output);
     const std::size_t limit_bytes = shared_.write_sets.limits.max_export_bytes;
-    const std::lock_guard guard(shared_.carried_mutex);
+    const std::lock_guard guard(shared_.carried_lock);
     for (const auto& [id, transaction] : shared_.carried) {
       const std::size_t previous_size = output.size();
       if (transaction->export_state(output) && output.size() <= limit_bytes) {

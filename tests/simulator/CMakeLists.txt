@@ -4,7 +4,7 @@ add_library(tenantdb_simulation STATIC ${sources})
 target_include_directories(tenantdb_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(tenantdb_simulation PUBLIC tenantdb_cluster)
 
-add_executable(tenantdb-simulator EXCLUDE_FROM_ALL main.cpp)
+add_executable(tenantdb-simulator main.cpp)
 target_link_libraries(tenantdb-simulator
   PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_simulation CLI11::CLI11)
 

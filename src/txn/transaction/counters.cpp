@@ -7,10 +7,13 @@
 namespace tenantdb::txn {
 
 std::uint64_t Counters::advance(Space space, std::uint64_t minimum, std::uint64_t count) {
-  const std::lock_guard guard(mutex_);
-  const auto [entry, is_new] = values_.try_emplace(space, 0);
-  if (is_new && pipeline_ != nullptr) {
-    entry->second = pipeline_->get_stored_counter(space);
+  std::unique_lock lock(lock_);
+  auto entry = values_.find(space);
+  if (entry == values_.end()) {
+    lock.unlock();
+    const std::uint64_t stored = pipeline_ == nullptr ? 0 : pipeline_->get_stored_counter(space);
+    lock.lock();
+    entry = values_.try_emplace(space, stored).first;
   }
   const std::uint64_t value = std::max(entry->second, minimum);
   entry->second = value + std::min(count, std::numeric_limits<std::uint64_t>::max() - value);
@@ -18,12 +21,12 @@ std::uint64_t Counters::advance(Space space, std::uint64_t minimum, std::uint64_
 }
 
 void Counters::forget(Space space) {
-  const std::lock_guard guard(mutex_);
+  const std::lock_guard guard(lock_);
   values_.erase(space);
 }
 
 void Counters::export_values(std::string& output) {
-  const std::lock_guard guard(mutex_);
+  const std::lock_guard guard(lock_);
   append_varint(output, values_.size());
   for (const auto& [space, value] : values_) {
     append_fixed(output, space);

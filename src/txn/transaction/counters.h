@@ -27,7 +27,7 @@ class Counters {
 
  private:
   CommitPipeline* const pipeline_;
-  Mutex mutex_;
+  SpinLock lock_;
   absl::btree_map<Space, std::uint64_t> values_;
 };
 

@@ -26,8 +26,9 @@ LocalTransaction::LocalTransaction(SharedState& shared, TransactionId id,
     : shared_(shared), id_(id), options_(options), writes_(shared.write_sets) {
   ++shared_.open_count;
   locks_.group = options.lock_group.value_or(id);
+  locks_.loop_index = shared.write_sets.runtime.get_current_loop_index();
   if (is_carried()) {
-    const std::lock_guard guard(shared_.carried_mutex);
+    const std::lock_guard guard(shared_.carried_lock);
     is_registered_ = shared_.carried.emplace(id, this).second;
   }
 }

@@ -108,7 +108,7 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects) {
 
 void LocalTransaction::stop_being_carried() {
   if (std::exchange(is_registered_, false)) {
-    const std::lock_guard guard(shared_.carried_mutex);
+    const std::lock_guard guard(shared_.carried_lock);
     shared_.carried.erase(id_);
   }
 }

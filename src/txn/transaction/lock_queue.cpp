@@ -16,6 +16,8 @@ constexpr ModeSet kExclusive = to_mode_set(SpaceLockMode::kExclusive);
 constexpr ModeSet kAllButMetadata =
     kIntentionShared | kIntentionExclusive | kShared | kUpdate | kExclusive;
 
+constexpr int kMaxOvertakenCount = 16;
+
 // Indexed by SpaceLockMode.
 constexpr std::array<ModeSet, 6> kConflicts = {
     kExclusive,
@@ -80,6 +82,19 @@ void LockQueue::release(const LockOwner& owner) {
   *std::ranges::find(holders_, &owner, &Holder::owner) = holders_.back();
   holders_.pop_back();
   grant_waiters();
+}
+
+void LockQueue::prefer_waiter_on_loop(std::size_t loop_index) {
+  const auto is_ordinary = [](const LockRequest* request) {
+    return request->mode == SpaceLockMode::kExclusive && !request->is_upgrade;
+  };
+  const auto local = std::ranges::find_if(waiters_, [&](const LockRequest* request) {
+    return !is_ordinary(request) || request->owner.loop_index == loop_index;
+  });
+  if (local != waiters_.end() && is_ordinary(*local) &&
+      waiters_.front()->overtaken_count++ < kMaxOvertakenCount) {
+    std::rotate(waiters_.begin(), local, local + 1);
+  }
 }
 
 void LockQueue::add_waiter(LockRequest& request) {

@@ -13,7 +13,7 @@
 #include "base/sync.h"
 #include "txn/transaction.h"
 
-// The parts of the LockTable, whose mutex guards them.
+// The parts of the LockTable, whose spin lock guards them.
 namespace tenantdb::txn {
 
 struct LockOwner;
@@ -45,6 +45,7 @@ struct LockRequest {
   // Its group holds the lock in another mode. It overtakes the queue, which may be waiting for it.
   bool is_upgrade = false;
   bool is_granted = false;
+  int overtaken_count = 0;
   ConditionVariable wakeup;
 };
 
@@ -58,6 +59,7 @@ class LockQueue {
   };
 
   bool is_unused() const { return holders_.empty() && waiters_.empty(); }
+  bool has_waiters() const { return !waiters_.empty(); }
   std::span<const Holder> get_holders() const { return holders_; }
   ModeSet get_modes(const LockOwner& owner) const;
 
@@ -66,6 +68,10 @@ class LockQueue {
   void grant(LockOwner& owner, ModeSet modes);
   void release(const LockOwner& owner);
 
+  // Moves an exclusive waiter on event loop `loop_index` ahead of other exclusive waiters, because
+  // waking a fiber on the releasing thread is many times faster than waking another thread. The
+  // first waiter is overtaken only a bounded number of times.
+  void prefer_waiter_on_loop(std::size_t loop_index);
   void add_waiter(LockRequest& request);
   // Requires: it has not been granted.
   void remove_waiter(LockRequest& request);

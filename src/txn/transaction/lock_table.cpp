@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "base/wake_batch.h"
 #include "txn/transaction/gate.h"
 
 namespace tenantdb::txn {
@@ -35,13 +36,6 @@ SpaceLocks::KeyMap::iterator find_or_add_key(SpaceLocks& locks, std::string_view
   return entry != locks.keys.end() && entry->first == key
              ? entry
              : locks.keys.emplace_hint(entry, key, LockQueue());
-}
-
-void release_key(const LockOwner& owner, const LockOwner::HeldKey& held) {
-  held.entry->second.release(owner);
-  if (held.entry->second.is_unused()) {
-    held.locks->keys.erase(held.entry);
-  }
 }
 
 void add_gap(const LockOwner& owner, HeldSpace& held, KeyRange range) {
@@ -95,7 +89,10 @@ Result<void> LockTable::lock_space(LockOwner& owner, Space space, SpaceLockMode 
   if (const HeldSpace* held = find_held_space(owner, space); held && covers(held->modes, mode)) {
     return {};
   }
-  Guard guard(mutex_);
+  if (mode == SpaceLockMode::kMetadata && metadata_locks_.try_acquire(owner, space)) {
+    return {};
+  }
+  Guard guard(lock_);
   TDB_TRY(acquire_space(guard, owner, space, mode, options));
   return {};
 }
@@ -107,7 +104,7 @@ Result<LockOutcome> LockTable::lock_key(LockOwner& owner, Space space, std::stri
       owner.keys.back().locks->space == space && owner.keys.back().entry->first == key) {
     return LockOutcome::kLocked;
   }
-  Guard guard(mutex_);
+  Guard guard(lock_);
   TDB_ASSIGN(HeldSpace * held, prepare_key_locking(guard, owner, space, mode, options));
   if (held == nullptr) {
     return LockOutcome::kLocked;
@@ -118,7 +115,7 @@ Result<LockOutcome> LockTable::lock_key(LockOwner& owner, Space space, std::stri
 
 Result<void> LockTable::lock_insert(LockOwner& owner, Space space, std::string_view key,
                                     const LockWaitOptions& options) {
-  Guard guard(mutex_);
+  Guard guard(lock_);
   TDB_ASSIGN(HeldSpace * held,
              prepare_key_locking(guard, owner, space, LockMode::kExclusive, options));
   if (held == nullptr) {
@@ -139,7 +136,7 @@ Result<void> LockTable::lock_insert(LockOwner& owner, Space space, std::string_v
 
 Result<LockOutcome> LockTable::lock_scan_step(LockOwner& owner, Space space, const ScanStep& step,
                                               const LockWaitOptions& options) {
-  Guard guard(mutex_);
+  Guard guard(lock_);
   TDB_ASSIGN(HeldSpace * held, prepare_key_locking(guard, owner, space, step.mode, options));
   if (held == nullptr) {
     return LockOutcome::kLocked;
@@ -182,6 +179,12 @@ void LockTable::remove_if_unused(SpaceLocks& locks) {
   }
 }
 
+void LockTable::begin_exclusive(SpaceLocks& locks) {
+  metadata_locks_.begin_exclusive(locks.space, [&](LockOwner& holder) {
+    locks.queue.grant(holder, to_mode_set(SpaceLockMode::kMetadata));
+  });
+}
+
 Result<HeldSpace*> LockTable::acquire_space(Guard& guard, LockOwner& owner, Space space,
                                             SpaceLockMode mode, const LockWaitOptions& options) {
   HeldSpace* held = find_held_space(owner, space);
@@ -189,10 +192,16 @@ Result<HeldSpace*> LockTable::acquire_space(Guard& guard, LockOwner& owner, Spac
     return held;
   }
   SpaceLocks& locks = held != nullptr ? *held->locks : get_space_locks(space);
+  if (mode == SpaceLockMode::kExclusive) {
+    begin_exclusive(locks);
+  }
   // SKIP LOCKED applies only to keys.
   const LockWait wait = options.wait == LockWait::kSkipLocked ? LockWait::kWait : options.wait;
   if (const auto outcome = acquire(guard, locks.queue, owner, mode, {wait, options.statement});
       !outcome.ok()) {
+    if (mode == SpaceLockMode::kExclusive) {
+      metadata_locks_.end_exclusive();
+    }
     remove_if_unused(locks);
     return outcome.error();
   }
@@ -318,7 +327,22 @@ bool LockTable::would_deadlock(const LockRequest& request) const {
   return false;
 }
 
-void LockTable::release_space(LockOwner& owner, SpaceLocks& locks) {
+void LockTable::release_key(const LockOwner& owner, const LockOwner::HeldKey& held) {
+  LockQueue& queue = held.entry->second;
+  if (queue.has_waiters()) {
+    queue.prefer_waiter_on_loop(owner.loop_index);
+  }
+  queue.release(owner);
+  if (queue.is_unused()) {
+    held.locks->keys.erase(held.entry);
+  }
+}
+
+void LockTable::release_space(LockOwner& owner, const HeldSpace& held) {
+  SpaceLocks& locks = *held.locks;
+  if (covers(held.modes, SpaceLockMode::kExclusive)) {
+    metadata_locks_.end_exclusive();
+  }
   if (std::erase_if(locks.gaps, [&](const GapSet& set) { return set.owner == &owner; }) > 0) {
     for (LockRequest* request : locks.insert_waiters) {
       if (find_gap_holders(locks, request->insert_key, request->owner.group).empty()) {
@@ -332,7 +356,7 @@ void LockTable::release_space(LockOwner& owner, SpaceLocks& locks) {
 }
 
 void LockTable::unlock_key(LockOwner& owner, Space space, std::string_view key) {
-  const Guard guard(mutex_);
+  const Guard guard(lock_);
   const auto* held = std::ranges::find_if(owner.keys, [&](const LockOwner::HeldKey& candidate) {
     return candidate.locks->space == space && candidate.entry->first == key;
   });
@@ -342,37 +366,56 @@ void LockTable::unlock_key(LockOwner& owner, Space space, std::string_view key) 
   owner.keys.erase(held);
 }
 
+void LockTable::release_metadata_locks(LockOwner& owner) {
+  for (const Space space : metadata_locks_.release_all(owner)) {
+    const Guard guard(lock_);
+    const auto locks = spaces_.find(space);
+    if (locks != spaces_.end() && locks->second->queue.get_modes(owner) != 0 &&
+        find_held_space(owner, space) == nullptr) {
+      release_space(owner, {locks->second.get()});
+    }
+  }
+}
+
 void LockTable::unlock_unused_spaces(LockOwner& owner) {
-  const Guard guard(mutex_);
+  release_metadata_locks(owner);
+  const Guard guard(lock_);
   const auto unused = std::stable_partition(owner.spaces.begin(), owner.spaces.end(),
                                             [](auto& held) { return held.weight > 0; });
   for (const HeldSpace& held : std::span(unused, owner.spaces.end())) {
-    release_space(owner, *held.locks);
+    release_space(owner, held);
   }
   owner.spaces.erase(unused, owner.spaces.end());
 }
 
 void LockTable::unlock_all(LockOwner& owner) {
+  release_metadata_locks(owner);
   if (owner.spaces.empty()) {
     return;
   }
-  Guard guard(mutex_);
-  for (; !owner.keys.empty(); owner.keys.pop_back()) {
-    if (owner.keys.size() % kKeysPerRelease == 0) {
-      guard.unlock();
-      yield_if_due();
-      guard.lock();
+  while (!release_some_locks(owner)) {
+    yield_if_due();
+  }
+}
+
+bool LockTable::release_some_locks(LockOwner& owner) {
+  const WakeBatch batch;
+  const Guard guard(lock_);
+  for (std::size_t count = 0; !owner.keys.empty(); owner.keys.pop_back()) {
+    if (++count > kKeysPerRelease) {
+      return false;
     }
     release_key(owner, owner.keys.back());
   }
   for (const HeldSpace& held : owner.spaces) {
-    release_space(owner, *held.locks);
+    release_space(owner, held);
   }
   owner.spaces.clear();
+  return true;
 }
 
 std::optional<std::uint64_t> LockTable::find_holder_tag(Space space, std::string_view key) {
-  const Guard guard(mutex_);
+  const Guard guard(lock_);
   if (const auto locks = spaces_.find(space); locks != spaces_.end()) {
     const auto entry = locks->second->keys.find(key);
     if (entry != locks->second->keys.end() && !entry->second.get_holders().empty()) {
@@ -383,9 +426,15 @@ std::optional<std::uint64_t> LockTable::find_holder_tag(Space space, std::string
 }
 
 void LockTable::export_locks(const LockOwner& owner, std::string& output) {
-  const Guard guard(mutex_);
+  const Guard guard(lock_);
   append_varint(output, owner.tag);
-  append_varint(output, owner.spaces.size());
+  const MetadataLocks::Spaces metadata_spaces = metadata_locks_.list_spaces(owner);
+  append_varint(output, metadata_spaces.size() + owner.spaces.size());
+  for (const Space space : metadata_spaces) {
+    append_fixed(output, space);
+    append_fixed(output, to_mode_set(SpaceLockMode::kMetadata));
+    append_varint(output, 0);
+  }
   for (const HeldSpace& held : owner.spaces) {
     append_fixed(output, held.locks->space);
     append_fixed(output, held.modes);
@@ -406,17 +455,25 @@ void LockTable::export_locks(const LockOwner& owner, std::string& output) {
   }
 }
 
+HeldSpace& LockTable::import_space(LockOwner& owner, Space space, ModeSet modes) {
+  HeldSpace* held = find_held_space(owner, space);
+  if (held == nullptr) {
+    held = &owner.spaces.emplace_back(HeldSpace{&get_space_locks(space)});
+  }
+  if (covers(modes & ~held->modes, SpaceLockMode::kExclusive)) {
+    begin_exclusive(*held->locks);
+  }
+  held->modes |= modes;
+  held->locks->queue.grant(owner, modes);
+  return *held;
+}
+
 void LockTable::import_locks(LockOwner& owner, ByteReader& input) {
-  const Guard guard(mutex_);
+  const Guard guard(lock_);
   owner.tag = input.read_varint();
   for (std::uint64_t count = input.read_varint(); count > 0 && input.ok(); --count) {
     const auto space = input.read_fixed<Space>();
-    if (find_held_space(owner, space) != nullptr) {
-      return input.mark_failed();
-    }
-    HeldSpace& held =
-        owner.spaces.emplace_back(HeldSpace{&get_space_locks(space), input.read_fixed<ModeSet>()});
-    held.locks->queue.grant(owner, held.modes);
+    HeldSpace& held = import_space(owner, space, input.read_fixed<ModeSet>());
     for (std::uint64_t gap_count = input.read_varint(); gap_count > 0 && input.ok(); --gap_count) {
       add_gap(owner, held, {input.read_length_prefixed(), input.read_length_prefixed()});
     }
@@ -437,7 +494,7 @@ void LockTable::import_locks(LockOwner& owner, ByteReader& input) {
 }
 
 void LockTable::close() {
-  const Guard guard(mutex_);
+  const Guard guard(lock_);
   is_closed_ = true;
   for (const auto& [group, request] : waiting_groups_) {
     request->wakeup.notify_one();

@@ -20,6 +20,7 @@
 #include "base/sync.h"
 #include "txn/transaction.h"
 #include "txn/transaction/lock_queue.h"
+#include "txn/transaction/metadata_locks.h"
 
 namespace tenantdb::txn {
 
@@ -36,7 +37,7 @@ struct SpaceLocks {
 };
 
 // The locks of one transaction. Only the LockTable changes it, and only during that transaction's
-// calls, so the transaction may read it without the table's mutex.
+// calls, so the transaction may read it without the table's spin lock.
 struct LockOwner {
   struct HeldSpace {
     SpaceLocks* locks;
@@ -50,7 +51,9 @@ struct LockOwner {
   };
 
   TransactionId group{};  // Owners in one group never conflict, and wait one at a time.
+  std::size_t loop_index = 0;  // Where it probably runs.
   std::atomic<std::uint64_t> tag = 0;
+  MetadataLocks::Held metadata;
   absl::InlinedVector<HeldSpace, 4> spaces;
   absl::InlinedVector<HeldKey, 4> keys;
 };
@@ -74,7 +77,7 @@ enum class LockOutcome : std::uint8_t {
   kWaited,   // Of a ScanStep: the data may have changed, so repeat the step.
 };
 
-// The space, key and gap locks of one account. Waiters are served in FIFO order. A request that
+// The space, key and gap locks of one account. Waiters are served nearly in FIFO order. A request that
 // would close a cycle of waits fails with kDeadlock. Thread-safe.
 class LockTable {
  public:
@@ -109,9 +112,13 @@ class LockTable {
   std::uint64_t get_deadlock_count() const { return deadlock_count_; }
 
  private:
-  using Guard = std::unique_lock<Mutex>;
+  using Guard = std::unique_lock<SpinLock>;
 
-  // The remaining functions require `mutex_`.
+  void release_metadata_locks(LockOwner& owner);
+  // Returns whether all are released.
+  bool release_some_locks(LockOwner& owner);
+
+  // The remaining functions require `lock_`.
   SpaceLocks& get_space_locks(Space space);
   void remove_if_unused(SpaceLocks& locks);
   Result<LockOwner::HeldSpace*> acquire_space(Guard& guard, LockOwner& owner, Space space,
@@ -128,14 +135,19 @@ class LockTable {
                               const LockWaitOptions& options);
   Result<void> wait_for_grant(Guard& guard, LockRequest& request, const LockWaitOptions& options);
   bool would_deadlock(const LockRequest& request) const;
-  void release_space(LockOwner& owner, SpaceLocks& locks);
+  void release_key(const LockOwner& owner, const LockOwner::HeldKey& held);
+  void release_space(LockOwner& owner, const LockOwner::HeldSpace& held);
+  void begin_exclusive(SpaceLocks& locks);
+  LockOwner::HeldSpace& import_space(LockOwner& owner, Space space, ModeSet modes);
 
   Runtime& runtime_;
   const std::size_t escalation_count_;
   std::atomic<std::uint64_t> wait_count_ = 0;
   std::atomic<std::uint64_t> deadlock_count_ = 0;
 
-  Mutex mutex_;
+  MetadataLocks metadata_locks_;
+  // Taken before the locks in `metadata_locks_`.
+  SpinLock lock_;
   bool is_closed_ = false;
   absl::flat_hash_map<Space, std::unique_ptr<SpaceLocks>> spaces_;
   std::vector<std::unique_ptr<SpaceLocks>> spare_spaces_;

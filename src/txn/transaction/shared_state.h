@@ -40,8 +40,8 @@ struct SharedState {
   alignas(64) Counters counters;
 
   // The open transactions that a move carries. A transaction leaves before it releases its locks,
-  // so that an export, which holds the mutex, never shows two conflicting holders.
-  alignas(64) Mutex carried_mutex;
+  // so that an export, which holds `carried_lock`, never shows two conflicting holders.
+  alignas(64) SpinLock carried_lock;
   absl::btree_map<TransactionId, LocalTransaction*> carried;
 };
 

@@ -53,6 +53,35 @@ TEST_F(LockingTest, CycleThroughAQueuedSpaceLockIsADeadlock) {
   writer->rollback().value();
 }
 
+TEST_F(LockingTest, MetadataLockExcludesDdlAcrossAMove) {
+  const auto try_ddl = [&] {
+    return begin()->lock_space(kTable, SpaceLockMode::kExclusive, LockWait::kNoWait).ok();
+  };
+  auto reader = begin();
+  reader->lock_space(kTable, SpaceLockMode::kMetadata).value();
+  EXPECT_FALSE(try_ddl());
+  read(*reader, "a", kForUpdate);
+  move_account();
+  EXPECT_FALSE(try_ddl());
+  resume(std::move(reader))->commit().value();
+  EXPECT_TRUE(try_ddl());
+}
+
+TEST_F(LockingTest, ReadersAndDdlNeverOverlap) {
+  std::atomic<int> reader_count = 0;
+  std::atomic<bool> is_ddl_running = false;
+  run_in_parallel(runtime_, 5000, 8, [&](std::size_t index) {
+    const bool is_ddl = index % 50 == 0;
+    const auto transaction = begin();
+    transaction->lock_space(kTable, is_ddl ? SpaceLockMode::kExclusive : SpaceLockMode::kMetadata)
+        .value();
+    is_ddl ? void(is_ddl_running = true) : void(++reader_count);
+    get_current_task().yield();
+    EXPECT_FALSE(is_ddl ? reader_count > 0 : is_ddl_running.load());
+    is_ddl ? void(is_ddl_running = false) : void(--reader_count);
+  });
+}
+
 TEST_F(LockingTest, LockingScanBlocksInsertsOnlyWhereItHasPassed) {
   commit_rows({{"b", ""}, {"d", ""}, {"f", ""}});
   const auto scanner = begin();
