@@ -62,7 +62,8 @@ AccountRecord promote_standby(AccountRecord record) {
 }
 
 AccountRecord remove_standby(AccountRecord record) {
-  if (!record.candidate) {
+  if (!record.candidate ||
+      (record.move && is_on_server(record.standby, record.move->destination))) {
     record.candidate = record.standby;
   }
   record.standby.reset();

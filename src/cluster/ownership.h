@@ -34,7 +34,7 @@ AccountRecord confirm_record(AccountRecord record, const std::string& server, Co
 // By the standby, once its lease has run out. The former owner becomes the candidate, so that it
 // catches up instead of being copied again if it returns.
 AccountRecord promote_standby(AccountRecord record);
-// By the owner. The standby becomes the candidate unless there is one.
+// By the owner. The standby becomes the candidate if there is none or it is a move's destination.
 AccountRecord remove_standby(AccountRecord record);
 // By the owner, once it waits for the candidate at every commit. Retires the previous standby.
 AccountRecord publish_candidate(AccountRecord record);

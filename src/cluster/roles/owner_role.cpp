@@ -10,6 +10,7 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr Duration kChoiceInterval = 2s;
+constexpr Duration kSingleServerChoiceInterval = 10s;
 constexpr Duration kSyncTimeout = 1s;
 
 }  // namespace
@@ -234,7 +235,9 @@ Result<void> OwnerRole::drop_standby() {
 Result<std::string> OwnerRole::choose_peer() {
   Result<std::string> peer = context_.peers.choose_peer(get_copy_servers(*record_));
   if (!peer.ok()) {
-    next_choice_time_ = context_.now() + kChoiceInterval;
+    next_choice_time_ =
+        context_.now() +
+        (peer.has_error(ErrorCode::kNotFound) ? kSingleServerChoiceInterval : kChoiceInterval);
   }
   return peer;
 }
