@@ -62,7 +62,8 @@ class Backend {
   virtual std::uint64_t sum_counters() = 0;
 };
 
-std::unique_ptr<Backend> create_store_backend(Runtime& runtime, const Dataset& dataset);
+std::unique_ptr<Backend> create_store_backend(Runtime& runtime, const Dataset& dataset,
+                                              Duration checkpoint_interval);
 
 struct RocksDbOptions {
   // Each transaction is prepared durably in RocksDB's WAL before the shared WAL decides it.

@@ -25,6 +25,7 @@ struct Settings {
   std::size_t client_count = 512;
   double seconds = 5;
   double rate = 0;
+  int checkpoint_seconds = 30;
 };
 
 double get_cpu_seconds() {
@@ -93,10 +94,12 @@ std::vector<Duration> run_clients(Runtime& runtime, Backend& backend, const Sett
 void run_experiment(const Settings& settings) {
   SystemRuntime runtime;
   const std::unique_ptr<Backend> backend =
-      settings.protocol == "store" ? create_store_backend(runtime, settings.dataset)
-                                   : create_rocksdb_backend(runtime, settings.dataset,
-                                                            {settings.protocol == "durable-prepare",
-                                                             settings.has_instance_per_account});
+      settings.protocol == "store"
+          ? create_store_backend(runtime, settings.dataset,
+                                 std::chrono::seconds(settings.checkpoint_seconds))
+          : create_rocksdb_backend(
+                runtime, settings.dataset,
+                {settings.protocol == "durable-prepare", settings.has_instance_per_account});
 
   const double start_cpu_seconds = get_cpu_seconds();
   const std::uint64_t start_sync_count = backend->get_sync_count();
@@ -146,6 +149,7 @@ int main(int argc, char** argv) {
   app.add_option("--clients", settings.client_count)->check(CLI::PositiveNumber);
   app.add_option("--seconds", settings.seconds)->check(CLI::PositiveNumber);
   app.add_option("--rate", settings.rate, "Commits per second, open loop; 0 for a closed loop");
+  app.add_option("--checkpoint-seconds", settings.checkpoint_seconds, "For the store");
   CLI11_PARSE(app, argc, argv);
 
   tenantdb::experiment::run_experiment(settings);

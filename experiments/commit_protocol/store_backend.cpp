@@ -19,8 +19,11 @@ txn::CopyKey get_copy_key(std::uint32_t account) {
 
 class StoreBackend final : public Backend {
  public:
-  StoreBackend(Runtime& runtime, const Dataset& dataset)
-      : runtime_(runtime), dataset_(dataset), store_(open_store("owner")) {
+  StoreBackend(Runtime& runtime, const Dataset& dataset, Duration checkpoint_interval)
+      : runtime_(runtime),
+        dataset_(dataset),
+        checkpoint_interval_(checkpoint_interval),
+        store_(open_store("owner")) {
     for (std::uint32_t account = 0; account < dataset.account_count; ++account) {
       store_->create_copy(get_copy_key(account), {}).value();
     }
@@ -88,6 +91,7 @@ class StoreBackend final : public Backend {
   std::unique_ptr<txn::Store> open_store(const std::string& name) {
     return txn::Store::open(runtime_, get_posix_file_system(),
                             {.directory = dataset_.directory + "/" + name,
+                             .checkpoint_interval = checkpoint_interval_,
                              .log_retention_bytes = std::uint64_t{1} << 40})
         .value();
   }
@@ -102,14 +106,16 @@ class StoreBackend final : public Backend {
 
   Runtime& runtime_;
   const Dataset dataset_;
+  const Duration checkpoint_interval_;
   std::unique_ptr<txn::Store> store_;
   std::vector<std::shared_ptr<txn::Account>> accounts_;
 };
 
 }  // namespace
 
-std::unique_ptr<Backend> create_store_backend(Runtime& runtime, const Dataset& dataset) {
-  return std::make_unique<StoreBackend>(runtime, dataset);
+std::unique_ptr<Backend> create_store_backend(Runtime& runtime, const Dataset& dataset,
+                                              Duration checkpoint_interval) {
+  return std::make_unique<StoreBackend>(runtime, dataset, checkpoint_interval);
 }
 
 }  // namespace tenantdb::experiment
