@@ -325,7 +325,40 @@ ExpressionPtr build_parse(const Call& call) {
                     {.charset = Charset::kUtf8mb4});
 }
 
+struct StandardFormat {
+  std::string_view name;
+  std::string_view date;
+  std::string_view separator;
+  std::string_view time;
+  std::string_view time_in_datetime = time;
+};
+
+Value get_standard_format(const Arguments& arguments) {
+  static constexpr StandardFormat kFormats[] = {
+      {"USA", "%m.%d.%Y", " ", "%h:%i:%s %p", "%H.%i.%s"},
+      {"EUR", "%d.%m.%Y", " ", "%H.%i.%s"},
+      {"JIS", "%Y-%m-%d", " ", "%H:%i:%s"},
+      {"ISO", "%Y-%m-%d", " ", "%H:%i:%s"},
+      {"INTERNAL", "%Y%m%d", "", "%H%i%s"},
+  };
+  const std::string_view type_name = arguments.get_text(0);
+  for (const StandardFormat& format : kFormats) {
+    if (!ascii::equals_ignoring_case(format.name, arguments.get_text(1))) continue;
+    if (type_name == "DATE") return Value::from_string(format.date);
+    if (type_name == "TIME") return Value::from_string(format.time);
+    return arguments.make_string(fmt::format("{}{}{}",
+                                             format.separator.empty() ? format.date : "%Y-%m-%d",
+                                             format.separator, format.time_in_datetime));
+  }
+  return {};
+}
+
+ExpressionPtr build_standard_format(const Call& call) {
+  return call.build(call.get_ascii_result(17), get_standard_format);
+}
+
 constexpr FunctionDefinition kFunctions[] = {
+    {"get_format", 2, 2, build_standard_format},
     {"date_format,time_format", 2, 2, build_format},
     {"str_to_date", 2, 2, build_parse},
 };

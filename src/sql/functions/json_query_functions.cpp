@@ -149,6 +149,12 @@ Value test_containment(const Arguments& arguments) {
   return Value::from_boolean(contains_node(*target, *candidate, *arguments.context.session));
 }
 
+Value test_equality(const Arguments& arguments) {
+  const JsonNode* left = read_document(arguments, 0);
+  const JsonNode* right = read_document(arguments, 1);
+  return left && right ? Value::from_boolean(are_json_equal(*left, *right)) : Value();
+}
+
 Value test_overlap(const Arguments& arguments) {
   JsonNode* left = read_document(arguments, 0);
   JsonNode* right = read_document(arguments, 1);
@@ -275,6 +281,7 @@ constexpr FunctionDefinition kFunctions[] = {
     {"json_length", 1, 2, build_number<get_length, false>},
     {"json_depth", 1, 1, build_number<get_depth, false>},
     {"json_contains", 2, 3, build_number<test_containment>},
+    {"json_equals", 2, 2, build_number<test_equality>},
     {"json_overlaps", 2, 2, build_number<test_overlap>},
     {"json_exists", 2, 2, build_number<test_existence>},
     {"json_contains_path", 3, kVariadic, build_number<test_contained_paths>},

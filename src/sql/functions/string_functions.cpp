@@ -247,6 +247,22 @@ ExpressionPtr build_pad(const Call& call) {
                     });
 }
 
+Value export_bits(const Arguments& arguments) {
+  const std::uint64_t bits = arguments.get_bits(0);
+  const std::uint64_t count =
+      arguments.size() > 4 ? std::min<std::uint64_t>(arguments.get_bits(4), 64) : 64;
+  std::string result;
+  for (std::uint64_t index = 0; index < count && result.size() <= kMaxResultBytes; ++index) {
+    if (index > 0) result += arguments.size() > 3 ? arguments.get_text(3) : ",";
+    result += arguments.get_text((bits >> index & 1) != 0 ? 1 : 2);
+  }
+  return arguments.make_string(result);
+}
+
+ExpressionPtr build_export_set(const Call& call) {
+  return call.build(call.get_string_result(64 * (sum_lengths(call) + 1), 1, 3), export_bits);
+}
+
 ExpressionPtr build_insert(const Call& call) {
   return call.build(get_result_of(call, sum_lengths(call), {0, 3}), [](const Arguments& arguments) {
     const std::string_view text = arguments.get_text(0);
@@ -316,6 +332,7 @@ constexpr FunctionDefinition kFunctions[] = {
     {"concat", 1, kVariadic, build_concat},
     {"concat_ws", 2, kVariadic, build_concat_with_separator},
     {"make_set", 2, kVariadic, build_make_set},
+    {"export_set", 3, 5, build_export_set},
     {"elt", 2, kVariadic, build_elt},
     {"lower,lcase", 1, 1, build_case_mapping<to_lower_case>},
     {"upper,ucase", 1, 1, build_case_mapping<to_upper_case>},

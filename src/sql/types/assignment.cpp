@@ -111,7 +111,18 @@ class Assignment {
                               to_.is_unsigned);
   }
 
+  // Whether the source needs neither rounding nor clamping, without wide arithmetic.
+  bool fits_small_decimal() const {
+    if (!has_small_coefficient(value_) || value_.small_decimal_scale() > to_.scale ||
+        to_.scale > kMaxSmallScale)
+      return false;
+    const __int128 limit = kPowersOfTen[std::min<std::uint32_t>(to_.length, kMaxSmallScale)] - 1;
+    return IntegerRange{to_.is_unsigned ? 0 : -limit, limit}.contains(
+        get_coefficient(value_, to_.scale));
+  }
+
   Value convert_to_decimal() const {
+    if (fits_small_decimal()) return round_to_scale(value_, to_.scale, *context_.arena);
     const Decimal::ParseResult parsed = read_decimal();
     check_consumed(parsed.length, "decimal");
     Decimal number = parsed.number.round(to_.scale);

@@ -100,13 +100,47 @@ int get_space_weight(const Collation& collation) {
   return collation.weights != nullptr ? collation.weights->get_weights(' ').last_weight : ' ';
 }
 
-// Order-preserving and self-delimiting; one byte for ASCII in the general collations.
-void append_weight(std::string& key, const Collation& collation, int weight) {
+constexpr std::size_t kMaxWeightBytes = 3;
+
+// Order-preserving and self-delimiting; one byte for ASCII in the general collations. Returns the
+// end of the output.
+char* write_weight(char* output, const Collation& collation, int weight) {
   if (weight >= 0x80 && collation.weights != nullptr) {
-    if (weight >= 0x4000) key += '\xC0';
-    key += static_cast<char>(weight >> 8 | (weight < 0x4000 ? 0x80 : 0));
+    if (weight >= 0x4000) *output++ = '\xC0';
+    *output++ = static_cast<char>(weight >> 8 | (weight < 0x4000 ? 0x80 : 0));
   }
-  key += static_cast<char>(weight);
+  *output++ = static_cast<char>(weight);
+  return output;
+}
+
+void append_weight(std::string& key, const Collation& collation, int weight) {
+  char bytes[kMaxWeightBytes];
+  key.append(bytes, write_weight(bytes, collation, weight) - bytes);
+}
+
+bool is_printable_ascii(char byte) {
+  return byte > ' ' && byte < '\x7F';
+}
+
+// The fast path for keys: a printable ASCII character has exactly one weight in every collation,
+// and it is not the space's. Returns the rest of `text`.
+std::string_view append_printable_prefix(std::string& key, const Collation& collation,
+                                         std::string_view text) {
+  const std::string_view prefix(text.begin(), std::ranges::find_if_not(text, [](char byte) {
+                                  return is_printable_ascii(byte);
+                                }));
+  if (collation.weights == nullptr) {
+    key += prefix;
+  } else {
+    const std::size_t start = key.size();
+    key.resize(start + prefix.size() * kMaxWeightBytes);
+    const WeightRun* runs = collation.weights->runs.data();
+    char* output = key.data() + start;
+    for (char byte : prefix)
+      output = write_weight(output, collation, runs[static_cast<std::uint8_t>(byte)].last_weight);
+    key.resize(output - key.data());
+  }
+  return text.substr(prefix.size());
 }
 
 // A collation without padding terminates its keys as if it padded with a weight below all others.
@@ -125,6 +159,22 @@ LikeCharacter read_like_character(std::string_view text, Charset charset) {
   if (byte < 0x80 || !is_utf8(charset)) return {byte, 1};
   const DecodedCharacter decoded = decode_character(text, charset);
   return {decoded.code_point, decoded.length};
+}
+
+// Skips the ASCII characters of `text` that cannot match the first of `pattern`.
+std::string_view skip_mismatches(std::string_view text, std::string_view pattern,
+                                 const Collation& collation, char32_t escape) {
+  const char first = pattern.front();
+  if (!is_printable_ascii(first) || first == '%' || first == '_' ||
+      static_cast<char32_t>(first) == escape)
+    return text;
+  const auto get_weight = [table = collation.weights](char byte) -> int {
+    return table != nullptr ? table->runs[byte].last_weight : byte;
+  };
+  const auto candidate = std::ranges::find_if(text, [&, weight = get_weight(first)](char byte) {
+    return (byte & 0x80) != 0 || get_weight(byte) == weight;
+  });
+  return {candidate, text.end()};
 }
 
 struct LikeToken {
@@ -172,7 +222,7 @@ void Collation::append_key(std::string& key, std::string_view text) const {
 void Collation::append_key_prefix(std::string& key, std::string_view prefix) const {
   const int space_weight = pads_with_spaces ? get_space_weight(*this) : kEndOfText;
   std::size_t pending_space_count = 0;
-  WeightScanner scanner(*this, prefix);
+  WeightScanner scanner(*this, append_printable_prefix(key, *this, prefix));
   for (int weight = scanner.read_weight(); weight != kEndOfText; weight = scanner.read_weight()) {
     if (weight == space_weight) {
       ++pending_space_count;
@@ -211,7 +261,7 @@ bool Collation::matches_like(std::string_view text, std::string_view pattern,
     }
     if (!retry_pattern) return false;
     retry_text.remove_prefix(read_like_character(retry_text, charset).length);
-    text = retry_text;
+    text = retry_text = skip_mismatches(retry_text, *retry_pattern, *this, escape);
     pattern = *retry_pattern;
   }
   return pattern.find_first_not_of('%') == std::string_view::npos;

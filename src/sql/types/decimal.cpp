@@ -117,6 +117,11 @@ Decimal Decimal::get_maximum(int precision, int scale) {
 }
 
 Decimal::ParseResult Decimal::parse(std::string_view text) {
+  // Applications send most integers as strings.
+  std::int64_t integer = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
+  if (error == std::errc() && end == text.end()) return {from_integer(integer), text.size()};
+
   std::string_view rest = ascii::skip_spaces(text);
   const bool is_negative = ascii::consume(rest, '-');
   if (!is_negative) ascii::consume(rest, '+');
@@ -174,6 +179,8 @@ std::optional<std::int64_t> Decimal::get_small_coefficient() const {
 }
 
 __int128 Decimal::to_integer(Rounding rounding) const {
+  if (const auto coefficient = get_small_coefficient(); coefficient && scale_ == 0)
+    return *coefficient;
   const Decimal integer =
       count_integer_digits() > 30 ? DecimalArithmetic::store(get_power(30), 0) : round(0, rounding);
   const __int128 magnitude = __int128{integer.limbs_[1]} << 64 | integer.limbs_[0];

@@ -143,6 +143,8 @@ void append_key(std::string& key, Value value, const Type& type, std::uint32_t p
     case ValueKind::kTime:
       return append_floor_key(key, value.as_wide_integer(), false);
     case ValueKind::kDecimal:
+      if (value.is_small_decimal() && value.small_decimal_scale() == 0)
+        return append_floor_key(key, value.as_integer(), false);
       return append_decimal_key(key, value.as_decimal());
     case ValueKind::kDouble: {
       constexpr std::uint64_t kSignBit = 1ULL << 63;

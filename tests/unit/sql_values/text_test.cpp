@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "sql/types/collation.h"
+#include "sql/types/weight_table.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -13,6 +14,17 @@ TEST(CollationTest, ComparesByFrozenWeights) {
   EXPECT_EQ(unicode.compare("ß", "ss"), 0);
   EXPECT_EQ(general.compare("🍮", "🍺"), 0);
   EXPECT_NE(unicode.compare("🍮", "🍺"), 0);
+}
+
+// The fast paths rely on this.
+TEST(CollationTest, PrintableAsciiHasOneWeightAboveZero) {
+  for (const Collation& collation : list_collations()) {
+    for (char32_t character = '!'; character <= '~' && collation.weights != nullptr; ++character) {
+      const CharacterWeights weights = collation.weights->get_weights(character);
+      EXPECT_TRUE(weights.prefix.empty() && weights.last_weight != 0) << collation.name;
+      EXPECT_NE(weights.last_weight, collation.weights->get_weights(' ').last_weight);
+    }
+  }
 }
 
 TEST(CollationTest, PadsWithSpaces) {
