@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <charconv>
+
+#include "server/units.h"
 
 namespace tenantdb::cli {
 namespace {
@@ -12,12 +13,11 @@ constexpr int kUsageExitCode = 2;
 
 // CLI11 would read "010" as octal and "-1" as the largest unsigned value.
 std::string normalize_decimal(std::string& text) {
-  std::uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size()) {
-    return fmt::format("expected a non-negative integer, found \"{}\"", text);
+  const Result<std::uint64_t> value = server::parse_count(text);
+  if (!value) {
+    return value.error().message;
   }
-  text = std::to_string(value);
+  text = std::to_string(*value);
   return "";
 }
 

@@ -294,6 +294,11 @@ Result<void> Settings::apply_assignment(std::string_view assignment) {
   return {};
 }
 
+std::string Settings::format_current_values() const {
+  return format_settings(
+      [](const Setting& setting) { return format_assignment(setting.name, setting.get_value()); });
+}
+
 std::string Settings::format_reference() const {
   return format_settings([](const Setting& setting) {
     return fmt::format("{}#{}\n", format_comment(setting.description),
@@ -323,6 +328,13 @@ std::string Settings::format_settings(
     document += text;
   }
   return document;
+}
+
+Result<void> require_setting(std::string_view name, std::string_view value) {
+  if (value.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{}: required setting is missing", name);
+  }
+  return {};
 }
 
 }  // namespace tenantdb::server

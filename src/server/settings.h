@@ -47,6 +47,11 @@ class Settings {
   // `assignment` is NAME=VALUE, where VALUE is TOML or unquoted text.
   Result<void> apply_assignment(std::string_view assignment);
 
+  // Omits the setting from format_assigned_values().
+  void forget_assignment(const std::string& name) { assigned_values_.erase(name); }
+
+  // Every setting as TOML.
+  std::string format_current_values() const;
   // Every setting with its description and current value, as commented-out TOML.
   std::string format_reference() const;
   // What load_file() and apply_assignment() have set, as TOML, with each value as it was given.
@@ -76,5 +81,8 @@ class Settings {
   std::map<std::string, SettingValue> assigned_values_;
   std::string base_directory_;  // Of the file being loaded; otherwise empty.
 };
+
+// Fails if the value of the required setting `name` is empty.
+Result<void> require_setting(std::string_view name, std::string_view value);
 
 }  // namespace tenantdb::server

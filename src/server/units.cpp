@@ -26,6 +26,16 @@ constexpr absl::Duration kMaxDuration = absl::Hours(24 * 365 * 100);
 
 }  // namespace
 
+Result<std::uint64_t> parse_count(std::string_view text) {
+  std::uint64_t count = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "expected a non-negative integer, found \"{}\"",
+                      text);
+  }
+  return count;
+}
+
 Result<std::uint64_t> parse_byte_count(std::string_view text) {
   std::uint64_t count = 0;
   const auto [number_end, error] = std::from_chars(text.data(), text.data() + text.size(), count);

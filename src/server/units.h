@@ -10,6 +10,9 @@
 // The text forms of sizes, durations and times in settings, options and output.
 namespace tenantdb::server {
 
+// A non-negative decimal integer.
+Result<std::uint64_t> parse_count(std::string_view text);
+
 // An integer with an optional unit of B, KiB, MiB, GiB, TiB, kB, MB, GB or TB, in any letter case.
 Result<std::uint64_t> parse_byte_count(std::string_view text);
 // The exact inverse of parse_byte_count(), such as "64MiB".

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/file_system.h"
+#include "base/runtime.h"
+#include "net/http/client.h"
+#include "server/admin/protocol.h"
+
+namespace tenantdb::cli {
+
+namespace json = boost::json;
+using server::encode_optional;
+using server::find_number;
+using server::find_text;
+using server::get_flag;
+using server::get_number;
+using server::get_text;
+
+using OutputHandler = std::function<Result<void>(std::string_view part)>;
+
+struct AdminRequest {
+  std::string_view operation;
+  json::object parameters;
+  File* attachment = nullptr;
+  // Receives a streamed response, in which case the result is an empty object.
+  OutputHandler on_output;
+};
+
+// Calls the admin API of one server, from one task at a time. An operation may take any time while
+// the server answers health checks. A server that is down is kUnavailable, and one that is paused
+// or cut off is kTimeout.
+class AdminClient {
+ public:
+  AdminClient(Runtime& runtime, net::Network& network, std::string server_name, std::string address)
+      : runtime_(runtime),
+        network_(network),
+        server_name_(std::move(server_name)),
+        address_(std::move(address)) {}
+
+  Result<json::object> call(const AdminRequest& request);
+  // Returns the status of a GET request, over a connection of its own.
+  Result<unsigned> probe_target(const std::string& target);
+
+ private:
+  Result<void> send_request(const AdminRequest& request);
+  // Repeats `read` after each timeout, as long as the server is alive.
+  template <typename T>
+  Result<T> read_while_alive(Result<T> (net::HttpConnection::*read)(TimePoint));
+  Error describe_failure(const Error& error) const;
+
+  Runtime& runtime_;
+  net::Network& network_;
+  std::string server_name_;
+  std::string address_;
+  std::unique_ptr<net::HttpConnection> connection_;
+};
+
+}  // namespace tenantdb::cli

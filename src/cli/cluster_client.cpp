@@ -1,0 +1,126 @@
+#include "cli/cluster_client.h"
+
+#include "base/task_group.h"
+#include "cli/output.h"
+#include "cluster/placement.h"
+
+namespace tenantdb::cli {
+namespace {
+
+constexpr Duration kDirectoryTimeout = 5s;
+constexpr Duration kOwnerTimeout = 10s;
+constexpr Duration kRetryInterval = 50ms;
+constexpr std::size_t kMaxParallelCalls = 256;
+
+}  // namespace
+
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::kNotOwner || error.code == ErrorCode::kUnavailable ||
+         error.code == ErrorCode::kTimeout || error.code == ErrorCode::kCancelled ||
+         error.code == ErrorCode::kOutcomeUnknown;
+}
+
+Result<std::unique_ptr<ClusterClient>> ClusterClient::open(SystemRuntime& runtime,
+                                                           const std::string& cluster_directory) {
+  server::AccessOptions options;
+  server::Settings settings;
+  server::bind_access_settings(settings, options);
+  TDB_TRY(settings.load_file(fmt::format("{}/{}", cluster_directory, kClusterFileName)));
+  TDB_ASSIGN(auto access, server::ClusterAccess::open(runtime, options, /*keep_warm=*/false));
+  return std::make_unique<ClusterClient>(runtime, std::move(access));
+}
+
+TimePoint ClusterClient::make_deadline() const {
+  return runtime_.now() + kDirectoryTimeout;
+}
+
+Result<cluster::AccountRecord> ClusterClient::get_account(const std::string& name) const {
+  return get_registry().get_account(name, make_deadline());
+}
+
+Result<cluster::ServerRecord> ClusterClient::get_server(const std::string& name) const {
+  return get_registry().get_server(name, make_deadline());
+}
+
+Result<std::vector<cluster::ServerRecord>> ClusterClient::list_servers() const {
+  return get_registry().list_servers(make_deadline());
+}
+
+Result<std::string> ClusterClient::choose_server(const std::string& requested_server) const {
+  if (!requested_server.empty()) {
+    return requested_server;
+  }
+  TDB_ASSIGN(auto servers, list_servers());
+  // A registration outlives its server by some seconds, so each draw is checked.
+  while (const auto name = cluster::choose_server(servers, runtime_.get_wall_time(),
+                                                  runtime_.generate_random())) {
+    TDB_ASSIGN(AdminClient client, make_client(*name));
+    if (const auto status = client.probe_target("/readyz"); status && *status == net::kHttpOk) {
+      return *name;
+    }
+    std::erase_if(servers, [&](const auto& server) { return server.identity.name == *name; });
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "no server accepts accounts: each is down, draining or short of disk space");
+}
+
+AdminClient ClusterClient::make_client(const std::string& server_name,
+                                       const std::string& admin_address) const {
+  return {runtime_, access_->get_tls_network(), server_name, admin_address};
+}
+
+Result<AdminClient> ClusterClient::make_client(const std::string& server_name) const {
+  TDB_ASSIGN(const cluster::ServerRecord server, get_server(server_name));
+  return make_client(server_name, server.identity.admin_address);
+}
+
+Result<json::object> ClusterClient::call_server(const std::string& server_name,
+                                                const AdminRequest& request) const {
+  TDB_ASSIGN(AdminClient client, make_client(server_name));
+  return client.call(request);
+}
+
+Result<OwnerResponse> ClusterClient::call_owner(const std::string& account_name,
+                                                AdminRequest request) const {
+  request.parameters["account"] = account_name;
+  const TimePoint deadline = runtime_.now() + kOwnerTimeout;
+  while (true) {
+    TDB_ASSIGN(cluster::AccountRecord record, get_account(account_name));
+    Result<json::object> body = call_server(record.owner.server, request);
+    if (body) {
+      return OwnerResponse{std::move(record), std::move(*body)};
+    }
+    if (!is_transient(body.error()) || runtime_.now() >= deadline) {
+      return body.error();
+    }
+    runtime_.sleep_for(kRetryInterval);
+  }
+}
+
+std::vector<Result<json::object>> ClusterClient::call_servers(
+    const std::vector<cluster::ServerRecord>& servers, const AdminRequest& request) const {
+  std::vector<Result<json::object>> results(servers.size(), json::object());
+  run_in_parallel(runtime_, servers.size(), kMaxParallelCalls, [&](std::size_t index) {
+    const cluster::ServerIdentity& identity = servers[index].identity;
+    results[index] = make_client(identity.name, identity.admin_address).call(request);
+  });
+  return results;
+}
+
+Result<json::array> ClusterClient::collect_from_fleet(std::string_view operation,
+                                                      std::string_view key) const {
+  TDB_ASSIGN(const auto servers, list_servers());
+  json::array elements;
+  for (Result<json::object>& result : call_servers(servers, {operation})) {
+    if (!result) {
+      print_diagnostic("tenantdb: warning: " + result.error().message);
+      continue;
+    }
+    for (json::value& element : result->at(key).as_array()) {
+      elements.push_back(std::move(element));
+    }
+  }
+  return elements;
+}
+
+}  // namespace tenantdb::cli

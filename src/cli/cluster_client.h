@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cli/admin_client.h"
+#include "cluster/records.h"
+#include "server/cluster_access.h"
+
+namespace tenantdb::cli {
+
+// The file in a --cluster directory that names the etcd endpoints and the operator's credentials.
+inline constexpr std::string_view kClusterFileName = "cluster.toml";
+
+// Whether a request that failed with `error` may succeed after a restart, a move or a failover.
+bool is_transient(const Error& error);
+
+struct OwnerResponse {
+  cluster::AccountRecord record;  // As read just before the request.
+  json::object body;
+};
+
+// The operator's view of a cluster: its directory, and its servers' admin APIs. Thread-safe.
+class ClusterClient {
+ public:
+  static Result<std::unique_ptr<ClusterClient>> open(SystemRuntime& runtime,
+                                                     const std::string& cluster_directory);
+  ClusterClient(Runtime& runtime, std::unique_ptr<server::ClusterAccess> access)
+      : runtime_(runtime), access_(std::move(access)) {}
+
+  Runtime& get_runtime() const { return runtime_; }
+  cluster::Registry get_registry() const { return access_->get_registry(); }
+  // For one request to the directory.
+  TimePoint make_deadline() const;
+
+  Result<cluster::AccountRecord> get_account(const std::string& name) const;
+  Result<cluster::ServerRecord> get_server(const std::string& name) const;
+  Result<std::vector<cluster::ServerRecord>> list_servers() const;
+  // Returns `requested_server`, or if that is empty one with free disk space and low load.
+  Result<std::string> choose_server(const std::string& requested_server) const;
+
+  AdminClient make_client(const std::string& server_name, const std::string& admin_address) const;
+  Result<AdminClient> make_client(const std::string& server_name) const;
+  Result<json::object> call_server(const std::string& server_name,
+                                   const AdminRequest& request) const;
+  // Adds the parameter "account", and follows the account through moves and failovers for a bounded
+  // time. Requires: the request is safe to repeat.
+  Result<OwnerResponse> call_owner(const std::string& account_name, AdminRequest request) const;
+  // Calls all `servers` in parallel, and returns their results in order.
+  std::vector<Result<json::object>> call_servers(const std::vector<cluster::ServerRecord>& servers,
+                                                 const AdminRequest& request) const;
+  // Concatenates the arrays `key` of every server's response, and warns about silent servers.
+  Result<json::array> collect_from_fleet(std::string_view operation, std::string_view key) const;
+
+ private:
+  Runtime& runtime_;
+  const std::unique_ptr<server::ClusterAccess> access_;
+};
+
+}  // namespace tenantdb::cli

@@ -1,0 +1,273 @@
+#include <algorithm>
+
+#include "cli/commands/commands.h"
+#include "cli/password.h"
+#include "server/units.h"
+
+namespace tenantdb::cli {
+namespace {
+
+constexpr std::size_t kPageSize = 1000;
+
+struct AccountOptions {
+  std::string name;
+  std::string server;
+  std::optional<std::string> password;
+  bool only_placement = false;
+  bool accepts_data_loss = false;
+};
+
+struct ListOptions {
+  std::string server;
+  std::string start_after;
+  std::optional<std::uint64_t> limit;
+};
+
+struct LimitOptions {
+  std::string name;
+  std::optional<std::string> connections;
+  std::optional<std::string> statement_time;
+  std::optional<std::string> query_memory;
+  std::optional<std::string> storage;
+  std::optional<std::string> commit_rate;
+};
+
+json::object describe_placement(const cluster::AccountRecord& record) {
+  return {{"name", record.name},
+          {"server", record.owner.server},
+          {"standby", record.standby ? json::value(record.standby->server) : json::value()},
+          {"epoch", to_number(record.epoch)},
+          {"moving_to", record.move ? json::value(record.move->destination) : json::value()}};
+}
+
+Result<void> run_create(Context& context, const AccountOptions& options) {
+  TDB_TRY(cluster::validate_name("account", options.name));
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  std::string password =
+      options.password ? *options.password : read_password("Password (empty generates one): ");
+  const bool generates_password = password.empty() && !options.password;
+  if (generates_password) {
+    TDB_ASSIGN(password, generate_password());
+  }
+  TDB_ASSIGN(const std::string server, cluster->choose_server(options.server));
+  TDB_TRY(cluster->call_server(
+      server, {"account/create", {{"account", options.name}, {"password", password}}}));
+  json::object result = {{"name", options.name}, {"server", server}};
+  std::string text = fmt::format("Created account {} on {}.", options.name, server);
+  if (generates_password) {
+    result["password"] = password;
+    text += " Its password is " + password;
+  }
+  print_result(context, result, text);
+  return {};
+}
+
+Result<void> run_show(Context& context, const AccountOptions& options) {
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  json::object account;
+  if (options.only_placement) {
+    TDB_ASSIGN(const cluster::AccountRecord record, cluster->get_account(options.name));
+    account = describe_placement(record);
+  } else {
+    TDB_ASSIGN(const OwnerResponse response, cluster->call_owner(options.name, {"account/show"}));
+    account = describe_placement(response.record);
+    account.insert(response.body.begin(), response.body.end());
+  }
+  if (context.prints_json) {
+    print_json(account);
+    return {};
+  }
+  print_fields({{"Account", "name"},
+                {"Server", "server"},
+                {"Standby", "standby"},
+                {"Moving to", "moving_to"},
+                {"Epoch", "epoch"},
+                {"Sequence", "sequence"},
+                {"Data", "data_bytes", CellFormat::kByteCount},
+                {"On disk", "disk_bytes", CellFormat::kByteCount}},
+               account);
+  if (const json::value* databases = account.if_contains("databases")) {
+    print_line("");
+    print_table({{"DATABASE", "name"},
+                 {"POSITION", "position", CellFormat::kNumber},
+                 {"OLDEST", "oldest_position", CellFormat::kNumber},
+                 {"DATA", "data_bytes", CellFormat::kByteCount},
+                 {"CHANGE LOG", "log_bytes", CellFormat::kByteCount},
+                 {"CHECKSUM", "checksum"}},
+                databases->as_array());
+  }
+  return {};
+}
+
+// Returns the accounts after `options.start_after`: all, or at least one more than `limit`.
+Result<std::vector<cluster::AccountRecord>> read_accounts(const ClusterClient& cluster,
+                                                          const ListOptions& options,
+                                                          std::size_t limit) {
+  const cluster::Registry registry = cluster.get_registry();
+  std::vector<cluster::AccountRecord> records;
+  if (!options.server.empty()) {
+    TDB_TRY(cluster.get_server(options.server));
+    TDB_ASSIGN(records, registry.list_accounts_on_server(options.server, cluster.make_deadline()));
+    std::erase_if(records, [&](const auto& record) { return record.name <= options.start_after; });
+    std::ranges::sort(records, {}, &cluster::AccountRecord::name);
+    return records;
+  }
+  for (std::optional start = options.start_after; start && records.size() <= limit;) {
+    TDB_ASSIGN(const auto page, registry.list_accounts(*start, kPageSize, cluster.make_deadline()));
+    records.insert(records.end(), page.accounts.begin(), page.accounts.end());
+    start = page.next_start_after;
+  }
+  return records;
+}
+
+Result<void> run_list(Context& context, const ListOptions& options) {
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  const std::size_t limit = options.limit.value_or(SIZE_MAX);
+  TDB_ASSIGN(const auto records, read_accounts(*cluster, options, limit));
+  json::array rows;
+  for (std::size_t index = 0; index < std::min(limit, records.size()); ++index) {
+    rows.push_back(describe_placement(records[index]));
+  }
+  const json::value next = records.size() > limit ? rows.back().at("name") : json::value();
+  if (context.prints_json) {
+    print_json({{"accounts", rows}, {"next_after", next}});
+    return {};
+  }
+  print_table({{"NAME", "name"},
+               {"SERVER", "server"},
+               {"STANDBY", "standby"},
+               {"EPOCH", "epoch", CellFormat::kNumber},
+               {"MOVING TO", "moving_to"}},
+              rows);
+  if (!next.is_null()) {
+    print_diagnostic("More accounts follow: continue with --after " + format_cell(next));
+  }
+  return {};
+}
+
+Result<void> run_drop(Context& context, const AccountOptions& options) {
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_TRY(cluster->get_account(options.name));
+  // A retry finds no account if the first attempt succeeded.
+  if (const auto result = cluster->call_owner(options.name, {"account/drop"});
+      !result.has_error(ErrorCode::kNotFound)) {
+    TDB_TRY(result);
+  }
+  print_result(context, {{"name", options.name}, {"state", "dropped"}},
+               fmt::format("Dropped account {}.", options.name));
+  return {};
+}
+
+Result<std::uint64_t> parse_milliseconds(std::string_view text) {
+  TDB_ASSIGN(const Duration duration, server::parse_duration(text));
+  return std::chrono::ceil<std::chrono::milliseconds>(duration).count();
+}
+
+Result<void> add_limit(json::object& parameters, std::string_view key,
+                       const std::optional<std::string>& text,
+                       Result<std::uint64_t> (*parse)(std::string_view)) {
+  if (text == "default") {
+    parameters[key] = nullptr;
+  } else if (text) {
+    TDB_ASSIGN(parameters[key], parse(*text));
+  }
+  return {};
+}
+
+Result<void> run_limits(Context& context, const LimitOptions& options) {
+  json::object parameters;
+  TDB_TRY(add_limit(parameters, "connections", options.connections, server::parse_count));
+  TDB_TRY(add_limit(parameters, "statement_time_ms", options.statement_time, parse_milliseconds));
+  TDB_TRY(
+      add_limit(parameters, "query_memory_bytes", options.query_memory, server::parse_byte_count));
+  TDB_TRY(add_limit(parameters, "storage_bytes", options.storage, server::parse_byte_count));
+  TDB_TRY(add_limit(parameters, "commits_per_second", options.commit_rate, server::parse_count));
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_ASSIGN(auto response, cluster->call_owner(options.name, {"account/limits", parameters}));
+  if (context.prints_json) {
+    print_json(response.body);
+    return {};
+  }
+  for (auto& member : response.body) {
+    if (member.value().is_null()) {
+      member.value() = "default";
+    }
+  }
+  print_fields({{"Connections", "connections"},
+                {"Statement time", "statement_time_ms", CellFormat::kMilliseconds},
+                {"Query memory", "query_memory_bytes", CellFormat::kByteCount},
+                {"Storage", "storage_bytes", CellFormat::kByteCount},
+                {"Commits per second", "commits_per_second"}},
+               response.body);
+  return {};
+}
+
+Result<void> run_recover(Context& context, const AccountOptions& options) {
+  if (!options.accepts_data_loss) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "this discards every commit that the copy on server={} lacks; confirm with "
+                      "--accept-data-loss",
+                      options.server);
+  }
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_TRY(cluster->call_server(options.server, {"account/recover", {{"account", options.name}}}));
+  print_result(context, {{"name", options.name}, {"server", options.server}},
+               fmt::format("{} now owns account {}.", options.server, options.name));
+  return {};
+}
+
+template <typename Options>
+Options& set_account_action(Command& command, Result<void> (*function)(Context&, const Options&)) {
+  Options& options = command.set_action(function);
+  command.add_parameter("NAME", options.name, "The account").set_required();
+  return options;
+}
+
+void add_limits_command(Command group) {
+  Command command = group.add_subcommand(
+      "limits", "Show or set an account's limits; the value \"default\" removes one");
+  LimitOptions& options = set_account_action(command, run_limits);
+  command.add_parameter("--connections", options.connections, "The most connections");
+  command.add_parameter("--statement-time", options.statement_time, "The longest statement: 30s");
+  command.add_parameter("--query-memory", options.query_memory, "Memory per statement: 64MiB");
+  command.add_parameter("--storage", options.storage, "Rows and indexes, uncompressed: 10GiB");
+  command.add_parameter("--commit-rate", options.commit_rate, "The most commits per second");
+}
+
+}  // namespace
+
+void add_account_commands(Command root) {
+  Command group = root.add_subcommand("account", "Create, inspect and remove accounts");
+
+  Command create = group.add_subcommand("create", "Create an account and its main login");
+  AccountOptions& create_options = set_account_action(create, run_create);
+  create.add_parameter("--server", create_options.server,
+                       "The owner; by default one with free disk space and low load");
+  create.add_parameter("--password", create_options.password,
+                       "By default a line of standard input, or if that is empty a generated one");
+
+  Command show = group.add_subcommand("show", "Show an account's placement and databases");
+  show.add_flag("--placement", set_account_action(show, run_show).only_placement,
+                "Read only the directory, which works while the owner is down");
+
+  Command list = group.add_subcommand("list", "List accounts in name order");
+  ListOptions& list_options = list.set_action(run_list);
+  list.add_parameter("--server", list_options.server, "Only accounts with a copy on this server");
+  list.add_parameter("--after", list_options.start_after, "Start after this name");
+  list.add_parameter("--limit", list_options.limit, "The most accounts").set_range(1, 1'000'000);
+
+  Command drop = group.add_subcommand("drop", "Delete an account with all its data and history");
+  set_account_action(drop, run_drop);
+
+  add_limits_command(group);
+
+  Command recover = group.add_subcommand(
+      "recover", "Serve from one copy, because the account's other copy is gone for good");
+  AccountOptions& recover_options = set_account_action(recover, run_recover);
+  recover.add_parameter("--server", recover_options.server, "The server of the remaining copy")
+      .set_required();
+  recover.add_flag("--accept-data-loss", recover_options.accepts_data_loss,
+                   "Confirm that the commits which this copy lacks are lost");
+}
+
+}  // namespace tenantdb::cli

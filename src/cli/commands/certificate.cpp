@@ -1,0 +1,59 @@
+#include "cli/commands/commands.h"
+#include "cli/credentials.h"
+
+namespace tenantdb::cli {
+namespace {
+
+constexpr std::uint64_t kMaxValidityDays = 36500;
+
+struct CertificateOptions {
+  std::string directory;
+  std::string name = kAuthorityName;
+  std::vector<std::string> hosts;
+  std::uint64_t validity_days = net::CertificateRequest().validity.count();
+};
+
+void print_paths(const Context& context, const CertificateOptions& options) {
+  const std::string certificate = get_certificate_path(options.directory, options.name);
+  const std::string private_key = get_private_key_path(options.directory, options.name);
+  print_result(context, {{"certificate", certificate}, {"private_key", private_key}},
+               fmt::format("Wrote {} and {}.", certificate, private_key));
+}
+
+Result<void> run_create_authority(Context& context, const CertificateOptions& options) {
+  TDB_TRY(write_authority(options.directory, std::chrono::days(options.validity_days)));
+  print_paths(context, options);
+  return {};
+}
+
+Result<void> run_issue(Context& context, const CertificateOptions& options) {
+  TDB_TRY(write_certificate(
+      options.directory, {options.name, options.hosts, std::chrono::days(options.validity_days)}));
+  print_paths(context, options);
+  return {};
+}
+
+void add_common_options(Command& command, CertificateOptions& options) {
+  command.add_parameter("--directory", options.directory, "The directory of the authority's files")
+      .set_required();
+  command.add_parameter("--days", options.validity_days, "How long the certificate is valid")
+      .set_range(1, kMaxValidityDays);
+}
+
+}  // namespace
+
+void add_certificate_commands(Command root) {
+  Command group = root.add_subcommand("certificate", "Create credentials for mutual TLS");
+  Command create = group.add_subcommand("create-authority", "Create a cluster's authority");
+  add_common_options(create, create.set_action(run_create_authority));
+
+  Command issue = group.add_subcommand(
+      "issue", "Issue a certificate to a server, a gateway, an etcd member or an operator");
+  CertificateOptions& options = issue.set_action(run_issue);
+  issue.add_parameter("NAME", options.name, "The holder; names the files").set_required();
+  issue.add_parameter("--host", options.hosts,
+                      "A DNS name or IP address of the holder, which etcd and Prometheus check");
+  add_common_options(issue, options);
+}
+
+}  // namespace tenantdb::cli

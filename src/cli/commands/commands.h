@@ -1,0 +1,29 @@
+#pragma once
+
+#include "cli/command.h"
+#include "cli/context.h"
+#include "cli/output.h"
+
+// Each function adds a group of related subcommands to `root`. docs/cli.md describes them.
+namespace tenantdb::cli {
+
+void add_local_cluster_commands(Command root);
+void add_process_commands(Command root);
+void add_certificate_commands(Command root);
+void add_status_commands(Command root);
+void add_account_commands(Command root);
+void add_move_commands(Command root);
+
+// Prints `result` with --json, and otherwise `text`.
+inline void print_result(const Context& context, const json::object& result,
+                         std::string_view text) {
+  context.prints_json ? print_json(result) : print_line(text);
+}
+
+// Prints {`key`: `rows`} with --json, and otherwise a table.
+inline void print_rows(const Context& context, std::string_view key,
+                       const std::vector<Column>& columns, const json::array& rows) {
+  context.prints_json ? print_json(json::object{{key, rows}}) : print_table(columns, rows);
+}
+
+}  // namespace tenantdb::cli

@@ -1,0 +1,163 @@
+#include <algorithm>
+#include <map>
+
+#include "cli/commands/commands.h"
+
+namespace tenantdb::cli {
+namespace {
+
+constexpr std::size_t kMaxPrintedAccounts = 20;
+
+// By account name.
+using DegradedAccounts = std::map<std::string, json::object>;
+
+struct TopOptions {
+  std::string server;
+  std::uint64_t limit = 20;
+  bool by_size = false;
+};
+
+json::object describe_server(const cluster::ServerRecord& server,
+                             const Result<json::object>& response) {
+  const cluster::ServerIdentity& identity = server.identity;
+  json::object row = {{"name", identity.name},
+                      {"pid", identity.pid},
+                      {"sql_address", identity.sql_address},
+                      {"data_directory", identity.data_directory},
+                      {"zone", identity.zone},
+                      {"rpc_address", identity.peer_address},
+                      {"admin_address", identity.admin_address},
+                      {"draining", server.draining}};
+  if (!response) {
+    row["state"] = response.has_error(ErrorCode::kTimeout) ? "unresponsive" : "down";
+    row["error"] = response.error().message;
+    return row;
+  }
+  row.insert(response->begin(), response->end());
+  row.erase("degraded_accounts");
+  if (server.draining && row.at("state") == "ready") {
+    row["state"] = "draining";
+  }
+  return row;
+}
+
+// A server that does not report its accounts cannot serve or protect them either.
+Result<void> add_accounts_of_silent_server(const ClusterClient& cluster, const std::string& server,
+                                           DegradedAccounts& accounts) {
+  TDB_ASSIGN(const auto records,
+             cluster.get_registry().list_accounts_on_server(server, cluster.make_deadline()));
+  for (const cluster::AccountRecord& record : records) {
+    const bool is_owner = record.owner.server == server;
+    if (is_owner || (record.standby && record.standby->server == server &&
+                     !accounts.contains(record.name))) {
+      accounts[record.name] = {{"name", record.name},
+                               {"server", record.owner.server},
+                               {"problem", is_owner ? "not_serving" : "no_standby"},
+                               {"detail", fmt::format("server={} is not ready", server)}};
+    }
+  }
+  return {};
+}
+
+void print_status_tables(const json::array& servers, json::array degraded_accounts) {
+  print_table({{"NAME", "name"},
+               {"STATE", "state"},
+               {"SQL ADDRESS", "sql_address"},
+               {"PID", "pid", CellFormat::kNumber},
+               {"OWNER", "owner_count", CellFormat::kNumber},
+               {"STANDBY", "standby_count", CellFormat::kNumber},
+               {"MOVES", "move_count", CellFormat::kNumber},
+               {"CONNECTIONS", "connection_count", CellFormat::kNumber},
+               {"COMMITS/S", "commits_per_second", CellFormat::kNumber},
+               {"FREE DISK", "usable_disk_bytes", CellFormat::kByteCount}},
+              servers);
+  const std::size_t count = degraded_accounts.size();
+  if (count == 0) {
+    return;
+  }
+  print_line("");
+  print_line(fmt::format("Accounts that do not serve or lack a copy: {}{}", count,
+                         count > kMaxPrintedAccounts ? " (--json lists all)" : ""));
+  degraded_accounts.resize(std::min(count, kMaxPrintedAccounts));
+  print_table(
+      {{"ACCOUNT", "name"}, {"OWNER", "server"}, {"PROBLEM", "problem"}, {"DETAIL", "detail"}},
+      degraded_accounts);
+}
+
+Result<void> run_status(Context& context) {
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_ASSIGN(const auto servers, cluster->list_servers());
+  const auto responses = cluster->call_servers(servers, {"server/status"});
+  json::array rows;
+  DegradedAccounts accounts;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    const Result<json::object>& response = responses[index];
+    rows.push_back(describe_server(servers[index], response));
+    if (!response || !response->contains("degraded_accounts")) {
+      TDB_TRY(add_accounts_of_silent_server(*cluster, servers[index].identity.name, accounts));
+      continue;
+    }
+    for (const json::value& account : response->at("degraded_accounts").as_array()) {
+      if (servers.size() > 1 || account.at("problem") != "no_standby") {
+        accounts[get_text(account.as_object(), "name")] = account.as_object();
+      }
+    }
+  }
+  json::array degraded_accounts;
+  for (auto& entry : accounts) {
+    degraded_accounts.push_back(std::move(entry.second));
+  }
+  if (context.prints_json) {
+    print_json({{"servers", rows}, {"degraded_accounts", degraded_accounts}});
+  } else {
+    print_status_tables(rows, std::move(degraded_accounts));
+  }
+  return {};
+}
+
+Result<json::array> list_copies(const ClusterClient& cluster, const std::string& server) {
+  if (server.empty()) {
+    return cluster.collect_from_fleet("copies/list", "copies");
+  }
+  TDB_ASSIGN(const json::object response, cluster.call_server(server, {"copies/list"}));
+  return response.at("copies").as_array();
+}
+
+Result<void> run_top(Context& context, const TopOptions& options) {
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_ASSIGN(json::array copies, list_copies(*cluster, options.server));
+  json::array owners;
+  for (json::value& copy : copies) {
+    if (copy.at("role") == "owner") {
+      owners.push_back(std::move(copy));
+    }
+  }
+  std::ranges::stable_sort(owners, std::greater(), [&](const json::value& copy) {
+    return get_number(copy.as_object(), options.by_size ? "disk_bytes" : "commits_per_second");
+  });
+  owners.resize(std::min(owners.size(), options.limit));
+  print_rows(context, "accounts",
+             {{"ACCOUNT", "account"},
+              {"SERVER", "server"},
+              {"COMMITS/S", "commits_per_second", CellFormat::kNumber},
+              {"TRANSACTIONS", "open_transactions", CellFormat::kNumber},
+              {"DATA", "data_bytes", CellFormat::kByteCount},
+              {"DISK", "disk_bytes", CellFormat::kByteCount}},
+             owners);
+  return {};
+}
+
+}  // namespace
+
+void add_status_commands(Command root) {
+  root.add_subcommand("status", "Show every server, and the accounts that lack a copy")
+      .set_action(run_status);
+
+  Command top = root.add_subcommand("top", "Show the busiest accounts");
+  TopOptions& options = top.set_action(run_top);
+  top.add_parameter("--server", options.server, "Only the accounts that this server owns");
+  top.add_parameter("--limit", options.limit, "The number of accounts");
+  top.add_flag("--by-size", options.by_size, "Order by disk space instead of commit rate");
+}
+
+}  // namespace tenantdb::cli

@@ -1,0 +1,62 @@
+#include "cli/credentials.h"
+
+#include <sys/stat.h>
+
+#include "base/file_system.h"
+#include "cluster/records.h"
+
+namespace tenantdb::cli {
+namespace {
+
+Result<void> check_absent(const std::string& directory, const std::string& name) {
+  const std::string path = get_certificate_path(directory, name);
+  if (get_posix_file_system().get_status(path)) {
+    return make_error(ErrorCode::kAlreadyExists, "certificate exists: path={}", path);
+  }
+  return {};
+}
+
+// The certificate comes last, so that its presence implies the key's.
+Result<void> store_credentials(const std::string& directory, const std::string& name,
+                               const net::Credentials& credentials) {
+  FileSystem& file_system = get_posix_file_system();
+  TDB_TRY(create_directories(file_system, directory));
+  const mode_t previous_mask = umask(S_IRWXG | S_IRWXO);
+  const Result<void> key_result =
+      replace_file(file_system, get_private_key_path(directory, name), credentials.private_key);
+  umask(previous_mask);
+  TDB_TRY(key_result);
+  return replace_file(file_system, get_certificate_path(directory, name), credentials.certificate);
+}
+
+}  // namespace
+
+std::string get_certificate_path(const std::string& directory, const std::string& name) {
+  return fmt::format("{}/{}.pem", directory, name);
+}
+
+std::string get_private_key_path(const std::string& directory, const std::string& name) {
+  return fmt::format("{}/{}.key", directory, name);
+}
+
+Result<void> write_authority(const std::string& directory, std::chrono::days validity) {
+  TDB_TRY(check_absent(directory, kAuthorityName));
+  TDB_ASSIGN(const auto authority, net::create_authority({"tenantdb authority", {}, validity}));
+  return store_credentials(directory, kAuthorityName, authority);
+}
+
+Result<void> write_certificate(const std::string& directory,
+                               const net::CertificateRequest& request) {
+  TDB_TRY(cluster::validate_name("name", request.common_name));
+  TDB_TRY(check_absent(directory, request.common_name));
+  FileSystem& file_system = get_posix_file_system();
+  net::Credentials authority;
+  TDB_ASSIGN(authority.certificate,
+             read_file(file_system, get_certificate_path(directory, kAuthorityName)));
+  TDB_ASSIGN(authority.private_key,
+             read_file(file_system, get_private_key_path(directory, kAuthorityName)));
+  TDB_ASSIGN(const auto credentials, net::issue_certificate(authority, request));
+  return store_credentials(directory, request.common_name, credentials);
+}
+
+}  // namespace tenantdb::cli

@@ -1,0 +1,44 @@
+#include "cli/password.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/strip.h>
+#include <termios.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+#include <iostream>
+
+namespace tenantdb::cli {
+namespace {
+
+constexpr std::size_t kGeneratedPasswordBytes = 18;
+
+}  // namespace
+
+std::string read_password(std::string_view prompt) {
+  termios original{};
+  const bool is_terminal = tcgetattr(STDIN_FILENO, &original) == 0;
+  if (is_terminal) {
+    termios hidden = original;
+    hidden.c_lflag = (hidden.c_lflag & ~ECHO) | ECHONL;
+    tcsetattr(STDIN_FILENO, TCSANOW, &hidden);
+    std::cerr << prompt;
+  }
+  std::string line;
+  std::getline(std::cin, line);
+  if (is_terminal) {
+    tcsetattr(STDIN_FILENO, TCSANOW, &original);
+  }
+  return std::string(absl::StripSuffix(absl::StripPrefix(line, "\xEF\xBB\xBF"), "\r"));
+}
+
+Result<std::string> generate_password() {
+  std::string bytes(kGeneratedPasswordBytes, '\0');
+  if (getentropy(bytes.data(), bytes.size()) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot generate a password: {}", std::strerror(errno));
+  }
+  return absl::WebSafeBase64Escape(bytes);
+}
+
+}  // namespace tenantdb::cli

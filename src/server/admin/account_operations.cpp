@@ -1,0 +1,101 @@
+#include <algorithm>
+
+#include "server/admin/operations.h"
+#include "sql/inspect.h"
+
+namespace tenantdb::server {
+namespace {
+
+// A member that is absent leaves `limit` as it is, and null restores the default.
+void update_limit(const json::object& parameters, std::string_view key,
+                  std::optional<std::uint64_t>& limit) {
+  if (parameters.contains(key)) {
+    limit = find_number(parameters, key);
+  }
+}
+
+}  // namespace
+
+Result<json::array> describe_databases(const txn::AccountContents& contents,
+                                       const engine::Snapshot& snapshot) {
+  TDB_ASSIGN(const auto names, sql::list_databases(snapshot));
+  json::array databases;
+  for (const sql::DatabaseName& database : names) {
+    const auto status =
+        std::ranges::lower_bound(contents.databases, database.id, {}, &txn::DatabaseStatus::id);
+    if (status != contents.databases.end() && status->id == database.id) {
+      databases.push_back({{"name", database.name},
+                           {"id", to_number(database.id)},
+                           {"position", to_number(status->position)},
+                           {"checksum", status->checksum.to_string()},
+                           {"oldest_position", to_number(status->oldest_position)},
+                           {"data_bytes", status->data_bytes},
+                           {"log_bytes", status->log_bytes}});
+    }
+  }
+  return databases;
+}
+
+OperationResult create_account(const ServerParts& server, Request& request) {
+  const std::string name = get_text(request.get_parameters(), "account");
+  const auto password_hash = sql::hash_password(get_text(request.get_parameters(), "password"));
+  const auto initialize = [&](const std::shared_ptr<txn::Account>& account) -> Result<void> {
+    TDB_ASSIGN(const auto transactions, account->get_transactions());
+    return sql::initialize_account(*transactions, name, password_hash);
+  };
+  TDB_TRY(server.node.create_account(name, initialize, server.runtime.now() + kOperationTimeout));
+  return json::object();
+}
+
+OperationResult drop_account(const ServerParts& server, Request& request) {
+  TDB_TRY(server.node.drop_account(get_text(request.get_parameters(), "account"),
+                                   server.runtime.now() + kOperationTimeout));
+  return json::object();
+}
+
+OperationResult show_account(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(const LocalCopy copy,
+             get_owned_copy(server, get_text(request.get_parameters(), "account")));
+  TDB_ASSIGN(const txn::AccountContents contents, copy.account->get_contents());
+  TDB_ASSIGN(const engine::Snapshot snapshot, copy.account->get_snapshot());
+  TDB_ASSIGN(json::array databases, describe_databases(contents, snapshot));
+  const txn::AccountStatistics statistics = copy.account->get_statistics();
+  return json::object{{"sequence", to_number(contents.head.sequence)},
+                      {"data_bytes", statistics.data_bytes},
+                      {"disk_bytes", statistics.engine_bytes + statistics.log_bytes},
+                      {"databases", std::move(databases)}};
+}
+
+OperationResult update_account_limits(const ServerParts& server, Request& request) {
+  const json::object& parameters = request.get_parameters();
+  TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, get_text(parameters, "account")));
+  TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
+  TDB_ASSIGN(sql::AccountLimits limits, sql::get_account_limits(*transactions));
+  std::optional<std::uint64_t> statement_time_ms;
+  if (limits.max_statement_time) {
+    statement_time_ms = *limits.max_statement_time / 1ms;
+  }
+  json::object result;
+  for (const auto& [key, limit] : {std::pair("connections", &limits.max_connections),
+                                   {"statement_time_ms", &statement_time_ms},
+                                   {"query_memory_bytes", &limits.max_query_memory_bytes},
+                                   {"storage_bytes", &limits.max_storage_bytes},
+                                   {"commits_per_second", &limits.max_commits_per_second}}) {
+    update_limit(parameters, key, *limit);
+    result[key] = encode_optional(*limit);
+  }
+  if (parameters.size() > 1) {
+    limits.max_statement_time =
+        statement_time_ms ? std::optional<Duration>(*statement_time_ms * 1ms) : std::nullopt;
+    TDB_TRY(sql::set_account_limits(*transactions, limits));
+  }
+  return result;
+}
+
+OperationResult recover_account(const ServerParts& server, Request& request) {
+  TDB_TRY(server.node.recover_account(get_text(request.get_parameters(), "account"),
+                                      server.runtime.now() + kOperationTimeout));
+  return json::object();
+}
+
+}  // namespace tenantdb::server

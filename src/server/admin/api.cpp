@@ -1,0 +1,77 @@
+#include "server/admin/api.h"
+
+#include <boost/json/serialize.hpp>
+#include <stdexcept>
+
+#include "base/log.h"
+
+namespace tenantdb::server {
+namespace {
+
+struct Operation {
+  std::string_view name;
+  OperationResult (*run)(const ServerParts&, Request&);
+  bool is_logged = false;
+};
+
+constexpr Operation kOperations[] = {
+    {"account/create", create_account, true},
+    {"account/drop", drop_account, true},
+    {"account/limits", update_account_limits, true},
+    {"account/recover", recover_account, true},
+    {"account/show", show_account},
+    {"copies/list", list_copies},
+    {"move/cancel", cancel_move, true},
+    {"move/list", list_moves},
+    {"move/start", start_move, true},
+    {"move/wait", wait_for_move},
+    {"server/drain", set_draining, true},
+};
+
+OperationResult read_and_run(net::HttpExchange& exchange,
+                             const std::function<OperationResult(Request&)>& operation) {
+  if (exchange.get_method() != "POST") {
+    return make_error(ErrorCode::kInvalidArgument, "expected method=POST, found {}",
+                      exchange.get_method());
+  }
+  TDB_ASSIGN(Request request, Request::read(exchange));
+  try {
+    return operation(request);
+  } catch (const std::invalid_argument& error) {
+    return Error{ErrorCode::kInvalidArgument, error.what()};
+  }
+}
+
+}  // namespace
+
+void serve_operation(net::HttpExchange& exchange,
+                     const std::function<OperationResult(Request&)>& operation) {
+  const OperationResult result = read_and_run(exchange, operation);
+  // A response that cannot be sent closes the connection, and leaves nothing else to do.
+  if (exchange.is_streaming()) {
+    (void)exchange.finish_stream(result ? "" : encode_error(result.error()));
+  } else {
+    (void)exchange.send_response(
+        result ? net::kHttpOk : get_http_status(result.error().code), "application/json",
+        (result ? json::serialize(*result) : encode_error(result.error())) + "\n");
+  }
+}
+
+OperationResult run_operation(const ServerParts& server, std::string_view target,
+                              Request& request) {
+  for (const Operation& operation : kOperations) {
+    if (target.starts_with(kOperationPrefix) &&
+        target.substr(kOperationPrefix.size()) == operation.name) {
+      OperationResult result = operation.run(server, request);
+      if (operation.is_logged) {  // Other parameters may be passwords.
+        log_info("admin request: operation={} account={} result={}", operation.name,
+                 find_text(request.get_parameters(), "account").value_or("-"),
+                 result ? "ok" : result.error().message);
+      }
+      return result;
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument, "unknown operation: target={}", target);
+}
+
+}  // namespace tenantdb::server

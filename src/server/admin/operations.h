@@ -1,0 +1,30 @@
+#pragma once
+
+#include "server/admin/request.h"
+
+// The operations of the admin API. api.cpp maps their names.
+namespace tenantdb::server {
+
+using OperationResult = Result<json::object>;
+
+// The timeout of an operation's steps in the directory.
+inline constexpr Duration kOperationTimeout = 10s;
+
+OperationResult create_account(const ServerParts& server, Request& request);
+OperationResult drop_account(const ServerParts& server, Request& request);
+OperationResult show_account(const ServerParts& server, Request& request);
+OperationResult update_account_limits(const ServerParts& server, Request& request);
+OperationResult recover_account(const ServerParts& server, Request& request);
+
+OperationResult start_move(const ServerParts& server, Request& request);
+OperationResult wait_for_move(const ServerParts& server, Request& request);
+OperationResult cancel_move(const ServerParts& server, Request& request);
+OperationResult list_moves(const ServerParts& server, Request& request);
+OperationResult set_draining(const ServerParts& server, Request& request);
+OperationResult list_copies(const ServerParts& server, Request& request);
+
+// The named databases in `contents`, with their positions and checksums.
+Result<json::array> describe_databases(const txn::AccountContents& contents,
+                                       const engine::Snapshot& snapshot);
+
+}  // namespace tenantdb::server

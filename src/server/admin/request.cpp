@@ -1,0 +1,82 @@
+#include "server/admin/request.h"
+
+#include <utility>
+
+namespace tenantdb::server {
+namespace {
+
+constexpr std::size_t kMaxParameterBytes = 64 << 10;
+
+}  // namespace
+
+std::shared_ptr<txn::Account> find_stored_copy(const ServerParts& server,
+                                               const cluster::AccountRecord& record) {
+  for (const auto& location : {std::optional(record.owner), record.standby, record.candidate}) {
+    if (location && location->server == server.name) {
+      return server.store.find_copy({record.id, location->copy_id});
+    }
+  }
+  return nullptr;
+}
+
+Result<LocalCopy> get_local_copy(const ServerParts& server, const std::string& account_name) {
+  Result<cluster::CopyStatus> status = server.node.get_copy_status(account_name);
+  auto account = status ? find_stored_copy(server, status->record) : nullptr;
+  if (account == nullptr) {
+    return make_error(ErrorCode::kNotOwner, "server={} has no copy of account={}", server.name,
+                      account_name);
+  }
+  return LocalCopy{std::move(*status), std::move(account)};
+}
+
+Result<LocalCopy> get_owned_copy(const ServerParts& server, const std::string& account_name) {
+  TDB_ASSIGN(LocalCopy copy, get_local_copy(server, account_name));
+  if (!copy.status.serving) {
+    return make_error(ErrorCode::kNotOwner, "server={} does not serve account={}: role={} {}",
+                      server.name, account_name, cluster::get_role_name(copy.status.role),
+                      copy.status.detail);
+  }
+  return copy;
+}
+
+Result<Request> Request::read(net::HttpExchange& exchange) {
+  Request request(exchange);
+  std::string text;
+  while (text.find('\n') == std::string::npos) {
+    if (text.size() > kMaxParameterBytes) {
+      return make_error(ErrorCode::kInvalidArgument, "the parameters exceed {} bytes",
+                        kMaxParameterBytes);
+    }
+    TDB_ASSIGN(const std::string part, exchange.read_body_part());
+    text += part.empty() ? "\n" : part;
+  }
+  const std::size_t line_bytes = text.find('\n');
+  if (line_bytes > 0) {
+    TDB_ASSIGN(request.parameters_, parse_object(text.substr(0, line_bytes)));
+  }
+  request.attachment_start_ = text.substr(line_bytes + 1);
+  return request;
+}
+
+Result<std::string> Request::read_attachment_part() {
+  if (!attachment_start_.empty()) {
+    return std::exchange(attachment_start_, {});
+  }
+  return exchange_->read_body_part();
+}
+
+Result<void> Request::write_output(std::string_view data) {
+  if (!exchange_->is_streaming()) {
+    TDB_TRY(exchange_->start_stream("application/octet-stream"));
+  }
+  return exchange_->write_chunk(data);
+}
+
+Result<void> Request::check_connected() const {
+  if (exchange_->is_abandoned()) {
+    return make_error(ErrorCode::kCancelled, "the admin connection has closed");
+  }
+  return {};
+}
+
+}  // namespace tenantdb::server

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cluster/node.h"
+#include "net/http/server.h"
+#include "server/admin/protocol.h"
+#include "txn/store.h"
+
+namespace tenantdb::server {
+
+// The parts of a running server that admin operations use.
+struct ServerParts {
+  Runtime& runtime;
+  FileSystem& file_system;
+  txn::Store& store;
+  cluster::Node& node;
+  std::string name;
+  std::string upload_directory;
+};
+
+struct LocalCopy {
+  cluster::CopyStatus status;
+  std::shared_ptr<txn::Account> account;
+};
+
+// Returns nullptr if the store has no such copy.
+std::shared_ptr<txn::Account> find_stored_copy(const ServerParts& server,
+                                               const cluster::AccountRecord& record);
+// This server's copy of the account, in any role. kNotOwner if there is none.
+Result<LocalCopy> get_local_copy(const ServerParts& server, const std::string& account_name);
+// As get_local_copy(), but kNotOwner also unless this server serves the account.
+Result<LocalCopy> get_owned_copy(const ServerParts& server, const std::string& account_name);
+
+// One call of an admin operation.
+class Request {
+ public:
+  // Reads the parameters from the start of the body.
+  static Result<Request> read(net::HttpExchange& exchange);
+
+  const json::object& get_parameters() const { return parameters_; }
+  // Returns "" at the end of the attachment.
+  Result<std::string> read_attachment_part();
+  // Streams a part of the response. The operation's result is then not sent, but its error is.
+  Result<void> write_output(std::string_view data);
+  // kCancelled once the client has disconnected or the server is stopping.
+  Result<void> check_connected() const;
+
+ private:
+  explicit Request(net::HttpExchange& exchange) : exchange_(&exchange) {}
+
+  net::HttpExchange* exchange_;
+  json::object parameters_;
+  std::string attachment_start_;
+};
+
+}  // namespace tenantdb::server

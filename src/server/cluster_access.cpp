@@ -1,0 +1,40 @@
+#include "server/cluster_access.h"
+
+#include "cluster/etcd/directory.h"
+#include "net/socket_network.h"
+
+namespace tenantdb::server {
+
+void bind_access_settings(Settings& settings, AccessOptions& options) {
+  settings.add_addresses("directory.endpoints", options.directory_endpoints,
+                         "The client address of each etcd member, as host:port. Required.");
+  settings.add_path("tls.authority", options.tls.authority,
+                    "The PEM certificate of the cluster's authority. Required.");
+  settings.add_path("tls.certificate", options.tls.certificate,
+                    "This process's PEM certificate, issued by that authority. Required.");
+  settings.add_path("tls.private_key", options.tls.private_key,
+                    "The PEM private key of `certificate`. Required.");
+}
+
+Result<void> check_access_settings(const AccessOptions& options) {
+  const std::vector<std::string>& endpoints = options.directory_endpoints;
+  TDB_TRY(require_setting("directory.endpoints", endpoints.empty() ? "" : endpoints.front()));
+  TDB_TRY(require_setting("tls.authority", options.tls.authority));
+  TDB_TRY(require_setting("tls.certificate", options.tls.certificate));
+  return require_setting("tls.private_key", options.tls.private_key);
+}
+
+Result<std::unique_ptr<ClusterAccess>> ClusterAccess::open(SystemRuntime& runtime,
+                                                           const AccessOptions& options,
+                                                           bool keep_warm) {
+  TDB_TRY(check_access_settings(options));
+  TDB_ASSIGN(auto tls_context, net::TlsContext::load(options.tls));
+  auto access = std::make_unique<ClusterAccess>();
+  access->plain_network_ = net::make_socket_network(runtime);
+  access->tls_network_ = net::make_tls_network(*access->plain_network_, std::move(tls_context));
+  access->directory_ = cluster::etcd::make_directory(runtime, *access->tls_network_,
+                                                     {options.directory_endpoints, keep_warm});
+  return access;
+}
+
+}  // namespace tenantdb::server

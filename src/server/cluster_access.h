@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/system_runtime.h"
+#include "cluster/directory.h"
+#include "cluster/registry.h"
+#include "net/network.h"
+#include "net/tls.h"
+#include "server/settings.h"
+
+namespace tenantdb::server {
+
+struct AccessOptions {
+  std::vector<std::string> directory_endpoints;
+  net::TlsFiles tls;
+};
+
+void bind_access_settings(Settings& settings, AccessOptions& options);
+Result<void> check_access_settings(const AccessOptions& options);
+
+// What servers, gateways and the command line all need to reach a cluster.
+class ClusterAccess {
+ public:
+  // `keep_warm` is that of cluster::etcd::DirectoryOptions.
+  static Result<std::unique_ptr<ClusterAccess>> open(SystemRuntime& runtime,
+                                                     const AccessOptions& options, bool keep_warm);
+
+  net::Network& get_plain_network() { return *plain_network_; }
+  net::Network& get_tls_network() { return *tls_network_; }
+  cluster::Directory& get_directory() { return *directory_; }
+  cluster::Registry get_registry() { return cluster::Registry(*directory_); }
+
+ private:
+  std::unique_ptr<net::Network> plain_network_;
+  std::unique_ptr<net::Network> tls_network_;
+  std::unique_ptr<cluster::Directory> directory_;
+};
+
+}  // namespace tenantdb::server

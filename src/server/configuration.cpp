@@ -1,0 +1,227 @@
+#include "server/configuration.h"
+
+#include "cluster/records.h"
+#include "server/units.h"
+
+namespace tenantdb::server {
+namespace {
+
+constexpr std::uint64_t kKiB = 1 << 10;
+constexpr std::uint64_t kMiB = 1 << 20;
+constexpr std::int64_t kMaxCount = 1'000'000;
+
+void bind_process_settings(Settings& settings, Configuration& configuration) {
+  settings.add_text("name", configuration.name,
+                    "The server's name, unique in the cluster. Required, except for a gateway.");
+  settings.add_path("data_directory", configuration.store.directory,
+                    "Where the server keeps its data. Required, except for a gateway.");
+  settings.add_text("zone", configuration.zone,
+                    "The failure domain, such as a rack. Standbys are placed in other zones.");
+  settings.add_integer("threads", configuration.thread_count, 0, 1024,
+                       "The number of event loop threads; 0 selects one for each CPU.");
+  settings.add_duration("handover_timeout", configuration.handover_timeout, 0s,
+                        "How long SIGTERM waits for the accounts to switch to their standbys.");
+}
+
+void bind_endpoint(Settings& settings, const std::string& section, Endpoint& endpoint,
+                   const std::string& purpose) {
+  settings.add_address(section + ".listen", endpoint.listen, "The address for " + purpose + ".");
+  settings.add_address(section + ".advertise", endpoint.advertise,
+                       "The address that others use, if it differs from `listen`.");
+}
+
+void bind_sql_settings(Settings& settings, Configuration& configuration) {
+  mysql::ServerOptions& options = configuration.mysql;
+  bind_endpoint(settings, "sql", configuration.sql_endpoint, "MySQL clients");
+  settings.add_path("sql.socket", configuration.sql_socket, "A Unix socket for MySQL clients.");
+  settings.add_path("sql.certificate", configuration.sql_tls.certificate,
+                    "The PEM certificate chain that enables TLS for MySQL clients.");
+  settings.add_path("sql.private_key", configuration.sql_tls.private_key,
+                    "The PEM private key of `certificate`.");
+  settings.add_flag("sql.require_tls", options.require_tls,
+                    "Whether to refuse logins without TLS, except on the Unix socket.");
+  settings.add_integer("sql.max_connections", options.max_connections, 1, kMaxCount,
+                       "The most client connections to this process.");
+  settings.add_byte_count("sql.max_allowed_packet", configuration.sql.max_allowed_packet, kKiB,
+                          "The largest statement.");
+  settings.add_integer("sql.max_prepared_statements", options.max_prepared_statements, 0, kMaxCount,
+                       "The most prepared statements of one connection.");
+  settings.add_integer("sql.wait_timeout", configuration.sql.wait_timeout_seconds, 1, 31'536'000,
+                       "The seconds after which an idle connection is closed.");
+  settings.add_duration("sql.handshake_timeout", options.handshake_timeout, 1ms,
+                        "How long a client may take to log in.");
+  settings.add_duration("sql.read_timeout", options.read_timeout, 1ms,
+                        "How long a client may stall in the middle of a packet.");
+  settings.add_duration("sql.write_timeout", options.write_timeout, 1ms,
+                        "How long a client may leave a reply unread.");
+  settings.add_duration("sql.routing_timeout", options.routing_timeout, 1ms,
+                        "How long a statement waits while its account has no reachable owner.");
+  settings.add_duration("sql.drain_timeout", options.drain_timeout, 0s,
+                        "How long a stop waits for running statements and open transactions.");
+  settings.add_duration("sql.slow_query_threshold", options.slow_query_threshold, 1us,
+                        "Statements that take longer are logged, without their literals.");
+}
+
+void bind_limit_settings(Settings& settings, Configuration& configuration) {
+  sql::SqlOptions& options = configuration.sql;
+  settings.add_integer("limits.connections", options.max_connections, 1, kMaxCount,
+                       "The default for the most connections of one account.");
+  settings.add_duration("limits.statement_time", options.max_statement_time, 0s,
+                        "The default for the longest statement; 0 removes the limit.");
+  settings.add_byte_count("limits.query_memory", options.max_query_memory_bytes, kMiB,
+                          "The default for the most memory of one statement.");
+  settings.add_byte_count("limits.transaction_size",
+                          configuration.store.transactions.max_write_set_bytes, kMiB,
+                          "The most bytes that one transaction may write.");
+}
+
+void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {
+  settings.add_byte_count("storage.block_cache", options.engine.block_cache_bytes, 0,
+                          "The cache of data file blocks, shared by all accounts.");
+  settings.add_byte_count("storage.row_cache", options.engine.row_cache_bytes, 0,
+                          "The cache of rows, shared by all accounts.");
+  settings.add_byte_count("storage.min_free_space", options.min_free_bytes, 0,
+                          "Writes are refused when less than this is free, or less than a tenth "
+                          "of the file system if that is smaller.");
+  settings.add_byte_count("storage.wal_segment_size", options.wal_segment_bytes, kMiB,
+                          "The size of one WAL file.");
+  settings.add_byte_count("storage.checkpoint_size", options.checkpoint_wal_bytes, 64 * kKiB,
+                          "The WAL growth that starts a checkpoint. It bounds recovery time.");
+  settings.add_duration("storage.checkpoint_interval", options.checkpoint_interval, 10ms,
+                        "The longest time between checkpoints.");
+  settings.add_byte_count("storage.account_flush_size", options.account_flush_bytes, 64 * kKiB,
+                          "The unflushed bytes at which an account flushes by itself.");
+  settings.add_duration("storage.idle_timeout", options.idle_timeout, 10ms,
+                        "An account that is idle for this long is closed, and costs no memory.");
+  settings.add_integer("storage.max_concurrent_flushes", options.engine.max_concurrent_flushes, 1,
+                       256, "The most accounts that flush at a time.");
+  settings.add_integer("storage.max_concurrent_compactions",
+                       options.engine.max_concurrent_compactions, 1, 256,
+                       "The most accounts that compact at a time.");
+
+  settings.add_duration("change_log.retention_age", options.log_retention_age, 0s,
+                        "How long commits stay in the change logs.");
+  settings.add_byte_count("change_log.retention_size", options.log_retention_bytes, 0,
+                          "The most change log bytes of one database.");
+  settings.add_byte_count("change_log.budget", options.log_budget_bytes, 0,
+                          "The most change log bytes in all; 0 selects a quarter of the file "
+                          "system.");
+  settings.add_byte_count("change_log.segment_size", options.log_segment_bytes, 4 * kKiB,
+                          "The size of one change log file. Retention removes whole files.");
+}
+
+void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options) {
+  settings.add_integer("replication.copies", options.copy_count, 1, 2,
+                       "With 2, each account has a synchronous standby wherever another server "
+                       "can hold one.");
+  settings.add_integer("replication.peer_count", options.peer_count, 1, 1000,
+                       "The number of servers that hold the standbys of this server's accounts.");
+  settings.add_duration("replication.heartbeat_interval", options.heartbeat_interval, 1ms,
+                        "The time between heartbeats to each peer.");
+  settings.add_duration("replication.lease_duration", options.lease_duration, 10ms,
+                        "How long an owner serves after an answered heartbeat, and so about how "
+                        "long a failover takes. Use one value on all servers.");
+  settings.add_duration("replication.standby_timeout", options.standby_timeout, 10ms,
+                        "An owner removes a standby that is silent for this long.");
+  settings.add_duration("replication.rebuild_delay", options.rebuild_delay, 0s,
+                        "How long an owner waits for a lost standby before it copies elsewhere.");
+  settings.add_duration("replication.directory_timeout", options.directory_timeout, 10ms,
+                        "The timeout of one request to etcd.");
+
+  settings.add_integer("moves.max_transfers", options.max_transfer_count, 1, 1000,
+                       "The most snapshots that this server sends, and receives, at a time.");
+  settings.add_byte_count("moves.transfer_rate", options.transfer_bytes_per_second, 0,
+                          "The most snapshot bytes sent in a second; 0 removes the limit.");
+  settings.add_byte_count("moves.pinned_budget", options.pinned_bytes_budget, kMiB,
+                          "The most disk space that outgoing moves pin, or a quarter of the file "
+                          "system if that is less.");
+  settings.add_duration("moves.switch_timeout", options.switch_timeout, 10ms,
+                        "How long a fenced account waits for the destination to take over.");
+  settings.add_duration("moves.stall_timeout", options.move_stall_timeout, 10ms,
+                        "A move fails when its destination is unreachable for this long.");
+  settings.add_duration("moves.large_transaction_timeout", options.large_transaction_timeout, 0s,
+                        "How long a move waits for a transaction that is too large to carry, "
+                        "before it rolls that back.");
+}
+
+Result<void> check_endpoint(const std::string& section, const Endpoint& endpoint) {
+  TDB_TRY(require_setting(section + ".listen", endpoint.listen));
+  const std::string& address = endpoint.get_public_address();
+  if (address.starts_with("0.0.0.0:") || address.starts_with("[::]:") || address.ends_with(":0")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}.advertise: other machines cannot connect to {}; set it to an address "
+                      "that they can reach",
+                      section, address);
+  }
+  return {};
+}
+
+Result<void> check_server_settings(const Configuration& configuration) {
+  TDB_TRY(require_setting("name", configuration.name));
+  TDB_TRY(cluster::validate_name("name", configuration.name));
+  TDB_TRY(require_setting("data_directory", configuration.store.directory));
+  TDB_TRY(check_endpoint("rpc", configuration.rpc_endpoint));
+  TDB_TRY(check_endpoint("admin", configuration.admin_endpoint));
+  const cluster::ClusterOptions& options = configuration.cluster;
+  if (options.heartbeat_interval >= options.standby_timeout ||
+      options.standby_timeout >= options.lease_duration) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "replication: expected heartbeat_interval < standby_timeout < lease_duration, found {}, {} "
+        "and {}",
+        format_duration(options.heartbeat_interval), format_duration(options.standby_timeout),
+        format_duration(options.lease_duration));
+  }
+  return {};
+}
+
+}  // namespace
+
+Settings bind_settings(Configuration& configuration) {
+  Settings settings;
+  bind_process_settings(settings, configuration);
+  bind_access_settings(settings, configuration.access);
+  bind_sql_settings(settings, configuration);
+  bind_endpoint(settings, "rpc", configuration.rpc_endpoint,
+                "other servers and gateways, with mutual TLS");
+  bind_endpoint(settings, "admin", configuration.admin_endpoint,
+                "the command line, metrics and health checks, with mutual TLS");
+  settings.add_address("metrics.listen", configuration.metrics_address,
+                       "An address that serves only /metrics, /healthz and /readyz, as plain HTTP "
+                       "without credentials. They name no account.");
+  settings.add_choice("log.level", configuration.logging.level,
+                      {"debug", "info", "warning", "error"}, "The lowest level that is logged.");
+  settings.add_choice("log.format", configuration.logging.format, {"text", "json"},
+                      "The format of the lines on standard error.");
+  bind_limit_settings(settings, configuration);
+  bind_storage_settings(settings, configuration.store);
+  bind_cluster_settings(settings, configuration.cluster);
+  return settings;
+}
+
+Result<Configuration> load_configuration(ProcessKind kind, const std::string& path,
+                                         const std::vector<std::string>& assignments) {
+  Configuration configuration;
+  Settings settings = bind_settings(configuration);
+  if (!path.empty()) {
+    TDB_TRY(settings.load_file(path));
+  }
+  for (const std::string& assignment : assignments) {
+    TDB_TRY(settings.apply_assignment(assignment));
+  }
+  if (kind == ProcessKind::kServer) {
+    TDB_TRY(check_server_settings(configuration));
+  }
+  TDB_TRY(check_access_settings(configuration.access));
+  if (configuration.sql_socket.empty()) {
+    TDB_TRY(require_setting("sql.listen", configuration.sql_endpoint.listen));
+  }
+  const net::TlsFiles& tls = configuration.sql_tls;
+  if (configuration.mysql.require_tls || !tls.certificate.empty() || !tls.private_key.empty()) {
+    TDB_TRY(require_setting("sql.certificate", tls.certificate));
+    TDB_TRY(require_setting("sql.private_key", tls.private_key));
+  }
+  return configuration;
+}
+
+}  // namespace tenantdb::server

@@ -1,0 +1,38 @@
+#include "server/health.h"
+
+namespace tenantdb::server {
+namespace {
+
+std::string_view find_problem(const cluster::CopyStatus& owner, int expected_copy_count) {
+  if (owner.record.needs_recovery) {
+    return "needs_recovery";
+  }
+  if (!owner.serving) {
+    return "not_serving";
+  }
+  return expected_copy_count > 1 && !owner.record.standby ? "no_standby" : "";
+}
+
+}  // namespace
+
+CopySummary summarize_copies(const std::vector<cluster::CopyStatus>& copies,
+                             int expected_copy_count) {
+  CopySummary summary;
+  for (const cluster::CopyStatus& copy : copies) {
+    summary.standby_count += copy.role == cluster::CopyRole::kStandby;
+    summary.candidate_count += copy.role == cluster::CopyRole::kCandidate;
+    summary.retired_count += copy.role == cluster::CopyRole::kRetired;
+    if (copy.role != cluster::CopyRole::kOwner) {
+      continue;
+    }
+    ++summary.owner_count;
+    summary.commits_per_second += copy.commits_per_second;
+    if (const std::string_view problem = find_problem(copy, expected_copy_count);
+        !problem.empty()) {
+      summary.degraded_accounts.push_back({copy.record.name, problem, copy.detail});
+    }
+  }
+  return summary;
+}
+
+}  // namespace tenantdb::server

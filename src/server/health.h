@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/status.h"
+
+namespace tenantdb::server {
+
+// An account that this server owns, and that does not serve or lacks a copy.
+struct DegradedAccount {
+  std::string name;
+  std::string_view problem;  // "needs_recovery", "not_serving" or "no_standby".
+  std::string detail;
+};
+
+struct CopySummary {
+  std::uint64_t owner_count = 0;
+  std::uint64_t standby_count = 0;
+  std::uint64_t candidate_count = 0;
+  std::uint64_t retired_count = 0;
+  std::uint64_t commits_per_second = 0;  // Of the owned accounts.
+  std::vector<DegradedAccount> degraded_accounts;
+};
+
+CopySummary summarize_copies(const std::vector<cluster::CopyStatus>& copies,
+                             int expected_copy_count);
+
+}  // namespace tenantdb::server

@@ -1,0 +1,164 @@
+#include "server/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+
+#include "server/version.h"
+
+namespace tenantdb::server {
+namespace {
+
+using prometheus::MetricType;
+
+class MetricList {
+ public:
+  using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+  void add_counter(const char* name, const char* help, auto value) {
+    families_.push_back({name, help, MetricType::Counter});
+    families_.back().metric.emplace_back().counter.value = static_cast<double>(value);
+  }
+
+  // Consecutive calls with one name form one family.
+  void add_gauge(const char* name, const char* help, auto value, Labels labels = {}) {
+    if (families_.empty() || families_.back().name != name) {
+      families_.push_back({name, help, MetricType::Gauge});
+    }
+    prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.gauge.value = static_cast<double>(value);
+  }
+
+  std::string format() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+double convert_to_seconds(const timeval& time) {
+  return to_seconds(std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec));
+}
+
+}  // namespace
+
+std::string format_process_metrics(bool is_ready) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  std::error_code error;
+  const std::filesystem::directory_iterator descriptors("/proc/self/fd", error);
+  long virtual_pages = 0;
+  long resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
+
+  MetricList metrics;
+  metrics.add_gauge("tenantdb_build_info", "The version.", 1, {{"version", get_version()}});
+  metrics.add_gauge("tenantdb_ready", "Whether the process serves clients.", is_ready);
+  metrics.add_counter("process_cpu_seconds_total", "User and system CPU time.",
+                      convert_to_seconds(usage.ru_utime) + convert_to_seconds(usage.ru_stime));
+  metrics.add_gauge("process_resident_memory_bytes", "Resident memory.",
+                    resident_pages * sysconf(_SC_PAGESIZE));
+  metrics.add_gauge("process_open_fds", "Open file descriptors.", std::distance(descriptors, {}));
+  metrics.add_gauge("process_max_fds", "The limit of file descriptors.", descriptor_limit.rlim_cur);
+  return metrics.format();
+}
+
+std::string format_sql_metrics(const mysql::ServerStatistics& statistics) {
+  MetricList metrics;
+  metrics.add_gauge("tenantdb_connections", "Open client connections.",
+                    statistics.open_connection_count);
+  metrics.add_gauge("tenantdb_sessions", "Sessions that run here, from any gateway.",
+                    statistics.open_session_count);
+  metrics.add_counter("tenantdb_connections_accepted_total", "Accepted client connections.",
+                      statistics.accepted_connection_count);
+  metrics.add_counter("tenantdb_connections_refused_total", "Connections refused by a limit.",
+                      statistics.refused_connection_count);
+  metrics.add_counter("tenantdb_logins_failed_total", "Failed logins.",
+                      statistics.failed_login_count);
+  metrics.add_counter("tenantdb_statements_total", "Statements that ran here.",
+                      statistics.statement_count);
+  metrics.add_counter("tenantdb_statements_failed_total", "Statements that returned an error.",
+                      statistics.failed_statement_count);
+  metrics.add_counter("tenantdb_slow_queries_total", "Statements above the slow query threshold.",
+                      statistics.slow_query_count);
+  metrics.add_counter("tenantdb_requests_forwarded_total", "Requests sent to another server.",
+                      statistics.forwarded_request_count);
+  metrics.add_counter("tenantdb_sessions_resumed_total", "Sessions resumed on a new owner.",
+                      statistics.resumed_session_count);
+  metrics.add_counter("tenantdb_unknown_outcomes_total",
+                      "Connections dropped because a commit was in doubt.",
+                      statistics.unknown_outcome_count);
+  return metrics.format();
+}
+
+std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
+  MetricList metrics;
+  metrics.add_counter("tenantdb_commits_total", "Commits.", statistics.commit_count);
+  metrics.add_counter("tenantdb_wal_syncs_total", "WAL syncs.", statistics.wal_sync_count);
+  metrics.add_counter("tenantdb_wal_sync_seconds_total", "Time in WAL writes and syncs.",
+                      to_seconds(statistics.wal_sync_time));
+  metrics.add_counter("tenantdb_wal_written_bytes_total", "Bytes written to the WAL.",
+                      statistics.wal_written_bytes);
+  metrics.add_gauge("tenantdb_wal_recovery_bytes", "WAL bytes since the last checkpoint.",
+                    statistics.wal_bytes_since_checkpoint);
+  metrics.add_counter("tenantdb_checkpoints_total", "Checkpoints.", statistics.checkpoint_count);
+  metrics.add_gauge("tenantdb_copies_open", "Account copies that are open.", statistics.open_count);
+  metrics.add_gauge("tenantdb_copies_quarantined", "Account copies that are damaged.",
+                    statistics.quarantined_count);
+  metrics.add_gauge("tenantdb_change_log_bytes", "The size of all change logs.",
+                    statistics.log_bytes);
+  metrics.add_gauge("tenantdb_pinned_bytes", "Change log bytes that retention may not remove.",
+                    statistics.pinned_bytes);
+  metrics.add_gauge("tenantdb_disk_total_bytes", "The size of the file system.",
+                    statistics.disk_total_bytes);
+  metrics.add_gauge("tenantdb_disk_reserved_bytes", "Disk space reserved for transfers.",
+                    statistics.disk_reserved_bytes);
+  metrics.add_gauge("tenantdb_disk_usable_bytes", "Disk space left for commits and transfers.",
+                    statistics.disk_usable_bytes);
+  const engine::EnvironmentStatistics& engine = statistics.engine;
+  for (const auto& [use, byte_count] : {std::pair("memtables", engine.memtable_bytes),
+                                        {"block_cache", engine.block_cache_bytes},
+                                        {"row_cache", engine.row_cache_bytes}}) {
+    metrics.add_gauge("tenantdb_engine_memory_bytes", "Memory of the storage engine.", byte_count,
+                      {{"use", use}});
+  }
+  metrics.add_counter("tenantdb_engine_flushes_total", "Memtable flushes.", engine.flush_count);
+  metrics.add_counter("tenantdb_engine_compactions_total", "Compactions.", engine.compaction_count);
+  metrics.add_counter("tenantdb_engine_disk_reads_total", "Reads that missed the caches.",
+                      engine.disk_read_count);
+  return metrics.format();
+}
+
+std::string format_cluster_metrics(const CopySummary& copies,
+                                   const std::vector<cluster::MoveStatus>& moves) {
+  MetricList metrics;
+  for (const auto& [role, count] : {std::pair("owner", copies.owner_count),
+                                    {"standby", copies.standby_count},
+                                    {"candidate", copies.candidate_count},
+                                    {"retired", copies.retired_count}}) {
+    metrics.add_gauge("tenantdb_copies", "Account copies on this server.", count, {{"role", role}});
+  }
+  for (const char* problem : {"needs_recovery", "not_serving", "no_standby"}) {
+    metrics.add_gauge(
+        "tenantdb_accounts_degraded", "Owned accounts that do not serve or lack a copy.",
+        std::ranges::count(copies.degraded_accounts, problem, &DegradedAccount::problem),
+        {{"problem", problem}});
+  }
+  using cluster::MovePhase;
+  for (const MovePhase phase :
+       {MovePhase::kQueued, MovePhase::kCopying, MovePhase::kCatchingUp, MovePhase::kSwitching}) {
+    metrics.add_gauge("tenantdb_moves", "Running moves from this server.",
+                      std::ranges::count(moves, phase, &cluster::MoveStatus::phase),
+                      {{"state", std::string(cluster::get_phase_name(phase))}});
+  }
+  return metrics.format();
+}
+
+}  // namespace tenantdb::server

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/status.h"
+#include "mysql/statistics.h"
+#include "server/health.h"
+#include "txn/store.h"
+
+// Prometheus text. Labels come from fixed sets, so the number of series does not grow with the
+// number of accounts or peers.
+namespace tenantdb::server {
+
+std::string format_process_metrics(bool is_ready);
+std::string format_sql_metrics(const mysql::ServerStatistics& statistics);
+std::string format_storage_metrics(const txn::StoreStatistics& statistics);
+std::string format_cluster_metrics(const CopySummary& copies,
+                                   const std::vector<cluster::MoveStatus>& moves);
+
+}  // namespace tenantdb::server

@@ -1,0 +1,121 @@
+#include "server/process.h"
+
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "base/log.h"
+#include "base/task_group.h"
+#include "server/service.h"
+#include "server/version.h"
+
+namespace tenantdb::server {
+namespace {
+
+// For data files, change logs and peers, beyond one descriptor for each client.
+constexpr rlim_t kStorageDescriptorCount = 8192;
+
+sigset_t get_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) {
+    sigaddset(&signals, signal_number);
+  }
+  return signals;
+}
+
+void raise_descriptor_limit(std::size_t max_connections) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  if (limit.rlim_cur < max_connections + kStorageDescriptorCount) {
+    log_warning("the file descriptor limit is too low for sql.max_connections: limit={} needed={}",
+                limit.rlim_cur, max_connections + kStorageDescriptorCount);
+  }
+}
+
+// The protocol of sd_notify(3), for a unit of Type=notify.
+void notify_service_manager(std::string_view message) {
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) {
+    return;
+  }
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t path_bytes =
+      std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
+  if (address.sun_path[0] == '@') {
+    address.sun_path[0] = '\0';
+  }
+  const int descriptor = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  sendto(descriptor, message.data(), message.size(), MSG_NOSIGNAL,
+         reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + path_bytes);
+  close(descriptor);
+}
+
+Result<void> run_service(SystemRuntime& runtime, ProcessKind kind,
+                         const Configuration& configuration) {
+  Service service(runtime, kind, configuration);
+  TDB_TRY(service.open());
+
+  Result<void> start_result;
+  TaskGroup starter(runtime);
+  starter.spawn_thread("start", [&] {
+    start_result = service.start();
+    if (!start_result) {
+      kill(getpid(), SIGINT);
+      return;
+    }
+    log_info("ready: sql_address={}", configuration.sql_endpoint.listen);
+    notify_service_manager("READY=1");
+  });
+
+  std::optional<int> signal_number;
+  while (!signal_number) {
+    signal_number = wait_for_stop_signal(1h);
+  }
+  service.interrupt_start();
+  starter.join();
+  TDB_TRY(start_result);
+  log_info("stopping: signal={}", *signal_number);
+  notify_service_manager("STOPPING=1");
+  if (signal_number != SIGINT) {
+    service.hand_over_accounts();
+  }
+  return {};
+}
+
+}  // namespace
+
+void block_stop_signals() {
+  const sigset_t signals = get_stop_signals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+std::optional<int> wait_for_stop_signal(Duration timeout) {
+  const sigset_t signals = get_stop_signals();
+  const timespec interval{timeout / 1s, (timeout % 1s).count()};
+  const int signal_number = sigtimedwait(&signals, nullptr, &interval);
+  return signal_number > 0 ? std::optional(signal_number) : std::nullopt;
+}
+
+Result<void> run_process(ProcessKind kind, const Configuration& configuration) {
+  block_stop_signals();
+  std::signal(SIGPIPE, SIG_IGN);
+  umask(S_IRWXG | S_IRWXO);  // Customers' code may run on this machine.
+  configure_logging(configuration.logging);
+  log_info("starting: name={} version={} pid={}", configuration.name, get_version(), getpid());
+  raise_descriptor_limit(configuration.mysql.max_connections);
+
+  SystemRuntime runtime(configuration.thread_count);
+  TDB_TRY(run_service(runtime, kind, configuration));
+  log_info("stopped: name={}", configuration.name);
+  return {};
+}
+
+}  // namespace tenantdb::server

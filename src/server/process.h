@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace tenantdb::server {
+
+struct Configuration;
+enum class ProcessKind : std::uint8_t;
+
+// Defers SIGTERM, SIGINT and SIGHUP to wait_for_stop_signal(). Requires: no other thread exists.
+void block_stop_signals();
+// Returns the signal's number, or nullopt after `timeout`.
+std::optional<int> wait_for_stop_signal(Duration timeout);
+
+// Runs a server or a gateway until a signal stops it. SIGTERM first hands the accounts to their
+// standbys, and SIGINT does not. Requires: no other thread exists.
+Result<void> run_process(ProcessKind kind, const Configuration& configuration);
+
+}  // namespace tenantdb::server

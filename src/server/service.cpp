@@ -1,0 +1,221 @@
+#include "server/service.h"
+
+#include <unistd.h>
+
+#include "base/log.h"
+#include "server/admin/api.h"
+#include "server/metrics.h"
+#include "server/version.h"
+
+namespace tenantdb::server {
+namespace {
+
+constexpr unsigned kHttpNotFound = 404;
+constexpr unsigned kHttpServiceUnavailable = 503;
+
+cluster::ServerIdentity make_identity(const Configuration& configuration) {
+  return {.name = configuration.name,
+          .zone = configuration.zone,
+          .sql_address = configuration.sql_endpoint.get_public_address(),
+          .peer_address = configuration.rpc_endpoint.get_public_address(),
+          .admin_address = configuration.admin_endpoint.get_public_address(),
+          .data_directory = configuration.store.directory,
+          .pid = getpid()};
+}
+
+}  // namespace
+
+Service::Service(SystemRuntime& runtime, ProcessKind kind, Configuration configuration)
+    : runtime_(runtime), kind_(kind), configuration_(std::move(configuration)) {}
+
+Service::~Service() {
+  const bool has_served = state_.exchange(State::kStopping) != State::kStarting;
+  if (mysql_server_) {
+    mysql_server_->stop();
+  }
+  if (node_) {
+    node_->stop();
+  }
+  if (gateway_router_) {
+    gateway_router_->stop();
+  }
+  if (rpc_) {
+    rpc_->stop();
+  }
+  if (store_) {
+    if (const auto result = has_served ? store_->run_checkpoint() : Result<void>(); !result) {
+      log_warning("the final checkpoint failed: error={}", result.error().message);
+    }
+    store_->stop();  // Ends the admin operations that are still running.
+  }
+}
+
+Result<void> Service::open() {
+  TDB_ASSIGN(access_, ClusterAccess::open(runtime_, configuration_.access, /*keep_warm=*/true));
+  rpc_ = std::make_unique<net::RpcNode>(runtime_, access_->get_tls_network());
+  if (kind_ == ProcessKind::kServer) {
+    TDB_TRY(open_storage());
+  } else {
+    gateway_router_ = cluster::make_gateway_router(runtime_, access_->get_directory(), *rpc_);
+  }
+  TDB_TRY(create_mysql_server());
+  if (node_) {
+    TDB_TRY(rpc_->listen(configuration_.rpc_endpoint.listen));
+  }
+  return open_http_ports();
+}
+
+Result<void> Service::start() {
+  if (node_) {
+    TDB_TRY(node_->start(kNoDeadline));
+  }
+  TDB_TRY(mysql_server_->start());
+  state_ = State::kReady;
+  return {};
+}
+
+void Service::interrupt_start() {
+  if (node_ && state_ == State::kStarting) {
+    node_->stop();
+  }
+}
+
+void Service::hand_over_accounts() {
+  State expected = State::kReady;
+  if (!state_.compare_exchange_strong(expected, State::kStopping) || !node_) {
+    return;
+  }
+  const auto result = node_->hand_over_accounts(runtime_.now() + configuration_.handover_timeout);
+  if (!result) {
+    log_warning("not all accounts were handed over: error={}", result.error().message);
+  }
+}
+
+Result<void> Service::open_storage() {
+  FileSystem& file_system = get_posix_file_system();
+  TDB_ASSIGN(store_, txn::Store::open(runtime_, file_system, configuration_.store));
+  const std::string upload_directory = configuration_.store.directory + "/uploads";
+  TDB_TRY(remove_tree(file_system, upload_directory));
+  node_ = std::make_unique<cluster::Node>(runtime_, file_system, access_->get_directory(), *rpc_,
+                                          *store_, make_identity(configuration_),
+                                          configuration_.cluster);
+  parts_.emplace(
+      ServerParts{runtime_, file_system, *store_, *node_, configuration_.name, upload_directory});
+  return {};
+}
+
+Result<void> Service::create_mysql_server() {
+  mysql::ServerOptions options = configuration_.mysql;
+  if (!configuration_.sql_endpoint.listen.empty()) {
+    options.listen_addresses.push_back(configuration_.sql_endpoint.listen);
+  }
+  if (!configuration_.sql_socket.empty()) {
+    options.listen_addresses.push_back("unix:" + configuration_.sql_socket);
+  }
+  if (!configuration_.sql_tls.certificate.empty()) {
+    TDB_ASSIGN(options.tls_context, net::TlsContext::load(configuration_.sql_tls));
+  }
+  options.slow_query_hook = make_slow_query_logger(runtime_);
+  const mysql::Server::Dependencies dependencies{runtime_, access_->get_plain_network(), *rpc_,
+                                                 node_ ? node_->get_router() : *gateway_router_,
+                                                 node_.get()};
+  mysql_server_ =
+      std::make_unique<mysql::Server>(dependencies, std::move(options), configuration_.sql);
+  return {};
+}
+
+Result<void> Service::open_http_ports() {
+  if (const std::string& address = configuration_.admin_endpoint.listen; !address.empty()) {
+    TDB_ASSIGN(auto listener, access_->get_tls_network().listen(address));
+    http_servers_.push_back(std::make_unique<net::HttpServer>(
+        runtime_, std::move(listener), [this](net::HttpExchange& exchange) {
+          if (!serve_monitoring_request(exchange)) {
+            serve_operation(exchange, [&](Request& request) {
+              return run_admin_request(exchange.get_target(), request);
+            });
+          }
+        }));
+  }
+  if (const std::string& address = configuration_.metrics_address; !address.empty()) {
+    TDB_ASSIGN(auto listener, access_->get_plain_network().listen(address));
+    http_servers_.push_back(std::make_unique<net::HttpServer>(
+        runtime_, std::move(listener), [this](net::HttpExchange& exchange) {
+          if (!serve_monitoring_request(exchange)) {
+            (void)exchange.send_response(kHttpNotFound, "text/plain", "not found\n");
+          }
+        }));
+  }
+  return {};
+}
+
+bool Service::serve_monitoring_request(net::HttpExchange& exchange) const {
+  const std::string_view target = exchange.get_target();
+  if (target == "/metrics") {
+    (void)exchange.send_response(net::kHttpOk, "text/plain; version=0.0.4", format_metrics());
+  } else if (target == "/healthz" || target == "/readyz") {
+    const bool passes = target == "/healthz" || state_ == State::kReady;
+    (void)exchange.send_response(passes ? net::kHttpOk : kHttpServiceUnavailable, "text/plain",
+                                 fmt::format("{}\n", get_state_name()));
+  } else {
+    return false;
+  }
+  return true;
+}
+
+OperationResult Service::run_admin_request(std::string_view target, Request& request) const {
+  if (target == "/v1/server/status") {
+    return describe_status();
+  }
+  if (!parts_) {
+    return make_error(ErrorCode::kInvalidArgument, "a gateway has no operation {}", target);
+  }
+  if (state_ == State::kStarting) {
+    return make_error(ErrorCode::kUnavailable, "server={} is starting", configuration_.name);
+  }
+  return run_operation(*parts_, target, request);
+}
+
+json::object Service::describe_status() const {
+  json::object status = {{"name", configuration_.name},
+                         {"state", get_state_name()},
+                         {"version", get_version()},
+                         {"connection_count", mysql_server_->get_statistics().open_connection_count}};
+  if (!node_ || state_ == State::kStarting) {
+    return status;
+  }
+  const CopySummary copies =
+      summarize_copies(node_->list_copies(), configuration_.cluster.copy_count);
+  json::array degraded_accounts;
+  for (const DegradedAccount& account : copies.degraded_accounts) {
+    degraded_accounts.push_back({{"name", account.name},
+                                 {"server", configuration_.name},
+                                 {"problem", account.problem},
+                                 {"detail", account.detail}});
+  }
+  status.insert({{"owner_count", copies.owner_count},
+                 {"standby_count", copies.standby_count},
+                 {"move_count", node_->list_moves().size()},
+                 {"commits_per_second", copies.commits_per_second},
+                 {"usable_disk_bytes", store_->get_statistics().disk_usable_bytes},
+                 {"degraded_accounts", std::move(degraded_accounts)}});
+  return status;
+}
+
+std::string Service::format_metrics() const {
+  std::string text = format_process_metrics(state_ == State::kReady) +
+                     format_sql_metrics(mysql_server_->get_statistics());
+  if (node_) {
+    text += format_storage_metrics(store_->get_statistics());
+    text += format_cluster_metrics(
+        summarize_copies(node_->list_copies(), configuration_.cluster.copy_count),
+        node_->list_moves());
+  }
+  return text;
+}
+
+const char* Service::get_state_name() const {
+  const State state = state_;
+  return state == State::kStarting ? "starting" : state == State::kReady ? "ready" : "stopping";
+}
+
+}  // namespace tenantdb::server

@@ -1,0 +1,9 @@
+#include "server/version.h"
+
+namespace tenantdb::server {
+
+const char* get_version() {
+  return TENANTDB_VERSION;
+}
+
+}  // namespace tenantdb::server
