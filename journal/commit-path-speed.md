@@ -1,0 +1,52 @@
+# Speed of the commit path
+
+Measured below SQL with `experiments/commit_protocol/` (see [commit-protocol.md](commit-protocol.md)),
+on 8 cores of a busy shared machine, old and new binary alternately. *Standard* is 250 accounts and
+512 clients. *Hot* is one database of 100,000 rows and 256 clients.
+
+## Roofline
+
+| Resource | Cost | Limit |
+|---|---|---|
+| Sync | 0.17 ms for 4 KiB, 0.30 ms for 64 KiB | A commit waits for half of the group ahead and for its own: 0.26 ms. |
+| Disk | 380 bytes per commit in the WAL, again in a change log, about 150 in an SST; 875 MB/s | About 950,000 commits/s |
+| One account's serial work | Staging three keys: 4–7 µs, as replay on one core shows | 150,000–260,000 commits/s |
+| CPU | The same 4–7 µs on 8 cores | Above 1,000,000 commits/s |
+
+The first version took 36 µs of CPU per commit, and its profile was flat apart from the memtable.
+The distance to the roofline is cache misses: an account's state moves between cores, and 250
+accounts do not fit in any cache.
+
+## Changes
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| Flat combining in the sequencer | Hot, thousand commits/s | 32, 36 | 58, 66 |
+| | Hot, p99 ms | 52, 46 | 15, 12 |
+| | Standard, thousand commits/s | 191, 193 | 244, 212 |
+| Memtable keys linked in batches of 32, with interleaved prefetching and word-wise comparison | Hot, thousand commits/s | 62, 63, 62 | 99, 103, 97 |
+| | Replay, thousand commits/s | 147, 107, 137 | 184, 261, 225 |
+| | Standard, CPU µs/commit | 30.2, 33.4, 30.4 | 26.4, 25.5, 25.7 |
+| WAL read-ahead, a hash table of copies, and no second copy of records in recovery | WAL scan, MB/s | 336, 203, 298 | 570, 612, 766 |
+
+**Flat combining.** The sequencer was a mutex around a critical section of a few microseconds. Under
+contention fibers suspended on it, and each hand-over then cost a thread wake-up: a convoy, with a
+quarter of the profile in the scheduler. Now one committer sequences everything that is queued, and
+the batch becomes one WAL entry.
+
+**Batched linking.** After that, skip list searches were most of the critical section and 27% of all
+CPU time. A new key now enters only the hash index. Every 32 keys, or before an ordered read, the
+searches advance in turn so that their cache misses overlap.
+
+## What did not help
+
+| Attempt | Result |
+|---|---|
+| Spinning 16 times longer in `Mutex` before suspending | Hot: 53, 66, 60 became 68, 76, 55 thousand commits/s, and p99.9 doubled. Standard fell from 232, 199, 192 to 166, 158, 196. |
+| Transparent huge pages for the heap (`MALLOC_CONF=thp:always`) | Standard: 197, 178, 148 became 179, 167, 215 thousand commits/s, and p99 rose from 9 to 14–17 ms. |
+
+## Affinity
+
+When each client chose only accounts assigned to its own event loop, CPU per commit fell from 35.6,
+38.3, 40.6 µs to 26.9, 20.4, 30.9 µs. The store cannot move a fiber, so this gain belongs to the
+placement of connections.
