@@ -4,8 +4,36 @@
 #include "base/probe.h"
 
 namespace tenantdb::simulator {
+namespace {
+
+// Longer than the permitted stall, so that only a failover can meet it.
+constexpr Duration kIsolatedOutage = 2500ms;
+
+}  // namespace
 
 void FaultInjector::run(TimePoint end) {
+  world_.scenario.has_isolated_faults ? run_isolated_faults(end) : run_overlapping_faults(end);
+  for (Machine& machine : world_.machines) {
+    machine.clear_trigger();
+  }
+  tasks_.join();
+  undo_faults();
+}
+
+void FaultInjector::run_isolated_faults(TimePoint end) {
+  while (world_.root.now() < end) {
+    if (world_.wait_until_settled(1s).empty()) {
+      Machine* participant = random_.draw_chance(0.7) ? start_move() : nullptr;
+      Machine& machine = participant != nullptr ? *participant : random_.pick(world_.machines);
+      inject_fault(random_.pick(world_.scenario.faults), machine);
+      world_.root.sleep_for(500ms);
+      machine.clear_trigger();
+      world_.root.sleep_for(kIsolatedOutage + 500ms);
+    }
+  }
+}
+
+void FaultInjector::run_overlapping_faults(TimePoint end) {
   const Scenario& scenario = world_.scenario;
   if (scenario.server_count > 1) {
     tasks_.spawn("moves", [this, end] { run_moves(end); });
@@ -24,21 +52,20 @@ void FaultInjector::run(TimePoint end) {
       inject_fault(random_.pick(scenario.faults), random_.pick(world_.machines));
     }
   }
-  for (Machine& machine : world_.machines) {
-    machine.clear_trigger();
-  }
-  tasks_.join();
-  undo_faults();
 }
 
 void FaultInjector::run_moves(TimePoint end) {
   while (world_.root.now() < end) {
-    tasks_.spawn("move", [this] { start_move(); });
+    tasks_.spawn("move", [this] {
+      if (Machine* participant = start_move()) {
+        disturb_move(*participant);
+      }
+    });
     world_.root.sleep_for(Duration(random_.draw_below(2 * world_.scenario.move_interval.count())));
   }
 }
 
-void FaultInjector::start_move() {
+Machine* FaultInjector::start_move() {
   const SimulatedAccount& account = random_.pick(world_.accounts);
   Machine& source = world_.get_machine(world_.get_record(account).owner.server);
   Machine& destination = random_.pick(world_.machines);
@@ -50,25 +77,55 @@ void FaultInjector::start_move() {
             .ok();
   });
   if (!has_started || &source == &destination) {
-    return;
+    return nullptr;
   }
-  // Random times would rarely hit the few milliseconds of a cutover.
+  if (random_.draw_chance(0.1)) {
+    tasks_.spawn("cancel_move", [this, &source, &account] { cancel_move(source, account); });
+  }
+  return random_.draw_chance(0.5) ? &source : &destination;
+}
+
+void FaultInjector::cancel_move(Machine& source, const SimulatedAccount& account) {
+  world_.root.sleep_for(random_.draw_duration(100us, 100ms));
+  source.call("cancel_move", [&](Server& server) {
+    log_info("cancel move: account={}", account.name);
+    std::ignore = server.node->cancel_move(account.name, server.process.now() + 2s);
+  });
+}
+
+// Faults at random times would rarely hit the few milliseconds of a cutover.
+void FaultInjector::disturb_move(Machine& machine) {
   const std::vector<Fault>& faults = world_.scenario.faults;
   if (!faults.empty() && random_.draw_chance(0.3)) {
     if (const Fault fault = random_.pick(faults); fault != Fault::kDiskReplacement) {
-      inject_fault(fault, random_.draw_chance(0.5) ? source : destination);
+      inject_fault(fault, machine);
     }
-  } else if (random_.draw_chance(0.1)) {
-    world_.root.sleep_for(random_.draw_duration(100us, 100ms));
-    source.call("cancel_move", [&](Server& server) {
-      log_info("cancel move: account={}", account.name);
-      std::ignore = server.node->cancel_move(account.name, server.process.now() + 2s);
-    });
   }
+}
+
+void FaultInjector::drain_machine(Machine& machine) {
+  TDB_PROBE("fault.drain");
+  const auto set_draining = [&machine](bool is_draining) {
+    bool has_succeeded = false;
+    machine.call("set_draining", [&](Server& server) {
+      log_info("draining={}", is_draining);
+      has_succeeded = server.node->set_draining(is_draining, server.process.now() + 1s).ok();
+    });
+    return has_succeeded;
+  };
+  tasks_.spawn("drain", [this, set_draining] {
+    set_draining(true);
+    for (world_.root.sleep_for(draw_outage()); !set_draining(false);) {
+      world_.root.sleep_for(100ms);
+    }
+  });
 }
 
 // Around the lease and the timeouts, which are 0.4 to 0.8 s.
 Duration FaultInjector::draw_outage() {
+  if (world_.scenario.has_isolated_faults) {
+    return kIsolatedOutage;
+  }
   return random_.draw_chance(0.3) ? random_.draw_duration(1ms, 300ms)
                                   : random_.draw_duration(300ms, 3s);
 }
@@ -131,6 +188,8 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
       log_info("directory faults");
       world_.directory.set_fault_probability(random_.draw_fraction());
       return undo_later(draw_outage(), [this] { world_.directory.set_fault_probability(0); });
+    case Fault::kDrain:
+      return drain_machine(machine);
     case Fault::kDiskReplacement:
       return replace_disk(machine);
   }
@@ -138,7 +197,7 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
 
 void FaultInjector::crash_machine(Machine& machine) {
   TDB_PROBE("fault.crash");
-  if (random_.draw_chance(0.35)) {
+  if (!world_.scenario.has_isolated_faults && random_.draw_chance(0.35)) {
     // The next crash comes during recovery, or soon after it.
     machine.set_trigger(Action::kDiskChange, random_.draw_scale(1, 60),
                         [this, &machine] { crash_machine(machine); });
@@ -161,7 +220,8 @@ void FaultInjector::partition_machine(Machine& machine) {
     hosts.push_back(other.get_name());
   }
   std::erase(hosts, machine.get_name());
-  const double probability = random_.draw_chance(0.4) ? 1 : 0.5;
+  const double probability =
+      world_.scenario.has_isolated_faults || random_.draw_chance(0.4) ? 1 : 0.5;
   for (const std::string& host : hosts) {
     for (const auto& [source, destination] :
          {std::pair(host, machine.get_name()), std::pair(machine.get_name(), host)}) {

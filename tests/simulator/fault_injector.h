@@ -10,7 +10,7 @@
 
 namespace tenantdb::simulator {
 
-// Injects the scenario's faults, which overlap freely, and starts and cancels moves.
+// Injects the scenario's faults, and starts and cancels moves.
 class FaultInjector {
  public:
   FaultInjector(World& world, Clients& clients)
@@ -20,8 +20,14 @@ class FaultInjector {
   void run(TimePoint end);
 
  private:
+  void run_overlapping_faults(TimePoint end);
+  void run_isolated_faults(TimePoint end);
   void run_moves(TimePoint end);
-  void start_move();
+  // Returns the source or the destination, or null if no move has started.
+  Machine* start_move();
+  void cancel_move(Machine& source, const SimulatedAccount& account);
+  void disturb_move(Machine& machine);
+  void drain_machine(Machine& machine);
   void inject_fault(Fault fault, Machine& machine);
   // Runs `fault` now, or at one of the machine's next actions.
   void schedule_fault(Machine& machine, std::function<void()> fault);

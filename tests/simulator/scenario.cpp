@@ -7,17 +7,28 @@ namespace tenantdb::simulator {
 namespace {
 
 // Indexed by Fault.
-constexpr std::array kFaultNames = {
-    "crash", "cluster_power_loss", "restart",          "disk_errors",      "disk_full",
-    "slow_disk", "pause",          "partition",        "connection_reset", "directory_faults",
-    "disk_replacement"};
+constexpr std::array kFaultNames = {"crash",
+                                    "cluster_power_loss",
+                                    "restart",
+                                    "disk_errors",
+                                    "disk_full",
+                                    "slow_disk",
+                                    "pause",
+                                    "partition",
+                                    "connection_reset",
+                                    "directory_faults",
+                                    "drain",
+                                    "disk_replacement"};
 
 std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
-  if (scenario.server_count > 1 && random.draw_chance(0.1)) {
+  if (scenario.server_count > 1 && !scenario.has_isolated_faults && random.draw_chance(0.1)) {
     return {};
   }
+  if (scenario.has_isolated_faults) {
+    return {Fault::kCrash, Fault::kPause, Fault::kPartition};
+  }
   const Fault last = scenario.server_count == 1         ? Fault::kSlowDisk
-                     : scenario.cluster.copy_count == 1 ? Fault::kDirectoryFaults
+                     : scenario.cluster.copy_count == 1 ? Fault::kDrain
                                                         : Fault::kDiskReplacement;
   std::vector<Fault> faults;
   while (faults.empty()) {
@@ -53,6 +64,18 @@ txn::StoreOptions draw_store_options(Random& random) {
   return options;
 }
 
+void draw_resource_limits(Random& random, Scenario& scenario) {
+  scenario.has_retention = random.draw_chance(0.2);
+  if (scenario.has_retention) {
+    scenario.store.log_retention_bytes = random.draw_scale(32 << 10, 256 << 10);
+    scenario.store.log_segment_bytes = scenario.store.log_retention_bytes / 8;
+  }
+  if (random.draw_chance(0.15)) {
+    scenario.cluster.pinned_bytes_budget = random.draw_scale(256 << 10, 8 << 20);
+    scenario.cluster.transfer_bytes_per_second = random.draw_scale(1 << 20, 8 << 20);
+  }
+}
+
 }  // namespace
 
 Scenario Scenario::draw(Random& random) {
@@ -62,12 +85,13 @@ Scenario Scenario::draw(Random& random) {
   scenario.cluster.copy_count = scenario.server_count > 1 && random.draw_chance(0.65) ? 2 : 1;
   scenario.cluster.rebuild_delay = random.draw_duration(200ms, 3s);
   scenario.cluster.max_transfer_count = random.draw_between(1, 4);
-  scenario.duration = scenario.server_count == 1 ? random.draw_duration(1s, 4s)
-                                                 : random.draw_duration(4s, 15s);
+  scenario.duration =
+      scenario.server_count == 1 ? random.draw_duration(1s, 4s) : random.draw_duration(4s, 15s);
   scenario.transaction_interval = scenario.duration / random.draw_scale(300, 3000);
   scenario.burst_size = random.draw_chance(0.15) ? random.draw_between(1000, 3000) : 0;
   scenario.move_interval = random.draw_duration(100ms, 2s);
   scenario.fault_interval = scenario.duration / random.draw_between(3, 12);
+  scenario.has_isolated_faults = scenario.cluster.copy_count == 2 && random.draw_chance(0.15);
   scenario.faults = draw_faults(random, scenario);
   scenario.disk.min_sync_time = random.draw_duration(20us, 2ms);
   scenario.disk.max_sync_time = scenario.disk.min_sync_time * random.draw_between(1, 5);
@@ -75,6 +99,9 @@ Scenario Scenario::draw(Random& random) {
   scenario.network.max_latency = scenario.network.min_latency * random.draw_between(1, 10);
   scenario.network.bytes_per_second = random.draw_scale(2'000'000, 1'000'000'000);
   scenario.store = draw_store_options(random);
+  if (!scenario.faults.empty() && !scenario.has_isolated_faults) {
+    draw_resource_limits(random, scenario);
+  }
   return scenario;
 }
 
@@ -83,13 +110,14 @@ bool Scenario::has_fault(Fault fault) const {
 }
 
 std::string Scenario::describe() const {
-  std::string description =
-      fmt::format("servers={} copies={} accounts={} seconds={:.1f} burst_size={} faults=",
-                  server_count, cluster.copy_count, account_count, to_seconds(duration), burst_size);
+  std::string description = fmt::format(
+      "servers={} copies={} accounts={} seconds={:.1f} burst_size={} faults=", server_count,
+      cluster.copy_count, account_count, to_seconds(duration), burst_size);
   for (const Fault fault : faults) {
     description.append(kFaultNames.at(to_number(fault))).append(fault == faults.back() ? "" : ",");
   }
-  return description;
+  return description + (has_isolated_faults ? " isolated" : "") +
+         (has_retention ? " retention" : "");
 }
 
 }  // namespace tenantdb::simulator

@@ -25,6 +25,7 @@ enum class Fault : std::uint8_t {
   kPartition,
   kConnectionReset,
   kDirectoryFaults,
+  kDrain,
   kDiskReplacement,  // With an empty disk or an old image. Needs two copies.
 };
 
@@ -47,6 +48,9 @@ struct Scenario {
   // A random subset, so that no kind of fault always masks another. With none, moves must cause no
   // error and no long stall.
   std::vector<Fault> faults;
+  // One fault at a time hits a cluster with two copies, whose writes must resume within 2 s.
+  bool has_isolated_faults = false;
+  bool has_retention = false;  // Change logs lose their start.
 
   DiskOptions disk;
   NetworkOptions network;

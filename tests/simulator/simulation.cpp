@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/log.h"
+#include "base/probe.h"
 #include "simulator/fault_injector.h"
 #include "simulator/workload/clients.h"
 #include "simulator/workload/final_state.h"
@@ -45,11 +46,20 @@ void create_accounts(World& world) {
   }
 }
 
+Result<void> check_account(World& world, SimulatedAccount& account) {
+  TDB_ASSIGN(const std::optional<FinalState> state, read_final_state(world, account));
+  if (!state) {
+    TDB_PROBE("workload.history_not_checked");
+    return {};
+  }
+  TDB_PROBE("workload.history_checked");
+  return check_history(account.history, *state);
+}
+
 void check_accounts(World& world) {
   require_settled(world);
-  for (const SimulatedAccount& account : world.accounts) {
-    const Result<FinalState> state = read_final_state(world, account);
-    const Result<void> status = state.ok() ? check_history(account.history, *state) : state.error();
+  for (SimulatedAccount& account : world.accounts) {
+    const Result<void> status = check_account(world, account);
     TDB_CHECK(status.ok(), "{} account={}", status.error().message, account.name);
   }
 }

@@ -68,10 +68,12 @@ std::string World::describe_unsettled_state() {
       description += fmt::format("[{} is not ready]", machine.get_name());
     }
   }
-  for (const SimulatedAccount& account : accounts) {
-    description += describe_unsettled_record(get_record(account), scenario.cluster.copy_count);
+  const cluster::AccountPage page =
+      cluster::Registry(directory.get_contents()).list_accounts("", 100, kNoDeadline).value();
+  for (const cluster::AccountRecord& record : page.accounts) {
+    description += describe_unsettled_record(record, scenario.cluster.copy_count);
   }
-  if (copy_count != accounts.size() * scenario.cluster.copy_count) {
+  if (copy_count != page.accounts.size() * scenario.cluster.copy_count) {
     description += fmt::format("[{} copies exist]", copy_count);
   }
   if (directory.get_pending_commit_count() > 0) {

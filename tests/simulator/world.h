@@ -14,6 +14,7 @@ struct SimulatedAccount {
   std::string name;
   AccountId id{};
   History history;
+  std::vector<LoggedCommit> archive;  // Under Scenario::has_retention, a copy of the log.
 };
 
 // All state of one simulation.

@@ -72,8 +72,8 @@ void AccountController::handle_quarantine() {
   post([this] {
     if (account_ && account_->get_quarantine_reason()) {
       TDB_PROBE("cluster.copy_damaged");
-      unconfirmed_health_ = std::max(CopyHealth::kDamaged,
-                                     unconfirmed_health_.value_or(CopyHealth::kDamaged));
+      unconfirmed_health_ =
+          std::max(CopyHealth::kDamaged, unconfirmed_health_.value_or(CopyHealth::kDamaged));
     }
   });
 }
@@ -274,6 +274,11 @@ Result<void> AccountController::accept_attach(const AccountRecord& record,
     return make_error(ErrorCode::kAborted, "the copy is being removed: account={}", name_);
   }
   record_.observe(record);
+  // This server may have taken over, moved the account away and forgotten it. A welcome would then
+  // renew the lease of an owner that has been replaced.
+  if (!has_named_copy()) {
+    TDB_TRY(record_.refresh());
+  }
   if (record.epoch != record_->epoch || record_.is_dropped() ||
       find_copy_id(*record_, context_.get_server()) != CopyId{attach.copy_id()} ||
       get_role() == CopyRole::kOwner) {
@@ -410,9 +415,8 @@ Result<void> AccountController::force_ownership() {
 void AccountController::publish_state() {
   const bool is_owner = get_role() == CopyRole::kOwner && !is_finished_;
   const bool is_serving = is_owner && owner_ && owner_->is_serving();
-  const std::optional<Error> error = is_owner && !owner_ && !replica_ && !unconfirmed_health_
-                                         ? find_owner_error()
-                                         : std::nullopt;
+  const std::optional<Error> error =
+      is_owner && !owner_ && !replica_ && !unconfirmed_health_ ? find_owner_error() : std::nullopt;
   if (record_.is_dropped()) {
     route_->observe_record(std::nullopt);
   } else {

@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "simulator/workload/archive.h"
 #include "simulator/workload/session.h"
 
 namespace tenantdb::simulator {
 namespace {
 
+constexpr Duration kMaxStall = 2s;
 constexpr int kMaxBurstCount = 2;
 constexpr std::uint64_t kMaxRecordsPerRead = 20;
 
@@ -20,8 +22,8 @@ void Clients::start(TimePoint end) {
       const std::size_t rank = std::countr_one(world_.random.draw());
       start_session(world_.accounts[std::min(rank, world_.accounts.size() - 1)],
                     draw_program(world_.random, fmt::format("t{}", ++program_count_)));
-      world_.root.sleep_for(Duration(
-          world_.random.draw_below(2 * world_.scenario.transaction_interval.count())));
+      world_.root.sleep_for(
+          Duration(world_.random.draw_below(2 * world_.scenario.transaction_interval.count())));
     }
   });
   tasks_.spawn("log_reader", [this, end] {
@@ -32,6 +34,57 @@ void Clients::start(TimePoint end) {
       world_.root.sleep_for(world_.random.draw_duration(5ms, 500ms));
     }
   });
+  tasks_.spawn("operator", [this, end] { create_and_drop_accounts(end); });
+  for (SimulatedAccount& account : world_.accounts) {
+    if (world_.scenario.has_isolated_faults) {
+      tasks_.spawn("write_probe", [this, &account, end] { probe_writes(account, end); });
+    }
+    if (world_.scenario.has_retention) {
+      tasks_.spawn("archive", [this, &account, end] {
+        for (; world_.root.now() < end; world_.root.sleep_for(20ms)) {
+          update_archive(world_, account);
+        }
+      });
+    }
+  }
+}
+
+void Clients::probe_writes(SimulatedAccount& account, TimePoint end) {
+  TimePoint last_success = world_.root.now();
+  TaskGroup probes(world_.root);
+  for (; world_.root.now() < end; world_.root.sleep_for(25ms)) {
+    TDB_CHECK(world_.root.now() - last_success <= kMaxStall,
+              "P3: writes do not resume after a single fault: account={}", account.name);
+    probes.spawn("client", [&] {
+      const std::string tag = fmt::format("t{}", ++program_count_);
+      if (run_session(world_, account, make_burst_program(world_.random, tag)).ok()) {
+        last_success = world_.root.now();
+      }
+    });
+  }
+}
+
+// Outcomes may be unknown, but in the end the account must be gone, with all its copies.
+void Clients::create_and_drop_accounts(TimePoint end) {
+  const std::string name = "transient";
+  const cluster::Registry registry(world_.directory.get_contents());
+  while (true) {
+    world_.root.sleep_for(world_.random.draw_duration(50ms, 3s));
+    const Result<cluster::AccountRecord> record = registry.get_account(name, kNoDeadline);
+    if (record.ok()) {
+      world_.get_machine(record->owner.server).call("drop_account", [&](Server& server) {
+        const Result<void> status = server.node->drop_account(name, server.process.now() + 1s);
+        log_info("drop account: {}", status.ok() ? "done" : status.error().message);
+      });
+    } else if (world_.root.now() < end) {
+      world_.random.pick(world_.machines).call("create_account", [&](Server& server) {
+        std::ignore = server.node->create_account(
+            name, [](const auto&) { return Result<void>(); }, server.process.now() + 1s);
+      });
+    } else if (world_.directory.get_pending_commit_count() == 0) {
+      return;
+    }
+  }
 }
 
 void Clients::start_burst() {
@@ -62,7 +115,7 @@ void Clients::check_outcome(const Result<void>& status, Duration stall) const {
   if (world_.scenario.faults.empty()) {
     TDB_CHECK(status.ok() || status.has_error(ErrorCode::kDeadlock),
               "client saw an error without a fault: {}", status.error().message);
-    TDB_CHECK(stall <= 2s, "P3: transaction stalled: seconds={}", to_seconds(stall));
+    TDB_CHECK(stall <= kMaxStall, "P3: transaction stalled: seconds={}", to_seconds(stall));
   }
 }
 
@@ -79,8 +132,11 @@ void Clients::read_change_log(Server& server) {
   }
   const txn::DatabaseStatus& database = world_.random.pick(contents->databases);
   const auto reader = copy->open_log(database.id, database.position);
-  History& history =
-      std::ranges::find(world_.accounts, copy->get_key().account, &SimulatedAccount::id)->history;
+  const auto account =
+      std::ranges::find(world_.accounts, copy->get_key().account, &SimulatedAccount::id);
+  if (account == world_.accounts.end()) {
+    return;
+  }
   for (std::uint64_t count = 0; reader.ok() && count < kMaxRecordsPerRead; ++count) {
     const auto record = (*reader)->read_next();
     TDB_CHECK(!record.has_error(ErrorCode::kCorruption), "{}", record.error().message);
@@ -89,7 +145,8 @@ void Clients::read_change_log(Server& server) {
     }
     if (*record) {
       const changelog::RecordHeader& header = (*record)->header;
-      history.seen_records.push_back({header.sequence, header.hash, server.process.get_name()});
+      account->history.seen_records.push_back(
+          {header.sequence, header.hash, server.process.get_name()});
     } else {
       server.process.sleep_for(1ms);
     }

@@ -6,7 +6,8 @@
 
 namespace tenantdb::simulator {
 
-// The load: transactions that arrive at random times, and readers of the change logs.
+// The load: transactions that arrive at random times, readers of the change logs, and an operator
+// who creates and drops an account.
 class Clients {
  public:
   explicit Clients(World& world) : world_(world), tasks_(world.root) {}
@@ -20,6 +21,8 @@ class Clients {
  private:
   void start_session(SimulatedAccount& account, Program program);
   void check_outcome(const Result<void>& status, Duration stall) const;
+  void probe_writes(SimulatedAccount& account, TimePoint end);
+  void create_and_drop_accounts(TimePoint end);
   void read_change_log(Server& server);
 
   World& world_;

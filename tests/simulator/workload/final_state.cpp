@@ -1,39 +1,13 @@
 #include "simulator/workload/final_state.h"
 
+#include "simulator/workload/archive.h"
 #include "simulator/workload/programs.h"
 #include "txn/replay.h"
 
 namespace tenantdb::simulator {
 namespace {
 
-using changelog::Mutation;
 using changelog::Record;
-
-Value to_value(std::optional<std::string_view> bytes) {
-  return bytes ? Value(*bytes) : Value();
-}
-
-Result<void> add_record(const Record& record, LoggedCommit& commit) {
-  const changelog::RecordHeader& header = record.header;
-  commit.id = header.transaction_id;
-  commit.epoch = header.epoch;
-  commit.positions[header.database] = header.position;
-  commit.record_hashes.insert(header.hash);
-  return record.visit_mutations([&](const Mutation& mutation) {
-    std::string key;
-    txn::append_engine_key(key, {header.database, mutation.space}, mutation.key);
-    if (mutation.kind == Mutation::Kind::kWrite) {
-      commit.changes.writes[key] = {to_value(mutation.before), to_value(mutation.after)};
-    } else if (mutation.kind == Mutation::Kind::kDropSpace) {
-      commit.changes.dropped_prefixes.insert(key);
-    } else if (mutation.kind == Mutation::Kind::kDropDatabase) {
-      commit.changes.dropped_prefixes.insert(key.substr(0, sizeof(DatabaseId)));
-    } else if (mutation.kind == Mutation::Kind::kAnnotation) {
-      commit.changes.annotations[header.database] = mutation.annotation;
-    }
-    return Result<void>();
-  });
-}
 
 // Builds the account's log from each database's own, as a subscriber to them would.
 Result<std::vector<LoggedCommit>> read_change_logs(txn::Account& copy,
@@ -68,13 +42,15 @@ Result<void> replay_history(txn::Store& store, txn::Account& copy, txn::Head exp
   return {};
 }
 
-Result<void> read_owner(txn::Account& copy, FinalState& state, txn::Head& head) {
+Result<void> read_owner(txn::Account& copy, bool reads_logs, FinalState& state, txn::Head& head) {
   TDB_ASSIGN(const auto manager, copy.get_transactions());
   const auto transaction = manager->begin();
   TDB_TRY(transaction->begin_statement({}));
   TDB_ASSIGN(state.contents, read_contents(*transaction));
   TDB_ASSIGN(const txn::AccountContents contents, copy.verify_contents());
-  TDB_ASSIGN(state.log, read_change_logs(copy, contents));
+  if (reads_logs) {
+    TDB_ASSIGN(state.log, read_change_logs(copy, contents));
+  }
   head = contents.head;
   return {};
 }
@@ -102,21 +78,27 @@ Result<void> call_on_copy(World& world, AccountId id, const cluster::CopyLocatio
 
 }  // namespace
 
-Result<FinalState> read_final_state(World& world, const SimulatedAccount& account) {
+Result<std::optional<FinalState>> read_final_state(World& world, SimulatedAccount& account) {
   const cluster::AccountRecord record = world.get_record(account);
   FinalState state;
   txn::Head head;
   TDB_TRY(call_on_copy(world, account.id, record.owner, [&](Server&, txn::Account& copy) {
-    return read_owner(copy, state, head);
+    return read_owner(copy, !world.scenario.has_retention, state, head);
   }));
   if (record.standby) {
-    TDB_TRY(call_on_copy(world, account.id, *record.standby, [&](Server& server, txn::Account& copy) {
-      return check_standby(server, copy, head);
-    }));
+    TDB_TRY(call_on_copy(
+        world, account.id, *record.standby,
+        [&](Server& server, txn::Account& copy) { return check_standby(server, copy, head); }));
   }
-  TDB_TRY(call_on_copy(
-      world, account.id, record.standby.value_or(record.owner),
-      [&](Server& server, txn::Account& copy) { return replay_history(*server.store, copy, head); }));
+  if (world.scenario.has_retention) {
+    update_archive(world, account);
+    state.log = account.archive;
+    return state.log.size() == to_number(head.sequence) ? std::optional(state) : std::nullopt;
+  }
+  TDB_TRY(call_on_copy(world, account.id, record.standby.value_or(record.owner),
+                       [&](Server& server, txn::Account& copy) {
+                         return replay_history(*server.store, copy, head);
+                       }));
   return state;
 }
 

@@ -1,5 +1,6 @@
 #include "simulator/workload/session.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 
 namespace tenantdb::simulator {
@@ -29,8 +30,9 @@ class Session : public std::enable_shared_from_this<Session> {
     TDB_ASSIGN(auto route, routes->get_route(get_deadline()));
     for (TimePoint deadline = get_deadline();;) {
       const std::size_t statement_index = next_statement_;
-      const Result<void> status = route->local_account ? run_on_owner(gateway, *route->local_account)
-                                                       : forward_to_owner(route->server);
+      const Result<void> status = route->local_account
+                                      ? run_on_owner(gateway, *route->local_account)
+                                      : forward_to_owner(route->server);
       if (!status.has_error(ErrorCode::kNotOwner)) {
         return status;
       }
@@ -83,7 +85,8 @@ class Session : public std::enable_shared_from_this<Session> {
       }
       StatementContext context{transaction, changes_};
       TDB_TRY(program_.statements[next_statement_](context));
-      TDB_TRY(is_single ? commit(server, transaction, context.changes) : transaction.end_statement());
+      TDB_TRY(is_single ? commit(server, transaction, context.changes)
+                        : transaction.end_statement());
       record_reads(server, context, start);
       changes_ = std::move(context.changes);
       if (is_single) {
@@ -115,6 +118,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void record_reads(Server& server, const StatementContext& context, Tick start) {
     const std::string& process = server.process.get_name();
     const Tick end = history_.advance_clock();
+    log_debug("statement ended: account={} index={} start_tick={} end_tick={}", account_.name,
+              next_statement_, start, end);
     for (const auto& read : context.locking_reads) {
       history_.observations.push_back({{read}, process, start, end});
     }

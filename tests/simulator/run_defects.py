@@ -1,0 +1,134 @@
+#!/usr/bin/python3
+"""Shows that the simulator detects deliberate defects.
+
+Copies the sources to a scratch directory, and for each defect applies one substitution, rebuilds
+the simulator and runs seeds until one fails that passes without the defect.
+"""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Optional
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+@dataclass(frozen=True)
+class Defect:
+    name: str
+    path: str
+    original: str
+    replacement: str
+
+
+DEFECTS = [
+    Defect(
+        "acknowledge_before_sync", "src/wal/wal.cpp",
+        "TDB_TRY(segment_->write_at(segment_offset, group));\n  TDB_TRY(segment_->sync());",
+        "TDB_TRY(segment_->sync());\n  TDB_TRY(segment_->write_at(segment_offset, group));"),
+    Defect(
+        "recycle_wal_before_change_log_sync", "src/changelog/log_set.cpp",
+        "TDB_TRY(file->sync());", "TDB_TRY(file->get_size());"),
+    Defect(
+        "log_only_one_database", "src/changelog/log_set.cpp",
+        "if (record.header.get_index() > log.get_last_index()) {",
+        "if (record.header.get_index() > log.get_last_index() &&"
+        " record.header.database == record.get_databases().front()) {"),
+    Defect(
+        "check_fence_only_at_statement_start", "src/txn/transaction/local_transaction_commit.cpp",
+        "TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());", ""),
+    Defect(
+        "unfence_on_timeout", "src/cluster/move/move.cpp",
+        "record_.mark_uncertain();", "fence_->transactions->unfence(); fence_.reset();"),
+    Defect(
+        "serve_after_restart_without_new_epoch", "src/cluster/roles/account_controller.cpp",
+        "TDB_TRY(record_.update(confirm_record(",
+        "if (health != CopyHealth::kIntact) TDB_TRY(record_.update(confirm_record("),
+    Defect(
+        "skip_record_in_replay", "src/txn/store/participant.cpp",
+        "    stage(records);\n",
+        "    if (to_number(last) % 16 == 0) changelog::take_record(records);\n"
+        "    stage(records);\n"
+        "    if (last > engine_.get_staged_sequence()) engine_.stage(last, [](auto&) {});\n"),
+    Defect(
+        "read_without_lease", "src/txn/transaction/local_transaction.cpp",
+        "TDB_TRY(shared_.pipeline.check_ownership());", ""),
+    Defect(
+        "reply_before_read_commit_is_durable", "src/txn/transaction/local_transaction.cpp",
+        "if (dependency_ > shared_.engine.get_published_sequence() &&", "if (false &&"),
+]
+
+
+def apply_defect(defect: Defect, source: str) -> str:
+    count = source.count(defect.original)
+    if count != 1:
+        sys.exit(f"defect {defect.name} matches {count} places in {defect.path}, expected 1")
+    return source.replace(defect.original, defect.replacement)
+
+
+def build_simulator(directory: Path, job_count: int) -> Path:
+    subprocess.run(["ninja", "-C", directory / "build", f"-j{job_count}", "tenantdb-simulator"],
+                   check=True, stdout=subprocess.DEVNULL)
+    return directory / "build" / "tenantdb-simulator"
+
+
+def prepare_copy(directory: Path) -> None:
+    for name in ["cmake", "src", "tests"]:
+        shutil.copytree(REPOSITORY / name, directory / name)
+    shutil.copy(REPOSITORY / "CMakeLists.txt", directory)
+    subprocess.run(["cmake", "-S", directory, "-B", directory / "build", "-G", "Ninja"],
+                   check=True, stdout=subprocess.DEVNULL)
+
+
+def find_detection(defective: Path, correct: Path, options: argparse.Namespace) -> Optional[str]:
+    """Returns the lowest failing seed that the correct build passes, with its message."""
+    output = subprocess.run(
+        [defective, f"--count={options.seeds}", f"--jobs={options.jobs}", "--max-failures=3"],
+        stdout=subprocess.PIPE, text=True, errors="replace").stdout
+    failures = re.findall(r"--seed (\d+)\n\s*(.*)", output)
+    for seed, message in sorted(failures, key=lambda failure: int(failure[0])):
+        if subprocess.run([correct, f"--seed={seed}"], capture_output=True).returncode == 0:
+            return f"seed {seed}: {message.split('check failed: ')[-1]}"
+    return None
+
+
+def run_defects(defects: list[Defect], directory: Path, options: argparse.Namespace) -> bool:
+    prepare_copy(directory)
+    correct = Path(shutil.copy(build_simulator(directory, options.jobs), directory / "correct"))
+    are_all_detected = True
+    for defect in defects:
+        path = directory / defect.path
+        source = path.read_text()
+        path.write_text(apply_defect(defect, source))
+        detection = find_detection(build_simulator(directory, options.jobs), correct, options)
+        path.write_text(source)
+        print(f"{defect.name}: {detection or 'NOT DETECTED'}", flush=True)
+        are_all_detected &= detection is not None
+    return are_all_detected
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--defect", action="append", choices=[defect.name for defect in DEFECTS],
+                        help="run only this defect; may be repeated")
+    parser.add_argument("--seeds", type=int, default=3000, help="the most seeds for each defect")
+    parser.add_argument("--jobs", type=int, default=2)
+    parser.add_argument("--check", action="store_true",
+                        help="only check that every substitution still applies")
+    options = parser.parse_args()
+    defects = [defect for defect in DEFECTS if not options.defect or defect.name in options.defect]
+    for defect in defects:
+        apply_defect(defect, (REPOSITORY / defect.path).read_text())
+    if options.check:
+        return 0
+    with tempfile.TemporaryDirectory(prefix="tenantdb-defects-") as directory:
+        return 0 if run_defects(defects, Path(directory), options) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

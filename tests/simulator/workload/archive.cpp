@@ -1,0 +1,66 @@
+#include "simulator/workload/archive.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+using changelog::Mutation;
+using changelog::Record;
+
+Value to_value(std::optional<std::string_view> bytes) {
+  return bytes ? Value(*bytes) : Value();
+}
+
+Result<void> read_new_commits(txn::Account& copy, std::vector<LoggedCommit>& archive) {
+  TDB_ASSIGN(const auto stream,
+             copy.open_stream(Sequence{archive.size()}, txn::StreamEnd::kApplied));
+  LoggedCommit commit;
+  for (std::size_t byte_count = 1; byte_count > 0;) {
+    std::string records;
+    TDB_ASSIGN(byte_count, stream->read_records(records, 1 << 20));
+    for (std::string_view rest = records; !rest.empty();) {
+      TDB_ASSIGN(const Record record, changelog::parse_record(rest));
+      TDB_TRY(add_record(record, commit));
+      if (record.header.is_last_part()) {
+        archive.push_back(std::exchange(commit, {}));
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> add_record(const Record& record, LoggedCommit& commit) {
+  const changelog::RecordHeader& header = record.header;
+  commit.id = header.transaction_id;
+  commit.epoch = header.epoch;
+  commit.positions[header.database] = header.position;
+  commit.record_hashes.insert(header.hash);
+  return record.visit_mutations([&](const Mutation& mutation) {
+    std::string key;
+    txn::append_engine_key(key, {header.database, mutation.space}, mutation.key);
+    if (mutation.kind == Mutation::Kind::kWrite) {
+      commit.changes.writes[key] = {to_value(mutation.before), to_value(mutation.after)};
+    } else if (mutation.kind == Mutation::Kind::kDropSpace) {
+      commit.changes.dropped_prefixes.insert(key);
+    } else if (mutation.kind == Mutation::Kind::kDropDatabase) {
+      commit.changes.dropped_prefixes.insert(key.substr(0, sizeof(DatabaseId)));
+    } else if (mutation.kind == Mutation::Kind::kAnnotation) {
+      commit.changes.annotations[header.database] = mutation.annotation;
+    }
+    return Result<void>();
+  });
+}
+
+void update_archive(World& world, SimulatedAccount& account) {
+  const cluster::CopyLocation owner = world.get_record(account).owner;
+  world.get_machine(owner.server).call("archive", [&](Server& server) {
+    const auto copy = server.store->find_copy({account.id, owner.copy_id});
+    if (copy != nullptr && to_number(copy->get_progress().applied) > account.archive.size()) {
+      const Result<void> status = read_new_commits(*copy, account.archive);
+      TDB_CHECK(!status.has_error(ErrorCode::kCorruption), "{}", status.error().message);
+    }
+  });
+}
+
+}  // namespace tenantdb::simulator
