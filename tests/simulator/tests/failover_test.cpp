@@ -1,0 +1,184 @@
+#include <gmock/gmock.h>
+
+#include "simulator/tests/scripted_cluster.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+using cluster::LoginLookup;
+using cluster::Node;
+
+Result<cluster::AccountRecord> recover_account(ScriptedCluster& cluster,
+                                               const std::string& server) {
+  return cluster.call_node(
+      server, [](Node& node, TimePoint deadline) { return node.recover_account("shop", deadline); });
+}
+
+TEST(FailoverTest, AllAccountsOfALostServerServeWithinTwoSecondsAndRegainTwoCopies) {
+  constexpr int kAccountCount = 250;
+  ScriptedCluster::run(make_scripted_scenario(4, 2), [](ScriptedCluster& cluster) {
+    const auto for_each_account = [&](const std::function<void(const std::string&)>& function) {
+      run_in_parallel(cluster.root, kAccountCount, kAccountCount,
+                      [&](std::size_t index) { function(fmt::format("a{}", index)); });
+    };
+    for_each_account([&](const std::string& account) {
+      cluster.create_account(account, "s0");
+      cluster.insert_key(account, "before").value();
+    });
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    const TimePoint failure_time = cluster.root.now();
+    for_each_account([&](const std::string& account) {
+      EXPECT_TRUE(cluster.insert_key(account, "after").ok());
+    });
+    EXPECT_LT(to_milliseconds(cluster.root.now() - failure_time), 2000);
+    for_each_account([&](const std::string& account) {
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled(account); }));
+      EXPECT_EQ(cluster.count_missing_keys(account, {"before", "after"}), 0);
+    });
+  });
+}
+
+TEST(FailoverTest, LostStandbyIsRemovedAndReturnsWithoutANewCopy) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const auto standby = cluster.get_record("shop").standby;
+    Writer writer(cluster, "shop");
+    cluster.get_machine(standby->server).cut_power(3s);
+    EXPECT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").standby; }));
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled("shop"); }));
+    EXPECT_EQ(cluster.get_record("shop").standby, standby);
+    EXPECT_LT(writer.get_longest_stall(), 1s);
+    EXPECT_EQ(writer.get_error_count(), 0);
+  });
+}
+
+TEST(FailoverTest, CommitsContinueWhileTheDirectoryIsDownEvenAfterAPause) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    Writer writer(cluster, "shop", 50ms);
+    cluster.root.sleep_for(100ms);
+    cluster.cut_off_directory();
+    cluster.root.sleep_for(60s);
+    EXPECT_LT(writer.get_longest_stall(), 100ms);
+    EXPECT_EQ(writer.get_error_count(), 0);
+    for (const char* server : {"s1", "s0"}) {
+      cluster.get_machine(server).pause(2s);
+      cluster.root.sleep_for(6s);
+      EXPECT_TRUE(cluster.insert_key("shop", server).ok());
+    }
+  });
+}
+
+TEST(FailoverTest, PlannedStopCausesNoError) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    Writer writer(cluster, "shop");
+    for (Machine& machine : cluster.machines) {
+      machine.stop(/*hands_over_accounts=*/true);
+      cluster.root.sleep_for(100ms);
+      machine.start();
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled("shop"); }));
+    }
+    EXPECT_LT(writer.get_longest_stall(), 50ms);
+    EXPECT_EQ(writer.get_error_count(), 0);
+  });
+}
+
+TEST(FailoverTest, DamagedCopyIsRebuiltFromTheOther) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    Writer writer(cluster, "shop");
+    for (const bool damages_owner : {true, false}) {
+      const cluster::AccountRecord record = cluster.get_record("shop");
+      const cluster::CopyLocation damaged = damages_owner ? record.owner : *record.standby;
+      cluster.get_machine(damaged.server).call("script", [&](Server& server) {
+        server.store->find_copy({record.id, damaged.copy_id})
+            ->quarantine({ErrorCode::kCorruption, "injected"});
+      });
+      EXPECT_TRUE(cluster.wait_until([&] {
+        const auto standby = cluster.get_record("shop").standby;
+        return standby && standby->server == damaged.server && standby != damaged;
+      }));
+    }
+    writer.stop();
+    EXPECT_LT(writer.get_longest_stall(), 2s);
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+TEST(FailoverTest, RestartedCopyWaitsForTheOtherOneOrForAnOperator) {
+  for (const char* survivor : {"s0", "s1"}) {
+    ScriptedCluster::run(make_scripted_scenario(2, 2), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      cluster.insert_key("shop", "key").value();
+      EXPECT_TRUE(recover_account(cluster, "s1").has_error(ErrorCode::kFailedPrecondition));
+      for (Machine& machine : cluster.machines) {
+        machine.cut_power(machine.get_name() == survivor ? std::optional(10ms) : std::nullopt);
+      }
+      cluster.root.sleep_for(20s);
+      EXPECT_TRUE(cluster.insert_key("shop", "refused").has_error(ErrorCode::kUnavailable));
+      EXPECT_EQ(recover_account(cluster, survivor)->owner.server, survivor);
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"key", "refused"}), 1);
+    });
+  }
+}
+
+TEST(FailoverTest, SoleCopyOnAnOldDiskNeedsAnOperatorEvenAfterAnotherRestart) {
+  ScriptedCluster::run(make_scripted_scenario(1, 1), [](ScriptedCluster& cluster) {
+    Machine& machine = cluster.get_machine("s0");
+    cluster.create_account("shop", "s0");
+    cluster.insert_key("shop", "old").value();
+    std::unique_ptr<Disk> image = machine.get_disk().take_image();
+    cluster.insert_key("shop", "lost").value();
+    cluster.root.sleep_for(7s);
+    machine.cut_power(10ms);
+    machine.replace_disk(std::move(image));
+    for (int restart_count = 0; restart_count < 2; ++restart_count) {
+      ASSERT_TRUE(cluster.wait_until([&] { return machine.is_ready(); }));
+      EXPECT_THAT(cluster.insert_key("shop", "refused").error().message,
+                  testing::HasSubstr("needs an operator"));
+      machine.cut_power(10ms);
+    }
+    ASSERT_TRUE(cluster.wait_until([&] { return machine.is_ready(); }));
+    EXPECT_FALSE(recover_account(cluster, "s0")->needs_recovery);
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"old", "lost"}), 1);
+  });
+}
+
+TEST(AccountNameTest, LoginBelongsToOneAccountUntilItIsReleasedOrTheAccountIsDropped) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("first", "s0");
+    cluster.create_account("second", "s0");
+    const auto claim_login = [&](const std::string& account, const std::string& login) {
+      return cluster.call_node("s0", [&](Node& node, TimePoint deadline) {
+        return node.claim_login(cluster.get_record(account).id, login, deadline);
+      });
+    };
+    const auto resolve_login = [&](LoginLookup lookup) {
+      const auto routes = cluster.gateway->resolve_login("web", lookup, cluster.root.now() + 1s);
+      return routes.ok() ? (*routes)->get_account_name() : "";
+    };
+    EXPECT_EQ(resolve_login(LoginLookup::kCached), "");
+    EXPECT_TRUE(claim_login("first", "web").ok());
+    EXPECT_TRUE(claim_login("first", "web").ok());
+    EXPECT_TRUE(claim_login("second", "web").has_error(ErrorCode::kAlreadyExists));
+    EXPECT_TRUE(claim_login("second", "first").has_error(ErrorCode::kAlreadyExists));
+    EXPECT_EQ(resolve_login(LoginLookup::kCached), "first");
+
+    cluster
+        .call_node("s0",
+                   [](Node& node, TimePoint deadline) { return node.drop_account("first", deadline); })
+        .value();
+    EXPECT_TRUE(cluster.insert_key("first", "key").has_error(ErrorCode::kNotFound));
+    EXPECT_TRUE(claim_login("second", "web").ok());
+    EXPECT_EQ(resolve_login(LoginLookup::kRefreshed), "second");
+    cluster.create_account("first", "s1");
+    EXPECT_TRUE(cluster.insert_key("first", "key").ok());
+    EXPECT_TRUE(cluster.wait_until([&] {
+      return cluster.count_stored_copies("s0") + cluster.count_stored_copies("s1") == 4;
+    }));
+  });
+}
+
+}  // namespace
+}  // namespace tenantdb::simulator

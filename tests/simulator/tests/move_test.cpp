@@ -1,0 +1,201 @@
+#include <gmock/gmock.h>
+
+#include "simulator/tests/scripted_cluster.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+using cluster::MovePhase;
+using cluster::MoveStatus;
+using cluster::Node;
+
+constexpr std::size_t kMebibyte = 1 << 20;
+
+Result<MoveStatus> wait_for_move(ScriptedCluster& cluster, const std::string& account,
+                                 Duration timeout) {
+  return cluster.call_node("s0", [&](Node& node, TimePoint deadline) {
+    return node.wait_for_move(account, deadline - 100s + timeout);
+  });
+}
+
+void wait_for_copied_bytes(ScriptedCluster& cluster, std::uint64_t byte_count) {
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return wait_for_move(cluster, "shop", 0s)->copied_bytes >= byte_count; }));
+}
+
+class MoveTest : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(CopyCount, MoveTest, testing::Values(1, 2));
+
+TEST_P(MoveTest, MovesBusyAccountWithoutErrorsAndLeavesNoCopyBehind) {
+  ScriptedCluster::run(make_scripted_scenario(3, GetParam()), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", 2 * kMebibyte);
+    Writer writer(cluster, "shop");
+    for (const char* destination : {"s1", "s2", "s0", "s2"}) {
+      EXPECT_EQ(cluster.move_account("shop", destination)->phase, MovePhase::kCompleted);
+      EXPECT_EQ(cluster.get_record("shop").owner.server, destination);
+    }
+    EXPECT_TRUE(cluster.wait_until([&] {
+      return cluster.is_settled("shop") && cluster.count_stored_copies("s0") +
+                                                   cluster.count_stored_copies("s1") + 1 ==
+                                               static_cast<std::size_t>(GetParam());
+    }));
+    writer.stop();
+    EXPECT_EQ(writer.get_error_count(), 0);
+    EXPECT_LT(writer.get_longest_stall(), 30ms);
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+TEST_P(MoveTest, CancelLeavesTheSourceServingAndTheDestinationEmpty) {
+  Scenario scenario = make_scripted_scenario(3, GetParam());
+  scenario.cluster.transfer_bytes_per_second = 4 * kMebibyte;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", 2 * kMebibyte);
+    const auto standby = cluster.get_record("shop").standby;
+    const std::string destination = standby && standby->server == "s1" ? "s2" : "s1";
+    cluster.start_move("shop", destination).value();
+    wait_for_copied_bytes(cluster, 1);
+    const auto status = cluster.call_node(
+        "s0", [](Node& node, TimePoint deadline) { return node.cancel_move("shop", deadline); });
+    EXPECT_EQ(status->phase, MovePhase::kCancelled);
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_stored_copies(destination) == 0; }));
+    EXPECT_EQ(cluster.get_record("shop").standby, standby);
+    EXPECT_TRUE(cluster.insert_key("shop", "key").ok());
+  });
+}
+
+TEST(MoveTest, MoveToTheStandbyCopiesNothingAndAnotherMoveKeepsTheStandby) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", 2 * kMebibyte);
+    const cluster::AccountRecord original = cluster.get_record("shop");
+    EXPECT_EQ(cluster.move_account("shop", original.standby->server)->copied_bytes, 0);
+    EXPECT_EQ(cluster.get_record("shop").standby, original.owner);
+
+    ASSERT_TRUE(cluster.start_move("shop", original.standby->server == "s1" ? "s2" : "s1").ok());
+    EXPECT_TRUE(cluster.wait_until([&] {
+      EXPECT_TRUE(cluster.get_record("shop").standby);
+      return cluster.is_settled("shop");
+    }));
+    EXPECT_EQ(cluster.get_record("shop").standby, original.owner);
+  });
+}
+
+TEST(MoveTest, ResumesAfterEitherSideRestarts) {
+  for (const char* victim : {"s0", "s1"}) {
+    Scenario scenario = make_scripted_scenario(2, 1);
+    scenario.cluster.transfer_bytes_per_second = 4 * kMebibyte;
+    scenario.store.engine.sst_file_bytes = scenario.store.log_segment_bytes = 256 << 10;
+    ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0", 4 * kMebibyte);
+      Writer writer(cluster, "shop");
+      cluster.start_move("shop", "s1").value();
+      wait_for_copied_bytes(cluster, 6 * kMebibyte);
+      const CopyId copy_id = cluster.get_record("shop").candidate->copy_id;
+      cluster.get_machine(victim).cut_power(300ms);
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled("shop"); }));
+      const cluster::CopyLocation owner = cluster.get_record("shop").owner;
+      EXPECT_EQ(owner.server, "s1");
+      // A restarted source has lost its snapshot, and starts a new copy.
+      EXPECT_EQ(owner.copy_id == copy_id, victim == owner.server);
+      writer.stop();
+      EXPECT_EQ(writer.count_missing_keys(), 0);
+    });
+  }
+}
+
+TEST(MoveTest, FailsWhenTheDestinationStaysDown) {
+  ScriptedCluster::run(make_scripted_scenario(2, 1), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.get_machine("s1").stop(/*hands_over_accounts=*/false);
+    const MoveStatus status = cluster.move_account("shop", "s1").value();
+    EXPECT_EQ(status.phase, MovePhase::kFailed);
+    EXPECT_THAT(status.detail, testing::HasSubstr("no progress for 60 s: s1"));
+    EXPECT_TRUE(cluster.is_settled("shop"));
+  });
+}
+
+TEST(MoveTest, ThrottlesOnlyTheAccountThatOutrunsTheLink) {
+  Scenario scenario = make_scripted_scenario(2, 1);
+  scenario.network.bytes_per_second = kMebibyte;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", 2 * kMebibyte);
+    cluster.create_account("neighbour", "s0");
+    Writer neighbour(cluster, "neighbour", 10ms);
+    bool is_moving = true;
+    TaskGroup clients(cluster.root);
+    clients.spawn("client", [&] {
+      for (int index = 0; is_moving; ++index, cluster.root.sleep_for(2ms)) {
+        EXPECT_TRUE(cluster.insert_key("shop", std::to_string(index), 8 << 10).ok());
+      }
+    });
+    cluster.start_move("shop", "s1").value();
+    EXPECT_TRUE(cluster.wait_until(
+        [&] { return wait_for_move(cluster, "shop", 0s)->write_rate_limit.has_value(); }));
+    const MoveStatus status = wait_for_move(cluster, "shop", 60s).value();
+    is_moving = false;
+    EXPECT_EQ(status.phase, MovePhase::kCompleted) << status.detail;
+    EXPECT_LT(status.write_pause, 100ms);
+    EXPECT_LT(neighbour.get_longest_stall(), 30ms);
+  });
+}
+
+TEST(MoveTest, QueuesMovesBeyondThePinnedBytesBudget) {
+  Scenario scenario = make_scripted_scenario(3, 1);
+  scenario.cluster.pinned_bytes_budget = 8 * kMebibyte;
+  scenario.cluster.transfer_bytes_per_second = 8 * kMebibyte;
+  ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
+    std::deque<Writer> writers;
+    for (int index = 0; index < 6; ++index) {
+      cluster.create_account(fmt::format("a{}", index), "s0", kMebibyte);
+      writers.emplace_back(cluster, fmt::format("a{}", index), 20ms);
+    }
+    cluster.get_machine("s2").pause(3s);
+    for (int index = 0; index < 6; ++index) {
+      cluster.start_move(fmt::format("a{}", index), index % 3 == 0 ? "s2" : "s1").value();
+    }
+    bool has_queued = false;
+    EXPECT_TRUE(cluster.wait_until([&] {
+      std::vector<MoveStatus> moves;
+      cluster.get_machine("s0").call("script",
+                                     [&](Server& server) { moves = server.node->list_moves(); });
+      std::uint64_t retained_bytes = 0;
+      for (const MoveStatus& move : moves) {
+        retained_bytes += move.retained_bytes;
+        has_queued |= move.detail.find("pinned-bytes budget") != std::string::npos;
+      }
+      EXPECT_LE(retained_bytes, scenario.cluster.pinned_bytes_budget);
+      return moves.empty();
+    }));
+    EXPECT_TRUE(has_queued);
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_stored_copies("s0") == 0; }));
+    for (const Writer& writer : writers) {
+      EXPECT_EQ(writer.get_error_count(), 0);
+    }
+  });
+}
+
+TEST_P(MoveTest, DrainEmptiesTheServerAlsoAcrossItsRestart) {
+  ScriptedCluster::run(make_scripted_scenario(3, GetParam()), [](ScriptedCluster& cluster) {
+    for (int index = 0; index < 9; ++index) {
+      cluster.create_account(fmt::format("a{}", index), fmt::format("s{}", index % 3));
+    }
+    Writer writer(cluster, "a0");
+    cluster
+        .call_node("s0",
+                   [](Node& node, TimePoint deadline) { return node.set_draining(true, deadline); })
+        .value();
+    cluster.get_machine("s0").cut_power(100ms);
+    EXPECT_TRUE(cluster.wait_until([&] {
+      return cluster.get_machine("s0").is_ready() && cluster.count_stored_copies("s0") == 0;
+    }));
+    for (int index = 0; index < 9; ++index) {
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled(fmt::format("a{}", index)); }));
+    }
+    EXPECT_TRUE(cluster.start_move("a0", "s0").has_error(ErrorCode::kFailedPrecondition));
+    writer.stop();
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+}  // namespace
+}  // namespace tenantdb::simulator
