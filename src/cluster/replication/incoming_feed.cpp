@@ -48,7 +48,9 @@ void IncomingFeed::reject(const Error& error) {
   link_->get_link().send_message(get_id(), std::move(message));
 }
 
-void IncomingFeed::refuse_fence(const Error& error) { answer_probe(error); }
+void IncomingFeed::refuse_fence(const Error& error) {
+  answer_probe(error);
+}
 
 void IncomingFeed::close() {
   {
@@ -84,7 +86,9 @@ void IncomingFeed::end_and_notify() {
   }
 }
 
-void IncomingFeed::handle_link_failure(const Error& /*error*/) { end_and_notify(); }
+void IncomingFeed::handle_link_failure(const Error& /*error*/) {
+  end_and_notify();
+}
 
 void IncomingFeed::handle_message(wire::FeedMessage& message) {
   Result<void> result;
@@ -107,6 +111,11 @@ void IncomingFeed::handle_message(wire::FeedMessage& message) {
   }
   if (const auto host = message.has_fence() ? host_.lock() : nullptr) {
     host->handle_fence(shared_from_this(), std::move(*message.mutable_fence()));
+  }
+  if (const auto host = message.has_record() ? host_.lock() : nullptr) {
+    if (Result<AccountRecord> record = from_wire(message.record()); record.ok()) {
+      host->observe_record(std::move(*record));
+    }
   }
   if (message.detach()) {
     end_and_notify();
@@ -218,8 +227,8 @@ Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
     // The owner sends nothing here while it copies an idle account, so only the feed's end counts.
     Result<void> received;
     do {
-      received =
-          receive_message(stream, request, context_.runtime.now() + context_.options.lease_duration);
+      received = receive_message(stream, request,
+                                 context_.runtime.now() + context_.options.lease_duration);
     } while (received.has_error(ErrorCode::kTimeout) && !get_promise_deadline());
     TDB_TRY(received);
     if (request.has_reserve_bytes()) {

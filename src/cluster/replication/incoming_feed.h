@@ -19,7 +19,8 @@ class IncomingFeed final : public Link::Endpoint,
     // Creates the copy that the record names, if `feed` is still attached.
     virtual Result<std::shared_ptr<txn::Account>> create_copy(
         const IncomingFeed& feed, std::optional<changelog::Head> snapshot_head) = 0;
-    // These two never suspend.
+    // These never suspend.
+    virtual void observe_record(AccountRecord record) = 0;
     virtual void handle_fence(std::shared_ptr<IncomingFeed> feed, wire::Fence fence) = 0;
     virtual void handle_feed_end() = 0;
 

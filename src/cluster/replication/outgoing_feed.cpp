@@ -91,6 +91,12 @@ void OutgoingFeed::set_eager(bool is_eager) {
   }
 }
 
+void OutgoingFeed::send_record(const AccountRecord& record) {
+  wire::FeedMessage message;
+  *message.mutable_record() = to_wire(record);
+  link_->send_message(get_id(), std::move(message));
+}
+
 void OutgoingFeed::send_probe() {
   const Sequence sequence = account_.get_progress().sequenced.sequence;
   {
@@ -200,8 +206,8 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
     return;
   }
   status_.round_trip = heartbeat.round_trip;
-  const bool has_news =
-      std::exchange(status_.is_peer_draining, heartbeat.is_peer_draining) != heartbeat.is_peer_draining;
+  const bool has_news = std::exchange(status_.is_peer_draining, heartbeat.is_peer_draining) !=
+                        heartbeat.is_peer_draining;
   const bool is_stalled =
       is_following_ && check_stall(progress.sequenced.sequence, context_.runtime.now());
   const bool owes_watermark = is_following_ && progress.committed > sent_committed_;

@@ -14,10 +14,10 @@ namespace tenantdb::cluster {
 
 struct FeedStatus {
   FeedPhase phase = FeedPhase::kAttaching;
-  std::string detail;           // In kQueued, what it waits for.
-  std::optional<Error> error;   // In kFailed.
-  bool must_yield = false;      // In kFailed: see AttachAction::kYield.
-  Sequence durable{};           // On the replica, from kCatchingUp on.
+  std::string detail;          // In kQueued, what it waits for.
+  std::optional<Error> error;  // In kFailed.
+  bool must_yield = false;     // In kFailed: see AttachAction::kYield.
+  Sequence durable{};          // On the replica, from kCatchingUp on.
   Sequence applied{};
   Duration round_trip{};
   bool is_peer_draining = false;
@@ -58,6 +58,8 @@ class OutgoingFeed final : public OutgoingEndpoint,
   // Whether each commit watermark is sent at once. Otherwise it waits for the next records or the
   // next heartbeat, which saves messages and leaves the replica's replay slightly behind.
   void set_eager(bool is_eager);
+  // Tells the replica of a new epoch, and so of its role.
+  void send_record(const AccountRecord& record);
   // These follow the records that have been sequenced. Require: kFollowing.
   void send_probe();
   void send_fence(wire::Fence fence);

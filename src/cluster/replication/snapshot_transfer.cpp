@@ -9,6 +9,8 @@ namespace {
 
 // The unit of parallelism and of resumption.
 constexpr std::uint64_t kRangeBytes = std::uint64_t{16} << 20;
+// Smaller ranges are sent again after an interruption, which saves a directory sync for each.
+constexpr std::uint64_t kMinResumableBytes = std::uint64_t{1} << 20;
 // Encrypting a chunk occupies an event loop, and writing one delays a WAL sync.
 constexpr std::uint64_t kChunkBytes = std::uint64_t{256} << 10;
 constexpr std::size_t kStreamCount = 4;
@@ -69,7 +71,7 @@ Result<void> SnapshotTransfer::send_files(FeedStreams& streams,
     for (std::size_t index; (index = next_index++) < ranges_.size();) {
       if (Range& range = ranges_[index]; !range.is_durable) {
         TDB_TRY(send_range(*stream, range, copied_bytes));
-        range.is_durable = true;
+        range.is_durable = range.size >= kMinResumableBytes;
       }
     }
     return {};
@@ -126,6 +128,9 @@ Result<void> receive_snapshot_files(ReplicationContext& context, net::RpcStream&
     TDB_TRY(receive_message(stream, range, context.runtime.now() + kChunkTimeout));
     TDB_ASSIGN(const auto file, account.open_snapshot_file(range.name()));
     TDB_TRY(receive_range(context, stream, *file, range, on_written));
+    if (range.size() >= kMinResumableBytes) {
+      TDB_TRY(account.sync_snapshot_directories());
+    }
     TDB_TRY(stream.send({}));
   }
 }

@@ -64,7 +64,7 @@ void AccountController::tick(TimePoint now) {
   wake_if_due(now);
 }
 
-void AccountController::observe_record(std::optional<AccountRecord> record) {
+void AccountController::observe_record(AccountRecord record) {
   post([this, record = std::move(record)] { record_.observe(record); });
 }
 

@@ -37,8 +37,8 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   // Updates the commit rate, and runs the timers that are due.
   void tick(TimePoint now);
 
-  // These never suspend. nullopt is a dropped account.
-  void observe_record(std::optional<AccountRecord> record);
+  // These never suspend.
+  void observe_record(AccountRecord record) override;
   void handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
                      AccountRecord record, wire::Attach attach);
   void handle_quarantine();

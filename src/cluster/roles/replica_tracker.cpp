@@ -44,6 +44,9 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
   const TimePoint now = context_.now();
   if (record.epoch != parameters_.record.epoch) {
     parameters_.record = record;
+    if (feed_) {
+      feed_->send_record(record);
+    }
     retry_time_ = now;
     if (error_ && error_->code != ErrorCode::kCorruption) {
       error_.reset();
@@ -123,17 +126,17 @@ void ReplicaTracker::sample_lag(TimePoint now) {
     return;
   }
   txn::Account& account = *parameters_.account;
-  tail_bytes_.set_size(status_.phase == FeedPhase::kFollowing
-                           ? 0
-                           : account.get_statistics().pinned_bytes);
+  tail_bytes_.set_size(
+      status_.phase == FeedPhase::kFollowing ? 0 : account.get_statistics().pinned_bytes);
   const txn::Progress progress = account.get_progress();
   throttle_.add_sample(
       {.time = now,
        .sequenced = progress.sequenced.sequence,
        .sequenced_bytes = progress.sequenced_bytes,
        .replica_applied = is_replaying ? std::optional(status_.applied) : std::nullopt,
-       .is_disk_scarce = tail_bytes_.get_size() > 0 &&
-                         context_.replication.transfers.get_disk_pressure() != DiskPressure::kNormal});
+       .is_disk_scarce =
+           tail_bytes_.get_size() > 0 &&
+           context_.replication.transfers.get_disk_pressure() != DiskPressure::kNormal});
 }
 
 ReplicaState ReplicaTracker::get_state(bool is_standby) const {
@@ -149,11 +152,10 @@ ReplicaState ReplicaTracker::get_state(bool is_standby) const {
   if (error_ && condemns_copy(*error_)) {
     return ReplicaState::kUnusable;
   }
-  const bool is_lost =
-      is_standby ? (error_ && !is_transient(*error_)) ||
-                       context_.now() - following_time_ > options.standby_timeout
-                 : (error_ && error_->code == ErrorCode::kPermissionDenied) ||
-                       get_stall_duration() > options.rebuild_delay;
+  const bool is_lost = is_standby ? (error_ && !is_transient(*error_)) ||
+                                        context_.now() - following_time_ > options.standby_timeout
+                                  : (error_ && error_->code == ErrorCode::kPermissionDenied) ||
+                                        get_stall_duration() > options.rebuild_delay;
   return is_lost ? ReplicaState::kLost : ReplicaState::kJoining;
 }
 

@@ -40,12 +40,11 @@ Result<void> TrackedRecord::write(const AccountRecord* next) {
   }
   const AccountRecord previous = record_;
   TDB_TRY(compare_and_swap(next));
-  // A new owner's feeds carry the record, and so does the feed to a new candidate.
-  const bool has_become_owner =
-      previous.owner.server != context_.get_server() && record_.owner.server == context_.get_server();
+  // An owner's feeds carry the record to its replicas.
+  const bool is_owner = record_.owner.server == context_.get_server();
   for (const std::string& server : get_copy_servers(previous)) {
-    if (!is_dropped_ && !has_become_owner && server != context_.get_server() &&
-        (record_.epoch != previous.epoch || !find_copy_id(record_, server))) {
+    if (!is_dropped_ && server != context_.get_server() &&
+        !(is_owner && find_copy_id(record_, server))) {
       send_hint(server);
     }
   }

@@ -335,6 +335,11 @@ Result<std::unique_ptr<File>> AccountCopy::open_snapshot_file(std::string_view n
   return storage_manager_.open_snapshot_file(name);
 }
 
+Result<void> AccountCopy::sync_snapshot_directories() {
+  return context_.runtime.run_blocking(
+      [&] { return storage_manager_.sync_snapshot_directories(); });
+}
+
 void AccountCopy::quarantine(Error reason) {
   const Error error{ErrorCode::kCorruption, "the account is quarantined: " + reason.message};
   if (!log_.fail(error)) {

@@ -39,6 +39,7 @@ class StorageManager {
   bool is_retention_due() const;
 
   Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name);
+  Result<void> sync_snapshot_directories();  // Blocks.
   Result<void> install_snapshot();
 
   // Passes `result` through, and reports it if it is kCorruption.
@@ -54,7 +55,6 @@ class StorageManager {
   changelog::RetentionPolicy get_retention_policy() const;
   Result<std::shared_ptr<AccountStorage>> open_files();
   Result<void> adopt_head(Head head);
-  Result<void> sync_snapshot_directories();
   void set_storage(std::shared_ptr<AccountStorage> storage);
 
   StoreContext& context_;

@@ -35,9 +35,9 @@ TEST_P(MoveTest, MovesBusyAccountWithoutErrorsAndLeavesNoCopyBehind) {
       EXPECT_EQ(cluster.get_record("shop").owner.server, destination);
     }
     EXPECT_TRUE(cluster.wait_until([&] {
-      return cluster.is_settled("shop") && cluster.count_stored_copies("s0") +
-                                                   cluster.count_stored_copies("s1") + 1 ==
-                                               static_cast<std::size_t>(GetParam());
+      return cluster.is_settled("shop") &&
+             cluster.count_stored_copies("s0") + cluster.count_stored_copies("s1") + 1 ==
+                 static_cast<std::size_t>(GetParam());
     }));
     writer.stop();
     EXPECT_EQ(writer.get_error_count(), 0);
@@ -84,7 +84,7 @@ TEST(MoveTest, ResumesAfterEitherSideRestarts) {
   for (const char* victim : {"s0", "s1"}) {
     Scenario scenario = make_scripted_scenario(2, 1);
     scenario.cluster.transfer_bytes_per_second = 4 * kMebibyte;
-    scenario.store.engine.sst_file_bytes = scenario.store.log_segment_bytes = 256 << 10;
+    scenario.store.engine.sst_file_bytes = scenario.store.log_segment_bytes = 3 * kMebibyte / 2;
     ScriptedCluster::run(scenario, [&](ScriptedCluster& cluster) {
       cluster.create_account("shop", "s0", 4 * kMebibyte);
       Writer writer(cluster, "shop");
@@ -189,7 +189,8 @@ TEST_P(MoveTest, DrainEmptiesTheServerAlsoAcrossItsRestart) {
       return cluster.get_machine("s0").is_ready() && cluster.count_stored_copies("s0") == 0;
     }));
     for (int index = 0; index < 9; ++index) {
-      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled(fmt::format("a{}", index)); }));
+      EXPECT_TRUE(
+          cluster.wait_until([&] { return cluster.is_settled(fmt::format("a{}", index)); }));
     }
     EXPECT_TRUE(cluster.start_move("a0", "s0").has_error(ErrorCode::kFailedPrecondition));
     writer.stop();

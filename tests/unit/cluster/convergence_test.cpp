@@ -1,0 +1,88 @@
+#include "cluster/move/convergence.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr double kCommitBytes = 300;
+
+struct ThrottleOutcome {
+  double lag_commits = 0;
+  double min_write_rate = 0;
+  double max_drop_factor = 1;
+};
+
+// A fluid model of a writer and a replica, with rates in commits per second.
+ThrottleOutcome model_catch_up(double write_rate, double replay_rate, double initial_lag) {
+  WriteThrottle throttle;
+  ThrottleOutcome outcome{.min_write_rate = write_rate};
+  double sequenced = initial_lag;
+  double applied = 0;
+  double previous_rate = write_rate;
+  for (TimePoint time; time < TimePoint(30s) && applied < sequenced; time += 100ms) {
+    const auto limit = static_cast<double>(throttle.get_rate_limit()) / kCommitBytes;
+    const double rate = limit > 0 ? std::min(write_rate, limit) : write_rate;
+    outcome.min_write_rate = std::min(outcome.min_write_rate, rate);
+    outcome.max_drop_factor = std::max(outcome.max_drop_factor, previous_rate / rate);
+    previous_rate = rate;
+    sequenced += rate / 10;
+    applied = std::min(sequenced, applied + replay_rate / 10);
+    throttle.add_sample({.time = time,
+                         .sequenced = Sequence(sequenced),
+                         .sequenced_bytes = static_cast<std::uint64_t>(sequenced * kCommitBytes),
+                         .replica_applied = Sequence(applied)});
+  }
+  outcome.lag_commits = sequenced - applied;
+  return outcome;
+}
+
+TEST(WriteThrottleTest, LeavesAWriterAloneThatTheReplicaOvertakes) {
+  const ThrottleOutcome outcome = model_catch_up(3'000, 100'000, 1'200'000);
+  EXPECT_EQ(outcome.lag_commits, 0);
+  EXPECT_EQ(outcome.min_write_rate, 3'000);
+}
+
+TEST(WriteThrottleTest, SlowsAFasterWriterGraduallyAndNoFurtherThanNeeded) {
+  const ThrottleOutcome outcome = model_catch_up(30'000, 10'000, 50'000);
+  EXPECT_EQ(outcome.lag_commits, 0);
+  EXPECT_GT(outcome.min_write_rate, 4'000);
+  EXPECT_LT(outcome.max_drop_factor, 1.4);
+}
+
+TEST(WriteThrottleTest, DuringTheCopyOnlyScarceDiskSlowsTheWriter) {
+  for (const bool is_disk_scarce : {false, true}) {
+    WriteThrottle throttle;
+    for (std::uint64_t second = 0; second < 3; ++second) {
+      throttle.add_sample({.time = TimePoint(second * 1s),
+                           .sequenced = Sequence{second * 1000},
+                           .sequenced_bytes = second << 20,
+                           .is_disk_scarce = is_disk_scarce});
+    }
+    EXPECT_EQ(throttle.get_rate_limit() > 0, is_disk_scarce);
+  }
+}
+
+// Returns the time of the fence, or 60 s.
+Duration find_fence_time(Duration latency, Duration round_trip) {
+  FenceTimer timer;
+  TimePoint time(latency);
+  while (time < TimePoint(60s) && !timer.add_probe(time, latency, round_trip)) {
+    time += latency + 5ms;
+  }
+  return time.time_since_epoch();
+}
+
+TEST(FenceTimerTest, AcceptsALongerPauseOnlyAfterWaitingForAShorterOne) {
+  EXPECT_GE(find_fence_time(1ms, 100us), 20ms);
+  EXPECT_LT(find_fence_time(1ms, 100us), 40ms);
+  EXPECT_LT(find_fence_time(62ms, 30ms), 200ms);
+  EXPECT_GT(find_fence_time(62ms, 100us), 1s);
+  EXPECT_LT(find_fence_time(62ms, 100us), 2s);
+  EXPECT_GE(find_fence_time(900ms, 100us), 60s);
+}
+
+}  // namespace
+}  // namespace tenantdb::cluster

@@ -1,0 +1,146 @@
+#include "cluster/registry.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "base/system_runtime.h"
+#include "base/task_group.h"
+#include "cluster/directory_writer.h"
+#include "cluster/memory_directory.h"
+#include "cluster/name_claims.h"
+#include "cluster/placement.h"
+#include "cluster/record_codec.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+ServerRecord make_server(std::string name, std::string zone = "", std::uint64_t free_gib = 100) {
+  return {.identity = {.name = std::move(name), .zone = std::move(zone)},
+          .load = {.total_disk_bytes = std::uint64_t{1000} << 30,
+                   .available_disk_bytes = free_gib << 30}};
+}
+
+class RegistryTest : public testing::Test {
+ protected:
+  RegistryTest() { writer_.begin_incarnation().value(); }
+
+  void add_server(const ServerRecord& server) {
+    directory_
+        .commit({.writes = {{make_server_key(server.identity.name), encode_record(server)}}},
+                kNoDeadline)
+        .value();
+  }
+
+  AccountRecord add_account(const std::string& name) {
+    return claim_account(writer_, {.name = name,
+                                   .id = AccountId{runtime_.generate_random()},
+                                   .owner = {"a", CopyId{1}}})
+        .value();
+  }
+
+  std::size_t count_accounts(const std::string& server) {
+    return registry_.list_accounts_on_server(server, kNoDeadline)->size();
+  }
+
+  SystemRuntime runtime_{2};
+  MemoryDirectory directory_;
+  Registry registry_{directory_};
+  DirectoryWriter writer_{runtime_, directory_, "a", 10s};
+};
+
+TEST_F(RegistryTest, ConcurrentWritesSucceedOrConflictIndividuallyAndKeepTheIndex) {
+  std::vector<AccountRecord> records;
+  for (int index = 0; index < 1200; ++index) {
+    records.push_back(add_account(fmt::format("account{}", index)));
+  }
+  run_in_parallel(runtime_, records.size(), 300, [&](std::size_t index) {
+    AccountRecord before = records[index];
+    const bool is_stale = index % 10 == 0;
+    before.revision = is_stale ? Revision{1} : before.revision;
+    AccountRecord after = before;
+    after.owner.server = "b";
+    const auto outcome = writer_.write_account(before, &after).value();
+    EXPECT_EQ(outcome.applied, !is_stale);
+    EXPECT_EQ(outcome.record, registry_.get_account(before.name, kNoDeadline).value());
+  });
+  EXPECT_EQ(count_accounts("a"), 120);
+  EXPECT_EQ(count_accounts("b"), 1080);
+}
+
+TEST_F(RegistryTest, PagesCoverEachAccountOnce) {
+  const std::vector<std::string> expected = {"a", "a-", "a0", "b", "c"};
+  for (const std::string& name : expected) {
+    add_account(name);
+  }
+  std::vector<std::string> names;
+  for (std::optional<std::string> start_after = ""; start_after;) {
+    const AccountPage page = registry_.list_accounts(*start_after, 2, kNoDeadline).value();
+    for (const AccountRecord& account : page.accounts) {
+      names.push_back(account.name);
+    }
+    start_after = page.next_start_after;
+  }
+  EXPECT_EQ(names, expected);
+}
+
+TEST_F(RegistryTest, ServerWithAnAccountCannotBeRemoved) {
+  add_server(make_server("a"));
+  add_server(make_server("b"));
+  add_account("shop");
+  EXPECT_TRUE(registry_.remove_server("a", kNoDeadline).has_error(ErrorCode::kFailedPrecondition));
+  EXPECT_TRUE(registry_.remove_server("b", kNoDeadline).ok());
+  EXPECT_EQ(registry_.list_servers(kNoDeadline)->size(), 1);
+}
+
+TEST_F(RegistryTest, PeerSetsOfALargeFleetAreBoundedBalancedAndInOtherZones) {
+  std::vector<ServerRecord> servers;
+  for (int index = 0; index < 300; ++index) {
+    servers.push_back(make_server(fmt::format("s{:03}", index), std::to_string(index / 100)));
+    add_server(servers.back());
+  }
+  std::map<std::string, int> owner_counts;
+  for (const ServerRecord& server : servers) {
+    const auto successors = registry_.list_ring_successors(server.identity.name, 48, kNoDeadline);
+    const auto peers = select_peers(server.identity.zone, *successors, 8, WallTime());
+    EXPECT_EQ(peers.size(), 8);
+    for (const ServerRecord& peer : peers) {
+      EXPECT_NE(peer.identity.zone, server.identity.zone);
+      EXPECT_LE(++owner_counts[peer.identity.name], 24);
+    }
+  }
+}
+
+TEST(PlacementTest, FavoursFreeDiskAndLowLoadAndSkipsUnfitServers) {
+  std::vector<ServerRecord> servers = {make_server("idle"),          make_server("busy"),
+                                       make_server("small", "", 25), make_server("full", "", 0),
+                                       make_server("draining"),      make_server("silent")};
+  servers[1].load.commits_per_second = 30'000;
+  servers[4].draining = true;
+  servers[5].update_time -= 1h;
+  std::mt19937_64 random;
+  std::map<std::string, int> counts;
+  for (int draw = 0; draw < 6000; ++draw) {
+    ++counts[choose_server(servers, WallTime(), random()).value()];
+  }
+  EXPECT_EQ(counts.size(), 3);
+  EXPECT_NEAR(counts["idle"], 4000, 200);
+  EXPECT_NEAR(counts["busy"], 1000, 200);
+  EXPECT_FALSE(choose_server(std::span(servers).subspan(3), WallTime(), 0));
+}
+
+TEST(RecordsTest, RefusesNamesThatCouldEscapeAKeyOrAPath) {
+  for (const std::string& name : {std::string(), std::string("../x"), std::string("a/b"),
+                                  std::string("-a"), std::string("a\n"), std::string(65, 'a')}) {
+    EXPECT_TRUE(validate_name("account", name).has_error(ErrorCode::kInvalidArgument)) << name;
+  }
+  EXPECT_TRUE(validate_name("account", "_Shop-1.example").ok());
+}
+
+TEST(RecordsTest, RefusesAnUnknownFormat) {
+  EXPECT_TRUE(decode_account({"key", "\x08\x02", Revision{1}}).has_error(ErrorCode::kCorruption));
+}
+
+}  // namespace
+}  // namespace tenantdb::cluster
