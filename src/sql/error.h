@@ -144,6 +144,7 @@ enum class ErrorNumber : std::uint16_t {
   kWrongValueForColumn = 1366,
   kIllegalValueForType = 1367,
   kPasswordHashFormat = 1372,
+  kTooManyParameters = 1390,
   kKeyPartZero = 1391,
   kCannotDeleteFromJoinView = 1395,
   kUserOperationFailed = 1396,
@@ -156,6 +157,7 @@ enum class ErrorNumber : std::uint16_t {
   kNestingTooDeep = 1436,
   kDisplayWidthTooBig = 1439,
   kDatetimeOverflow = 1441,
+  kUnknownDefiner = 1449,
   kRowIsReferenced = 1451,
   kNoReferencedRow = 1452,
   kTooManyPreparedStatements = 1461,
@@ -173,7 +175,9 @@ enum class ErrorNumber : std::uint16_t {
   kReadOnlyTransaction = 1792,
   kDuplicateConstraintName = 1826,
   kForeignKeyColumnDrop = 1828,
+  kReferencedColumnDrop = 1829,
   kForeignKeyColumnChange = 1832,
+  kReferencedColumnChange = 1833,
   kMalformedPacket = 1835,
   kAlterNotSupported = 1846,
   kExpressionNotAllowed = 1901,
@@ -248,6 +252,9 @@ class Diagnostics {
     conditions_.clear();
     count_ = 0;
   }
+
+  // Restores the count of a copy. Requires: count >= conditions().size().
+  void set_count(std::uint64_t count) { count_ = count; }
 
   const std::vector<Condition>& conditions() const { return conditions_; }
   // Includes the conditions beyond kMaxStoredConditions.

@@ -24,12 +24,9 @@ using PasswordHash = std::optional<std::array<unsigned char, 20>>;
 
 PasswordHash hash_password(std::string_view password);
 
-// Commits the main login, which has every privilege.
+// Commits the main login, which has every privilege. In a restored account it replaces all logins.
 Result<void> initialize_account(txn::TransactionManager& transactions, std::string_view login_name,
                                 const PasswordHash& password_hash);
-// For a restored account: drops every login and grant, then does as initialize_account().
-Result<void> replace_logins(txn::TransactionManager& transactions, std::string_view login_name,
-                            const PasswordHash& password_hash);
 
 // kNotFound if the login does not exist or may not connect from `client_host`. Cached.
 Result<PasswordHash> find_password_hash(txn::TransactionManager& transactions,

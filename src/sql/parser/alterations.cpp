@@ -169,6 +169,7 @@ ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore) {
 
 ast::Statement& parse_create_index(TokenStream& tokens, bool or_replace) {
   auto& alter = tokens.create<ast::AlterTable>();
+  alter.is_index_statement = true;
   auto& index = tokens.create<ast::IndexDefinition>();
   if (tokens.accept("UNIQUE")) {
     index.type = ast::IndexDefinition::Type::kUnique;
@@ -196,6 +197,7 @@ ast::Statement& parse_create_index(TokenStream& tokens, bool or_replace) {
 
 ast::Statement& parse_drop_index(TokenStream& tokens) {
   auto& alter = tokens.create<ast::AlterTable>();
+  alter.is_index_statement = true;
   Change change{.type = Change::Type::kDropIndex, .is_conditional = accept_if_exists(tokens)};
   change.name = tokens.read_identifier();
   tokens.expect("ON");

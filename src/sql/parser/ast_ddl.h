@@ -135,6 +135,7 @@ struct AlterTable : NodeOf<Statement, StatementKind::kAlterTable> {
   TableName name;
   bool if_exists = false;
   bool is_ignore = false;
+  bool is_index_statement = false;
   bool requires_instant = false;  // ALGORITHM=INSTANT
   bool requires_no_lock = false;  // LOCK=NONE
   List<TableChange> changes;

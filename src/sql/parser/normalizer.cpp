@@ -25,6 +25,7 @@ bool normalize_statement(std::string_view text, Dialect dialect, Arena& arena,
   }
   output.key.clear();
   output.literals.clear();
+  output.parameter_count = 0;
   const char* const start = token.text.data();
   const char* copied_end = start;
   const char* end = start;
@@ -45,6 +46,8 @@ bool normalize_statement(std::string_view text, Dialect dialect, Arena& arena,
       output.key.push_back(static_cast<char>('0' + static_cast<int>(type)));
       output.literals.push_back({type, decode_token(token, dialect, arena), token.text});
       copied_end = end;
+    } else if (token.matches("?")) {
+      ++output.parameter_count;
     }
   }
   output.key.append(copied_end, end - copied_end);

@@ -24,6 +24,7 @@ struct NormalizedStatement {
   // The text, with each token replaced by a marker of its type.
   std::string key;
   std::vector<LiteralToken> literals;
+  std::size_t parameter_count = 0;
   // As in ast::Statement and parse_statement().
   std::string_view text;
   std::string_view remaining_text;

@@ -98,6 +98,9 @@ std::string_view TokenStream::read_identifier() {
   if (!is_at_identifier()) {
     throw_syntax_error();
   }
+  if (token_.text.find('\0') != std::string_view::npos) {
+    throw_error(ErrorNumber::kInvalidCharacterString, "An identifier cannot contain a NUL byte");
+  }
   return to_utf8(read_contents());
 }
 

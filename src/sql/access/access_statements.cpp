@@ -1,0 +1,354 @@
+#include "sql/access/access_statements.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <map>
+
+#include "sql/parser/printer.h"
+#include "sql/session/session_context.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::size_t kMaxLoginNameBytes = 80;
+constexpr std::size_t kMaxHostBytes = 60;
+constexpr std::size_t kMaxPatternBytes = 256;
+constexpr std::size_t kMaxHostsPerName = 64;
+constexpr std::size_t kMaxGrantsPerLogin = 4096;
+
+ast::UserName resolve_user(SessionContext& context, const ast::UserName& user) {
+  if (!user.name.empty()) {
+    return user;
+  }
+  const Login& login = context.get_login();
+  return {login.name, login.host};
+}
+
+bool is_login(const Login& login, const ast::UserName& user) {
+  return login.name == user.name && login.host == user.host;
+}
+
+std::string quote_user(std::string_view name, std::string_view host) {
+  return quote_identifier(name) + '@' + quote_identifier(host);
+}
+
+std::string format_password_clause(const Login& login) {
+  return login.password_hash ? fmt::format(" IDENTIFIED BY PASSWORD '{}'",
+                                           format_password_hash(login.password_hash))
+                             : "";
+}
+
+// Client addresses are never resolved to names, so a pattern for names could not match.
+void validate_user(const ast::UserName& user) {
+  if (user.name.size() > kMaxLoginNameBytes || user.host.size() > kMaxHostBytes) {
+    throw_error(ErrorNumber::kStringTooLong,
+                "The user name is longer than {} bytes, or the host name longer than {}",
+                kMaxLoginNameBytes, kMaxHostBytes);
+  }
+  if (std::ranges::any_of(user.name, absl::ascii_iscntrl)) {
+    throw_error(ErrorNumber::kUserOperationFailed, "A user name cannot contain control characters");
+  }
+  const bool is_ipv6 = user.host.find(':') != std::string_view::npos;
+  if (user.host != "localhost" &&
+      user.host.find_first_not_of(is_ipv6 ? "0123456789abcdef:.%_" : "0123456789.%_") !=
+          std::string_view::npos) {
+    throw_not_supported("host names and netmasks in logins");
+  }
+}
+
+bool has_password(const ast::UserSpecification& specification) {
+  return specification.password || specification.password_hash;
+}
+
+PasswordHash get_password_hash(const ast::UserSpecification& specification) {
+  return specification.password_hash ? parse_password_hash(*specification.password_hash)
+                                     : hash_password(specification.password.value_or(""));
+}
+
+// One statement's changes to logins, which it commits together.
+class LoginChange {
+ public:
+  LoginChange(SessionContext& context, std::string_view operation)
+      : context_(context),
+        operation_(operation),
+        transaction_(context.begin_schema_change()),
+        store_(transaction_, txn::LockMode::kExclusive) {}
+
+  // The result is valid until a login is created or dropped.
+  Login* find_login(const ast::UserName& user) {
+    std::vector<Login>& logins = load_logins(user.name);
+    const auto match = std::ranges::find(logins, user.host, &Login::host);
+    return match != logins.end() ? &*match : nullptr;
+  }
+
+  Login& create_login(const ast::UserName& user) {
+    context_.require_account_privilege(kCreateUserPrivilege);
+    validate_user(user);
+    std::vector<Login>& logins = load_logins(user.name);
+    // A second host for the main login's name could lock it out.
+    if (logins.size() == kMaxHostsPerName || (!logins.empty() && logins.front().is_main)) {
+      throw_failure(user);
+    }
+    const Result<void> claim = context_.get_host().claim_login_name(user.name);
+    if (claim.has_error(ErrorCode::kAlreadyExists)) {
+      throw_failure(user, ": another account has a login with this name");
+    }
+    get_or_throw(Result<void>(claim));
+    logins.push_back({std::string(user.name), std::string(user.host)});
+    return logins.back();
+  }
+
+  void drop_login(const ast::UserName& user) {
+    std::erase_if(load_logins(user.name), [this, &user](const Login& login) {
+      if (login.is_main) {
+        throw_failure(user, ": the account's main login cannot be dropped");
+      }
+      return login.host == user.host;
+    });
+  }
+
+  void set_password(Login& login, const ast::UserSpecification& specification) {
+    if (!is_login(context_.get_login(), {login.name, login.host})) {
+      context_.require_account_privilege(kCreateUserPrivilege);
+      if (login.is_main) {
+        throw_failure({login.name, login.host}, ": only the main login can change its password");
+      }
+    }
+    login.password_hash = get_password_hash(specification);
+  }
+
+  // Fails, or with `is_tolerated` only leaves a note.
+  void report_failure(const ast::UserName& user, bool is_tolerated) {
+    context_.report_failure(is_tolerated, ErrorNumber::kUserOperationFailed,
+                            describe_failure(user));
+  }
+
+  [[noreturn]] void throw_failure(const ast::UserName& user, std::string_view reason = {}) const {
+    throw_error(ErrorNumber::kUserOperationFailed, "{}{}", describe_failure(user), reason);
+  }
+
+  // The change log gets the operation and the names, but no password.
+  void commit() {
+    std::string annotation(operation_);
+    for (const auto& [name, logins] : logins_by_name_) {
+      store_.put_logins(name, logins);
+      annotation += ' ' + quote_identifier(name);
+    }
+    get_or_throw(transaction_.set_annotation(kSystemDatabase, annotation));
+    context_.get_transactions().commit();
+  }
+
+  // Frees the names that have no login any more. Their keys stay locked meanwhile, so that a
+  // concurrent CREATE USER cannot lose its claim. A failure only leaves a name reserved.
+  void release_unused_names() {
+    LoginStore store(context_.get_transaction(), txn::LockMode::kExclusive);
+    for (const auto& [name, logins] : logins_by_name_) {
+      if (logins.empty() && store.find_logins(name).empty()) {
+        get_or_throw(context_.get_host().release_login_name(name));
+      }
+    }
+  }
+
+ private:
+  std::vector<Login>& load_logins(std::string_view name) {
+    const auto [entry, is_new] = logins_by_name_.try_emplace(std::string(name));
+    if (is_new) {
+      entry->second = store_.find_logins(name);
+    }
+    return entry->second;
+  }
+
+  std::string describe_failure(const ast::UserName& user) const {
+    return fmt::format("Operation {} failed for '{}'@'{}'", operation_, user.name, user.host);
+  }
+
+  SessionContext& context_;
+  std::string_view operation_;
+  txn::Transaction& transaction_;
+  LoginStore store_;
+  std::map<std::string, std::vector<Login>> logins_by_name_;
+};
+
+// A pattern in a grant is covered only by a grant on the same pattern, or on the account, unless
+// it has no wildcard.
+void require_grant_option(SessionContext& context, const ast::Grant& statement,
+                          std::string_view pattern, Privileges privileges) {
+  const Login& login = context.get_login();
+  Privileges held = login.account_privileges;
+  if (statement.level == ast::Grant::Level::kDatabase) {
+    if (pattern.find_first_of("%_\\") == std::string_view::npos) {
+      held = login.get_privileges(pattern);
+    } else if (const auto grant = login.database_privileges.find(pattern);
+               grant != login.database_privileges.end()) {
+      held |= grant->second;
+    }
+  }
+  if (((privileges | kGrantPrivilege) & ~held) != 0) {
+    context.throw_database_access_denied(pattern.empty() ? "*" : pattern);
+  }
+}
+
+void revoke_privileges(Login& login, const ast::Grant& statement, std::string_view pattern,
+                       Privileges privileges) {
+  if (statement.level == ast::Grant::Level::kEverywhere) {
+    login.account_privileges = 0;
+    login.database_privileges.clear();
+  } else if (statement.level == ast::Grant::Level::kAccount) {
+    login.account_privileges &= ~privileges;
+  } else if (const auto grant = login.database_privileges.find(pattern);
+             grant == login.database_privileges.end()) {
+    throw_error(ErrorNumber::kNoSuchGrant,
+                "There is no such grant defined for user '{}' on host '{}'", login.name,
+                login.host);
+  } else if ((grant->second &= ~privileges) == 0) {
+    login.database_privileges.erase(grant);
+  }
+}
+
+void grant_privileges(Login& login, const ast::Grant& statement, std::string_view pattern,
+                      Privileges privileges) {
+  if (statement.level == ast::Grant::Level::kAccount) {
+    login.account_privileges |= privileges;
+  } else if (privileges != 0) {
+    login.database_privileges[std::string(pattern)] |= privileges;
+  }
+  if (login.database_privileges.size() > kMaxGrantsPerLogin || pattern.size() > kMaxPatternBytes) {
+    throw_error(ErrorNumber::kUserLimitReached,
+                "A login can have {} grants, on patterns of up to {} bytes", kMaxGrantsPerLogin,
+                kMaxPatternBytes);
+  }
+}
+
+}  // namespace
+
+void create_users(SessionContext& context, const ast::CreateUser& statement) {
+  context.require_account_privilege(kCreateUserPrivilege);
+  LoginChange change(context, "CREATE USER");
+  for (const ast::UserSpecification& specification : statement.users) {
+    const ast::UserName user = resolve_user(context, specification.user);
+    if (statement.or_replace) {
+      change.drop_login(user);
+    }
+    if (change.find_login(user) != nullptr) {
+      change.report_failure(user, statement.if_not_exists);
+    } else {
+      const PasswordHash hash = get_password_hash(specification);
+      change.create_login(user).password_hash = hash;
+    }
+  }
+  change.commit();
+}
+
+void alter_users(SessionContext& context, const ast::AlterUser& statement) {
+  LoginChange change(context, "ALTER USER");
+  for (const ast::UserSpecification& specification : statement.users) {
+    const ast::UserName user = resolve_user(context, specification.user);
+    if (!is_login(context.get_login(), user)) {
+      context.require_account_privilege(kCreateUserPrivilege);
+    }
+    Login* const login = change.find_login(user);
+    if (login == nullptr) {
+      change.report_failure(user, statement.if_exists);
+    } else if (has_password(specification)) {
+      change.set_password(*login, specification);
+    }
+  }
+  change.commit();
+}
+
+void drop_users(SessionContext& context, const ast::DropUser& statement) {
+  context.require_account_privilege(kCreateUserPrivilege);
+  LoginChange change(context, "DROP USER");
+  for (const ast::UserName& name : statement.users) {
+    const ast::UserName user = resolve_user(context, name);
+    if (change.find_login(user) == nullptr) {
+      change.report_failure(user, statement.if_exists);
+    } else {
+      change.drop_login(user);
+    }
+  }
+  change.commit();
+  try {
+    change.release_unused_names();
+    context.get_transactions().commit();
+  } catch (const SqlError& error) {
+    context.get_transactions().discard_transaction();
+    context.add_note(error.number(), "A login name stays reserved: " + error.message());
+  }
+}
+
+void change_grants(SessionContext& context, const ast::Grant& statement) {
+  const bool is_for_database = statement.level == ast::Grant::Level::kDatabase;
+  const std::string_view pattern =
+      is_for_database ? context.resolve_database(statement.database) : "";
+  const Privileges privileges = parse_privileges(
+      statement.privileges, is_for_database ? kDatabasePrivileges : kAccountPrivileges);
+  require_grant_option(context, statement, pattern, privileges);
+  LoginChange change(context, statement.is_revoke ? "REVOKE" : "GRANT");
+  for (const ast::UserSpecification& specification : statement.users) {
+    const ast::UserName user = resolve_user(context, specification.user);
+    Login* login = change.find_login(user);
+    if (login == nullptr && (statement.is_revoke || !has_password(specification))) {
+      throw_error(statement.is_revoke ? ErrorNumber::kNoSuchGrant : ErrorNumber::kUnknownUser,
+                  "Can't find any matching row in the user table for '{}'@'{}'", user.name,
+                  user.host);
+    }
+    login = login != nullptr ? login : &change.create_login(user);
+    if (has_password(specification)) {
+      change.set_password(*login, specification);
+    }
+    if (!statement.is_revoke) {
+      grant_privileges(*login, statement, pattern, privileges);
+    } else if (login->is_main) {
+      change.throw_failure(user, ": the account's main login keeps every privilege");
+    } else {
+      revoke_privileges(*login, statement, pattern, privileges);
+    }
+  }
+  change.commit();
+}
+
+std::vector<Login> list_visible_logins(SessionContext& context) {
+  if (!context.has_account_privilege(kCreateUserPrivilege)) {
+    return {context.get_login()};
+  }
+  return LoginStore(context.get_catalog_transaction(), txn::LockMode::kNone).list_logins();
+}
+
+Login get_visible_login(SessionContext& context, const ast::UserName& user) {
+  if (is_login(context.get_login(), resolve_user(context, user))) {
+    return context.get_login();
+  }
+  context.require_account_privilege(kCreateUserPrivilege);
+  for (Login& login :
+       LoginStore(context.get_catalog_transaction(), txn::LockMode::kNone).find_logins(user.name)) {
+    if (is_login(login, user)) {
+      return std::move(login);
+    }
+  }
+  throw_error(ErrorNumber::kNoSuchGrant,
+              "There is no such grant defined for user '{}' on host '{}'", user.name, user.host);
+}
+
+std::string format_create_user(const Login& login) {
+  return "CREATE USER " + quote_user(login.name, login.host) + format_password_clause(login);
+}
+
+std::vector<std::string> format_grants(const Login& login) {
+  std::vector<std::string> lines;
+  const auto add_line = [&](Privileges privileges, Privileges all, std::string_view database,
+                            std::string_view password_clause) {
+    lines.push_back(fmt::format("GRANT {} ON {}.* TO {}{}{}", format_privileges(privileges, all),
+                                database, quote_user(login.name, login.host), password_clause,
+                                (privileges & kGrantPrivilege) != 0 ? " WITH GRANT OPTION" : ""));
+  };
+  add_line(login.account_privileges, kAccountPrivileges, "*", format_password_clause(login));
+  for (const auto& [pattern, privileges] : login.database_privileges) {
+    add_line(privileges, kDatabasePrivileges, quote_identifier(pattern), "");
+  }
+  return lines;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,239 @@
+#include "sql/access/logins.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+
+#include "sql/access/stored_logins.pb.h"
+#include "sql/storage_error.h"
+#include "sql/types/collation.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr txn::Space kSystemSpace{kSystemDatabase, txn::kCatalogSpace};
+constexpr std::string_view kLimitsKey = "l";
+constexpr std::size_t kHashBytes = SHA_DIGEST_LENGTH;
+
+std::string make_login_key(std::string_view name) {
+  return std::string(kLoginKeyPrefix).append(name);
+}
+
+bool matches_pattern(std::string_view text, std::string_view pattern) {
+  return get_bin_collation(Charset::kUtf8mb4).matches_like(text, pattern);
+}
+
+// Clients on a Unix socket and on the loopback interface are the same host.
+bool matches_host(std::string_view client_host, std::string_view pattern) {
+  const auto is_local = [](std::string_view host) {
+    return host == "localhost" || host == "127.0.0.1" || host == "::1";
+  };
+  return matches_pattern(client_host, pattern) || (is_local(client_host) && is_local(pattern));
+}
+
+template <typename Message>
+Message decode_message(std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      message.format_version() != kFormatVersion) {
+    throw_error(ErrorNumber::kStorageError,
+                "A record of the system database is malformed: format_version={}",
+                message.format_version());
+  }
+  return message;
+}
+
+PasswordHash to_password_hash(std::string_view bytes) {
+  if (bytes.size() != kHashBytes) {
+    return std::nullopt;
+  }
+  PasswordHash hash(std::in_place);
+  std::ranges::copy(bytes, hash->begin());
+  return hash;
+}
+
+std::string to_bytes(const PasswordHash& hash) {
+  return hash ? std::string(hash->begin(), hash->end()) : std::string();
+}
+
+void decode_logins(std::string_view name, std::string_view bytes, std::vector<Login>& logins) {
+  const auto message = decode_message<stored::Logins>(bytes);
+  for (const stored::Login& stored : message.logins()) {
+    Login login{std::string(name), stored.host(), to_password_hash(stored.password_hash()),
+                stored.is_main(), stored.account_privileges()};
+    for (const stored::DatabaseGrant& grant : stored.grants()) {
+      login.database_privileges.emplace(grant.pattern(), grant.privileges());
+    }
+    logins.push_back(std::move(login));
+  }
+}
+
+std::string encode_logins(const std::vector<Login>& logins) {
+  stored::Logins message;
+  message.set_format_version(kFormatVersion);
+  for (const Login& login : logins) {
+    stored::Login& stored = *message.add_logins();
+    stored.set_host(login.host);
+    stored.set_password_hash(to_bytes(login.password_hash));
+    stored.set_is_main(login.is_main);
+    stored.set_account_privileges(login.account_privileges);
+    for (const auto& [pattern, privileges] : login.database_privileges) {
+      stored::DatabaseGrant& grant = *stored.add_grants();
+      grant.set_pattern(pattern);
+      grant.set_privileges(privileges);
+    }
+  }
+  return message.SerializeAsString();
+}
+
+void write_entry(txn::Transaction& transaction, std::string_view key,
+                 txn::Transaction::OptionalValue value) {
+  std::string buffer;
+  const auto before =
+      get_or_throw(transaction.get(kSystemSpace, key, buffer, {.lock = txn::LockMode::kExclusive}));
+  if (before != value) {
+    get_or_throw(transaction.write(kSystemSpace, key, before, value));
+  }
+}
+
+}  // namespace
+
+Privileges Login::get_privileges(std::string_view database) const {
+  Privileges privileges = account_privileges;
+  for (const auto& [pattern, granted] : database_privileges) {
+    if (pattern == database || matches_pattern(database, pattern)) {
+      privileges |= granted;
+    }
+  }
+  return privileges;
+}
+
+std::vector<Login> LoginStore::find_logins(std::string_view name) {
+  std::vector<Login> logins;
+  std::string buffer;
+  if (const auto value = get_or_throw(
+          transaction_.get(kSystemSpace, make_login_key(name), buffer, read_options_))) {
+    decode_logins(name, *value, logins);
+  }
+  return logins;
+}
+
+std::vector<Login> LoginStore::list_logins() {
+  std::vector<Login> logins;
+  const std::string end = txn::get_prefix_end(kLoginKeyPrefix);
+  const auto cursor = transaction_.open_cursor(kSystemSpace, {kLoginKeyPrefix, end},
+                                               txn::Direction::kForward, read_options_);
+  while (get_or_throw(cursor->next())) {
+    decode_logins(cursor->key().substr(kLoginKeyPrefix.size()), cursor->value(), logins);
+  }
+  return logins;
+}
+
+void LoginStore::put_logins(std::string_view name, const std::vector<Login>& logins) {
+  const std::string bytes = encode_logins(logins);
+  write_entry(transaction_, make_login_key(name),
+              logins.empty() ? std::nullopt : txn::Transaction::OptionalValue(bytes));
+}
+
+AccountLimits LoginStore::get_limits() {
+  std::string buffer;
+  const auto value =
+      get_or_throw(transaction_.get(kSystemSpace, kLimitsKey, buffer, read_options_));
+  if (!value) {
+    return {};
+  }
+  const auto stored = decode_message<stored::Limits>(*value);
+  const auto read_limit = [](bool is_present, auto limit) {
+    return is_present ? std::optional(limit) : std::nullopt;
+  };
+  return {
+      read_limit(stored.has_max_connections(), stored.max_connections()),
+      read_limit(stored.has_max_statement_nanoseconds(),
+                 Duration(stored.max_statement_nanoseconds())),
+      read_limit(stored.has_max_query_memory_bytes(), stored.max_query_memory_bytes()),
+      read_limit(stored.has_max_storage_bytes(), stored.max_storage_bytes()),
+      read_limit(stored.has_max_commits_per_second(), stored.max_commits_per_second()),
+  };
+}
+
+void LoginStore::put_limits(const AccountLimits& limits) {
+  stored::Limits stored;
+  stored.set_format_version(kFormatVersion);
+  if (limits.max_connections) {
+    stored.set_max_connections(*limits.max_connections);
+  }
+  if (limits.max_statement_time) {
+    stored.set_max_statement_nanoseconds(limits.max_statement_time->count());
+  }
+  if (limits.max_query_memory_bytes) {
+    stored.set_max_query_memory_bytes(*limits.max_query_memory_bytes);
+  }
+  if (limits.max_storage_bytes) {
+    stored.set_max_storage_bytes(*limits.max_storage_bytes);
+  }
+  if (limits.max_commits_per_second) {
+    stored.set_max_commits_per_second(*limits.max_commits_per_second);
+  }
+  write_entry(transaction_, kLimitsKey, stored.SerializeAsString());
+}
+
+const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
+                               std::string_view client_host) {
+  using Logins = std::vector<Login>;
+  const Logins* logins =
+      catalog.find_entry<Logins>(make_login_key(name), [name](txn::Transaction& transaction) {
+        Logins found = LoginStore(transaction, txn::LockMode::kNone).find_logins(name);
+        // The later its first wildcard, the more specific a pattern is.
+        std::ranges::stable_sort(found, std::greater<>(),
+                                 [](const Login& login) { return login.host.find_first_of("%_"); });
+        return found.empty() ? nullptr : std::make_shared<const Logins>(std::move(found));
+      });
+  if (logins == nullptr) {
+    return nullptr;
+  }
+  const auto match = std::ranges::find_if(*logins, [client_host](const Login& login) {
+    return login.host == "%" || matches_host(client_host, login.host);
+  });
+  return match != logins->end() ? &*match : nullptr;
+}
+
+const AccountLimits& get_cached_limits(CatalogCache& catalog) {
+  return *catalog.find_entry<AccountLimits>(kLimitsKey, [](txn::Transaction& transaction) {
+    return std::make_shared<const AccountLimits>(
+        LoginStore(transaction, txn::LockMode::kNone).get_limits());
+  });
+}
+
+PasswordHash hash_password(std::string_view password) {
+  if (password.empty()) {
+    return std::nullopt;
+  }
+  PasswordHash::value_type first_digest;
+  SHA1(reinterpret_cast<const unsigned char*>(password.data()), password.size(),
+       first_digest.data());
+  PasswordHash hash(std::in_place);
+  SHA1(first_digest.data(), first_digest.size(), hash->data());
+  return hash;
+}
+
+PasswordHash parse_password_hash(std::string_view text) {
+  if (text.empty()) {
+    return std::nullopt;
+  }
+  const std::string digits(text.substr(1));
+  if (text.front() != '*' || digits.size() != 2 * kHashBytes ||
+      !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+    throw_error(ErrorNumber::kPasswordHashFormat,
+                "Password hash should be a 41-digit hexadecimal number");
+  }
+  return to_password_hash(absl::HexStringToBytes(digits));
+}
+
+std::string format_password_hash(const PasswordHash& hash) {
+  return hash ? '*' + absl::AsciiStrToUpper(absl::BytesToHexString(to_bytes(hash))) : "";
+}
+
+}  // namespace tenantdb::sql

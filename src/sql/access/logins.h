@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/access/privileges.h"
+#include "sql/catalog/catalog_cache.h"
+#include "sql/inspect.h"
+
+// An account's logins, grants and limits. Every function throws SqlError.
+namespace tenantdb::sql {
+
+// In the system database's catalog space: the login's name follows.
+inline constexpr std::string_view kLoginKeyPrefix = "u";
+
+struct Login {
+  std::string name;
+  // "localhost", or a LIKE pattern for the client's address.
+  std::string host = "%";
+  PasswordHash password_hash;
+  bool is_main = false;
+  Privileges account_privileges = 0;
+  // By a LIKE pattern for the database's name.
+  std::map<std::string, Privileges, std::less<>> database_privileges;
+
+  Privileges get_privileges(std::string_view database) const;
+  std::string get_qualified_name() const { return name + '@' + host; }
+};
+
+// Reads and writes logins through a transaction. `lock` is as for CatalogStore.
+class LoginStore {
+ public:
+  LoginStore(txn::Transaction& transaction, txn::LockMode lock)
+      : transaction_(transaction), read_options_{.lock = lock} {}
+
+  std::vector<Login> find_logins(std::string_view name);
+  std::vector<Login> list_logins();
+  // Replaces all logins of that name.
+  void put_logins(std::string_view name, const std::vector<Login>& logins);
+
+  AccountLimits get_limits();
+  void put_limits(const AccountLimits& limits);
+
+ private:
+  txn::Transaction& transaction_;
+  txn::ReadOptions read_options_;
+};
+
+// Returns the login of that name whose host matches `client_host` most specifically, or null.
+// Both results live as long as `catalog`.
+const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
+                               std::string_view client_host);
+const AccountLimits& get_cached_limits(CatalogCache& catalog);
+
+// The text form is '*' and 40 hexadecimal digits, or empty for an empty password.
+PasswordHash parse_password_hash(std::string_view text);
+std::string format_password_hash(const PasswordHash& hash);
+
+}  // namespace tenantdb::sql

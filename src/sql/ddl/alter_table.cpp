@@ -1,0 +1,300 @@
+// ALTER TABLE and RENAME TABLE. An alteration changes only the catalog if the stored rows remain
+// valid, builds the indexes that are new, and copies the table otherwise.
+
+#include <algorithm>
+
+#include "sql/ddl/columns.h"
+#include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/names.h"
+#include "sql/ddl/statements.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// Each dropped column leaves a gap in new rows until the table is copied.
+constexpr std::uint32_t kMaxFieldGapCount = 256;
+
+class TableAlteration {
+ public:
+  TableAlteration(SchemaChange& change, const ast::AlterTable& statement, TablePtr old_table)
+      : change_(change),
+        context_(change.get_context()),
+        statement_(statement),
+        old_table_(std::move(old_table)),
+        old_definition_(*old_table_->definition),
+        table_(*old_table_) {}
+
+  // Returns the number of rows copied.
+  std::uint64_t run() {
+    edit_definition(claim_new_name());
+    const bool copies_rows = requires_copy();
+    if (copies_rows) {
+      draft_.definition.reset_fields();
+    } else {
+      assign_fields();
+    }
+    table_.definition = intern_definition(draft_.definition);
+    ++table_.version;
+    std::uint64_t row_count = 0;
+    if (copies_rows) {
+      row_count = copy_table();
+    } else {
+      update_indexes();
+    }
+    validate_foreign_key_rows(change_, table_, draft_.added_foreign_key_count);
+    apply_counter_option();
+    change_.erase_table(*old_table_);
+    change_.drop_spaces(*old_table_, &table_);
+    change_.put_table(table_);
+    change_.transfer_table_locks(*old_table_, &table_);
+    return row_count;
+  }
+
+ private:
+  QualifiedName claim_new_name() {
+    QualifiedName old_name = get_qualified_name(*old_table_);
+    if (statement_.new_name.name.empty() ||
+        context_.resolve_table(statement_.new_name) == old_name) {
+      return old_name;
+    }
+    QualifiedName name = context_.resolve_table(statement_.new_name);
+    validate_name(name.name, "table", ErrorNumber::kWrongTableName);
+    if (!table_.is_temporary()) {
+      context_.require_table_privileges(old_name.database, old_name.name, kDropPrivilege);
+      context_.require_table_privileges(name.database, name.name,
+                                        kCreatePrivilege | kInsertPrivilege);
+    }
+    const Database database = change_.get_database(name.database);
+    if (table_.is_temporary() ? change_.find_temporary_table(name) : change_.lock_table(name)) {
+      throw_error(ErrorNumber::kTableExists, "Table '{}' already exists", name.name);
+    }
+    table_.database_name = database.name;
+    table_.database = table_.is_temporary() ? table_.database : database.id;
+    return name;
+  }
+
+  void edit_definition(const QualifiedName& new_name) {
+    const QualifiedName old_name = get_qualified_name(*old_table_);
+    TableEditor editor(context_, old_name.database, old_definition_);
+    editor.apply_column_changes(statement_.options, statement_.changes);
+    draft_ = editor.apply_key_changes(statement_.changes);
+    if (table_.is_temporary() && draft_.added_foreign_key_count != 0) {
+      throw_not_supported("foreign keys of temporary tables");
+    }
+    resolve_new_foreign_keys(change_, old_name, draft_);
+    draft_.definition.name = new_name.name;
+    if (new_name != old_name && !table_.is_temporary()) {
+      validate_waiting_children(change_, {new_name.database, table_.database}, draft_.definition);
+    }
+    update_foreign_keys(change_, *old_table_, new_name, draft_);
+  }
+
+  // Returns the old index that has the same entries.
+  std::optional<std::size_t> find_equal_index(const IndexDefinition& index) const {
+    const auto is_same_part = [this](KeyPart part, const KeyPart& old_part) {
+      const std::optional<std::uint32_t> source = draft_.source_columns[part.column_index];
+      part.column_index = source.value_or(0);
+      return source && part == old_part;
+    };
+    for (std::size_t position = 0; position < old_definition_.indexes.size(); ++position) {
+      const IndexDefinition& old_index = old_definition_.indexes[position];
+      if (old_index.kind == index.kind &&
+          std::ranges::equal(index.parts, old_index.parts, is_same_part)) {
+        return position;
+      }
+    }
+    return std::nullopt;
+  }
+
+  bool is_column_instant(std::size_t index) const {
+    const ColumnDefinition& column = draft_.definition.columns[index];
+    if (!draft_.source_columns[index]) {
+      return !column.is_auto_increment && (column.default_kind == DefaultKind::kNone ||
+                                           column.default_kind == DefaultKind::kValue);
+    }
+    const ColumnDefinition& old_column = old_definition_.columns[*draft_.source_columns[index]];
+    return is_widening(old_column.type, column.type) &&
+           (!column.is_auto_increment || old_column.is_auto_increment);
+  }
+
+  bool requires_copy() const {
+    const TableDefinition& definition = draft_.definition;
+    for (std::size_t index = 0; index < definition.columns.size(); ++index) {
+      if (!is_column_instant(index)) {
+        return true;
+      }
+    }
+    const bool keeps_row_keys = definition.has_primary_key()
+                                    ? find_equal_index(definition.indexes.front()).has_value()
+                                    : !old_definition_.has_primary_key();
+    const bool removes_duplicates =
+        statement_.is_ignore &&
+        std::ranges::any_of(definition.indexes, [this](const IndexDefinition& index) {
+          return index.is_unique() && !find_equal_index(index);
+        });
+    // A counter cannot decrease, and a space cannot leave its database.
+    return !keeps_row_keys || removes_duplicates || draft_.has_new_expressions ||
+           lowers_counter() || table_.database != old_table_->database ||
+           old_definition_.field_count > definition.columns.size() + kMaxFieldGapCount;
+  }
+
+  std::uint64_t get_old_counter() const {
+    return change_.get_transaction(*old_table_).get_counter(old_table_->get_row_space());
+  }
+
+  bool lowers_counter() const {
+    const std::optional<std::uint64_t> next_value = statement_.options.auto_increment;
+    return next_value && draft_.definition.find_auto_increment_column() &&
+           std::max<std::uint64_t>(*next_value, 1) <= get_old_counter();
+  }
+
+  void assign_fields() {
+    TableDefinition& definition = draft_.definition;
+    for (std::size_t index = 0; index < definition.columns.size(); ++index) {
+      ColumnDefinition& column = definition.columns[index];
+      if (const std::optional<std::uint32_t> source = draft_.source_columns[index]) {
+        column.field_index = old_definition_.columns[*source].field_index;
+        column.absent_value = old_definition_.columns[*source].absent_value;
+        continue;
+      }
+      column.field_index = definition.field_count++;
+      column.absent_value = column.default_kind == DefaultKind::kValue || column.type.is_nullable
+                                ? column.default_value
+                                : OwnedValue(get_implicit_default(column.type));
+    }
+  }
+
+  // Reading every row keeps writers waiting, which the statement may have ruled out.
+  void require_row_access_allowed() const {
+    if (statement_.requires_instant || statement_.requires_no_lock) {
+      throw_error(ErrorNumber::kAlterNotSupported,
+                  "{} is not supported. Reason: the change reads every row. Try LOCK=SHARED",
+                  statement_.requires_instant ? "ALGORITHM=INSTANT" : "LOCK=NONE");
+    }
+  }
+
+  std::uint64_t copy_table() {
+    require_row_access_allowed();
+    change_.allocate_spaces(table_);
+    if (!lowers_counter() && old_definition_.find_auto_increment_column()) {
+      raise_counter(get_old_counter());
+    }
+    apply_counter_option();
+    return context_.get_executor().copy_rows(*old_table_, table_, draft_.source_columns,
+                                             statement_.is_ignore,
+                                             context_.make_statement_context());
+  }
+
+  void update_indexes() {
+    std::vector<std::uint32_t> new_indexes;
+    table_.index_spaces.clear();
+    for (const IndexDefinition& index : table_.definition->indexes) {
+      const std::optional<std::size_t> old_index = find_equal_index(index);
+      if (old_index &&
+          std::ranges::count(table_.index_spaces, old_table_->index_spaces[*old_index]) == 0) {
+        table_.index_spaces.push_back(old_table_->index_spaces[*old_index]);
+        continue;
+      }
+      require_row_access_allowed();
+      new_indexes.push_back(static_cast<std::uint32_t>(table_.index_spaces.size()));
+      table_.index_spaces.push_back(
+          get_or_throw(change_.get_transaction(table_).create_space(table_.database)).id);
+    }
+    for (const std::uint32_t index : new_indexes) {
+      context_.get_executor().build_index(table_, index, context_.make_statement_context());
+    }
+  }
+
+  void raise_counter(std::uint64_t last_value) {
+    if (table_.definition->find_auto_increment_column()) {
+      get_or_throw(
+          change_.get_transaction(table_).raise_counter(table_.get_row_space(), last_value));
+    }
+  }
+
+  void apply_counter_option() {
+    if (statement_.options.auto_increment > 1) {
+      raise_counter(*statement_.options.auto_increment - 1);
+    }
+  }
+
+  SchemaChange& change_;
+  SessionContext& context_;
+  const ast::AlterTable& statement_;
+  const TablePtr old_table_;
+  const TableDefinition& old_definition_;
+  TableDraft draft_;
+  Table table_;
+};
+
+// Dumps wrap each table's rows in DISABLE KEYS and ENABLE KEYS, which need no commit.
+bool changes_nothing(const ast::AlterTable& statement) {
+  const ast::TableOptions& options = statement.options;
+  return statement.changes.empty() && statement.new_name.name.empty() && options.engine.empty() &&
+         options.defaults.character_set.empty() && options.defaults.collation.empty() &&
+         !options.auto_increment && !options.comment && options.row_format.empty();
+}
+
+void rename_view(SchemaChange& change, const Table& old_view, const QualifiedName& name) {
+  if (name.database != old_view.database_name) {
+    throw_not_supported("moving a view to another database");
+  }
+  validate_name(name.name, "table", ErrorNumber::kWrongTableName);
+  change.get_context().require_table_privileges(name.database, name.name,
+                                                kCreatePrivilege | kDropPrivilege);
+  if (change.lock_table(name) != nullptr) {
+    throw_error(ErrorNumber::kTableExists, "Table '{}' already exists", name.name);
+  }
+  TableDefinition definition = *old_view.definition;
+  definition.name = name.name;
+  Table view = old_view;
+  view.definition = intern_definition(definition);
+  change.erase_table(old_view);
+  change.put_table(view);
+  change.transfer_table_locks(old_view, &view);
+}
+
+}  // namespace
+
+ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& statement) {
+  SchemaChange change(context, statement);
+  TablePtr table = change.get_target(
+      context.resolve_table(statement.name),
+      statement.is_index_statement ? kIndexPrivilege : kAlterPrivilege, statement.if_exists);
+  if (table == nullptr) {
+    return {};
+  }
+  require_base_table(*table);
+  const std::uint64_t row_count =
+      changes_nothing(statement) ? 0 : TableAlteration(change, statement, std::move(table)).run();
+  change.commit();
+  return {.affected_rows = row_count,
+          .info = fmt::format("Records: {}  Duplicates: 0  Warnings: {}", row_count,
+                              context.get_diagnostics().count())};
+}
+
+void rename_tables(SessionContext& context, const ast::RenameTable& statement) {
+  SchemaChange change(context, statement);
+  for (const ast::RenameTable::Pair& pair : statement.pairs) {
+    const QualifiedName old_name = context.resolve_table(pair.old_name);
+    const QualifiedName new_name = context.resolve_table(pair.new_name);
+    TablePtr table = change.get_target(old_name, kAlterPrivilege, statement.if_exists);
+    if (table == nullptr) {
+      continue;
+    }
+    if (old_name == new_name) {
+      throw_error(ErrorNumber::kTableExists, "Table '{}' already exists", new_name.name);
+    }
+    if (table->definition->kind == TableKind::kView) {
+      rename_view(change, *table, new_name);
+    } else {
+      ast::AlterTable alteration;
+      alteration.new_name = pair.new_name;
+      TableAlteration(change, alteration, std::move(table)).run();
+    }
+  }
+  change.commit();
+}
+
+}  // namespace tenantdb::sql

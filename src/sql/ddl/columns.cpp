@@ -1,0 +1,363 @@
+#include "sql/ddl/columns.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/ddl/names.h"
+#include "sql/parser/printer.h"
+#include "sql/session/session_context.h"
+
+namespace tenantdb::sql {
+namespace {
+
+using ast::TypeName;
+
+constexpr std::size_t kMaxColumnCommentLength = 1024;
+constexpr std::array<std::uint64_t, 4> kTextBytes{0xff, 0xffff, 0xffffff, 0xffffffff};
+
+// Both enumerations list each family of types in the same order.
+TypeId get_family_member(TypeName name, TypeName first_name, TypeId first_id) {
+  return static_cast<TypeId>(static_cast<int>(first_id) + static_cast<int>(name) -
+                             static_cast<int>(first_name));
+}
+
+TypeId choose_text_type(std::uint64_t byte_count) {
+  const auto size = std::lower_bound(kTextBytes.begin(), kTextBytes.end() - 1, byte_count);
+  return static_cast<TypeId>(static_cast<int>(TypeId::kTinyText) + (size - kTextBytes.begin()));
+}
+
+// Saturates, so that validate_column_type() still rejects it.
+std::uint8_t to_scale(std::optional<std::uint32_t> digits) {
+  return static_cast<std::uint8_t>(digits >= kFloatingScale ? UINT8_MAX : digits.value_or(0));
+}
+
+const Collation& choose_collation(const ast::DataType& syntax, const Collation& table_collation) {
+  const Collation& collation =
+      resolve_collation(syntax.character_set, syntax.collation, table_collation);
+  return syntax.has_binary_collation && syntax.collation.empty()
+             ? get_bin_collation(collation.charset)
+             : collation;
+}
+
+template <typename Members>
+std::vector<std::string> convert_members(const Members& members, Charset from, Charset to) {
+  Arena arena;
+  std::vector<std::string> converted;
+  for (std::string_view member : members) {
+    if (to != Charset::kBinary) {
+      member = member.substr(0, member.find_last_not_of(' ') + 1);
+    }
+    converted.emplace_back(convert_charset(member, from, to, arena).text);
+  }
+  return converted;
+}
+
+Type make_numeric_type(const ast::DataType& syntax) {
+  Type type;
+  if (syntax.name == TypeName::kDecimal) {
+    type = make_decimal_type(10, 0);
+  } else if (syntax.name == TypeName::kFloat || syntax.name == TypeName::kDouble) {
+    type = make_floating_type(syntax.name == TypeName::kFloat ? TypeId::kFloat : TypeId::kDouble);
+  } else {
+    type = make_integer_type(get_family_member(syntax.name, TypeName::kTinyInt, TypeId::kTinyInt),
+                             syntax.is_unsigned);
+  }
+  if (syntax.length > 0 || syntax.scale > 0) {
+    type.length = *syntax.length;
+    type.scale = to_scale(syntax.scale);
+  }
+  type.is_unsigned = syntax.is_unsigned;
+  type.is_zerofill = syntax.is_zerofill;
+  return type;
+}
+
+Type make_large_type(const ast::DataType& syntax, TypeName first_name, const Collation& collation) {
+  const std::uint64_t byte_count =
+      std::uint64_t{syntax.length.value_or(0)} * get_max_character_bytes(collation.charset);
+  return make_string_type(byte_count != 0
+                              ? choose_text_type(byte_count)
+                              : get_family_member(syntax.name, first_name, TypeId::kTinyText),
+                          collation);
+}
+
+Type make_type(const ast::DataType& syntax, const Collation& table_collation) {
+  const Collation& binary = get_bin_collation(Charset::kBinary);
+  const Collation& collation = choose_collation(syntax, table_collation);
+  switch (syntax.name) {
+    case TypeName::kBit:
+      return make_bit_type(std::max<std::uint32_t>(syntax.length.value_or(1), 1));
+    case TypeName::kDate:
+    case TypeName::kTime:
+    case TypeName::kDateTime:
+    case TypeName::kTimestamp:
+      return make_temporal_type(get_family_member(syntax.name, TypeName::kDate, TypeId::kDate),
+                                to_scale(syntax.length));
+    case TypeName::kYear:
+      if (syntax.length == 2) {
+        throw_not_supported("YEAR(2)");
+      }
+      return make_year_type();
+    case TypeName::kChar:
+    case TypeName::kBinary:
+      return make_string_type(TypeId::kChar, syntax.name == TypeName::kChar ? collation : binary,
+                              syntax.length.value_or(1));
+    case TypeName::kVarChar:
+    case TypeName::kVarBinary:
+      return make_string_type(
+          TypeId::kVarchar, syntax.name == TypeName::kVarChar ? collation : binary, *syntax.length);
+    case TypeName::kEnum:
+    case TypeName::kSet:
+      return make_member_type(
+          syntax.name == TypeName::kEnum ? TypeId::kEnum : TypeId::kSet, collation,
+          convert_members(syntax.members, Charset::kUtf8mb4, collation.charset));
+    case TypeName::kJson:
+      return make_json_type();
+    default:
+      break;
+  }
+  if (syntax.name >= TypeName::kTinyBlob) {
+    return make_large_type(syntax, TypeName::kTinyBlob, binary);
+  }
+  return syntax.name >= TypeName::kTinyText
+             ? make_large_type(syntax, TypeName::kTinyText, collation)
+             : make_numeric_type(syntax);
+}
+
+bool is_current_timestamp(const ast::Expression& expression, const Type& type) {
+  const auto* call = expression.try_as<ast::Call>();
+  if (call == nullptr || (type.id != TypeId::kDatetime && type.id != TypeId::kTimestamp) ||
+      (call->name != "current_timestamp" && call->name != "now" && call->name != "localtime" &&
+       call->name != "localtimestamp")) {
+    return false;
+  }
+  if (call->arguments.empty()) {
+    return true;
+  }
+  const auto* digits = call->arguments.front()->try_as<ast::Literal>();
+  return call->arguments.size() == 1 && digits != nullptr && digits->value.size() == 1 &&
+         digits->value >= std::to_string(type.scale) && digits->value <= "6";
+}
+
+bool is_signed_literal(const ast::Expression& expression) {
+  const auto* call = expression.try_as<ast::Call>();
+  const ast::Expression& operand =
+      call != nullptr && call->name == "negate" ? *call->arguments.front() : expression;
+  return operand.kind == ast::ExpressionKind::kLiteral;
+}
+
+[[noreturn]] void throw_invalid_default(const ColumnDefinition& column) {
+  throw_error(ErrorNumber::kInvalidDefault, "Invalid default value for '{}'", column.name);
+}
+
+void assign_default(SessionContext& context, ColumnDefinition& column, const TypedValue& value) {
+  ConversionContext conversion = context.make_conversion_context();
+  conversion.are_warnings_errors = true;
+  try {
+    column.default_value = OwnedValue(
+        convert_for_assignment(value.value, value.type, column.type, {column.name}, conversion));
+  } catch (const SqlError&) {
+    throw_invalid_default(column);
+  }
+}
+
+void set_auto_increment(ColumnDefinition& column) {
+  if (column.type.is_floating()) {
+    throw_not_supported("AUTO_INCREMENT on a floating-point column");
+  }
+  if (!column.type.is_integer()) {
+    throw_error(ErrorNumber::kWrongColumnSpecifier, "Incorrect column specifier for column '{}'",
+                column.name);
+  }
+  if (column.default_kind != DefaultKind::kNone || column.is_generated()) {
+    throw_invalid_default(column);
+  }
+  column.is_auto_increment = true;
+  column.type.is_nullable = false;
+}
+
+// As in MariaDB, JSON is text with a check.
+void add_json_check(ColumnDefinition& column) {
+  if (column.type.id == TypeId::kJson && column.check_expression.empty()) {
+    column.check_expression = make_json_check(column.name);
+  }
+}
+
+const ColumnDefinition* find_source_column(SessionContext& context, const ResultColumn& column) {
+  if (column.original_table.empty()) {
+    return nullptr;
+  }
+  const std::string_view database =
+      column.is_in_default_database ? context.get_default_database() : column.database;
+  const Table* table = context.find_temporary_table(database, column.original_table).get();
+  table =
+      table != nullptr ? table : context.get_catalog().find_table(database, column.original_table);
+  const auto index = table ? table->definition->find_column(column.original_name) : std::nullopt;
+  return index ? &table->definition->columns[*index] : nullptr;
+}
+
+}  // namespace
+
+std::string make_json_check(std::string_view column_name) {
+  return fmt::format("json_valid({})", quote_identifier(column_name));
+}
+
+std::string print_table_expression(SessionContext& context, const ast::Expression& expression) {
+  return print_expression(expression, {.literal_charset = context.get_variables().client_charset,
+                                       .map_column = [](const ast::Column& column) {
+                                         return std::string(column.name);
+                                       }});
+}
+
+void set_default(SessionContext& context, ColumnDefinition& column, const ast::Expression* value) {
+  column.default_kind = DefaultKind::kNone;
+  column.default_value = {};
+  column.default_expression.clear();
+  if (value == nullptr) {
+    return;
+  }
+  if (is_current_timestamp(*value, column.type)) {
+    column.default_kind = DefaultKind::kCurrentTimestamp;
+  } else if (!is_signed_literal(*value)) {
+    column.default_kind = DefaultKind::kExpression;
+    column.default_expression = print_table_expression(context, *value);
+  } else if (const TypedValue constant = context.evaluate(*value); !constant.value.is_null()) {
+    column.default_kind = DefaultKind::kValue;
+    assign_default(context, column, constant);
+  } else if (!column.type.is_nullable) {
+    throw_invalid_default(column);
+  }
+  if (column.default_kind != DefaultKind::kNone &&
+      (column.is_auto_increment || column.is_generated())) {
+    throw_invalid_default(column);
+  }
+}
+
+ColumnDefinition make_column(SessionContext& context, const ast::ColumnDefinition& syntax,
+                             const Collation& table_collation) {
+  validate_name(syntax.name, "column", ErrorNumber::kWrongColumnName);
+  validate_comment(syntax.comment, syntax.name, kMaxColumnCommentLength);
+  ColumnDefinition column{std::string(syntax.name), make_type(syntax.type, table_collation)};
+  validate_column_type(column.type, column.name);
+  column.type.is_nullable = syntax.is_auto_increment || syntax.is_nullable.value_or(true);
+  column.comment = syntax.comment;
+  if (syntax.generated_value != nullptr) {
+    column.generated_expression = print_table_expression(context, *syntax.generated_value);
+    column.is_declared_stored = syntax.is_stored;
+  }
+  set_default(context, column, syntax.default_value);
+  if (syntax.is_auto_increment) {
+    set_auto_increment(column);
+  }
+  if (syntax.on_update != nullptr && !is_current_timestamp(*syntax.on_update, column.type)) {
+    throw_error(ErrorNumber::kInvalidOnUpdate, "Invalid ON UPDATE clause for '{}' column",
+                column.name);
+  }
+  column.updates_to_current_timestamp = syntax.on_update != nullptr;
+  if (syntax.check != nullptr) {
+    column.check_expression = print_table_expression(context, *syntax.check);
+  }
+  add_json_check(column);
+  return column;
+}
+
+ColumnDefinition make_column(SessionContext& context, const ResultColumn& result_column) {
+  constexpr std::uint32_t kMaxIntWidth = 9;
+  validate_name(result_column.name, "column", ErrorNumber::kWrongColumnName);
+  ColumnDefinition column{result_column.name, result_column.type};
+  Type& type = column.type;
+  type.coercibility = Coercibility::kImplicit;
+  type.is_hex_literal = false;
+  type.is_boolean = false;
+  if (const ColumnDefinition* source = find_source_column(context, result_column);
+      source != nullptr && have_same_definition(source->type, type)) {
+    column.comment = source->comment;
+    column.updates_to_current_timestamp = source->updates_to_current_timestamp;
+    if (source->is_auto_increment) {
+      column.default_kind = DefaultKind::kValue;
+      column.default_value = OwnedValue(get_implicit_default(type));
+    } else if (source->default_kind != DefaultKind::kExpression) {
+      column.default_kind = source->default_kind;
+      column.default_value = source->default_value;
+    }
+  } else if (type.id == TypeId::kNull) {
+    type = make_string_type(TypeId::kChar, get_bin_collation(Charset::kBinary), 0);
+  } else if (type.id == TypeId::kBigInt && type.length <= kMaxIntWidth) {
+    type.id = TypeId::kInt;
+  } else if (type.id == TypeId::kChar || type.id == TypeId::kVarchar) {
+    type =
+        make_string_type_for_length(*type.collation, type.length).with_nullable(type.is_nullable);
+  }
+  add_json_check(column);
+  return column;
+}
+
+void convert_column(SessionContext& context, ColumnDefinition& column, const Collation& collation) {
+  const Type old_type = column.type;
+  const Charset old_charset = old_type.get_charset();
+  if (old_charset == Charset::kBinary || old_type.id == TypeId::kJson) {
+    return;
+  }
+  if (old_type.has_members()) {
+    column.type = make_member_type(
+        old_type.id, collation, convert_members(*old_type.members, old_charset, collation.charset));
+  } else if (old_type.is_large_object()) {
+    // The new type holds as many characters as the old one.
+    const std::uint64_t old_bytes =
+        kTextBytes[static_cast<int>(old_type.id) - static_cast<int>(TypeId::kTinyText)];
+    const TypeId id = choose_text_type(old_bytes / get_max_character_bytes(old_charset) *
+                                       get_max_character_bytes(collation.charset));
+    column.type = make_string_type(std::max(id, old_type.id), collation);
+  } else {
+    column.type = make_string_type(old_type.id, collation, old_type.length);
+  }
+  column.type.is_nullable = old_type.is_nullable;
+  validate_column_type(column.type, column.name);
+  if (column.default_kind == DefaultKind::kValue && !old_type.has_members()) {
+    assign_default(context, column, {column.default_value.get(), old_type});
+  }
+}
+
+bool is_widening(const Type& old_type, const Type& new_type) {
+  if (old_type.is_nullable && !new_type.is_nullable) {
+    return false;
+  }
+  if (have_same_definition(old_type, new_type)) {
+    return true;
+  }
+  if (old_type.collation != new_type.collation || old_type.is_unsigned != new_type.is_unsigned ||
+      new_type.id < old_type.id) {
+    return false;
+  }
+  if (old_type.is_integer()) {
+    return new_type.is_integer();
+  }
+  if (new_type.id >= TypeId::kText && new_type.id <= TypeId::kLongText) {
+    return old_type.id >= TypeId::kVarchar;
+  }
+  if (old_type.id != new_type.id) {
+    return false;
+  }
+  if (old_type.has_members()) {
+    return std::ranges::mismatch(*old_type.members, *new_type.members).in1 ==
+           old_type.members->end();
+  }
+  return (old_type.id == TypeId::kVarchar || old_type.id == TypeId::kDecimal) &&
+         old_type.scale == new_type.scale && old_type.length <= new_type.length;
+}
+
+std::uint64_t get_stored_size(const Type& type) {
+  constexpr std::array<std::uint64_t, 5> kIntegerBytes{1, 2, 3, 4, 8};
+  constexpr std::uint64_t kLargeObjectReferenceBytes = 12;
+  if (type.is_integer()) {
+    return kIntegerBytes[static_cast<int>(type.id) - static_cast<int>(TypeId::kTinyInt)];
+  }
+  if (type.is_large_object()) {
+    return kLargeObjectReferenceBytes;
+  }
+  if (type.is_string()) {
+    return std::uint64_t{type.length} * get_max_character_bytes(type.get_charset());
+  }
+  return type.id == TypeId::kDecimal ? type.length / 2 + 1 : 4;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "sql/catalog/definitions.h"
+#include "sql/parser/ast.h"
+#include "sql/result_sink.h"
+
+// Builds column definitions. Every function throws SqlError.
+namespace tenantdb::sql {
+
+class SessionContext;
+
+ColumnDefinition make_column(SessionContext& context, const ast::ColumnDefinition& syntax,
+                             const Collation& table_collation);
+// For CREATE TABLE ... SELECT.
+ColumnDefinition make_column(SessionContext& context, const ResultColumn& result_column);
+
+// A null `value` removes the default.
+void set_default(SessionContext& context, ColumnDefinition& column, const ast::Expression* value);
+// ALTER TABLE ... CONVERT TO CHARACTER SET.
+void convert_column(SessionContext& context, ColumnDefinition& column, const Collation& collation);
+
+std::string make_json_check(std::string_view column_name);
+// The text to store for a default, a check or a generated column.
+std::string print_table_expression(SessionContext& context, const ast::Expression& expression);
+
+// Whether every stored value and key of `old_type` is valid, and means the same, in `new_type`.
+bool is_widening(const Type& old_type, const Type& new_type);
+
+// About the bytes that MariaDB counts towards its row and key size limits, so that dumps load
+// there.
+std::uint64_t get_stored_size(const Type& type);
+
+}  // namespace tenantdb::sql

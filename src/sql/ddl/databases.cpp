@@ -1,0 +1,95 @@
+#include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/names.h"
+#include "sql/ddl/statements.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+void require_no_table_locks(const SessionContext& context) {
+  if (!context.get_settings().table_locks.empty()) {
+    throw_error(ErrorNumber::kLockOrActiveTransaction,
+                "Can't execute the given command because you have active locked tables");
+  }
+}
+
+// Returns the number of its tables.
+std::uint64_t remove_database(SchemaChange& change, const Database& database) {
+  change.get_context().require_database_privilege(database.name, kDropPrivilege);
+  const std::vector<TablePtr> tables = change.get_store().list_tables(database);
+  for (const TablePtr& table : tables) {
+    change.exclude_readers(*table);
+    require_unreferenced(change, *table, [&database](const QualifiedName& child) {
+      return child.database == database.name;
+    });
+  }
+  change.get_store().erase_database(database);
+  get_or_throw(change.get_transaction().drop_database(database.id));
+  change.annotate(kSystemDatabase);
+  return tables.size();
+}
+
+void store_database(SchemaChange& change, const Database& database) {
+  change.get_store().put_database(database);
+  change.annotate(kSystemDatabase);
+  change.annotate(database.id);
+  change.commit();
+}
+
+}  // namespace
+
+std::uint64_t create_database(SessionContext& context, const ast::CreateDatabase& statement) {
+  validate_name(statement.name, "database", ErrorNumber::kWrongDatabaseName);
+  context.require_database_privilege(statement.name, kCreatePrivilege);
+  require_no_table_locks(context);
+  const Collation& collation =
+      resolve_collation(statement.defaults.character_set, statement.defaults.collation,
+                        *context.get_variables().server_collation);
+  SchemaChange change(context, statement);
+  if (const std::optional<Database> existing = change.get_store().find_database(statement.name)) {
+    if (!statement.or_replace) {
+      context.report_failure(
+          statement.if_not_exists, ErrorNumber::kDatabaseExists,
+          fmt::format("Can't create database '{}'; database exists", statement.name));
+      return 0;
+    }
+    remove_database(change, *existing);
+  }
+  store_database(change, {std::string(statement.name),
+                          get_or_throw(change.get_transaction().create_database()), &collation});
+  return 1;
+}
+
+void alter_database(SessionContext& context, const ast::AlterDatabase& statement) {
+  const std::string_view name = context.resolve_database(statement.name);
+  context.require_database_privilege(name, kAlterPrivilege);
+  SchemaChange change(context, statement);
+  std::optional<Database> database = change.get_store().find_database(name);
+  if (!database) {
+    throw_error(ErrorNumber::kUnknownDatabase, "Unknown database '{}'", name);
+  }
+  database->collation = &resolve_collation(statement.defaults.character_set,
+                                           statement.defaults.collation, *database->collation);
+  store_database(change, *database);
+}
+
+std::uint64_t drop_database(SessionContext& context, const ast::DropDatabase& statement) {
+  context.require_database_privilege(statement.name, kDropPrivilege);
+  require_no_table_locks(context);
+  SchemaChange change(context, statement);
+  const std::optional<Database> database = change.get_store().find_database(statement.name);
+  if (!database) {
+    context.report_failure(
+        statement.if_exists, ErrorNumber::kCannotDropMissingDatabase,
+        fmt::format("Can't drop database '{}'; database doesn't exist", statement.name));
+    return 0;
+  }
+  const std::uint64_t table_count = remove_database(change, *database);
+  change.commit();
+  if (context.get_settings().database == statement.name) {
+    context.change_settings().database.clear();
+  }
+  return table_count;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,287 @@
+#include "sql/ddl/foreign_keys.h"
+
+#include <algorithm>
+
+#include "sql/ddl/columns.h"
+#include "sql/ddl/indexes.h"
+
+namespace tenantdb::sql {
+namespace {
+
+bool are_types_compatible(const Type& child, const Type& parent) {
+  if (child.is_large_object() || parent.is_large_object()) {
+    return false;
+  }
+  if (child.is_string() && parent.is_string()) {
+    return child.collation == parent.collation;
+  }
+  return child.id == parent.id && child.is_unsigned == parent.is_unsigned &&
+         (child.id != TypeId::kDecimal || child.scale == parent.scale);
+}
+
+std::optional<std::vector<std::uint32_t>> find_parent_columns(
+    const ForeignKeyDefinition& foreign_key, const TableDefinition& parent) {
+  std::vector<std::uint32_t> columns;
+  for (const std::string& name : foreign_key.parent_columns) {
+    const std::optional<std::uint32_t> column = parent.find_column(name);
+    if (!column) {
+      return std::nullopt;
+    }
+    columns.push_back(*column);
+  }
+  return columns;
+}
+
+// Returns what is wrong with the foreign key, or an empty string. `parent` may be null.
+std::string find_defect(const TableDefinition& child, const ForeignKeyDefinition& foreign_key,
+                        const TableDefinition* parent) {
+  const bool sets_null = foreign_key.on_delete == ReferentialAction::kSetNull ||
+                         foreign_key.on_update == ReferentialAction::kSetNull;
+  for (const std::uint32_t index : foreign_key.column_indexes) {
+    const ColumnDefinition& column = child.columns[index];
+    if ((sets_null && !column.type.is_nullable) || column.type.is_large_object()) {
+      return fmt::format("column '{}' is NOT NULL with SET NULL, or is TEXT or BLOB", column.name);
+    }
+  }
+  if (parent == nullptr) {
+    return "";
+  }
+  const auto parent_columns = find_parent_columns(foreign_key, *parent);
+  if (parent->kind != TableKind::kBase || !parent_columns ||
+      find_index_on(*parent, *parent_columns) == nullptr) {
+    return fmt::format("no index of '{}' starts with the referenced columns", parent->name);
+  }
+  for (std::size_t part = 0; part < parent_columns->size(); ++part) {
+    const ColumnDefinition& column = child.columns[foreign_key.column_indexes[part]];
+    if (!are_types_compatible(column.type, parent->columns[(*parent_columns)[part]].type)) {
+      return fmt::format("column '{}' and the referenced column have different types", column.name);
+    }
+  }
+  return "";
+}
+
+void require_no_defect(const QualifiedName& table, std::string_view defect) {
+  if (!defect.empty()) {
+    throw_error(ErrorNumber::kCannotCreateTable,
+                "Can't create table `{}`.`{}` (errno: 150 \"Foreign key constraint is incorrectly "
+                "formed\"): {}",
+                table.database, table.name, defect);
+  }
+}
+
+void resolve_parent_columns(ForeignKeyDefinition& foreign_key, const TableDefinition* parent) {
+  if (parent != nullptr && foreign_key.parent_columns.empty() && parent->has_primary_key()) {
+    for (const KeyPart& part : parent->indexes.front().parts) {
+      foreign_key.parent_columns.push_back(parent->columns[part.column_index].name);
+    }
+  }
+  if (foreign_key.parent_columns.size() != foreign_key.column_indexes.size()) {
+    throw_error(ErrorNumber::kWrongForeignKey,
+                "Incorrect foreign key definition for '{}': Key reference and table reference "
+                "don't match",
+                foreign_key.name);
+  }
+  for (std::string& name : foreign_key.parent_columns) {
+    if (const auto column = parent != nullptr ? parent->find_column(name) : std::nullopt) {
+      name = parent->columns[*column].name;
+    }
+  }
+}
+
+void set_parent_name(ForeignKeyDefinition& foreign_key, std::string_view database,
+                     const QualifiedName& parent) {
+  foreign_key.parent_database = parent.database != database ? parent.database : "";
+  foreign_key.parent_table = parent.name;
+}
+
+// Carries a table's existing foreign keys, and those of its children, over to its draft.
+class ForeignKeyUpdate {
+ public:
+  ForeignKeyUpdate(SchemaChange& change, const Table& old_table, const QualifiedName& new_name,
+                   TableDraft& draft)
+      : change_(change),
+        old_table_(old_table),
+        old_name_(get_qualified_name(old_table)),
+        new_name_(new_name),
+        draft_(draft) {}
+
+  void update_own_keys() {
+    std::vector<ForeignKeyDefinition>& foreign_keys = draft_.definition.foreign_keys;
+    const std::string old_prefix = get_foreign_key_name_prefix(old_name_.name);
+    for (std::size_t index = 0; index < foreign_keys.size(); ++index) {
+      ForeignKeyDefinition& foreign_key = foreign_keys[index];
+      const QualifiedName parent = get_parent_name(old_name_.database, foreign_key);
+      if (index < foreign_keys.size() - draft_.added_foreign_key_count) {
+        require_usable_columns(foreign_key, foreign_key.column_indexes,
+                               ErrorNumber::kForeignKeyColumnChange);
+        require_no_defect(new_name_, find_defect(draft_.definition, foreign_key, nullptr));
+        if (parent == old_name_) {
+          follow_parent_columns(foreign_key);
+        }
+      }
+      set_parent_name(foreign_key, new_name_.database, parent == old_name_ ? new_name_ : parent);
+      if (foreign_key.name.starts_with(old_prefix)) {
+        foreign_key.name.replace(0, old_prefix.size(), get_foreign_key_name_prefix(new_name_.name));
+      }
+    }
+  }
+
+  // A child is locked only if it changes, so that most alterations do not stop its writers.
+  void update_child(const QualifiedName& name) {
+    const std::optional<Database> database = change_.find_database(name.database);
+    CatalogStore store(change_.get_transaction(), txn::LockMode::kShared);
+    const TablePtr unlocked = database ? store.find_table(*database, name.name) : nullptr;
+    if (unlocked == nullptr || follow_parent(*unlocked) == unlocked->definition) {
+      return;
+    }
+    Table child = *change_.lock_table(name);
+    child.definition = follow_parent(child);
+    ++child.version;
+    change_.put_table(child);
+  }
+
+ private:
+  TableDefinitionPtr follow_parent(const Table& child) {
+    TableDefinition definition = *child.definition;
+    for (ForeignKeyDefinition& foreign_key : definition.foreign_keys) {
+      if (get_parent_name(child.database_name, foreign_key) == old_name_) {
+        follow_parent_columns(foreign_key);
+        set_parent_name(foreign_key, child.database_name, new_name_);
+      }
+    }
+    return intern_definition(definition);
+  }
+
+  void follow_parent_columns(ForeignKeyDefinition& foreign_key) {
+    std::vector<std::uint32_t> columns;
+    for (std::string& name : foreign_key.parent_columns) {
+      const std::optional<std::uint32_t> old_column = old_table_.definition->find_column(name);
+      const auto match = std::ranges::find(draft_.source_columns, old_column);
+      if (!old_column || match == draft_.source_columns.end()) {
+        throw_error(ErrorNumber::kReferencedColumnDrop,
+                    "Cannot drop column '{}': needed in a foreign key constraint '{}'", name,
+                    foreign_key.name);
+      }
+      columns.push_back(static_cast<std::uint32_t>(match - draft_.source_columns.begin()));
+      name = draft_.definition.columns[columns.back()].name;
+    }
+    require_usable_columns(foreign_key, columns, ErrorNumber::kReferencedColumnChange);
+  }
+
+  // With @@foreign_key_checks off, the two sides' types can be changed one after the other.
+  void require_usable_columns(const ForeignKeyDefinition& foreign_key,
+                              std::span<const std::uint32_t> columns, ErrorNumber number) {
+    if (find_index_on(draft_.definition, columns) == nullptr) {
+      throw_error(ErrorNumber::kDropIndexUsedByForeignKey,
+                  "Cannot drop the index: needed in the foreign key constraint '{}'",
+                  foreign_key.name);
+    }
+    for (const std::uint32_t index : columns) {
+      const ColumnDefinition& column = draft_.definition.columns[index];
+      const Type& old_type = old_table_.definition->columns[*draft_.source_columns[index]].type;
+      const bool is_kept = are_types_compatible(old_type, column.type) &&
+                           is_widening(old_type.with_nullable(false), column.type);
+      if (!is_kept && change_.get_context().get_variables().checks_foreign_keys) {
+        throw_error(number, "Cannot change column '{}': used in a foreign key constraint '{}'",
+                    column.name, foreign_key.name);
+      }
+    }
+  }
+
+  SchemaChange& change_;
+  const Table& old_table_;
+  const QualifiedName old_name_;
+  const QualifiedName& new_name_;
+  TableDraft& draft_;
+};
+
+}  // namespace
+
+std::string get_foreign_key_name_prefix(std::string_view table_name) {
+  return fmt::format("{}_ibfk_", table_name);
+}
+
+QualifiedName get_parent_name(std::string_view database, const ForeignKeyDefinition& foreign_key) {
+  return {foreign_key.parent_database.empty() ? std::string(database) : foreign_key.parent_database,
+          foreign_key.parent_table};
+}
+
+void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, TableDraft& draft) {
+  SessionContext& context = change.get_context();
+  for (ForeignKeyDefinition& foreign_key :
+       std::span(draft.definition.foreign_keys).last(draft.added_foreign_key_count)) {
+    const QualifiedName parent_name = get_parent_name(name.database, foreign_key);
+    if (parent_name.database != name.database) {
+      context.require_table_privileges(parent_name.database, parent_name.name,
+                                       kReferencesPrivilege);
+    }
+    const TablePtr other = parent_name != name ? change.lock_table(parent_name) : nullptr;
+    const TableDefinition* parent = other ? other->definition.get() : nullptr;
+    parent = parent_name == name ? &draft.definition : parent;
+    if (parent == nullptr && context.get_variables().checks_foreign_keys) {
+      require_no_defect(name, fmt::format("table '{}' doesn't exist", parent_name.name));
+    }
+    resolve_parent_columns(foreign_key, parent);
+    require_no_defect(name, find_defect(draft.definition, foreign_key, parent));
+  }
+}
+
+void validate_waiting_children(SchemaChange& change, const Database& database,
+                               const TableDefinition& definition) {
+  const QualifiedName name{database.name, definition.name};
+  for (const QualifiedName& child_name :
+       change.get_store().list_child_tables(database, name.name)) {
+    const TablePtr child = change.lock_table(child_name);
+    if (child == nullptr) {
+      continue;
+    }
+    for (const ForeignKeyDefinition& foreign_key : child->definition->foreign_keys) {
+      if (get_parent_name(child_name.database, foreign_key) == name) {
+        require_no_defect(name, find_defect(*child->definition, foreign_key, &definition));
+      }
+    }
+  }
+}
+
+void update_foreign_keys(SchemaChange& change, const Table& old_table,
+                         const QualifiedName& new_name, TableDraft& draft) {
+  ForeignKeyUpdate update(change, old_table, new_name, draft);
+  update.update_own_keys();
+  for (const QualifiedName& child : old_table.child_tables) {
+    if (child != get_qualified_name(old_table)) {
+      update.update_child(child);
+    }
+  }
+}
+
+void validate_foreign_key_rows(SchemaChange& change, const Table& table, std::size_t count) {
+  SessionContext& context = change.get_context();
+  if (!context.get_variables().checks_foreign_keys) {
+    return;
+  }
+  for (const ForeignKeyDefinition& foreign_key :
+       std::span(table.definition->foreign_keys).last(count)) {
+    const QualifiedName parent_name = get_parent_name(table.database_name, foreign_key);
+    const TablePtr other =
+        parent_name != get_qualified_name(table) ? change.lock_table(parent_name) : nullptr;
+    context.get_executor().validate_foreign_key(table, foreign_key, other ? *other : table,
+                                                context.make_statement_context());
+  }
+}
+
+void require_unreferenced(SchemaChange& change, const Table& table,
+                          absl::FunctionRef<bool(const QualifiedName&)> is_dropped_too) {
+  if (!change.get_context().get_variables().checks_foreign_keys) {
+    return;
+  }
+  for (const QualifiedName& child : table.child_tables) {
+    if (child != get_qualified_name(table) && !is_dropped_too(child)) {
+      throw_error(ErrorNumber::kRowIsReferenced,
+                  "Cannot delete or update a parent row: a foreign key constraint fails (`{}`.`{}` "
+                  "references `{}`)",
+                  child.database, child.name, table.definition->name);
+    }
+  }
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "sql/catalog/definitions.h"
+
+// The rules for a table's indexes. Every function throws SqlError.
+namespace tenantdb::sql {
+
+class SessionContext;
+
+// Returns an index that starts with the whole columns, in this order, or null.
+const IndexDefinition* find_index_on(const TableDefinition& definition,
+                                     std::span<const std::uint32_t> column_indexes);
+// `base`, or else `base`_2, `base`_3 and so on.
+std::string choose_index_name(const TableDefinition& definition, const std::string& base);
+
+// Validates the indexes, adjusts their prefixes to the columns' types, removes the implicit ones
+// that another makes redundant, makes the primary key's columns NOT NULL, and sorts as MariaDB
+// does.
+void normalize_indexes(SessionContext& context, TableDefinition& definition);
+
+}  // namespace tenantdb::sql

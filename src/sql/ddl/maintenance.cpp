@@ -1,0 +1,102 @@
+// ANALYZE, CHECK, CHECKSUM, OPTIMIZE and REPAIR TABLE. Statistics are always current and compaction
+// is continuous, so only CHECK, CHECKSUM and REPAIR have work to do.
+
+#include <array>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/ddl/statements.h"
+#include "sql/inspect/table_check.h"
+#include "sql/session/session_context.h"
+#include "sql/show/result_table.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+using Operation = ast::MaintainTable::Operation;
+
+constexpr std::array<std::string_view, 5> kOperationNames{"analyze", "check", "checksum",
+                                                          "optimize", "repair"};
+
+class Maintenance {
+ public:
+  Maintenance(SessionContext& context, Operation operation)
+      : context_(context),
+        operation_(operation),
+        result_(parse_columns(operation == Operation::kChecksum ? "Table,Checksum#"
+                                                                : "Table,Op,Msg_type,Msg_text*")) {}
+
+  ResultTable& get_result() { return result_; }
+
+  void process_table(const QualifiedName& name) {
+    const TablePtr table = find_table(name);
+    const bool is_base_table = table != nullptr && table->definition->kind == TableKind::kBase;
+    const std::string label = name.database + '.' + name.name;
+    const auto scan = [this, &table](txn::Space space, EntryVisitor visit) {
+      scan_space(*table, space, visit);
+    };
+    if (operation_ == Operation::kChecksum) {
+      result_.add_row({label, is_base_table ? Cell(compute_table_checksum(*table, scan)) : Cell()});
+      return;
+    }
+    const auto add_message = [&](std::string_view type, std::string_view text) {
+      result_.add_row({label, kOperationNames[static_cast<std::size_t>(operation_)], type, text});
+    };
+    if (table == nullptr) {
+      add_message("Error", fmt::format("Table '{}' doesn't exist", label));
+      return add_message("status", "Operation failed");
+    }
+    const bool checks =
+        is_base_table && (operation_ == Operation::kCheck || operation_ == Operation::kRepair);
+    if (const auto index = checks ? find_inconsistent_index(*table, scan) : std::nullopt) {
+      add_message("Warning",
+                  fmt::format("Index '{}' does not match the rows; drop and add it", *index));
+      return add_message("error", "Corrupt");
+    }
+    add_message("status", "OK");
+  }
+
+ private:
+  TablePtr find_table(const QualifiedName& name) {
+    if (TablePtr table = context_.find_temporary_table(name.database, name.name)) {
+      return table;
+    }
+    context_.require_table_privileges(name.database, name.name, kSelectPrivilege);
+    CatalogStore store(context_.get_catalog_transaction(), txn::LockMode::kNone);
+    const std::optional<Database> database = store.find_database(name.database);
+    return database ? store.find_table(*database, name.name) : nullptr;
+  }
+
+  // Reads the snapshot from which the table's definition came.
+  void scan_space(const Table& table, txn::Space space, EntryVisitor visit) {
+    txn::Transaction& transaction = table.is_temporary() ? context_.get_temporary_transaction()
+                                                         : context_.get_catalog_transaction();
+    const std::unique_ptr<txn::Cursor> cursor = transaction.open_cursor(space, {});
+    for (std::uint64_t count = 0; get_or_throw(cursor->next()); ++count) {
+      visit(cursor->key(), cursor->value());
+      if (count % 256 == 0) {
+        context_.check_interrupt();
+      }
+    }
+  }
+
+  SessionContext& context_;
+  Operation operation_;
+  ResultTable result_;
+};
+
+}  // namespace
+
+ExecutionResult maintain_tables(SessionContext& context, const ast::MaintainTable& statement,
+                                ResultSink& sink) {
+  if (statement.operation != Operation::kChecksum) {
+    context.get_transactions().isolate_statement();
+  }
+  Maintenance maintenance(context, statement.operation);
+  for (const ast::TableName& name : statement.names) {
+    maintenance.process_table(context.resolve_table(name));
+  }
+  return maintenance.get_result().send(context, sink);
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,219 @@
+#include "sql/ddl/schema_change.h"
+
+#include <algorithm>
+
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+bool is_base_table(const Table* table) {
+  return table != nullptr && table->definition->kind == TableKind::kBase;
+}
+
+}  // namespace
+
+void throw_no_such_table(const QualifiedName& name) {
+  throw_error(ErrorNumber::kNoSuchTable, "Table '{}.{}' doesn't exist", name.database, name.name);
+}
+
+void require_base_table(const Table& table) {
+  if (!is_base_table(&table)) {
+    throw_error(ErrorNumber::kWrongObjectType, "'{}.{}' is not of type 'BASE TABLE'",
+                table.database_name, table.definition->name);
+  }
+}
+
+QualifiedName get_qualified_name(const Table& table) {
+  return {table.database_name, table.definition->name};
+}
+
+SchemaChange::SchemaChange(SessionContext& context, const ast::Statement& statement)
+    : context_(context),
+      statement_text_(statement.text),
+      temporary_tables_(context.get_settings().temporary_tables),
+      table_locks_(context.get_settings().table_locks) {}
+
+txn::Transaction& SchemaChange::get_transaction() {
+  if (transaction_ == nullptr) {
+    transaction_ = &context_.begin_schema_change();
+  }
+  return *transaction_;
+}
+
+txn::Transaction& SchemaChange::get_transaction(const Table& table) {
+  if (!table.is_temporary()) {
+    return get_transaction();
+  }
+  context_.get_transactions().note_session_change();
+  return context_.get_temporary_transaction();
+}
+
+std::optional<Database> SchemaChange::find_database(std::string_view name) {
+  return CatalogStore(get_transaction(), txn::LockMode::kShared).find_database(name);
+}
+
+Database SchemaChange::get_database(std::string_view name) {
+  std::optional<Database> database = find_database(name);
+  if (!database) {
+    throw_error(ErrorNumber::kUnknownDatabase, "Unknown database '{}'", name);
+  }
+  return std::move(*database);
+}
+
+TablePtr SchemaChange::find_temporary_table(const QualifiedName& name) const {
+  const auto match = std::ranges::find_if(temporary_tables_, [&name](const TablePtr& table) {
+    return get_qualified_name(*table) == name;
+  });
+  return match != temporary_tables_.end() ? *match : nullptr;
+}
+
+// The space comes first, because a session under LOCK TABLES holds it and may need the name.
+TablePtr SchemaChange::lock_table(const QualifiedName& name) {
+  txn::Transaction& transaction = get_transaction();
+  const auto exclude_writers = [&transaction](const Table* table) {
+    if (is_base_table(table)) {
+      get_or_throw(transaction.lock_space(table->get_row_space(), txn::SpaceLockMode::kUpdate));
+    }
+  };
+  exclude_writers(context_.get_catalog().find_table(name.database, name.name));
+  const std::optional<Database> database = find_database(name.database);
+  TablePtr table = database ? get_store().find_table(*database, name.name) : nullptr;
+  exclude_writers(table.get());
+  return table;
+}
+
+TablePtr SchemaChange::lock_target(const QualifiedName& name) {
+  bool is_locked = false;
+  bool is_writable = table_locks_.empty();
+  for (const TableLock& lock : table_locks_) {
+    is_locked |= lock.table == name;
+    is_writable |= lock.table == name && lock.is_write;
+  }
+  if (!is_writable) {
+    throw_table_lock_error(name.name, is_locked);
+  }
+  return lock_table(name);
+}
+
+TablePtr SchemaChange::get_target(const QualifiedName& name, Privileges privileges,
+                                  bool if_exists) {
+  get_transaction();
+  if (TablePtr table = find_temporary_table(name)) {
+    return table;
+  }
+  context_.require_table_privileges(name.database, name.name, privileges);
+  TablePtr table = lock_target(name);
+  if (table == nullptr) {
+    context_.report_failure(if_exists, ErrorNumber::kNoSuchTable,
+                            fmt::format("Table '{}.{}' doesn't exist", name.database, name.name));
+  }
+  return table;
+}
+
+Table SchemaChange::make_table(const Database& database) const {
+  return {.database_name = database.name,
+          .database = database.id,
+          .creation_time = context_.get_start_time() / kMicrosecondsPerSecond};
+}
+
+void SchemaChange::allocate_spaces(Table& table) {
+  txn::Transaction& transaction = get_transaction(table);
+  table.row_space = get_or_throw(transaction.create_space(table.database)).id;
+  table.index_spaces.clear();
+  for (const IndexDefinition& index : table.definition->indexes) {
+    table.index_spaces.push_back(index.kind == IndexKind::kPrimary
+                                     ? table.row_space
+                                     : get_or_throw(transaction.create_space(table.database)).id);
+  }
+}
+
+void SchemaChange::drop_spaces(const Table& table, const Table* successor) {
+  if (!is_base_table(&table)) {
+    return;
+  }
+  std::set<SpaceId> spaces(table.index_spaces.begin(), table.index_spaces.end());
+  spaces.insert(table.row_space);
+  if (successor != nullptr && successor->get_row_space() == table.get_row_space()) {
+    spaces.erase(table.row_space);
+    for (const SpaceId space : successor->index_spaces) {
+      spaces.erase(space);
+    }
+  }
+  for (const SpaceId space : spaces) {
+    get_or_throw(get_transaction(table).drop_space({table.database, space}));
+  }
+}
+
+void SchemaChange::exclude_readers(const Table& table) {
+  if (is_base_table(&table) && !table.is_temporary()) {
+    get_or_throw(
+        get_transaction().lock_space(table.get_row_space(), txn::SpaceLockMode::kExclusive));
+  }
+}
+
+void SchemaChange::put_table(const Table& table) {
+  if (table.is_temporary()) {
+    temporary_tables_.push_back(std::make_shared<const Table>(table));
+    changes_session_ = true;
+    return;
+  }
+  get_store().put_table(table);
+  annotate(table.database);
+}
+
+void SchemaChange::erase_table(const Table& table) {
+  if (table.is_temporary()) {
+    std::erase(temporary_tables_, find_temporary_table(get_qualified_name(table)));
+    changes_session_ = true;
+    return;
+  }
+  exclude_readers(table);
+  get_store().erase_table(table);
+  annotate(table.database);
+}
+
+void SchemaChange::transfer_table_locks(const Table& old_table, const Table* new_table) {
+  const QualifiedName old_name = get_qualified_name(old_table);
+  const auto is_old = [&old_name](const TableLock& lock) { return lock.table == old_name; };
+  if (old_table.is_temporary() || std::ranges::none_of(table_locks_, is_old)) {
+    return;
+  }
+  changes_session_ = true;
+  if (new_table == nullptr) {
+    std::erase_if(table_locks_, is_old);
+    return;
+  }
+  for (TableLock& lock : table_locks_) {
+    if (is_old(lock)) {
+      lock.table = get_qualified_name(*new_table);
+      lock.alias = lock.alias == old_name.name ? lock.table.name : lock.alias;
+    }
+  }
+  if (is_base_table(new_table)) {
+    get_or_throw(context_.get_transactions().get_session_transaction().lock_space(
+        new_table->get_row_space(), txn::SpaceLockMode::kExclusive));
+  }
+}
+
+void SchemaChange::commit() {
+  if (!annotated_databases_.empty()) {
+    const Charset charset = context_.get_variables().client_charset;
+    const std::string_view text =
+        convert_charset(statement_text_, charset == Charset::kLatin1 ? charset : Charset::kBinary,
+                        Charset::kUtf8mb4, context_.get_arena())
+            .text;
+    for (const DatabaseId database : annotated_databases_) {
+      get_or_throw(get_transaction().set_annotation(database, text));
+    }
+    context_.get_transactions().note_base_table_write();
+  }
+  context_.get_transactions().finish_statement();
+  if (changes_session_) {
+    SessionSettings& settings = context_.change_settings();
+    settings.temporary_tables = std::move(temporary_tables_);
+    settings.table_locks = std::move(table_locks_);
+  }
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/session/session_context.h"
+
+namespace tenantdb::sql {
+
+// The catalog as one DDL statement sees and changes it. Nothing is visible, in the catalog or in
+// the session, before commit(). Methods throw SqlError.
+//
+// A table that will change is first locked against writers, while plain reads go on. Its readers
+// are awaited only when its entry is replaced, after any rows have been copied.
+class SchemaChange {
+ public:
+  SchemaChange(SessionContext& context, const ast::Statement& statement);
+
+  SessionContext& get_context() const { return context_; }
+  // The first call commits the session's open transaction. Only CREATE and DROP TEMPORARY TABLE
+  // make no call.
+  txn::Transaction& get_transaction();
+  txn::Transaction& get_transaction(const Table& table);
+  CatalogStore get_store() { return {get_transaction(), txn::LockMode::kExclusive}; }
+
+  // Both keep the database from being dropped.
+  std::optional<Database> find_database(std::string_view name);
+  Database get_database(std::string_view name);
+
+  TablePtr find_temporary_table(const QualifiedName& name) const;
+  // Locks the name, and the table against writers. Returns null if there is no table or view.
+  TablePtr lock_table(const QualifiedName& name);
+  // As lock_table(), for a table that the statement names, which LOCK TABLES must cover.
+  TablePtr lock_target(const QualifiedName& name);
+  // Returns the temporary table of that name, or else checks `privileges` and locks the target.
+  // With `if_exists`, a missing table gives a note and null.
+  TablePtr get_target(const QualifiedName& name, Privileges privileges, bool if_exists = false);
+
+  // A table without a definition or spaces.
+  Table make_table(const Database& database) const;
+  // Gives the table new, empty spaces.
+  void allocate_spaces(Table& table);
+  // Keeps those that `successor` uses.
+  void drop_spaces(const Table& table, const Table* successor = nullptr);
+  // Waits for the table's readers, and keeps new ones waiting.
+  void exclude_readers(const Table& table);
+
+  // Requires: the version has been raised, and a temporary table's predecessor has been erased.
+  void put_table(const Table& table);
+  void erase_table(const Table& table);
+  // Makes the session's LOCK TABLES entries for `old_table` follow it, or end if it is null.
+  void transfer_table_locks(const Table& old_table, const Table* new_table);
+
+  // Records the statement's text in the database's change log.
+  void annotate(DatabaseId database) { annotated_databases_.insert(database); }
+  void commit();
+
+ private:
+  SessionContext& context_;
+  std::string_view statement_text_;
+  txn::Transaction* transaction_ = nullptr;
+  std::set<DatabaseId> annotated_databases_;
+  std::vector<TablePtr> temporary_tables_;
+  std::vector<TableLock> table_locks_;
+  bool changes_session_ = false;
+};
+
+[[noreturn]] void throw_no_such_table(const QualifiedName& name);
+void require_base_table(const Table& table);
+QualifiedName get_qualified_name(const Table& table);
+
+}  // namespace tenantdb::sql

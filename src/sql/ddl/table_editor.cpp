@@ -1,0 +1,315 @@
+// Table options, drops and columns.
+
+#include "sql/ddl/table_editor.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <set>
+
+#include "sql/ddl/columns.h"
+#include "sql/ddl/names.h"
+#include "sql/parser/parser.h"
+#include "sql/parser/printer.h"
+#include "sql/session/session_context.h"
+
+namespace tenantdb::sql {
+namespace {
+
+using Change = ast::TableChange;
+
+constexpr std::size_t kMaxColumnCount = 1017;
+constexpr std::size_t kMaxChangeCount = 2048;
+constexpr std::uint64_t kMaxRowBytes = 65'535;
+constexpr std::size_t kMaxTableCommentLength = 2048;
+
+bool is_any_of(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::any_of(
+      names, [name](std::string_view other) { return are_names_equal(other, name); });
+}
+
+template <typename Element>
+bool erase_named(std::vector<Element>& elements, std::string_view name) {
+  return std::erase_if(elements, [name](const Element& element) {
+           return are_names_equal(element.name, name);
+         }) != 0;
+}
+
+std::set<std::uint32_t> list_used_columns(const std::string& text,
+                                          const TableDefinition& definition) {
+  std::set<std::uint32_t> columns;
+  const auto record_column = [&](const ast::Column& column) {
+    if (const auto index = definition.find_column(column.name)) {
+      columns.insert(*index);
+    }
+    return std::string();
+  };
+  Arena arena;
+  print_expression(parse_expression(text, arena), {.map_column = record_column});
+  return columns;
+}
+
+}  // namespace
+
+TableEditor::TableEditor(SessionContext& context, std::string_view database_name,
+                         const TableDefinition& original)
+    : context_(context),
+      database_name_(database_name),
+      original_(original),
+      draft_{original},
+      is_redefined_(original.columns.size()) {
+  for (std::uint32_t index = 0; index < original.columns.size(); ++index) {
+    draft_.source_columns.emplace_back(index);
+  }
+}
+
+void TableEditor::apply_options(const ast::TableOptions& options) {
+  definition_.engine = "InnoDB";
+  // These engines offer a subset of InnoDB's guarantees.
+  if (is_any_of(options.engine, {"MyISAM", "Aria", "MEMORY", "HEAP"})) {
+    context_.add_note(ErrorNumber::kOtherEngineUsed,
+                      fmt::format("Using storage engine InnoDB for table '{}'", definition_.name));
+  } else if (!is_any_of(options.engine, {"", "InnoDB"})) {
+    throw_error(ErrorNumber::kUnknownStorageEngine, "Unknown storage engine '{}'", options.engine);
+  }
+  if (is_any_of(options.row_format, {"DYNAMIC", "COMPACT", "COMPRESSED", "REDUNDANT"})) {
+    definition_.row_format = absl::AsciiStrToUpper(std::string(options.row_format));
+  } else if (is_any_of(options.row_format, {"DEFAULT", "FIXED", "PAGE"})) {
+    definition_.row_format.clear();
+  } else if (!options.row_format.empty()) {
+    throw_not_supported(fmt::format("ROW_FORMAT={}", options.row_format));
+  }
+  if (options.comment) {
+    validate_comment(*options.comment, definition_.name, kMaxTableCommentLength);
+    definition_.comment = *options.comment;
+  }
+  definition_.collation = &resolve_collation(options.defaults.character_set,
+                                             options.defaults.collation, *definition_.collation);
+}
+
+void TableEditor::report_missing(const Change& change, std::string_view kind) {
+  context_.report_failure(
+      change.is_conditional, ErrorNumber::kCannotDropColumnOrKey,
+      fmt::format("Can't DROP {} `{}`; check that it exists", kind, change.name));
+}
+
+void TableEditor::erase_column(std::uint32_t index) {
+  definition_.columns.erase(definition_.columns.begin() + index);
+  draft_.source_columns.erase(draft_.source_columns.begin() + index);
+}
+
+void TableEditor::drop_column(const Change& change) {
+  const std::optional<std::uint32_t> index = definition_.find_column(change.name);
+  if (!index) {
+    return report_missing(change, "COLUMN");
+  }
+  const std::set<std::uint32_t> only_this_column{*draft_.source_columns[*index]};
+  std::erase_if(definition_.checks, [&](const CheckDefinition& check) {
+    return list_used_columns(check.expression, original_) == only_this_column;
+  });
+  erase_column(*index);
+}
+
+void TableEditor::apply_removal(const Change& change) {
+  if (change.type == Change::Type::kDropColumn) {
+    drop_column(change);
+  } else if (change.type == Change::Type::kDropIndex) {
+    if (!erase_named(definition_.indexes, change.name)) {
+      report_missing(change, "INDEX");
+    }
+  } else if (change.type == Change::Type::kDropForeignKey) {
+    if (!erase_named(definition_.foreign_keys, change.name)) {
+      report_missing(change, "FOREIGN KEY");
+    }
+  } else if (change.type == Change::Type::kDropConstraint &&
+             !erase_named(definition_.checks, change.name) &&
+             !erase_named(definition_.foreign_keys, change.name)) {
+    const std::optional<std::uint32_t> index = definition_.find_index(change.name);
+    if (index && definition_.indexes[*index].is_unique()) {
+      erase_named(definition_.indexes, change.name);
+    } else {
+      report_missing(change, "CONSTRAINT");
+    }
+  }
+}
+
+std::optional<std::uint32_t> TableEditor::find_current_column(
+    std::optional<std::uint32_t> original_index) const {
+  const auto match = std::ranges::find(draft_.source_columns, original_index);
+  if (!original_index || match == draft_.source_columns.end()) {
+    return std::nullopt;
+  }
+  return static_cast<std::uint32_t>(match - draft_.source_columns.begin());
+}
+
+// Original names come first, so that one statement can swap two of them.
+std::optional<std::uint32_t> TableEditor::find_column_to_change(const Change& change) {
+  std::optional<std::uint32_t> index = find_current_column(original_.find_column(change.name));
+  index = index ? index : definition_.find_column(change.name);
+  if (!index) {
+    context_.report_failure(
+        change.is_conditional, ErrorNumber::kUnknownColumn,
+        fmt::format("Unknown column '{}' in '{}'", change.name, original_.name));
+  }
+  return index;
+}
+
+void TableEditor::insert_column(std::size_t position, const Change& change,
+                                std::optional<std::uint32_t> source) {
+  if (change.is_first) {
+    position = 0;
+  } else if (!change.after_column.empty()) {
+    const std::optional<std::uint32_t> previous = definition_.find_column(change.after_column);
+    if (!previous) {
+      throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in '{}'", change.after_column,
+                  original_.name);
+    }
+    position = *previous + 1;
+  }
+  const auto offset = static_cast<std::ptrdiff_t>(position);
+  definition_.columns.insert(definition_.columns.begin() + offset,
+                             make_column(context_, *change.column, *definition_.collation));
+  draft_.source_columns.insert(draft_.source_columns.begin() + offset, source);
+}
+
+void TableEditor::add_column(const Change& change) {
+  if (change.is_conditional && definition_.find_column(change.column->name)) {
+    return context_.add_note(ErrorNumber::kDuplicateColumnName,
+                             fmt::format("Duplicate column name '{}'", change.column->name));
+  }
+  insert_column(definition_.columns.size(), change, std::nullopt);
+}
+
+void TableEditor::change_column(const Change& change) {
+  const std::optional<std::uint32_t> index = find_column_to_change(change);
+  if (!index) {
+    return;
+  }
+  if (change.type == Change::Type::kRenameColumn) {
+    validate_name(change.new_name, "column", ErrorNumber::kWrongColumnName);
+    definition_.columns[*index].name = change.new_name;
+    return;
+  }
+  if (change.type == Change::Type::kSetDefault) {
+    return set_default(context_, definition_.columns[*index], change.default_value);
+  }
+  const std::optional<std::uint32_t> source = draft_.source_columns[*index];
+  if (source) {
+    is_redefined_[*source] = true;
+  }
+  erase_column(*index);
+  insert_column(*index, change, source);
+}
+
+std::string TableEditor::rename_columns(const std::string& text) const {
+  const auto get_current_name = [this](const ast::Column& column) {
+    const std::optional<std::uint32_t> index =
+        find_current_column(original_.find_column(column.name));
+    return index ? definition_.columns[*index].name : std::string(column.name);
+  };
+  Arena arena;
+  return text.empty()
+             ? text
+             : print_expression(parse_expression(text, arena), {.map_column = get_current_name});
+}
+
+void TableEditor::rename_in_expressions() {
+  for (CheckDefinition& check : definition_.checks) {
+    check.expression = rename_columns(check.expression);
+  }
+  for (std::size_t index = 0; index < definition_.columns.size(); ++index) {
+    ColumnDefinition& column = definition_.columns[index];
+    const std::optional<std::uint32_t> source = draft_.source_columns[index];
+    const ColumnDefinition old_column = source ? original_.columns[*source] : ColumnDefinition();
+    const std::string old_check = rename_columns(old_column.check_expression);
+    const std::string old_generated = rename_columns(old_column.generated_expression);
+    if (source && !is_redefined_[*source]) {
+      column.check_expression = old_check;
+      column.generated_expression = old_generated;
+      if (column.default_expression == old_column.default_expression) {
+        column.default_expression = rename_columns(column.default_expression);
+      }
+    }
+    // A new JSON column that is NULL in every row satisfies its implicit check.
+    const bool is_null_json = !source && column.type.is_nullable &&
+                              column.default_kind == DefaultKind::kNone &&
+                              column.check_expression == make_json_check(column.name);
+    draft_.has_new_expressions |=
+        (!column.check_expression.empty() && column.check_expression != old_check &&
+         !is_null_json) ||
+        (column.is_generated() && column.generated_expression != old_generated);
+  }
+}
+
+void TableEditor::apply_column_changes(const ast::TableOptions& options,
+                                       ast::List<Change> changes) {
+  if (changes.size() > kMaxChangeCount) {
+    throw_error(ErrorNumber::kTooManyColumns, "Too many columns and keys; max {} allowed",
+                kMaxChangeCount);
+  }
+  apply_options(options);
+  const auto conversion =
+      std::ranges::find(changes, Change::Type::kConvertCharacterSet, &Change::type);
+  if (conversion != changes.end()) {
+    definition_.collation =
+        &resolve_collation(conversion->character_set.character_set,
+                           conversion->character_set.collation, *definition_.collation);
+  }
+  for (const Change& change : changes) {
+    apply_removal(change);
+  }
+  for (const Change& change : changes) {
+    if (change.type == Change::Type::kAddColumn) {
+      add_column(change);
+    } else if (change.type <= Change::Type::kSetDefault) {
+      change_column(change);
+    }
+  }
+  if (conversion != changes.end()) {
+    for (ColumnDefinition& column : definition_.columns) {
+      convert_column(context_, column, *definition_.collation);
+    }
+  }
+  rename_in_expressions();
+}
+
+// Columns that are only declared come first. A declared column that the query has too takes the
+// query's position.
+void TableEditor::merge_query_columns(std::vector<ColumnDefinition> columns) {
+  for (ColumnDefinition& column : columns) {
+    if (const std::optional<std::uint32_t> index = definition_.find_column(column.name)) {
+      column = std::move(definition_.columns[*index]);
+      erase_column(*index);
+    }
+  }
+  std::ranges::move(columns, std::back_inserter(definition_.columns));
+  draft_.source_columns.resize(definition_.columns.size());
+}
+
+void TableEditor::validate_columns() const {
+  if (definition_.columns.empty() && original_.columns.empty()) {
+    throw_error(ErrorNumber::kTableMustHaveColumns, "A table must have at least 1 column");
+  }
+  if (definition_.columns.empty()) {
+    throw_error(ErrorNumber::kCannotRemoveAllColumns,
+                "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
+  }
+  if (definition_.columns.size() > kMaxColumnCount) {
+    throw_error(ErrorNumber::kTooManyColumns, "Too many columns; max {} allowed", kMaxColumnCount);
+  }
+  std::uint64_t row_bytes = 0;
+  for (const ColumnDefinition& column : definition_.columns) {
+    if (&definition_.columns[*definition_.find_column(column.name)] != &column) {
+      throw_error(ErrorNumber::kDuplicateColumnName, "Duplicate column name '{}'", column.name);
+    }
+    row_bytes += get_stored_size(column.type);
+  }
+  if (row_bytes > kMaxRowBytes) {
+    throw_error(ErrorNumber::kRowTooLarge,
+                "Row size too large. The maximum row size, not counting BLOBs, is {}. You have to "
+                "change some columns to TEXT or BLOBs",
+                kMaxRowBytes);
+  }
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,145 @@
+#include "sql/ddl/views.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/ddl/names.h"
+#include "sql/ddl/schema_change.h"
+#include "sql/parser/parser.h"
+#include "sql/parser/printer.h"
+
+namespace tenantdb::sql {
+namespace {
+
+struct QueryDescription {
+  std::vector<ResultColumn> columns;
+  std::vector<QualifiedName> tables;
+};
+
+QueryDescription describe_query(SessionContext& context, const ast::Query& query) {
+  QueryDescription description;
+  context.set_table_observer([&description](std::string_view database, std::string_view name) {
+    description.tables.push_back({std::string(database), std::string(name)});
+  });
+  const absl::Cleanup remove_observer = [&context] { context.set_table_observer(nullptr); };
+  description.columns = context.get_executor().describe(query, context.make_statement_context());
+  return description;
+}
+
+void validate_view_tables(SessionContext& context, const QualifiedName& view,
+                          const std::vector<QualifiedName>& tables) {
+  for (const QualifiedName& table : tables) {
+    if (table == view) {
+      throw_error(ErrorNumber::kViewRecursion, "`{}`.`{}` contains view recursion", view.database,
+                  view.name);
+    }
+    if (context.find_temporary_table(table.database, table.name) != nullptr) {
+      throw_error(ErrorNumber::kViewUsesTemporaryTable,
+                  "View's SELECT refers to a temporary table '{}'", table.name);
+    }
+  }
+}
+
+void add_view_columns(TableDefinition& view, const ast::CreateView& statement,
+                      const std::vector<ResultColumn>& result_columns) {
+  if (!statement.column_names.empty() && statement.column_names.size() != result_columns.size()) {
+    throw_error(ErrorNumber::kViewColumnCountMismatch,
+                "View's SELECT and view's field list have different column counts");
+  }
+  for (const ResultColumn& column : result_columns) {
+    const std::size_t index = view.columns.size();
+    std::string name(statement.column_names.empty() ? column.name : statement.column_names[index]);
+    const bool is_computed = statement.column_names.empty() && column.original_name.empty();
+    if (is_computed && (name.empty() || name.size() > kMaxNameLength || name.back() == ' ')) {
+      name = fmt::format("Name_exp_{}", index + 1);
+    }
+    validate_name(name, "column", ErrorNumber::kWrongColumnName);
+    if (view.find_column(name)) {
+      throw_error(ErrorNumber::kDuplicateColumnName, "Duplicate column name '{}'", name);
+    }
+    view.columns.push_back({std::move(name), column.type});
+  }
+  view.reset_fields();
+}
+
+// A view keeps the columns that a star had at its creation.
+std::vector<ast::Column> expand_star(SessionContext& context, const ast::Query& outermost,
+                                     const ast::Select& select, const ast::Star& star) {
+  const ast::SelectItem item{&star, {}};
+  ast::Select probe;
+  probe.common_tables =
+      select.common_tables.empty() ? outermost.common_tables : select.common_tables;
+  probe.is_recursive = select.is_recursive || outermost.is_recursive;
+  probe.items = {&item, 1};
+  probe.from = select.from;
+  std::vector<ast::Column> columns;
+  for (const ResultColumn& result : describe_query(context, probe).columns) {
+    ast::Column& column = columns.emplace_back();
+    column.table.name = context.get_arena().copy(result.table);
+    column.name = context.get_arena().copy(result.name);
+  }
+  return columns;
+}
+
+TableDefinition make_view_definition(SessionContext& context, const ast::CreateView& statement,
+                                     const QualifiedName& name) {
+  const QueryDescription description = describe_query(context, *statement.query);
+  validate_view_tables(context, name, description.tables);
+  TableDefinition definition{.name = name.name, .kind = TableKind::kView};
+  add_view_columns(definition, statement, description.columns);
+  std::vector<std::string> column_names;
+  for (const ColumnDefinition& column : definition.columns) {
+    column_names.push_back(column.name);
+  }
+  const PrintOptions options{.literal_charset = context.get_variables().client_charset,
+                             .own_database = name.database,
+                             .default_database = context.get_default_database(),
+                             .expand_star = [&](const ast::Select& select, const ast::Star& star) {
+                               return expand_star(context, *statement.query, select, star);
+                             }};
+  definition.view = {.query_text = print_query(*statement.query, column_names, options),
+                     .definer = context.get_login().get_qualified_name(),
+                     .has_invoker_rights = statement.has_invoker_rights};
+  // A dump names the logins of its source server.
+  if (!statement.definer.name.empty() && statement.definer.name != context.get_login().name) {
+    context.add_note(
+        ErrorNumber::kUnknownDefiner,
+        fmt::format("The definer is '{}', who created the view, instead of '{}'@'{}'",
+                    definition.view.definer, statement.definer.name, statement.definer.host));
+  }
+  return definition;
+}
+
+}  // namespace
+
+void create_view(SessionContext& context, const ast::CreateView& statement) {
+  const QualifiedName name = context.resolve_table(statement.name);
+  validate_name(name.name, "table", ErrorNumber::kWrongTableName);
+  context.require_table_privileges(
+      name.database, name.name,
+      kCreateViewPrivilege | (statement.or_replace ? +kDropPrivilege : 0));
+  SchemaChange change(context, statement);
+  Table view = change.make_table(change.get_database(name.database));
+  const TablePtr existing = change.lock_target(name);
+  if (existing == nullptr && statement.must_exist) {
+    throw_no_such_table(name);
+  }
+  if (existing != nullptr && !statement.or_replace) {
+    return context.report_failure(statement.if_not_exists, ErrorNumber::kTableExists,
+                                  fmt::format("Table '{}' already exists", name.name));
+  }
+  if (existing != nullptr && existing->definition->kind != TableKind::kView) {
+    throw_error(ErrorNumber::kWrongObjectType, "'{}.{}' is not of type 'VIEW'", name.database,
+                name.name);
+  }
+  view.definition = intern_definition(make_view_definition(context, statement, name));
+  change.put_table(view);
+  change.commit();
+}
+
+std::vector<QualifiedName> list_view_tables(SessionContext& context, const QualifiedName& view) {
+  const std::string text = fmt::format("SELECT 1 FROM {}.{}", quote_identifier(view.database),
+                                       quote_identifier(view.name));
+  return describe_query(context, parse_query(text, context.get_arena())).tables;
+}
+
+}  // namespace tenantdb::sql

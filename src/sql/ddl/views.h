@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/catalog/definitions.h"
+#include "sql/parser/ast.h"
+
+// Every function throws SqlError.
+namespace tenantdb::sql {
+
+class SessionContext;
+
+void create_view(SessionContext& context, const ast::CreateView& statement);
+// The tables and views that a view uses, directly or through other views, and the view itself.
+std::vector<QualifiedName> list_view_tables(SessionContext& context, const QualifiedName& view);
+
+}  // namespace tenantdb::sql

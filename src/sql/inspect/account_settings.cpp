@@ -1,0 +1,61 @@
+// The functions of sql/inspect.h that run a transaction.
+
+#include "sql/access/logins.h"
+#include "sql/inspect.h"
+#include "sql/inspect/catch_errors.h"
+#include "sql/parser/printer.h"
+
+namespace tenantdb::sql {
+namespace {
+
+Result<void> change_system_database(txn::TransactionManager& transactions,
+                                    std::string_view annotation,
+                                    absl::FunctionRef<void(LoginStore&)> change) {
+  const std::unique_ptr<txn::Transaction> transaction =
+      transactions.begin({.is_single_statement = true});
+  TDB_TRY(transaction->begin_statement({}));
+  LoginStore store(*transaction, txn::LockMode::kExclusive);
+  TDB_TRY(catch_errors([&] { change(store); }));
+  TDB_TRY(transaction->set_annotation(kSystemDatabase, annotation));
+  return transaction->commit();
+}
+
+}  // namespace
+
+Result<void> initialize_account(txn::TransactionManager& transactions, std::string_view login_name,
+                                const PasswordHash& password_hash) {
+  const Login main_login{.name = std::string(login_name),
+                         .password_hash = password_hash,
+                         .is_main = true,
+                         .account_privileges = kAccountPrivileges | kGrantPrivilege};
+  return change_system_database(transactions, "CREATE USER " + quote_identifier(login_name),
+                                [&main_login](LoginStore& store) {
+                                  for (const Login& login : store.list_logins()) {
+                                    store.put_logins(login.name, {});
+                                  }
+                                  store.put_logins(main_login.name, {main_login});
+                                });
+}
+
+Result<PasswordHash> find_password_hash(txn::TransactionManager& transactions,
+                                        std::string_view login_name, std::string_view client_host) {
+  const std::shared_ptr<CatalogCache> catalog = CatalogCache::get_current(transactions);
+  TDB_ASSIGN(const Login* login,
+             catch_errors([&] { return find_cached_login(*catalog, login_name, client_host); }));
+  if (login == nullptr) {
+    return make_error(ErrorCode::kNotFound, "no login matches: client_host={}", client_host);
+  }
+  return login->password_hash;
+}
+
+Result<AccountLimits> get_account_limits(txn::TransactionManager& transactions) {
+  return catch_errors([&] { return get_cached_limits(*CatalogCache::get_current(transactions)); });
+}
+
+Result<void> set_account_limits(txn::TransactionManager& transactions,
+                                const AccountLimits& limits) {
+  return change_system_database(transactions, "SET ACCOUNT LIMITS",
+                                [&limits](LoginStore& store) { store.put_limits(limits); });
+}
+
+}  // namespace tenantdb::sql

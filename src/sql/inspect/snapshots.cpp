@@ -1,0 +1,159 @@
+// The functions of sql/inspect.h that read a snapshot.
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/task.h"
+#include "sql/access/logins.h"
+#include "sql/catalog/row_codec.h"
+#include "sql/catalog/stored_form.h"
+#include "sql/inspect.h"
+#include "sql/inspect/catch_errors.h"
+#include "sql/inspect/table_check.h"
+#include "sql/types/format.h"
+
+namespace tenantdb::sql {
+namespace {
+
+void scan_prefix(const engine::Snapshot& snapshot, txn::Space space, std::string_view prefix,
+                 EntryVisitor visit) {
+  std::string lower;
+  txn::append_engine_key(lower, space, prefix);
+  const std::string upper = engine::get_prefix_end(lower);
+  const std::unique_ptr<engine::Cursor> cursor = snapshot.open_cursor({lower, upper});
+  for (std::uint64_t count = 1; get_or_throw(cursor->next()); ++count) {
+    visit(cursor->key().substr(txn::kSpacePrefixBytes), cursor->value());
+    if (count % 256 == 0) {
+      yield_if_due();
+    }
+  }
+}
+
+std::vector<Table> read_tables(const engine::Snapshot& snapshot, DatabaseId database,
+                               std::string_view key_prefix) {
+  std::vector<Table> tables;
+  scan_prefix(snapshot, {database, txn::kCatalogSpace}, key_prefix,
+              [&](std::string_view, std::string_view value) {
+                tables.push_back(decode_table(value, {.id = database}));
+              });
+  return tables;
+}
+
+class SnapshotChangeDecoder final : public ChangeDecoder {
+ public:
+  SnapshotChangeDecoder(engine::Snapshot snapshot, DatabaseId database)
+      : snapshot_(std::move(snapshot)), database_(database) {}
+
+  Result<std::optional<RowChange>> decode_mutation(SpaceId space, std::string_view,
+                                                   std::optional<std::string_view> before,
+                                                   std::optional<std::string_view> after) override {
+    return catch_errors([&]() -> std::optional<RowChange> {
+      const std::vector<Table>& versions = get_versions(space);
+      if (versions.empty() || (!before && !after)) {
+        return std::nullopt;
+      }
+      const std::uint32_t version = get_row_version(after ? *after : *before);
+      const auto table = std::ranges::lower_bound(versions, version, {}, &Table::version);
+      const TableDefinition& definition =
+          *(table != versions.end() ? *table : versions.back()).definition;
+      return RowChange{definition.name, decode_image(definition, before),
+                       decode_image(definition, after)};
+    });
+  }
+
+ private:
+  // Empty for a space that holds no rows.
+  const std::vector<Table>& get_versions(SpaceId space) {
+    auto entry = versions_.find(space);
+    if (entry == versions_.end()) {
+      entry =
+          versions_
+              .emplace(space, read_tables(snapshot_, database_, make_table_versions_prefix(space)))
+              .first;
+    }
+    return entry->second;
+  }
+
+  std::optional<std::string> format_column(Value value, const Type& type) {
+    if (value.is_null()) {
+      return std::nullopt;
+    }
+    std::string text = format_value(value, type);
+    if (type.id == TypeId::kBit ||
+        (type.has_collation() && type.get_charset() == Charset::kBinary)) {
+      return "0x" + absl::BytesToHexString(text);
+    }
+    return std::string(convert_charset(text, type.get_charset(), Charset::kUtf8mb4, arena_).text);
+  }
+
+  std::optional<RowChange::Image> decode_image(const TableDefinition& definition,
+                                               std::optional<std::string_view> bytes) {
+    if (!bytes) {
+      return std::nullopt;
+    }
+    arena_.reset();
+    std::vector<Value> row(definition.columns.size());
+    decode_row(*bytes, definition, row, arena_);
+    RowChange::Image image;
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      const ColumnDefinition& column = definition.columns[index];
+      image.emplace_back(column.name, format_column(row[index], column.type));
+    }
+    return image;
+  }
+
+  const engine::Snapshot snapshot_;
+  const DatabaseId database_;
+  std::map<SpaceId, std::vector<Table>> versions_;
+  Arena arena_;
+};
+
+}  // namespace
+
+std::unique_ptr<ChangeDecoder> ChangeDecoder::create(engine::Snapshot snapshot,
+                                                     DatabaseId database) {
+  return std::make_unique<SnapshotChangeDecoder>(std::move(snapshot), database);
+}
+
+Result<std::vector<std::string>> list_login_names(const engine::Snapshot& snapshot) {
+  return catch_errors([&] {
+    std::vector<std::string> names;
+    scan_prefix(snapshot, {kSystemDatabase, txn::kCatalogSpace}, kLoginKeyPrefix,
+                [&names](std::string_view key, std::string_view) {
+                  names.emplace_back(key.substr(kLoginKeyPrefix.size()));
+                });
+    return names;
+  });
+}
+
+Result<std::vector<DatabaseName>> list_databases(const engine::Snapshot& snapshot) {
+  return catch_errors([&] {
+    std::vector<DatabaseName> names;
+    scan_prefix(snapshot, {kSystemDatabase, txn::kCatalogSpace}, kDatabaseKeyPrefix,
+                [&names](std::string_view, std::string_view value) {
+                  Database database = decode_database(value);
+                  names.push_back({database.id, std::move(database.name)});
+                });
+    return names;
+  });
+}
+
+Result<void> check_indexes(const engine::Snapshot& snapshot, DatabaseId database) {
+  const auto scan = [&snapshot](txn::Space space, EntryVisitor visit) {
+    scan_prefix(snapshot, space, {}, visit);
+  };
+  return catch_errors([&] {
+    for (const Table& table : read_tables(snapshot, database, kTableKeyPrefix)) {
+      const bool is_base_table = table.definition->kind == TableKind::kBase;
+      if (const auto index = is_base_table ? find_inconsistent_index(table, scan) : std::nullopt) {
+        throw_error(ErrorNumber::kStorageError,
+                    "index does not match the rows: database_id={} table={} index={}",
+                    to_number(database), table.definition->name, *index);
+      }
+    }
+  });
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,327 @@
+// The life of a statement, variables and named locks.
+
+#include "sql/session/session_context.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "base/task.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::size_t kMaxUserVariableCount = 10'000;
+constexpr std::size_t kMaxUserVariableNameBytes = 256;
+constexpr std::size_t kMaxLockNameBytes = 192;
+constexpr Duration kInterruptCheckInterval = 20ms;
+constexpr double kMaxWaitSeconds = 365.0 * 86'400;
+
+std::string to_lower_case(std::string_view name) {
+  return absl::AsciiStrToLower({name.data(), name.size()});
+}
+
+// A negative number means no limit.
+Duration to_duration(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+      seconds < 0 || seconds > kMaxWaitSeconds ? kMaxWaitSeconds : seconds));
+}
+
+// As in MySQL, a variable keeps only the class of its value's type.
+Type widen_variable_type(Value value, const Type& type) {
+  switch (value.kind()) {
+    case ValueKind::kInteger:
+    case ValueKind::kUnsigned:
+      return make_integer_type(TypeId::kBigInt, value.kind() == ValueKind::kUnsigned);
+    case ValueKind::kDouble:
+      return make_floating_type();
+    case ValueKind::kDecimal:
+      return make_decimal_type(65, type.scale);
+    default:
+      return make_string_type(TypeId::kLongText, type.collation != nullptr
+                                                     ? *type.collation
+                                                     : get_default_collation(Charset::kBinary));
+  }
+}
+
+}  // namespace
+
+SessionContext::SessionContext(Session::Dependencies dependencies, SessionIdentity identity)
+    : runtime_(dependencies.runtime),
+      options_(dependencies.options),
+      host_(dependencies.host),
+      identity_(std::move(identity)),
+      transactions_(std::move(dependencies.transactions), settings_.variables) {
+  apply_handshake_collation();
+}
+
+void SessionContext::apply_handshake_collation() {
+  if (const Collation* collation = find_collation(identity_.collation_id)) {
+    settings_.variables.client_charset = collation->charset;
+    settings_.variables.connection_collation = collation;
+    settings_.variables.result_collation = collation;
+  }
+}
+
+void SessionContext::reset() {
+  transactions_.reset();
+  change_settings() = {.database = std::move(settings_.database)};
+  apply_handshake_collation();
+  progress_ = {};
+}
+
+void SessionContext::start_statement() {
+  is_cancelled_.store(false, std::memory_order_relaxed);
+  diagnostics_.clear();
+  has_used_table_ = false;
+  initial_counts_ = progress_.counts;
+  deadline_ = kNoDeadline;
+  transactions_.start_statement();
+  if (catalog_ == nullptr || !catalog_->is_current()) [[unlikely]] {
+    load_catalog();
+  }
+  arena_.set_byte_limit(std::max<std::size_t>(get_memory_limit(), Arena::kDefaultByteLimit));
+  apply_limits();
+}
+
+void SessionContext::load_catalog() {
+  std::shared_ptr<CatalogCache> catalog = CatalogCache::get_current(transactions_.get_manager());
+  const Login* login = find_cached_login(*catalog, identity_.login_name, identity_.client_host);
+  limits_ = &get_cached_limits(*catalog);
+  login_ = login;
+  catalog_ = std::move(catalog);
+}
+
+void SessionContext::apply_limits() {
+  const SystemVariables& variables = get_variables();
+  start_time_ = variables.fixed_time != Duration::zero()
+                    ? variables.fixed_time / 1us
+                    : runtime_.get_wall_time().time_since_epoch().count();
+  // A session can shorten its account's limit, but not extend it.
+  Duration limit = limits_->max_statement_time.value_or(options_.max_statement_time);
+  if (variables.max_statement_time != Duration::zero() &&
+      (limit == Duration::zero() || variables.max_statement_time < limit)) {
+    limit = variables.max_statement_time;
+  }
+  deadline_ = limit != Duration::zero() ? runtime_.now() + limit : kNoDeadline;
+  set_lock_timeout(variables.row_lock_timeout_seconds);
+}
+
+void SessionContext::set_lock_timeout(std::uint64_t seconds) {
+  transactions_.set_statement_options(
+      {limit_to_deadline(std::chrono::seconds(seconds)), &is_cancelled_});
+}
+
+Duration SessionContext::limit_to_deadline(Duration timeout) const {
+  return deadline_ == kNoDeadline
+             ? timeout
+             : std::clamp<Duration>(deadline_ - runtime_.now(), Duration::zero(), timeout);
+}
+
+void SessionContext::adopt_environment(const PreparedStatement& statement) {
+  database_override_ = statement.database;
+  sql_mode_override_ = SqlMode{statement.sql_mode};
+}
+
+void SessionContext::abandon_statement() {
+  transactions_.abandon_statement();
+  progress_.counts = initial_counts_;
+  for (auto& [name, variable] : replaced_user_variables_) {
+    if (variable) {
+      settings_.user_variables[name] = std::move(*variable);
+    } else {
+      settings_.user_variables.erase(name);
+    }
+  }
+  diagnostics_.clear();
+  has_used_table_ = false;
+}
+
+void SessionContext::end_statement() {
+  if (diagnostics_.count() != 0 || (has_used_table_ && progress_.diagnostics.count() != 0)) {
+    progress_.diagnostics = diagnostics_;
+  }
+  if (transactions_.has_session_transaction() && settings_.temporary_tables.empty() &&
+      settings_.table_locks.empty()) {
+    transactions_.release_session_transaction();
+  }
+  arena_.reset();
+  database_override_.reset();
+  sql_mode_override_.reset();
+  statement_table_ = {};
+  table_observer_ = nullptr;
+  replaced_user_variables_.clear();
+}
+
+void SessionContext::add_note(ErrorNumber number, std::string message) {
+  if (get_variables().records_notes) {
+    diagnostics_.add(Severity::kNote, number, std::move(message));
+  }
+}
+
+void SessionContext::report_failure(bool is_tolerated, ErrorNumber number, std::string message) {
+  if (!is_tolerated) {
+    throw SqlError(number, std::move(message));
+  }
+  add_note(number, std::move(message));
+}
+
+Dialect SessionContext::get_dialect() const {
+  const SqlMode mode = get_sql_mode();
+  return {.ansi_quotes = mode.has(SqlMode::kAnsiQuotes),
+          .no_backslash_escapes = mode.has(SqlMode::kNoBackslashEscapes),
+          .pipes_as_concat = mode.has(SqlMode::kPipesAsConcat),
+          .high_not_precedence = mode.has(SqlMode::kHighNotPrecedence),
+          .real_as_float = mode.has(SqlMode::kRealAsFloat),
+          .charset = get_variables().client_charset};
+}
+
+std::uint64_t SessionContext::get_memory_limit() const {
+  return limits_->max_query_memory_bytes.value_or(options_.max_query_memory_bytes);
+}
+
+StatementContext SessionContext::make_statement_context() {
+  const SystemVariables& variables = get_variables();
+  const IsolationLevel isolation = transactions_.get_isolation();
+  return {
+      .transactions = transactions_.get_manager(),
+      .host = *this,
+      .session = *this,
+      .diagnostics = diagnostics_,
+      .time_zone = &variables.time_zone,
+      .database = get_default_database(),
+      .typing = {variables.connection_collation, get_sql_mode(),
+                 static_cast<int>(variables.division_scale_increment)},
+      .dialect = get_dialect(),
+      .client_charset = variables.client_charset,
+      .result_collation = variables.result_collation,
+      .start_time = start_time_,
+      .isolation = isolation >= IsolationLevel::kRepeatableRead ? txn::Isolation::kRepeatableRead
+                                                                : txn::Isolation::kReadCommitted,
+      .locks_plain_reads =
+          isolation == IsolationLevel::kSerializable && transactions_.is_multi_statement(),
+      .reports_found_rows = identity_.reports_found_rows,
+      .checks_foreign_keys = variables.checks_foreign_keys,
+      .auto_increment_increment = variables.auto_increment_increment,
+      .auto_increment_offset = variables.auto_increment_offset,
+      .select_limit = variables.select_limit,
+      .max_memory_bytes = get_memory_limit(),
+  };
+}
+
+ConversionContext SessionContext::make_conversion_context() {
+  return {&arena_, &diagnostics_, &get_variables().time_zone, get_sql_mode(), false, start_time_};
+}
+
+TypedValue SessionContext::evaluate(const ast::Expression& expression,
+                                    std::span<const Value> parameters) {
+  TypedValue result = executor_.evaluate(expression, parameters, make_statement_context());
+  result.value = result.value.copy_to(arena_);
+  return result;
+}
+
+TypedValue SessionContext::get_user_variable(std::string_view name) {
+  const auto entry = settings_.user_variables.find(to_lower_case(name));
+  if (entry == settings_.user_variables.end()) {
+    return {Value(), widen_variable_type(Value(), Type())};
+  }
+  return {entry->second.value.get(), entry->second.type};
+}
+
+void SessionContext::set_user_variable(std::string_view name, Value value, const Type& type) {
+  UserVariable variable{OwnedValue(value), widen_variable_type(value, type)};
+  if (!value.is_null() && (type.is_temporal() || type.has_members())) {
+    variable.value.assign(Value::from_string(to_text(value, type, make_conversion_context())));
+    variable.type = make_string_type(
+        TypeId::kLongText,
+        type.has_members() ? *type.collation : *get_variables().connection_collation);
+  }
+  auto& variables = change_settings().user_variables;
+  std::string key = to_lower_case(name);
+  const auto entry = variables.find(key);
+  if (entry != variables.end()) {
+    replaced_user_variables_.try_emplace(key, std::move(entry->second));
+  } else if (variables.size() < kMaxUserVariableCount && key.size() <= kMaxUserVariableNameBytes) {
+    replaced_user_variables_.try_emplace(key);
+  } else {
+    throw_error(ErrorNumber::kUserLimitReached,
+                "A session can have {} user variables, with names of up to {} bytes",
+                kMaxUserVariableCount, kMaxUserVariableNameBytes);
+  }
+  variables[std::move(key)] = std::move(variable);
+}
+
+TypedValue SessionContext::get_system_variable(std::string_view name, ast::VariableScope scope,
+                                               Arena& arena) {
+  const VariableDefinition& definition = get_variable_definition(name);
+  return to_typed_value(definition, read_variable(*this, definition, scope), arena);
+}
+
+std::optional<std::string> SessionContext::get_current_database() const {
+  const std::string_view database = get_default_database();
+  return database.empty() ? std::nullopt : std::optional<std::string>(database);
+}
+
+std::string SessionContext::get_user() const {
+  return identity_.login_name + '@' + identity_.client_host;
+}
+
+std::string SessionContext::get_current_user() const {
+  return login_ != nullptr ? login_->get_qualified_name() : get_user();
+}
+
+void SessionContext::check_interrupt() {
+  yield_if_due();
+  if (is_cancelled_.load(std::memory_order_relaxed) || has_timed_out()) {
+    throw_error(ErrorNumber::kQueryInterrupted, "Query execution was interrupted");
+  }
+}
+
+void SessionContext::sleep(double seconds) {
+  const TimePoint end = runtime_.now() + to_duration(std::max(seconds, 0.0));
+  for (TimePoint now = runtime_.now(); now < end; now = runtime_.now()) {
+    runtime_.sleep_until(std::min(end, now + kInterruptCheckInterval));
+    check_interrupt();
+  }
+}
+
+bool SessionContext::acquire_named_lock(std::string_view name, double timeout_seconds) {
+  if (name.size() > kMaxLockNameBytes) {
+    throw_error(ErrorNumber::kIdentifierTooLong, "Identifier name '{}' is too long",
+                name.substr(0, kMaxLockNameBytes));
+  }
+  transactions_.note_session_change();
+  Result<void> result = transactions_.get_session_transaction().acquire_named_lock(
+      name, identity_.connection_id, limit_to_deadline(to_duration(timeout_seconds)));
+  if (result.has_error(ErrorCode::kLockTimeout)) {
+    check_interrupt();
+    return false;
+  }
+  get_or_throw(std::move(result));
+  transactions_.add_named_locks(1);
+  return true;
+}
+
+std::optional<bool> SessionContext::release_named_lock(std::string_view name) {
+  transactions_.note_session_change();
+  if (get_or_throw(transactions_.get_session_transaction().release_named_lock(name))) {
+    transactions_.add_named_locks(-1);
+    return true;
+  }
+  return find_named_lock_holder(name) ? std::optional(false) : std::nullopt;
+}
+
+std::uint64_t SessionContext::release_all_named_locks() {
+  transactions_.note_session_change();
+  const std::uint64_t count =
+      get_or_throw(transactions_.get_session_transaction().release_named_locks());
+  transactions_.add_named_locks(-static_cast<std::int64_t>(count));
+  return count;
+}
+
+std::optional<std::uint64_t> SessionContext::find_named_lock_holder(std::string_view name) {
+  return transactions_.get_session_transaction().get_named_lock_holder(name);
+}
+
+}  // namespace tenantdb::sql

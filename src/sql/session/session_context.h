@@ -1,0 +1,200 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "sql/access/logins.h"
+#include "sql/executor/executor.h"
+#include "sql/expression/context.h"
+#include "sql/session.h"
+#include "sql/session/session_state.h"
+#include "sql/session/transaction_control.h"
+#include "sql/show/result_table.h"
+
+namespace tenantdb::sql {
+
+// The name under which SessionContext::StatementTable is found. No identifier can contain NUL.
+inline constexpr std::string_view kStatementTableName("\0", 1);
+
+// Error 1099 if the table is locked for reading, and otherwise 1100.
+[[noreturn]] void throw_table_lock_error(std::string_view name, bool is_locked_for_reading);
+
+// A session's state, and the services that statements use. Methods throw SqlError.
+class SessionContext final : public StatementHost, public SessionAccess {
+ public:
+  // A table that exists only for the running statement.
+  struct StatementTable {
+    const Table* table = nullptr;
+    // The rows of a virtual table.
+    std::span<const std::vector<Cell>> rows;
+  };
+  using TableObserver = std::function<void(std::string_view database, std::string_view name)>;
+
+  SessionContext(Session::Dependencies dependencies, SessionIdentity identity);
+
+  // State.
+
+  Runtime& get_runtime() const { return runtime_; }
+  const SqlOptions& get_options() const { return options_; }
+  SessionHost& get_host() const { return host_; }
+  const SessionIdentity& get_identity() const { return identity_; }
+  const SessionSettings& get_settings() const { return settings_; }
+  SessionSettings& change_settings() {
+    ++settings_version_;
+    return settings_;
+  }
+  std::uint64_t get_settings_version() const { return settings_version_; }
+  const SystemVariables& get_variables() const { return settings_.variables; }
+  SessionProgress& get_progress() { return progress_; }
+  const SessionProgress& get_progress() const { return progress_; }
+  TransactionControl& get_transactions() { return transactions_; }
+  const TransactionControl& get_transactions() const { return transactions_; }
+  Executor& get_executor() { return executor_; }
+  void reset();
+
+  // The life of a statement.
+
+  void start_statement();
+  // Computes the deadline and the lock timeout. Call it again after their variables have changed.
+  void apply_limits();
+  // Parses and resolves names as the session did when it prepared `statement`.
+  void adopt_environment(const PreparedStatement& statement);
+  // Restores what the statement has changed in the session, so that it can run again elsewhere.
+  void abandon_statement();
+  // Publishes the statement's conditions and releases its memory.
+  void end_statement();
+  void cancel() { is_cancelled_.store(true, std::memory_order_relaxed); }
+  bool has_timed_out() const { return deadline_ != kNoDeadline && runtime_.now() >= deadline_; }
+
+  // Services for the running statement.
+
+  Arena& get_arena() { return arena_; }
+  Diagnostics& get_diagnostics() { return diagnostics_; }
+  void add_note(ErrorNumber number, std::string message);
+  // Throws the error, or with `is_tolerated`, as for IF EXISTS, makes it a note.
+  void report_failure(bool is_tolerated, ErrorNumber number, std::string message);
+  // In microseconds since 1970.
+  std::int64_t get_start_time() const { return start_time_; }
+  SqlMode get_sql_mode() const { return sql_mode_override_.value_or(get_variables().sql_mode); }
+  Dialect get_dialect() const;
+  StatementContext make_statement_context();
+  ConversionContext make_conversion_context();
+  TypedValue evaluate(const ast::Expression& expression, std::span<const Value> parameters = {});
+
+  // Empty if none is selected.
+  std::string_view get_default_database() const {
+    return database_override_.value_or(settings_.database);
+  }
+  // Returns `name`, or the default database for an empty one; error 1046 if there is none.
+  std::string_view resolve_database(std::string_view name) const;
+  QualifiedName resolve_table(const ast::TableName& name) const;
+  const Collation& get_database_collation();
+  // Results of the cache are valid until the statement ends.
+  CatalogCache& get_catalog() { return *catalog_; }
+  txn::Transaction& get_catalog_transaction() { return transactions_.get_catalog_transaction(); }
+  TablePtr find_temporary_table(std::string_view database, std::string_view name) const;
+  // Commits the open transaction, and returns one that commits when the statement ends.
+  txn::Transaction& begin_schema_change();
+  // Makes this statement's lock waits use a timeout other than innodb_lock_wait_timeout.
+  void set_lock_timeout(std::uint64_t seconds);
+  // Both hold until the statement ends or they are replaced.
+  void set_statement_table(StatementTable table) { statement_table_ = table; }
+  void set_table_observer(TableObserver observer) { table_observer_ = std::move(observer); }
+
+  // Access control. After the login has been dropped, each check fails with error 1045.
+
+  const Login& get_login();
+  const AccountLimits& get_limits() const { return *limits_; }
+  bool has_account_privilege(Privilege privilege);
+  bool can_see_database(std::string_view database);
+  void require_account_privilege(Privilege privilege);
+  void require_database_privilege(std::string_view database, Privilege privilege);
+  void require_table_privileges(std::string_view database, std::string_view name,
+                                Privileges privileges);
+  [[noreturn]] void throw_database_access_denied(std::string_view database);
+
+  // StatementHost.
+
+  txn::Transaction& get_transaction() override { return transactions_.get_main_transaction(); }
+  txn::Transaction& get_temporary_transaction() override {
+    return transactions_.get_temporary_transaction();
+  }
+  const Table* find_session_table(std::string_view database, std::string_view name) override;
+  void check_table_access(std::string_view database, std::string_view name, std::string_view alias,
+                          std::uint8_t access) override;
+  void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
+                          absl::FunctionRef<void(std::span<const Value>)> consume) override;
+  TypedValue get_user_variable(std::string_view name) override;
+  void set_user_variable(std::string_view name, Value value, const Type& type) override;
+  TypedValue get_system_variable(std::string_view name, ast::VariableScope scope,
+                                 Arena& arena) override;
+
+  // SessionAccess.
+
+  std::optional<std::string> get_current_database() const override;
+  std::string get_user() const override;
+  std::string get_current_user() const override;
+  std::string get_version() const override { return std::string(kServerVersion); }
+  std::uint64_t get_connection_id() const override { return identity_.connection_id; }
+  std::uint64_t get_last_insert_id() const override { return progress_.counts.last_insert_id; }
+  void set_last_insert_id(std::uint64_t id) override { progress_.counts.last_insert_id = id; }
+  std::uint64_t get_found_rows() const override { return progress_.counts.found_rows; }
+  std::int64_t get_row_count() const override { return progress_.counts.affected_rows; }
+  std::uint64_t get_group_concat_max_length() const override {
+    return get_variables().group_concat_max_length;
+  }
+  std::uint64_t generate_random() override { return runtime_.generate_random(); }
+  void check_interrupt() override;
+  void sleep(double seconds) override;
+  bool acquire_named_lock(std::string_view name, double timeout_seconds) override;
+  std::optional<bool> release_named_lock(std::string_view name) override;
+  std::uint64_t release_all_named_locks() override;
+  std::optional<std::uint64_t> find_named_lock_holder(std::string_view name) override;
+
+ private:
+  void apply_handshake_collation();
+  void load_catalog();
+  void check_table_lock(std::string_view database, std::string_view name, std::string_view alias,
+                        std::uint8_t access) const;
+  std::uint64_t get_memory_limit() const;
+  Duration limit_to_deadline(Duration timeout) const;
+
+  Runtime& runtime_;
+  const SqlOptions& options_;
+  SessionHost& host_;
+  const SessionIdentity identity_;
+  SessionSettings settings_;
+  std::uint64_t settings_version_ = 0;
+  SessionProgress progress_;
+  TransactionControl transactions_;
+  Executor executor_;
+
+  // `login_` and `limits_` belong to `catalog_`, which changes only between statements.
+  std::shared_ptr<CatalogCache> catalog_;
+  const Login* login_ = nullptr;
+  const AccountLimits* limits_ = nullptr;
+
+  // The running statement.
+  Arena arena_;
+  Diagnostics diagnostics_;
+  std::atomic<bool> is_cancelled_ = false;
+  std::int64_t start_time_ = 0;
+  TimePoint deadline_ = kNoDeadline;
+  std::optional<std::string_view> database_override_;
+  std::optional<SqlMode> sql_mode_override_;
+  StatementTable statement_table_;
+  TableObserver table_observer_;
+  bool has_used_table_ = false;
+  RowCounts initial_counts_;
+  // The user variables that it has assigned, with their earlier values.
+  std::map<std::string, std::optional<UserVariable>> replaced_user_variables_;
+};
+
+}  // namespace tenantdb::sql

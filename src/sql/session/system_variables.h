@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+#include "sql/executor/statement_context.h"
+#include "sql/expression/factory.h"
+
+namespace tenantdb::sql {
+
+class SessionContext;
+struct VariableDefinition;
+
+enum class IsolationLevel : std::uint8_t {
+  kReadUncommitted,
+  kReadCommitted,
+  kRepeatableRead,
+  kSerializable,
+};
+
+// A session's system variables, in the form in which statements use them.
+struct SystemVariables {
+  SqlMode sql_mode;
+  TimeZone time_zone;
+  Charset client_charset = Charset::kUtf8mb4;
+  const Collation* connection_collation = &get_default_collation(Charset::kUtf8mb4);
+  const Collation* result_collation = connection_collation;  // Null for NULL.
+  const Collation* server_collation = connection_collation;
+  IsolationLevel isolation = IsolationLevel::kRepeatableRead;
+  bool is_read_only = false;
+  bool is_autocommit = true;
+  bool checks_foreign_keys = true;
+  bool records_notes = true;
+  std::uint64_t auto_increment_increment = 1;
+  std::uint64_t auto_increment_offset = 1;
+  std::uint64_t select_limit = UINT64_MAX;
+  std::uint64_t division_scale_increment = 4;
+  std::uint64_t group_concat_max_length = 1 << 20;
+  std::uint64_t row_lock_timeout_seconds = 50;
+  std::uint64_t table_lock_timeout_seconds = 86'400;
+  std::uint64_t wait_timeout_seconds = 0;  // 0 selects the server's.
+  Duration max_statement_time{};
+  Duration fixed_time{};  // @@timestamp, since 1970; 0 selects the clock.
+
+  // What was assigned, in order and as text. Assigning it again reproduces the members above.
+  std::vector<std::pair<const VariableDefinition*, std::string>> assignments;
+};
+
+// Values pass through this interface as text; a boolean is "ON" or "OFF".
+struct VariableDefinition {
+  enum class Kind : std::uint8_t { kBoolean, kUnsigned, kSeconds, kString };
+  enum class Access : std::uint8_t {
+    kSession,
+    kReadOnly,
+    kDefaultOnly,  // Another value would select a feature that is not supported.
+  };
+
+  std::string_view name;
+  Kind kind = Kind::kString;
+  Access access = Access::kSession;
+  // The initial value of a variable that has neither a member nor `read`.
+  std::string_view initial_value;
+  bool SystemVariables::*flag = nullptr;
+  std::uint64_t SystemVariables::*number = nullptr;
+  std::uint64_t minimum = 0;
+  std::uint64_t maximum = UINT64_MAX;
+  std::string (*read)(const SystemVariables&, SessionContext&) = nullptr;
+  void (*write)(SystemVariables&, std::string_view) = nullptr;
+};
+
+// The rest throws SqlError.
+
+std::span<const VariableDefinition> list_variable_definitions();
+// `name` is in lower case.
+const VariableDefinition& get_variable_definition(std::string_view name);
+
+// The global value is that of a new session. Only @@character_set_results can be NULL.
+std::optional<std::string> read_variable(SessionContext& context,
+                                         const VariableDefinition& definition,
+                                         ast::VariableScope scope);
+TypedValue to_typed_value(const VariableDefinition& definition,
+                          const std::optional<std::string>& text, Arena& arena);
+// Checks the type, and clamps a number to the variable's range with a warning.
+std::string to_variable_text(SessionContext& context, const VariableDefinition& definition,
+                             const TypedValue& value);
+void assign_variable(SystemVariables& variables, const VariableDefinition& definition,
+                     std::string text);
+
+Charset get_charset(std::string_view name);
+const Collation& get_collation(std::string_view name);
+// Applies CHARACTER SET and COLLATE clauses, either of which may be empty.
+const Collation& resolve_collation(std::string_view charset_name, std::string_view collation_name,
+                                   const Collation& inherited);
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,196 @@
+// The part of SessionContext that resolves names and decides what a statement may use.
+
+#include <algorithm>
+
+#include "sql/session/session_context.h"
+#include "sql/show/information_schema.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::uint8_t kWriteAccess = kAccessInsert | kAccessUpdate | kAccessDelete;
+
+static_assert(+kAccessSelect == +kSelectPrivilege && +kAccessInsert == +kInsertPrivilege &&
+              +kAccessUpdate == +kUpdatePrivilege && +kAccessDelete == +kDeletePrivilege);
+
+void require_writable(const TransactionControl& transactions) {
+  if (transactions.is_read_only()) {
+    throw_error(ErrorNumber::kReadOnlyTransaction,
+                "Cannot execute statement in a READ ONLY transaction");
+  }
+}
+
+}  // namespace
+
+void throw_table_lock_error(std::string_view name, bool is_locked_for_reading) {
+  if (is_locked_for_reading) {
+    throw_error(ErrorNumber::kTableLockedForRead,
+                "Table '{}' was locked with a READ lock and can't be updated", name);
+  }
+  throw_error(ErrorNumber::kTableNotLocked, "Table '{}' was not locked with LOCK TABLES", name);
+}
+
+std::string_view SessionContext::resolve_database(std::string_view name) const {
+  name = name.empty() ? get_default_database() : name;
+  if (name.empty()) {
+    throw_error(ErrorNumber::kNoDatabaseSelected, "No database selected");
+  }
+  return name;
+}
+
+QualifiedName SessionContext::resolve_table(const ast::TableName& name) const {
+  return {std::string(resolve_database(name.database)), std::string(name.name)};
+}
+
+const Collation& SessionContext::get_database_collation() {
+  const std::string_view name = get_default_database();
+  const Database* database = name.empty() ? nullptr : catalog_->find_database(name);
+  return database != nullptr ? *database->collation : *get_variables().server_collation;
+}
+
+TablePtr SessionContext::find_temporary_table(std::string_view database,
+                                              std::string_view name) const {
+  for (const TablePtr& table : settings_.temporary_tables) {
+    if (table->definition->name == name && table->database_name == database) {
+      return table;
+    }
+  }
+  return nullptr;
+}
+
+txn::Transaction& SessionContext::begin_schema_change() {
+  has_used_table_ = true;
+  transactions_.isolate_statement();
+  require_writable(transactions_);
+  set_lock_timeout(get_variables().table_lock_timeout_seconds);
+  return get_transaction();
+}
+
+const Login& SessionContext::get_login() {
+  if (login_ == nullptr) [[unlikely]] {
+    throw_error(ErrorNumber::kAccessDenied, "Access denied for user '{}'@'{}': it has been dropped",
+                identity_.login_name, identity_.client_host);
+  }
+  return *login_;
+}
+
+bool SessionContext::has_account_privilege(Privilege privilege) {
+  return (get_login().account_privileges & privilege) != 0;
+}
+
+bool SessionContext::can_see_database(std::string_view database) {
+  return (get_login().get_privileges(database) & kDatabasePrivileges) != 0 ||
+         is_information_schema(database);
+}
+
+void SessionContext::require_account_privilege(Privilege privilege) {
+  if (!has_account_privilege(privilege)) {
+    throw_error(ErrorNumber::kPrivilegeRequired,
+                "Access denied; you need (at least one of) the {} privilege(s) for this operation",
+                list_privilege_names(privilege).front());
+  }
+}
+
+void SessionContext::require_database_privilege(std::string_view database, Privilege privilege) {
+  if ((get_login().get_privileges(database) & privilege) == 0 || is_information_schema(database)) {
+    throw_database_access_denied(database);
+  }
+}
+
+void SessionContext::require_table_privileges(std::string_view database, std::string_view name,
+                                              Privileges privileges) {
+  if (is_information_schema(database)) [[unlikely]] {
+    if (privileges != kSelectPrivilege) {
+      throw_database_access_denied(database);
+    }
+    return;
+  }
+  const Privileges missing = privileges & ~get_login().get_privileges(database);
+  if (missing != 0) [[unlikely]] {
+    throw_error(ErrorNumber::kTableAccessDenied,
+                "{} command denied to user '{}'@'{}' for table `{}`.`{}`",
+                format_privileges(missing, kAccountPrivileges), identity_.login_name,
+                identity_.client_host, database, name);
+  }
+}
+
+void SessionContext::throw_database_access_denied(std::string_view database) {
+  throw_error(ErrorNumber::kDatabaseAccessDenied,
+              "Access denied for user '{}'@'{}' to database '{}'", identity_.login_name,
+              get_login().host, database);
+}
+
+const Table* SessionContext::find_session_table(std::string_view database, std::string_view name) {
+  if (name == kStatementTableName) [[unlikely]] {
+    return statement_table_.table;
+  }
+  if (is_information_schema(database)) [[unlikely]] {
+    return &get_information_table(name);
+  }
+  return settings_.temporary_tables.empty() ? nullptr : find_temporary_table(database, name).get();
+}
+
+void SessionContext::check_table_lock(std::string_view database, std::string_view name,
+                                      std::string_view alias, std::uint8_t access) const {
+  alias = alias.empty() ? name : alias;
+  bool is_locked = false;
+  for (const TableLock& lock : settings_.table_locks) {
+    if (lock.table.database == database && lock.table.name == name &&
+        (lock.alias.empty() || lock.alias == alias)) {
+      if (lock.is_write || (access & kWriteAccess) == 0) {
+        return;
+      }
+      is_locked = true;
+    }
+  }
+  throw_table_lock_error(alias, is_locked);
+}
+
+void SessionContext::check_table_access(std::string_view database, std::string_view name,
+                                        std::string_view alias, std::uint8_t access) {
+  has_used_table_ = true;
+  if (table_observer_) [[unlikely]] {
+    table_observer_(database, name);
+  }
+  const bool is_write = (access & kWriteAccess) != 0;
+  if (name == kStatementTableName && statement_table_.table != nullptr) [[unlikely]] {
+    return;
+  }
+  if (!settings_.temporary_tables.empty() && find_temporary_table(database, name) != nullptr) {
+    if (is_write) {
+      transactions_.note_session_change();
+    }
+    return;
+  }
+  // A view's definer vouches only for reads, which were checked when the view was created.
+  const bool is_vouched_for = (access & kAccessThroughDefiner) != 0;
+  const Privileges privileges = access & (kWriteAccess | (is_vouched_for ? 0 : kAccessSelect));
+  if (privileges != 0) {
+    require_table_privileges(database, name, privileges);
+  }
+  if (is_write) {
+    require_writable(transactions_);
+    transactions_.note_base_table_write();
+  }
+  if (!settings_.table_locks.empty() && !is_information_schema(database)) [[unlikely]] {
+    check_table_lock(database, name, alias, access);
+  }
+}
+
+void SessionContext::scan_virtual_table(const Table& table,
+                                        std::span<const VirtualTableFilter> filters,
+                                        absl::FunctionRef<void(std::span<const Value>)> consume) {
+  std::vector<Value> values;
+  const auto consume_row = [&values, consume](std::span<const Cell> row) {
+    values.resize(row.size());
+    std::ranges::transform(row, values.begin(), &Cell::get);
+    consume(values);
+  };
+  if (&table == statement_table_.table) {
+    std::ranges::for_each(statement_table_.rows, consume_row);
+  } else {
+    scan_information_table(*this, table, filters, consume_row);
+  }
+}
+
+}  // namespace tenantdb::sql

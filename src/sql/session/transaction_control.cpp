@@ -1,0 +1,324 @@
+#include "sql/session/transaction_control.h"
+
+#include <algorithm>
+
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// No identifier can contain NUL.
+constexpr std::string_view kTransactionStart("\0", 1);
+
+enum SlotState : std::uint8_t { kAbsent, kReplaceable, kRequired };
+
+template <typename T>
+void append_optional(std::string& output, const std::optional<T>& value) {
+  append_varint(output, value ? static_cast<std::uint64_t>(*value) + 1 : 0);
+}
+
+template <typename T>
+std::optional<T> read_optional(ByteReader& input) {
+  const std::uint64_t value = input.read_varint();
+  return value != 0 ? std::optional(static_cast<T>(value - 1)) : std::nullopt;
+}
+
+bool is_savepoint_found(Result<void> result) {
+  if (result.has_error(ErrorCode::kNotFound)) {
+    return false;
+  }
+  get_or_throw(std::move(result));
+  return true;
+}
+
+}  // namespace
+
+txn::Transaction& TransactionControl::enter_statement(Slot& slot) {
+  if (!slot.is_in_statement) {
+    get_or_throw(slot.transaction->begin_statement(options_));
+    slot.is_in_statement = true;
+  }
+  return *slot.transaction;
+}
+
+Result<void> TransactionControl::leave_statement(Slot& slot,
+                                                 Result<void> (txn::Transaction::*end)()) {
+  if (!std::exchange(slot.is_in_statement, false)) {
+    return {};
+  }
+  TDB_TRY((*slot.transaction.*end)());
+  slot.has_history = true;
+  return {};
+}
+
+txn::Transaction& TransactionControl::enter_main_transaction() {
+  statement_.has_used_main = true;
+  if (main_.transaction == nullptr) {
+    if (is_multi_statement() && !is_open_) {
+      begin(std::nullopt);
+    }
+    main_.transaction = manager_->begin({
+        .isolation = get_isolation() >= IsolationLevel::kRepeatableRead
+                         ? txn::Isolation::kRepeatableRead
+                         : txn::Isolation::kReadCommitted,
+        .is_single_statement = !is_open_,
+        .lock_group =
+            session_.transaction ? std::optional(session_.transaction->get_id()) : std::nullopt,
+    });
+  }
+  return enter_statement(main_);
+}
+
+txn::Transaction& TransactionControl::get_session_transaction() {
+  if (session_.transaction == nullptr) {
+    session_.transaction = manager_->begin({.isolation = txn::Isolation::kReadCommitted});
+  }
+  return enter_statement(session_);
+}
+
+txn::Transaction& TransactionControl::get_temporary_transaction() {
+  txn::Transaction& transaction = get_session_transaction();
+  if (is_multi_statement() && !has_temporary_savepoint_) {
+    if (!is_open_) {
+      begin(std::nullopt);
+    }
+    // In a statement of its own, so that it survives the failure of this one.
+    get_or_throw(transaction.set_savepoint(kTransactionStart));
+    get_or_throw(leave_statement(session_, &txn::Transaction::end_statement));
+    has_temporary_savepoint_ = true;
+  }
+  return enter_statement(session_);
+}
+
+txn::Transaction& TransactionControl::get_catalog_transaction() {
+  if (catalog_.transaction == nullptr) {
+    catalog_.transaction = manager_->begin({.is_single_statement = true});
+  }
+  return enter_statement(catalog_);
+}
+
+void TransactionControl::release_session_transaction() {
+  if (named_lock_count_ <= 0) {
+    session_ = {};
+    has_temporary_savepoint_ = false;
+  }
+}
+
+void TransactionControl::isolate_statement() {
+  commit();
+  statement_.commits_at_end = true;
+}
+
+Result<void> TransactionControl::end_main_statement() {
+  if (!main_.is_in_statement) {
+    return {};
+  }
+  return is_open_ ? leave_statement(main_, &txn::Transaction::end_statement) : commit_main();
+}
+
+// A move can fall between the ends of the two transactions' statements. The one that has changed
+// something ends last, so that kNotOwner still means that nothing has happened.
+void TransactionControl::finish_statement() {
+  if (catalog_.transaction != nullptr) {
+    catalog_ = {};
+  }
+  if (!session_.is_in_statement) [[likely]] {
+    return get_or_throw(end_main_statement());
+  }
+  if (!statement_.writes_session) {
+    get_or_throw(leave_statement(session_, &txn::Transaction::end_statement));
+    return get_or_throw(end_main_statement());
+  }
+  get_or_throw(end_main_statement());
+  Result<void> result = leave_statement(session_, &txn::Transaction::end_statement);
+  if (!result && statement_.writes_main) {
+    result = make_error(ErrorCode::kOutcomeUnknown, "the statement took effect only in part: {}",
+                        result.error().message);
+  }
+  get_or_throw(std::move(result));
+}
+
+Result<void> TransactionControl::abort_statement(bool rolls_back_transaction) {
+  catalog_ = {};
+  TDB_TRY(leave_statement(session_, &txn::Transaction::rollback_statement));
+  if (rolls_back_transaction || (!is_open_ && main_.transaction != nullptr)) {
+    return roll_back_main();
+  }
+  return leave_statement(main_, &txn::Transaction::rollback_statement);
+}
+
+void TransactionControl::abandon_statement() {
+  catalog_ = {};
+  if (!is_open_) {
+    main_ = {};
+  }
+  main_.is_in_statement = false;
+  session_.is_in_statement = false;
+  named_lock_count_ = std::max(named_lock_count_, statement_.initial_named_lock_count);
+}
+
+void TransactionControl::discard_transaction() {
+  main_ = {};
+  is_open_ = false;
+  overrides_ = {};
+}
+
+Result<void> TransactionControl::check_ownership() {
+  return manager_->begin({.is_single_statement = true})->begin_statement(options_);
+}
+
+void TransactionControl::begin(std::optional<bool> is_read_only) {
+  is_open_ = true;
+  overrides_ = {get_isolation(), is_read_only.value_or(this->is_read_only())};
+}
+
+// After a commit, a failure here must not make the statement run again; the savepoint is then left
+// behind, and the next transaction replaces it. A rollback can run again.
+Result<void> TransactionControl::close_transaction(bool keeps_temporary_writes) {
+  if (!std::exchange(has_temporary_savepoint_, false)) [[likely]] {
+    discard_transaction();
+    return {};
+  }
+  txn::Transaction& transaction = *session_.transaction;
+  const auto remove_savepoint = [&]() -> Result<void> {
+    if (!std::exchange(session_.is_in_statement, true)) {
+      TDB_TRY(transaction.begin_statement(options_));
+    }
+    if (!keeps_temporary_writes) {
+      TDB_TRY(transaction.rollback_to_savepoint(kTransactionStart));
+    }
+    TDB_TRY(transaction.release_savepoint(kTransactionStart));
+    return leave_statement(session_, &txn::Transaction::end_statement);
+  };
+  Result<void> result = remove_savepoint();
+  session_.is_in_statement = false;
+  if (result.has_error(ErrorCode::kNotOwner) && !keeps_temporary_writes) {
+    has_temporary_savepoint_ = true;
+    return result;
+  }
+  discard_transaction();
+  return {};
+}
+
+Result<void> TransactionControl::commit_main() {
+  if (main_.transaction == nullptr) {
+    return is_open_ ? close_transaction(true) : Result<void>();
+  }
+  Result<void> result = main_.transaction->commit();
+  if (result.has_error(ErrorCode::kNotOwner)) {
+    return result;
+  }
+  if (!close_transaction(result.ok())) {
+    discard_transaction();
+  }
+  return result;
+}
+
+Result<void> TransactionControl::roll_back_main() {
+  Result<void> result = main_.transaction ? main_.transaction->rollback() : Result<void>();
+  if (result.has_error(ErrorCode::kNotOwner)) {
+    return result;
+  }
+  main_ = {};
+  TDB_TRY(close_transaction(false));
+  return result;
+}
+
+void TransactionControl::commit() {
+  get_or_throw(commit_main());
+}
+
+void TransactionControl::roll_back() {
+  get_or_throw(roll_back_main());
+}
+
+void TransactionControl::set_savepoint(const std::string& name, bool has_temporary_tables) {
+  if (!is_multi_statement()) {
+    return;
+  }
+  get_or_throw(get_main_transaction().set_savepoint(name));
+  if (has_temporary_tables) {
+    get_or_throw(get_temporary_transaction().set_savepoint(name));
+  }
+}
+
+bool TransactionControl::roll_back_to_savepoint(const std::string& name) {
+  if (!is_open_ || !is_savepoint_found(get_main_transaction().rollback_to_savepoint(name))) {
+    return false;
+  }
+  // If the session transaction lacks the savepoint, it had no table when that was set.
+  if (has_temporary_savepoint_ &&
+      !is_savepoint_found(get_session_transaction().rollback_to_savepoint(name))) {
+    get_or_throw(get_session_transaction().rollback_to_savepoint(kTransactionStart));
+  }
+  return true;
+}
+
+bool TransactionControl::release_savepoint(const std::string& name) {
+  if (has_temporary_savepoint_) {
+    is_savepoint_found(get_session_transaction().release_savepoint(name));
+  }
+  return is_open_ && is_savepoint_found(get_main_transaction().release_savepoint(name));
+}
+
+void TransactionControl::reset() {
+  discard_transaction();
+  catalog_ = {};
+  named_lock_count_ = 0;
+  release_session_transaction();
+  has_unreported_loss_ = false;
+}
+
+void TransactionControl::export_state(std::string& output) const {
+  append_varint(output, (is_open_ ? 1 : 0) | (has_temporary_savepoint_ ? 2 : 0) |
+                            (has_unreported_loss_ ? 4 : 0));
+  append_optional(output, overrides_.isolation);
+  append_optional(output, overrides_.is_read_only);
+  append_varint(output, named_lock_count_);
+  for (const Slot* slot : {&session_, &main_}) {
+    append_varint(output, !slot->transaction  ? kAbsent
+                          : slot->has_history ? kRequired
+                                              : kReplaceable);
+    if (slot->transaction) {
+      append_fixed(output, slot->transaction->get_id());
+    }
+  }
+}
+
+// A transaction without history may have begun after the move's export, and so be missing here.
+// If it was carried it is resumed all the same, because it may hold locks.
+Result<bool> TransactionControl::resume_slot(Slot& slot, ByteReader& input) {
+  const std::uint64_t state = input.read_varint();
+  if (state == kAbsent) {
+    return true;
+  }
+  auto transaction = manager_->resume(input.read_fixed<TransactionId>());
+  if (transaction.has_error(ErrorCode::kAborted)) {
+    return state != kRequired;
+  }
+  TDB_ASSIGN(slot.transaction, std::move(transaction));
+  slot.has_history = state == kRequired;
+  return true;
+}
+
+Result<bool> TransactionControl::import_state(ByteReader& input) {
+  const std::uint64_t flags = input.read_varint();
+  is_open_ = (flags & 1) != 0;
+  has_temporary_savepoint_ = (flags & 2) != 0;
+  has_unreported_loss_ = (flags & 4) != 0;
+  overrides_ = {read_optional<IsolationLevel>(input), read_optional<bool>(input)};
+  named_lock_count_ = static_cast<std::int64_t>(input.read_varint());
+  TDB_ASSIGN(const bool has_session, resume_slot(session_, input));
+  TDB_ASSIGN(const bool has_main, resume_slot(main_, input));
+  if (session_.transaction == nullptr) {
+    named_lock_count_ = 0;
+    has_temporary_savepoint_ = false;
+  }
+  if (!has_session || !has_main) {
+    has_unreported_loss_ = true;
+    TDB_TRY(roll_back_main());
+  }
+  return has_session;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/coding.h"
+#include "sql/session/system_variables.h"
+#include "txn/transaction_manager.h"
+
+namespace tenantdb::sql {
+
+// A session's transactions, each begun when a statement first needs it:
+//   main     the customer's transaction, or one for a single statement;
+//   session  never committed; holds named locks, LOCK TABLES and temporary tables' rows;
+//   catalog  reads the newest catalog for one statement, without fixing the main one's snapshot.
+// Methods throw StorageError unless they return a Result.
+class TransactionControl {
+ public:
+  // SET TRANSACTION without a scope.
+  struct Overrides {
+    std::optional<IsolationLevel> isolation;
+    std::optional<bool> is_read_only;
+  };
+
+  TransactionControl(std::shared_ptr<txn::TransactionManager> manager,
+                     const SystemVariables& variables)
+      : manager_(std::move(manager)), variables_(variables) {}
+
+  txn::TransactionManager& get_manager() const { return *manager_; }
+  bool is_in_transaction() const { return is_open_; }
+  // Whether the current statement is part of a longer transaction, or will start one.
+  bool is_multi_statement() const {
+    return is_open_ || (!variables_.is_autocommit && !statement_.commits_at_end);
+  }
+  IsolationLevel get_isolation() const {
+    return overrides_.isolation.value_or(variables_.isolation);
+  }
+  bool is_read_only() const { return overrides_.is_read_only.value_or(variables_.is_read_only); }
+  Overrides& get_overrides() { return overrides_; }
+
+  // Statements.
+
+  void start_statement() { statement_ = {.initial_named_lock_count = named_lock_count_}; }
+  void set_statement_options(const txn::StatementOptions& options) { options_ = options; }
+  bool has_used_main() const { return statement_.has_used_main; }
+  void note_base_table_write() { statement_.writes_main = true; }
+  void note_session_change() { statement_.writes_session = true; }
+  // Keeps this statement from starting a transaction, even if autocommit is off.
+  void avoid_implicit_begin() { statement_.commits_at_end = true; }
+  // Commits the open transaction, and makes this statement commit at its end too.
+  void isolate_statement();
+  // Ends the statement, and commits it unless it is part of a longer transaction. Idempotent.
+  void finish_statement();
+  // Undoes the statement. An error of this call replaces the statement's.
+  Result<void> abort_statement(bool rolls_back_transaction);
+  // Leaves the transactions as they were before the statement, for export().
+  void abandon_statement();
+  // Drops the main transaction without waiting for anything.
+  void discard_transaction();
+  // Fails with kNotOwner if this server's caches may be stale.
+  Result<void> check_ownership();
+
+  txn::Transaction& get_main_transaction() {
+    return main_.is_in_statement ? *main_.transaction : enter_main_transaction();
+  }
+  txn::Transaction& get_session_transaction();
+  // The session transaction, prepared so that ROLLBACK undoes its writes.
+  txn::Transaction& get_temporary_transaction();
+  txn::Transaction& get_catalog_transaction();
+  bool has_session_transaction() const { return session_.transaction != nullptr; }
+  // Ends the session transaction unless it holds a named lock. Requires: outside a statement.
+  void release_session_transaction();
+  void add_named_locks(std::int64_t count) { named_lock_count_ += count; }
+
+  // Transaction statements.
+
+  void begin(std::optional<bool> is_read_only);
+  void commit();
+  void roll_back();
+  void set_savepoint(const std::string& name, bool has_temporary_tables);
+  // Both return false for an unknown name.
+  bool roll_back_to_savepoint(const std::string& name);
+  bool release_savepoint(const std::string& name);
+  // Drops everything, as for a new session.
+  void reset();
+
+  // Moves.
+
+  void export_state(std::string& output) const;
+  // Resumes the transactions. Returns false if the session transaction was lost.
+  Result<bool> import_state(ByteReader& input);
+  // Whether a transaction was lost in a move or a failover, and the client does not know yet.
+  bool has_unreported_loss() const { return has_unreported_loss_; }
+  void acknowledge_loss() { has_unreported_loss_ = false; }
+
+ private:
+  struct Slot {
+    std::unique_ptr<txn::Transaction> transaction;
+    bool is_in_statement = false;
+    // Whether a statement has ended in it. Otherwise a new transaction can replace it.
+    bool has_history = false;
+  };
+  struct StatementState {
+    std::int64_t initial_named_lock_count = 0;
+    bool commits_at_end = false;
+    bool has_used_main = false;
+    bool writes_main = false;
+    bool writes_session = false;
+  };
+
+  txn::Transaction& enter_main_transaction();
+  txn::Transaction& enter_statement(Slot& slot);
+  Result<void> end_main_statement();
+  static Result<void> leave_statement(Slot& slot, Result<void> (txn::Transaction::*end)());
+  Result<void> commit_main();
+  Result<void> roll_back_main();
+  Result<void> close_transaction(bool keeps_temporary_writes);
+  Result<bool> resume_slot(Slot& slot, ByteReader& input);
+
+  const std::shared_ptr<txn::TransactionManager> manager_;
+  const SystemVariables& variables_;
+  txn::StatementOptions options_;
+  StatementState statement_;
+  Slot main_;
+  Slot session_;
+  Slot catalog_;
+  // They apply to the open transaction, or else to the next one.
+  Overrides overrides_;
+  bool is_open_ = false;
+  // Whether the session transaction has a savepoint for the start of the main one.
+  bool has_temporary_savepoint_ = false;
+  bool has_unreported_loss_ = false;
+  std::int64_t named_lock_count_ = 0;
+};
+
+}  // namespace tenantdb::sql

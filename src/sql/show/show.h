@@ -1,0 +1,16 @@
+#pragma once
+
+#include <span>
+
+#include "sql/executor/executor.h"
+#include "sql/parser/ast.h"
+
+namespace tenantdb::sql {
+
+class SessionContext;
+
+// Throws SqlError.
+ExecutionResult run_show(SessionContext& context, const ast::Show& statement,
+                         std::span<const Value> parameters, ResultSink& sink);
+
+}  // namespace tenantdb::sql
