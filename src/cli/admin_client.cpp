@@ -12,6 +12,9 @@ constexpr std::size_t kUploadPartBytes = 1 << 20;
 }  // namespace
 
 Result<json::object> AdminClient::call(const AdminRequest& request) {
+  if (request.on_start) {
+    request.on_start();
+  }
   if (const Result<void> sent = send_request(request); !sent) {
     return describe_failure(sent.error());
   }

@@ -26,6 +26,8 @@ struct AdminRequest {
   std::string_view operation;
   json::object parameters;
   File* attachment = nullptr;
+  // Called before each attempt, so that the caller can discard the output of an earlier one.
+  std::function<void()> on_start;
   // Receives a streamed response, in which case the result is an empty object.
   OutputHandler on_output;
 };

@@ -33,6 +33,10 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_status_commands(root);
   add_account_commands(root);
   add_move_commands(root);
+  add_fleet_commands(root);
+  add_log_commands(root);
+  add_backup_commands(root);
+  add_verify_command(root);
   add_certificate_commands(root);
   root.add_subcommand("completion", "Print the bash completion script")
       .set_action([&command_line](Context& /*context*/) {

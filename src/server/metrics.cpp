@@ -137,7 +137,7 @@ std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
 }
 
 std::string format_cluster_metrics(const CopySummary& copies,
-                                   const std::vector<cluster::MoveStatus>& moves) {
+                                   const std::vector<cluster::MoveStatus>& moves, const cluster::NodeStatistics& statistics) {
   MetricList metrics;
   for (const auto& [role, count] : {std::pair("owner", copies.owner_count),
                                     {"standby", copies.standby_count},
@@ -158,6 +158,20 @@ std::string format_cluster_metrics(const CopySummary& copies,
                       std::ranges::count(moves, phase, &cluster::MoveStatus::phase),
                       {{"state", std::string(cluster::get_phase_name(phase))}});
   }
+  const cluster::MoveTotals& totals = statistics.moves;
+  metrics.add_counter("tenantdb_moves_completed_total", "Completed moves.", totals.completed_count);
+  metrics.add_counter("tenantdb_moves_cancelled_total", "Cancelled moves.", totals.cancelled_count);
+  metrics.add_counter("tenantdb_moves_failed_total", "Failed moves.", totals.failed_count);
+  metrics.add_counter("tenantdb_move_write_pause_seconds_total", "The write pauses of all moves.",
+                      to_seconds(totals.total_write_pause));
+  metrics.add_gauge("tenantdb_move_write_pause_max_seconds", "The longest pause since the start.",
+                    to_seconds(totals.max_write_pause));
+  metrics.add_counter("tenantdb_transfer_sent_bytes_total", "Bytes sent to build new copies.",
+                      statistics.sent_bytes);
+  metrics.add_counter("tenantdb_failovers_total", "Accounts taken over from a silent owner.",
+                      statistics.failover_count);
+  metrics.add_counter("tenantdb_standby_removals_total", "Standbys removed as silent or slow.",
+                      statistics.standby_removal_count);
   return metrics.format();
 }
 

@@ -177,7 +177,7 @@ OperationResult Service::run_admin_request(std::string_view target, Request& req
 
 json::object Service::describe_status() const {
   json::object status = {{"name", configuration_.name},
-                         {"state", get_state_name()},
+                         {"kind", node_ ? "server" : "gateway"},{"state", get_state_name()},
                          {"version", get_version()},
                          {"connection_count", mysql_server_->get_statistics().open_connection_count}};
   if (!node_ || state_ == State::kStarting) {
@@ -208,7 +208,7 @@ std::string Service::format_metrics() const {
     text += format_storage_metrics(store_->get_statistics());
     text += format_cluster_metrics(
         summarize_copies(node_->list_copies(), configuration_.cluster.copy_count),
-        node_->list_moves());
+        node_->list_moves(), node_->get_statistics());
   }
   return text;
 }

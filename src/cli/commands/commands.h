@@ -13,6 +13,10 @@ void add_certificate_commands(Command root);
 void add_status_commands(Command root);
 void add_account_commands(Command root);
 void add_move_commands(Command root);
+void add_fleet_commands(Command root);
+void add_log_commands(Command root);
+void add_backup_commands(Command root);
+void add_verify_command(Command root);
 
 // Prints `result` with --json, and otherwise `text`.
 inline void print_result(const Context& context, const json::object& result,

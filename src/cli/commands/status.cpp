@@ -34,6 +34,7 @@ json::object describe_server(const cluster::ServerRecord& server,
     return row;
   }
   row.insert(response->begin(), response->end());
+  row.erase("kind");
   row.erase("degraded_accounts");
   if (server.draining && row.at("state") == "ready") {
     row["state"] = "draining";

@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "base/log.h"
+#include "server/history/operations.h"
 
 namespace tenantdb::server {
 namespace {
@@ -19,13 +20,18 @@ constexpr Operation kOperations[] = {
     {"account/drop", drop_account, true},
     {"account/limits", update_account_limits, true},
     {"account/recover", recover_account, true},
+    {"account/restore", restore_account, true},
     {"account/show", show_account},
+    {"account/verify", verify_copy, true},
     {"copies/list", list_copies},
+    {"history/hash", find_history_hash},
+    {"log/read", export_change_log},
     {"move/cancel", cancel_move, true},
     {"move/list", list_moves},
     {"move/start", start_move, true},
     {"move/wait", wait_for_move},
     {"server/drain", set_draining, true},
+    {"snapshot/create", export_snapshot, true},
 };
 
 OperationResult read_and_run(net::HttpExchange& exchange,

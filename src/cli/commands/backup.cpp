@@ -1,0 +1,179 @@
+#include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "cli/commands/commands.h"
+#include "cli/snapshot_file.h"
+#include "server/units.h"
+
+namespace tenantdb::cli {
+namespace {
+
+struct SnapshotOptions {
+  std::string account_name;
+  std::string output_path;
+};
+
+struct RestoreOptions {
+  std::string name;
+  std::string snapshot_path;
+  std::string source_name;
+  std::optional<std::uint64_t> sequence;
+  std::optional<std::string> time;
+  std::optional<std::string> password;
+  bool no_replay = false;
+};
+
+void print_contents(const Context& context, const json::object& result, std::string_view action) {
+  print_result(context, result,
+               fmt::format("{} at sequence {}, committed at {}.", action,
+                           get_number(result, "sequence"), get_text(result, "time")));
+  if (!context.prints_json) {
+    print_table({{"DATABASE", "name"},
+                 {"POSITION", "position", CellFormat::kNumber},
+                 {"CHECKSUM", "checksum"}},
+                result.at("databases").as_array());
+  }
+}
+
+Result<void> download_snapshot(const ClusterClient& cluster, const std::string& account_name,
+                               const std::string& path) {
+  TDB_ASSIGN(const auto file, get_posix_file_system().open_file(path, {OpenMode::kTruncate}));
+  TDB_ASSIGN(const OwnerResponse account, cluster.call_owner(account_name, {"account/show"}));
+  const std::uint64_t estimated_bytes = get_number(account.body, "disk_bytes");
+  ProgressBar progress;
+  std::uint64_t offset = 0;
+  TDB_TRY(cluster.call_owner(
+      account_name, {.operation = "snapshot/create",
+                     .on_start = [&] { offset = 0; },
+                     .on_output = [&](std::string_view part) {
+                       progress.update(offset, estimated_bytes, server::format_byte_count(offset));
+                       return file->write_at(std::exchange(offset, offset + part.size()), part);
+                     }}));
+  TDB_TRY(file->truncate(offset));
+  return file->sync();
+}
+
+// The file appears under its name only once it is complete, checked and durable.
+Result<void> run_snapshot(Context& context, const SnapshotOptions& options) {
+  FileSystem& file_system = get_posix_file_system();
+  const std::string path = std::filesystem::absolute(options.output_path);
+  if (file_system.get_status(path)) {
+    return make_error(ErrorCode::kAlreadyExists, "--output names an existing path={}", path);
+  }
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  umask(S_IRWXG | S_IRWXO);
+  const std::string partial_path = fmt::format("{}.partial-{}", path, getpid());
+  const absl::Cleanup remove_partial_file = [&] { (void)file_system.remove_path(partial_path); };
+  TDB_TRY(download_snapshot(*cluster, options.account_name, partial_path));
+  TDB_ASSIGN(const SnapshotFile snapshot, open_snapshot_file(partial_path));
+  TDB_TRY(file_system.rename_path(partial_path, path));
+  TDB_TRY(file_system.sync_directory(get_parent_path(path)));
+
+  const server::SnapshotManifest& manifest = snapshot.manifest;
+  print_contents(context,
+                 {{"account", manifest.account_name},
+                  {"path", path},
+                  {"bytes", manifest.get_total_bytes()},
+                  {"sequence", to_number(manifest.head.sequence)},
+                  {"time", server::format_time(manifest.time)},
+                  {"databases", manifest.databases}},
+                 "Wrote " + path);
+  return {};
+}
+
+// Returns the account whose change logs continue the snapshot, or nullopt if none is replayed.
+Result<std::optional<cluster::AccountRecord>> find_source(const ClusterClient& cluster,
+                                                          const RestoreOptions& options,
+                                                          const SnapshotFile& snapshot) {
+  if (options.no_replay) {
+    return std::nullopt;
+  }
+  if (!snapshot.file) {
+    TDB_ASSIGN(cluster::AccountRecord record, cluster.get_account(options.source_name));
+    return record;
+  }
+  const server::SnapshotManifest& manifest = snapshot.manifest;
+  const Result<cluster::AccountRecord> record = cluster.get_account(manifest.account_name);
+  if (record && record->id == manifest.account_id) {
+    return *record;
+  }
+  if (!record && !record.has_error(ErrorCode::kNotFound)) {
+    return record.error();
+  }
+  if (options.time) {
+    return make_error(ErrorCode::kNotFound,
+                      "--to-time needs the change logs of account={}, which is not in this cluster",
+                      manifest.account_name);
+  }
+  print_diagnostic(fmt::format("Account {} is not in this cluster, so no change log is replayed.",
+                               manifest.account_name));
+  return std::nullopt;
+}
+
+Result<void> run_restore(Context& context, const RestoreOptions& options) {
+  TDB_TRY(cluster::validate_name("account", options.name));
+  if (options.time) {
+    TDB_TRY(server::parse_time(*options.time));
+  }
+  SnapshotFile snapshot;
+  if (!options.snapshot_path.empty()) {
+    TDB_ASSIGN(snapshot, open_snapshot_file(options.snapshot_path));
+  } else if (options.source_name.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--snapshot or --from-account is required");
+  }
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  if (cluster->get_account(options.name)) {
+    return make_error(ErrorCode::kAlreadyExists, "account exists: name={}", options.name);
+  }
+  TDB_ASSIGN(const auto source, find_source(*cluster, options, snapshot));
+  TDB_ASSIGN(const std::string server, cluster->choose_server(source ? source->owner.server : ""));
+  const json::object parameters = {
+      {"account", options.name},
+      {"source", snapshot.file ? snapshot.manifest.account_name : options.source_name},
+      {"has_snapshot", snapshot.file != nullptr},
+      {"replays", source.has_value()},
+      {"to_sequence", encode_optional(options.sequence)},
+      {"to_time", encode_optional(options.time)},
+      {"password", encode_optional(options.password)}};
+  TDB_ASSIGN(json::object result,
+             cluster->call_server(server, {"account/restore", parameters, snapshot.file.get()}));
+  result.insert({{"name", options.name}, {"server", server}});
+  print_contents(context, result, fmt::format("Restored {} on {}", options.name, server));
+  return {};
+}
+
+}  // namespace
+
+void add_backup_commands(Command root) {
+  Command create = root.add_subcommand("snapshot", "Back up accounts")
+                       .add_subcommand("create", "Write a consistent snapshot to a file");
+  SnapshotOptions& snapshot_options = create.set_action(run_snapshot);
+  create.add_parameter("ACCOUNT", snapshot_options.account_name, "The account").set_required();
+  create.add_parameter("--output", snapshot_options.output_path, "A new file on this machine")
+      .set_required();
+
+  Command restore = root.add_subcommand(
+      "restore", "Create an account from a snapshot and the original account's change logs");
+  RestoreOptions& options = restore.set_action(run_restore);
+  restore.add_parameter("NEW_ACCOUNT", options.name, "Also its main login").set_required();
+  restore.add_parameter("--snapshot", options.snapshot_path, "A file from `snapshot create`");
+  restore
+      .add_parameter("--from-account", options.source_name,
+                     "Use no snapshot: replay this account's history, if all of it is retained")
+      .exclude_option("--snapshot");
+  restore.add_parameter("--to-sequence", options.sequence, "The last commit; by default the newest");
+  restore
+      .add_parameter("--to-time", options.time,
+                     "Include the commits up to this time, such as 2031-05-04T14:02:00Z")
+      .exclude_option("--to-sequence");
+  restore.add_flag("--no-replay", options.no_replay, "Restore only the snapshot")
+      .exclude_option("--from-account")
+      .exclude_option("--to-time");
+  restore.add_parameter("--password", options.password,
+                        "By default that of the original main login");
+}
+
+}  // namespace tenantdb::cli

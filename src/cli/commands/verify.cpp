@@ -1,0 +1,144 @@
+#include <algorithm>
+
+#include "cli/commands/commands.h"
+#include "cli/snapshot_file.h"
+
+namespace tenantdb::cli {
+namespace {
+
+// Moves and failovers that interrupt a verification make it start again.
+constexpr Duration kRetryTimeout = 10s;
+constexpr Duration kRetryInterval = 200ms;
+
+struct VerifyOptions {
+  std::string account_name;
+  std::string snapshot_path;
+};
+
+using CopyResults = std::vector<Result<json::object>>;
+
+// Each copy is verified at a sequence of its own. They agree if the one that is ahead has the
+// other's hash at the other's sequence, because that hash covers every earlier record and checksum.
+Result<void> compare_histories(const ClusterClient& cluster, const std::string& account_name,
+                               const std::vector<cluster::ServerRecord>& servers,
+                               const CopyResults& results) {
+  const bool is_owner_ahead = get_number(*results[0], "sequence") > get_number(*results[1], "sequence");
+  const json::object& earlier = *results[is_owner_ahead ? 1 : 0];
+  TDB_ASSIGN(const json::object later,
+             cluster.call_server(servers[is_owner_ahead ? 0 : 1].identity.name,
+                                 {"history/hash",
+                                  {{"account", account_name}, {"sequence", earlier.at("sequence")}}}));
+  if (later.at("hash") != earlier.at("hash")) {
+    return make_error(ErrorCode::kCorruption, "the two copies' histories differ at sequence={}",
+                      get_number(earlier, "sequence"));
+  }
+  return {};
+}
+
+struct Report {
+  json::array copies;
+  std::optional<Error> error;  // Damage, if there is any; otherwise the first error.
+
+  void add_copy(const std::string& server, const Result<json::object>& result) {
+    json::object copy = {{"server", server},
+                         {"role", copies.empty() ? "owner" : "standby"},
+                         {"result", result ? "match" : "error"}};
+    if (result) {
+      copy.insert(result->begin(), result->end());
+    } else {
+      const bool is_damaged = result.has_error(ErrorCode::kCorruption);
+      copy["result"] = is_damaged ? "mismatch" : "error";
+      copy["error"] = result.error().message;
+      if (!error || (is_damaged && error->code != ErrorCode::kCorruption)) {
+        error = make_error(result.error().code, "copy on server={}: {}", server,
+                           result.error().message);
+      }
+    }
+    copies.push_back(std::move(copy));
+  }
+};
+
+Result<Report> verify_copies(const ClusterClient& cluster, const std::string& account_name,
+                             const SnapshotFile& snapshot) {
+  TDB_ASSIGN(const cluster::AccountRecord record, cluster.get_account(account_name));
+  if (snapshot.file && snapshot.manifest.account_id != record.id) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the snapshot is of another account than the current account={}: "
+                      "snapshot_account={}",
+                      account_name, snapshot.manifest.account_name);
+  }
+  std::vector<cluster::ServerRecord> servers;
+  TDB_ASSIGN(servers.emplace_back(), cluster.get_server(record.owner.server));
+  if (record.standby) {
+    TDB_ASSIGN(servers.emplace_back(), cluster.get_server(record.standby->server));
+  }
+  CopyResults results = cluster.call_servers(
+      servers, {"account/verify",
+                {{"account", account_name}, {"has_snapshot", snapshot.file != nullptr}},
+                snapshot.file.get()});
+  if (results.size() == 2 && results[0] && results[1]) {
+    if (const auto result = compare_histories(cluster, account_name, servers, results); !result) {
+      results[1] = result.error();
+    }
+  }
+  Report report;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    report.add_copy(servers[index].identity.name, results[index]);
+  }
+  return report;
+}
+
+Result<Report> verify_with_retries(const ClusterClient& cluster, const std::string& account_name,
+                                   const SnapshotFile& snapshot) {
+  Runtime& runtime = cluster.get_runtime();
+  std::optional<TimePoint> deadline;
+  while (true) {
+    TDB_ASSIGN(Report report, verify_copies(cluster, account_name, snapshot));
+    deadline = deadline.value_or(runtime.now() + kRetryTimeout);
+    if (!report.error || !is_transient(*report.error) || runtime.now() >= *deadline) {
+      return report;
+    }
+    runtime.sleep_for(kRetryInterval);
+  }
+}
+
+Result<void> run_verify(Context& context, const VerifyOptions& options) {
+  SnapshotFile snapshot;
+  if (!options.snapshot_path.empty()) {
+    TDB_ASSIGN(snapshot, open_snapshot_file(options.snapshot_path));
+  }
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_ASSIGN(const Report report, verify_with_retries(*cluster, options.account_name, snapshot));
+  if (context.prints_json) {
+    print_json({{"account", options.account_name},
+                {"match", !report.error.has_value()},
+                {"copies", report.copies}});
+  } else {
+    print_table({{"SERVER", "server"},
+                 {"ROLE", "role"},
+                 {"REPLAYED FROM", "origin"},
+                 {"COMMITS", "replayed_commits", CellFormat::kNumber},
+                 {"SEQUENCE", "sequence", CellFormat::kNumber},
+                 {"RESULT", "result"}},
+                report.copies);
+  }
+  if (report.error) {
+    return make_error(report.error->code, "verification of account={} failed: {}",
+                      options.account_name, report.error->message);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_verify_command(Command root) {
+  Command command = root.add_subcommand(
+      "verify", "Replay an account's change logs and compare the result with every copy");
+  VerifyOptions& options = command.set_action(run_verify);
+  command.add_parameter("ACCOUNT", options.account_name, "The account").set_required();
+  command.add_parameter("--snapshot", options.snapshot_path,
+                        "Start from this file; by default from the empty account if its whole "
+                        "history is retained, and otherwise from a fresh snapshot");
+}
+
+}  // namespace tenantdb::cli

@@ -1,0 +1,185 @@
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/json/serialize.hpp>
+
+#include "server/history/operations.h"
+#include "server/units.h"
+#include "sql/inspect.h"
+
+namespace tenantdb::server {
+namespace {
+
+constexpr std::size_t kOutputBatchBytes = 64 << 10;
+constexpr Duration kFollowCheckInterval = 200ms;
+// Lets the commits of a busy account accumulate, so that a follower does not wake for each.
+constexpr Duration kFollowBatchDelay = 5ms;
+
+json::value encode_image(const std::optional<sql::RowChange::Image>& image) {
+  if (!image) {
+    return nullptr;
+  }
+  json::object row;
+  for (const auto& [column, value] : *image) {
+    row[column] = encode_optional(value);
+  }
+  return row;
+}
+
+// Writes a commit's line piece by piece, so that memory does not grow with the commit's size.
+class CommitFormatter {
+ public:
+  CommitFormatter(txn::Account& account, DatabaseId database, std::string& output)
+      : account_(account), database_(database), output_(output) {}
+
+  Result<void> add_record(const changelog::Record& record) {
+    if (!decoder_ || record.header.sequence > decoder_sequence_) {
+      TDB_TRY(refresh_decoder());
+    }
+    if (last_header_ && last_header_->position != record.header.position) {
+      finish_line();
+    }
+    if (!last_header_) {
+      start_line(record);
+    }
+    last_header_ = record.header;
+    return record.visit_mutations([this](const auto& mutation) { return add_mutation(mutation); });
+  }
+
+  // Requires: all of the commit's records have been added.
+  void finish_line() {
+    if (!last_header_) {
+      return;
+    }
+    output_ += fmt::format(R"(],"checksum":"{}")", last_header_->checksum.to_string());
+    if (!statement_.empty()) {
+      output_ += R"(,"ddl":)" + json::serialize(json::string_view(statement_));
+    }
+    output_ += "}\n";
+    last_header_.reset();
+    statement_.clear();
+  }
+
+ private:
+  Result<void> refresh_decoder() {
+    TDB_ASSIGN(const engine::Snapshot snapshot, account_.get_snapshot());
+    TDB_ASSIGN(const auto databases, sql::list_databases(snapshot));
+    for (const sql::DatabaseName& database : databases) {
+      database_names_[database.id] = database.name;
+    }
+    decoder_ = sql::ChangeDecoder::create(snapshot, database_);
+    decoder_sequence_ = snapshot.get_sequence();
+    return {};
+  }
+
+  void start_line(const changelog::Record& record) {
+    json::array names;
+    for (const DatabaseId id : record.get_databases()) {
+      if (const auto entry = database_names_.find(id); entry != database_names_.end()) {
+        names.emplace_back(entry->second);
+      } else if (id != kSystemDatabase) {
+        names.emplace_back(fmt::format("#dropped-{}", to_number(id)));
+      }
+    }
+    const changelog::RecordHeader& header = record.header;
+    output_ += fmt::format(R"({{"position":{},"sequence":{},"transaction_id":"{:016x}",)"
+                           R"("time":"{}","databases":{},"changes":[)",
+                           to_number(header.position), to_number(header.sequence),
+                           to_number(header.transaction_id), format_time(header.time),
+                           json::serialize(names));
+    change_separator_ = "";
+  }
+
+  Result<void> add_mutation(const changelog::Mutation& mutation) {
+    if (mutation.kind == changelog::Mutation::Kind::kAnnotation) {
+      statement_ = mutation.annotation;
+    }
+    if (mutation.kind != changelog::Mutation::Kind::kWrite) {
+      return {};
+    }
+    TDB_ASSIGN(const auto change, decoder_->decode_mutation(mutation.space, mutation.key,
+                                                            mutation.before, mutation.after));
+    if (change) {
+      const char* operation = !change->before ? "insert" : change->after ? "update" : "delete";
+      output_ += std::exchange(change_separator_, ",");
+      output_ += json::serialize(json::object{{"table", change->table},
+                                              {"op", operation},
+                                              {"before", encode_image(change->before)},
+                                              {"after", encode_image(change->after)}});
+    }
+    return {};
+  }
+
+  txn::Account& account_;
+  const DatabaseId database_;
+  std::string& output_;
+  std::unique_ptr<sql::ChangeDecoder> decoder_;
+  Sequence decoder_sequence_{};
+  absl::flat_hash_map<DatabaseId, std::string> database_names_;
+  std::optional<changelog::RecordHeader> last_header_;  // Of the open line.
+  std::string statement_;
+  const char* change_separator_ = "";
+};
+
+// Sends the commits that `reader` has now. Returns whether position `last` has been sent.
+Result<bool> send_available_commits(changelog::Reader& reader, CommitFormatter& formatter,
+                                    LogPosition last, std::string& output, Request& request) {
+  bool has_reached_last = false;
+  while (true) {
+    TDB_ASSIGN(const auto record, reader.read_next());
+    has_reached_last |= record && record->header.position >= last;
+    if (!record || record->header.position > last) {
+      formatter.finish_line();
+      TDB_TRY(request.write_output(std::exchange(output, {})));
+      return has_reached_last;
+    }
+    TDB_TRY(formatter.add_record(*record));
+    if (output.size() >= kOutputBatchBytes) {
+      TDB_TRY(request.write_output(std::exchange(output, {})));
+    }
+    yield_if_due();
+  }
+}
+
+Result<void> check_database_exists(txn::Account& account, DatabaseId database) {
+  TDB_ASSIGN(const engine::Snapshot snapshot, account.get_snapshot());
+  TDB_ASSIGN(const auto databases, sql::list_databases(snapshot));
+  if (std::ranges::count(databases, database, &sql::DatabaseName::id) == 0) {
+    return make_error(ErrorCode::kNotFound, "the database has been dropped");
+  }
+  return {};
+}
+
+}  // namespace
+
+// Waits for commits up to position "to". Ends with kNotOwner when the account moves away.
+OperationResult export_change_log(const ServerParts& server, Request& request) {
+  const json::object& parameters = request.get_parameters();
+  TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, get_text(parameters, "account")));
+  txn::Account& account = *copy.account;
+  const auto database = static_cast<DatabaseId>(get_number(parameters, "database_id"));
+  const LogPosition last{find_number(parameters, "to").value_or(UINT64_MAX)};
+  TDB_ASSIGN(const auto reader,
+             account.open_log(database, LogPosition{get_number(parameters, "from")}));
+
+  std::string output;
+  CommitFormatter formatter(account, database, output);
+  while (true) {
+    const Sequence applied = account.get_progress().applied;
+    TDB_ASSIGN(const bool is_done,
+               send_available_commits(*reader, formatter, last, output, request));
+    if (is_done) {
+      return json::object();
+    }
+    TDB_TRY(request.check_connected());
+    TDB_TRY(get_owned_copy(server, copy.status.record.name));
+    if (account.get_progress().applied == applied) {
+      TDB_TRY(check_database_exists(account, database));
+    }
+    // Another error shows in the checks above.
+    (void)account.wait_until_applied(get_successor(applied),
+                                     server.runtime.now() + kFollowCheckInterval);
+    server.runtime.sleep_for(kFollowBatchDelay);
+  }
+}
+
+}  // namespace tenantdb::server

@@ -1,0 +1,157 @@
+#include <algorithm>
+
+#include "server/history/commit_feed.h"
+#include "server/history/operations.h"
+#include "server/history/snapshot_archive.h"
+#include "sql/inspect.h"
+#include "txn/replay.h"
+
+namespace tenantdb::server {
+namespace {
+
+std::string describe_state(const txn::AccountContents& contents, DatabaseId id) {
+  const auto database = std::ranges::find(contents.databases, id, &txn::DatabaseStatus::id);
+  if (database == contents.databases.end() || database->is_dropped) {
+    return "no such database";
+  }
+  return fmt::format("position={} checksum={}", to_number(database->position),
+                     database->checksum.to_string());
+}
+
+Result<void> compare_contents(const txn::AccountContents& stored,
+                              const txn::AccountContents& replayed) {
+  for (const txn::AccountContents* contents : {&stored, &replayed}) {
+    for (const txn::DatabaseStatus& database : contents->databases) {
+      const std::string stored_state = describe_state(stored, database.id);
+      const std::string replayed_state = describe_state(replayed, database.id);
+      if (stored_state != replayed_state) {
+        return make_error(ErrorCode::kCorruption,
+                          "database_id={} at sequence={}: the copy has {}, and the replay has {}",
+                          to_number(database.id), to_number(stored.head.sequence), stored_state,
+                          replayed_state);
+      }
+      yield_if_due();
+    }
+  }
+  if (stored.head != replayed.head) {
+    return make_error(ErrorCode::kCorruption, "the copy and the replay differ at sequence={}",
+                      to_number(stored.head.sequence));
+  }
+  return {};
+}
+
+class Verification {
+ public:
+  Verification(const ServerParts& server, Request& request, LocalCopy copy)
+      : server_(server), request_(request), copy_(std::move(copy)) {}
+
+  ~Verification() {
+    replay_.reset();
+    if (!upload_directory_.empty()) {  // The next start removes what this leaves.
+      (void)server_.runtime.run_blocking(
+          [this] { return remove_tree(server_.file_system, upload_directory_); });
+    }
+  }
+
+  // The stream is open before the scan fixes the sequence to compare at, and pins the history.
+  OperationResult run() {
+    TDB_ASSIGN(const char* origin, start_replay());
+    const Sequence first_sequence = stream_->get_sequence();
+    TDB_ASSIGN(const txn::AccountContents stored, copy_.account->verify_contents());
+    TDB_TRY(feed_commits(*stream_, {stored.head.sequence},
+                         [this](std::string_view records) -> Result<void> {
+                           TDB_TRY(request_.check_connected());
+                           return replay_->apply_records(records);
+                         }));
+    stream_.reset();
+    TDB_ASSIGN(const txn::AccountContents replayed, replay_->verify_contents());
+    TDB_TRY(compare_contents(stored, replayed));
+
+    // The checksums cover the indexes, so the replay's indexes stand for the copy's.
+    const engine::Snapshot snapshot = replay_->get_snapshot();
+    TDB_ASSIGN(const auto names, sql::list_databases(snapshot));
+    for (const sql::DatabaseName& database : names) {
+      TDB_TRY(request_.check_connected());
+      TDB_TRY(sql::check_indexes(snapshot, database.id));
+    }
+    TDB_ASSIGN(json::array databases, describe_databases(stored, snapshot));
+    return json::object{
+        {"origin", origin},
+        {"replayed_commits", to_number(stored.head.sequence) - to_number(first_sequence)},
+        {"sequence", to_number(stored.head.sequence)},
+        {"hash", fmt::format("{:016x}", stored.head.hash)},
+        {"databases", std::move(databases)}};
+  }
+
+ private:
+  // Returns the name of the starting point.
+  Result<const char*> start_replay() {
+    if (get_flag(request_.get_parameters(), "has_snapshot")) {
+      TDB_ASSIGN(const Sequence sequence, receive_snapshot());
+      TDB_TRY(open_replay(upload_directory_, sequence));
+      return "snapshot";
+    }
+    if (const Result<void> result = open_replay("", Sequence{0});
+        !result.has_error(ErrorCode::kNotFound)) {
+      TDB_TRY(result);
+      return "empty";
+    }
+    TDB_ASSIGN(snapshot_, copy_.account->create_snapshot());
+    TDB_TRY(open_replay(snapshot_->get_directory(), snapshot_->get_contents().head.sequence));
+    return "fresh_snapshot";
+  }
+
+  Result<void> open_replay(const std::string& snapshot_directory, Sequence sequence) {
+    TDB_ASSIGN(stream_, copy_.account->open_stream(sequence, txn::StreamEnd::kApplied));
+    TDB_ASSIGN(replay_, server_.store.open_replay(snapshot_directory));
+    return {};
+  }
+
+  Result<Sequence> receive_snapshot() {
+    SnapshotArchiveReader archive([this] { return request_.read_attachment_part(); });
+    TDB_ASSIGN(const SnapshotManifest manifest, archive.read_manifest());
+    TDB_ASSIGN(const auto reservation, server_.store.reserve_disk(manifest.get_total_bytes()));
+    upload_directory_ =
+        fmt::format("{}/{:016x}", server_.upload_directory, server_.runtime.generate_random());
+    TDB_TRY(archive.extract_files(server_.runtime, [this](const std::string& name) {
+      return server_.runtime.run_blocking([&]() -> Result<std::unique_ptr<File>> {
+        const std::string path = upload_directory_ + "/" + name;
+        TDB_TRY(create_directories(server_.file_system, get_parent_path(path)));
+        return server_.file_system.open_file(path, {OpenMode::kTruncate});
+      });
+    }));
+    // A standby may be slightly behind the owner's snapshot.
+    TDB_TRY(copy_.account->wait_until_applied(manifest.head.sequence,
+                                              server_.runtime.now() + kOperationTimeout));
+    return manifest.head.sequence;
+  }
+
+  const ServerParts& server_;
+  Request& request_;
+  const LocalCopy copy_;
+  std::string upload_directory_;
+  std::unique_ptr<txn::FileSnapshot> snapshot_;
+  std::unique_ptr<txn::CommitStream> stream_;
+  std::unique_ptr<txn::Replay> replay_;
+};
+
+}  // namespace
+
+OperationResult verify_copy(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(LocalCopy copy, get_local_copy(server, get_text(request.get_parameters(), "account")));
+  if (const std::optional<Error> reason = copy.account->get_quarantine_reason()) {
+    return make_error(ErrorCode::kCorruption, "the copy is quarantined: {}", reason->message);
+  }
+  return Verification(server, request, std::move(copy)).run();
+}
+
+OperationResult find_history_hash(const ServerParts& server, Request& request) {
+  const json::object& parameters = request.get_parameters();
+  TDB_ASSIGN(const LocalCopy copy, get_local_copy(server, get_text(parameters, "account")));
+  const Sequence sequence{get_number(parameters, "sequence")};
+  TDB_TRY(copy.account->wait_until_applied(sequence, server.runtime.now() + kOperationTimeout));
+  TDB_ASSIGN(const changelog::Head head, copy.account->find_head(sequence));
+  return json::object{{"hash", fmt::format("{:016x}", head.hash)}};
+}
+
+}  // namespace tenantdb::server
