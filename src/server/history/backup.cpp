@@ -107,7 +107,7 @@ class Restore {
       TDB_ASSIGN(password_hash, sql::find_password_hash(
                                     *transactions, get_text(parameters_, "source"), "localhost"));
     }
-    return sql::replace_logins(*transactions, get_text(parameters_, "account"), password_hash);
+    return sql::initialize_account(*transactions, get_text(parameters_, "account"), password_hash);
   }
 
   const ServerParts& server_;
@@ -138,9 +138,9 @@ OperationResult export_snapshot(const ServerParts& server, Request& request) {
     TDB_ASSIGN(const engine::Snapshot names, copy.account->get_snapshot());
     TDB_ASSIGN(manifest.databases, describe_databases(contents, names));
   }
-  TDB_TRY(write_snapshot_archive(server.runtime, server.file_system, manifest,
-                                 snapshot->get_directory(),
-                                 [&](std::string_view part) { return request.write_output(part); }));
+  TDB_TRY(write_snapshot_archive(
+      server.runtime, server.file_system, manifest, snapshot->get_directory(),
+      [&](std::string_view part) { return request.write_output(part); }));
   return json::object();
 }
 
