@@ -10,7 +10,7 @@ import pytest
 from harness import Account, Cluster, CommandError, query_value, wait_until
 
 MakeCluster = Callable[..., Cluster]
-SLOW_TRANSFER = {"move.transfer_bytes_per_second": 2 << 20}
+SLOW_TRANSFER = {"moves.transfer_rate": 2 << 20}
 
 
 def create_shop(cluster: Cluster, megabytes: int = 0) -> Account:

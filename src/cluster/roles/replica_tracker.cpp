@@ -72,6 +72,8 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
     throttle_ = {};
     tail_bytes_.set_size(0);
     if (status_.phase == FeedPhase::kFollowing) {
+      // A later move to this standby copies none of those bytes.
+      parameters_.progress->copied_bytes = parameters_.progress->total_bytes = 0;
       return kNoDeadline;
     }
   } else {
