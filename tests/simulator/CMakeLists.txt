@@ -13,3 +13,11 @@ add_executable(simulator_test ${test_sources})
 target_compile_options(simulator_test PRIVATE -O0)
 target_link_libraries(simulator_test PRIVATE tenantdb_simulation GTest::gmock_main)
 add_test(NAME simulator_parts COMMAND simulator_test)
+
+add_test(NAME simulator_seeds COMMAND tenantdb-simulator --count 200 --jobs 2 --log-lines 30)
+# Separate processes, so that addresses and hash seeds differ between the two runs.
+add_test(NAME simulator_determinism
+  COMMAND sh -c "first=$(\"$0\" --count 20) && test \"$first\" = \"$(\"$0\" --count 20)\""
+    $<TARGET_FILE:tenantdb-simulator>)
+add_test(NAME simulator_defects_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_defects.py --check)
+set_tests_properties(simulator_parts simulator_seeds simulator_determinism PROPERTIES TIMEOUT 900)
