@@ -124,8 +124,7 @@ double Execution::estimate_key_count(const Source& source, const IndexOption& in
                                      txn::KeyRange range) {
   const Table& table = get_table(source.table);
   if (table.is_temporary()) return kAssumedRangeCount;
-  return static_cast<double>(
-      get_or_throw(get_transaction(table).estimate_key_count(get_index_space(table, index), range)));
+  return get_range_size(statement_, get_transaction(table), get_index_space(table, index), range);
 }
 
 double Execution::estimate_rows_per_key(const Source& source, const IndexOption& index,

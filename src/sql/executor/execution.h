@@ -82,6 +82,9 @@ class Execution final : public PlanContext {
   void materialize_subquery(const Subquery& subquery) override;
   std::optional<std::span<const Value>> find_subquery_values(const Subquery& subquery) override;
   const JoinOrder& get_estimated_order(const Join& join) override;
+  bool locks_rows(const Source& source) const override {
+ return get_read_options(source.table).lock != txn::LockMode::kNone;
+ }
   txn::SpaceStatistics get_table_statistics(const Source& source) override;
   double estimate_key_count(const Source& source, const IndexOption& index,
                             txn::KeyRange range) override;

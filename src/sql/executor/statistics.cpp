@@ -1,6 +1,10 @@
 #include "sql/executor/statistics.h"
 
+#include <absl/hash/hash.h>
+
+
 #include <bit>
+#include <cstdlib>
 
 #include "base/coding.h"
 #include "sql/executor/execution.h"
@@ -11,6 +15,15 @@ namespace {
 
 constexpr char kCacheKeyPrefix = '#';
 constexpr std::size_t kSamplesPerEnd = 8;
+
+constexpr std::uint64_t kMinRememberedRangeSize = 8;
+constexpr std::int64_t kRangeSizeLifetime = kMicrosecondsPerSecond;
+
+struct RangeSize {
+  std::size_t hash = 0;  // A collision can only spoil an estimate.
+  std::int64_t time = 0;
+  double key_count = 0;
+};
 
 class KeySampler {
  public:
@@ -74,6 +87,19 @@ class KeySampler {
 };
 
 }  // namespace
+
+double get_range_size(const StatementContext& statement, txn::Transaction& transaction,
+                      txn::Space space, txn::KeyRange range) {
+  thread_local std::vector<RangeSize> recent_sizes(1024);
+  const std::size_t hash = absl::HashOf(&statement.transactions, space, range.lower, range.upper);
+  RangeSize& entry = recent_sizes[hash % recent_sizes.size()];
+  if (entry.hash == hash && std::abs(statement.start_time - entry.time) < kRangeSizeLifetime) {
+    return entry.key_count;
+  }
+  const std::uint64_t key_count = get_or_throw(transaction.estimate_key_count(space, range));
+  if (key_count >= kMinRememberedRangeSize) entry = {hash, statement.start_time, static_cast<double>(key_count)};
+  return static_cast<double>(key_count);
+}
 
 double get_rows_per_key(CatalogCache& cache, const Table& table, const IndexOption& index,
                         std::size_t part_count, std::uint64_t row_count) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "sql/catalog/catalog_cache.h"
+#include "sql/executor/statement_context.h"
 #include "sql/planner/join.h"
 
 namespace tenantdb::sql {
@@ -11,5 +12,10 @@ namespace tenantdb::sql {
 // both ends of the index. The estimate is cached until `row_count` has doubled or halved.
 double get_rows_per_key(CatalogCache& cache, const Table& table, const IndexOption& index,
                         std::size_t part_count, std::uint64_t row_count);
+
+// Estimates the number of keys in a range. Each thread remembers its estimates of large ranges for
+// a second, since they cost more than many a query.
+double get_range_size(const StatementContext& statement, txn::Transaction& transaction,
+                      txn::Space space, txn::KeyRange range);
 
 }  // namespace tenantdb::sql

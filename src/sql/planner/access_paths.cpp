@@ -18,8 +18,9 @@ constexpr double kUnknownRangeSelectivity = 0.3;
 constexpr double kUnknownFilterSelectivity = 0.5;
 constexpr double kMatchSelectivity = 0.01;
 constexpr double kBytesPerScanCost = 500;
-// FORCE INDEX makes a table scan the last resort.
-constexpr double kForbiddenScanFactor = 1e6;
+// A scan is the last resort after FORCE INDEX, and for a locking read, whose locks would cover the
+// whole table however small it is.
+constexpr double kLastResortFactor = 1e3;
 
 bool mentions_column(const Predicate& predicate, std::uint32_t column, Availability availability) {
   if (predicate.is_leaf()) return predicate.column == column && availability.includes(predicate);
@@ -238,8 +239,9 @@ AccessPath SourceEstimator::estimate_path(std::size_t option, SourceSet availabl
   }
   path.row_count = estimate.row_count;
   path.cost = estimate.seek_cost + estimate.row_count * get_row_cost(index);
-  if (path.method == Method::kScan && source_.hints.is_forced && !index.ordered_direction) {
-    path.cost *= kForbiddenScanFactor;
+  const bool is_hinted_away = source_.hints.is_forced && !index.ordered_direction;
+  if (path.method == Method::kScan && (is_hinted_away || context_.locks_rows(source_))) {
+    path.cost *= kLastResortFactor;
   }
   return path;
 }
@@ -247,9 +249,10 @@ AccessPath SourceEstimator::estimate_path(std::size_t option, SourceSet availabl
 double SourceEstimator::get_row_cost(const IndexOption& index) const {
   const double byte_cost = row_bytes_ / kBytesPerScanCost;
   if (index.is_row_space) return kRowScanCost + byte_cost;
+  const bool is_index_only = index.is_covering && !context_.locks_rows(source_);
   // Of two covering indexes, the one with fewer parts has shorter entries.
   const double entry_cost = kEntryScanCost + 0.01 * static_cast<double>(index.parts.size());
-  return entry_cost + (index.is_covering ? 0 : kRowFetchCost + byte_cost);
+  return entry_cost + (is_index_only ? 0 : kRowFetchCost + byte_cost);
 }
 
 AccessPath SourceEstimator::choose_path(SourceSet available) const {

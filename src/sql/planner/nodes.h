@@ -28,6 +28,7 @@ class PlanContext : public EvaluationContext {
 
   // The join's order with its estimates, chosen on first use.
   virtual const JoinOrder& get_estimated_order(const Join& join) = 0;
+  virtual bool locks_rows(const Source& source) const = 0;
   virtual txn::SpaceStatistics get_table_statistics(const Source& source) = 0;
   virtual double estimate_key_count(const Source& source, const IndexOption& index,
                                     txn::KeyRange range) = 0;
