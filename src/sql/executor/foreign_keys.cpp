@@ -15,7 +15,7 @@ using ColumnList = std::vector<std::uint32_t>;
 
 bool has_changed(const ColumnList& columns, std::span<const Value> old_row,
                  std::span<const Value> new_row) {
-  return old_row.empty() || new_row.empty() ||
+  return new_row.empty() ||
          std::ranges::any_of(columns, [&](std::uint32_t column) {
            return !are_identical(old_row[column], new_row[column]);
          });
@@ -114,8 +114,11 @@ void ForeignKeyEnforcer::enforce(std::span<const Value> old_row, std::span<const
     }
   }
   if (new_row.empty()) return;
-  for (const ForeignKeyDefinition& foreign_key : table_.definition->foreign_keys) {
-    if (&foreign_key != cascading_key_ && has_changed(foreign_key.column_indexes, old_row, new_row)) {
+  // As in InnoDB, a row with a new primary key is checked like a new row.
+  const TableDefinition& definition = *table_.definition;
+  const bool is_new = old_row.empty() || (definition.has_primary_key() && TableWriter::has_changed(definition.indexes.front(), old_row, new_row));
+  for (const ForeignKeyDefinition& foreign_key : definition.foreign_keys) {
+    if (&foreign_key != cascading_key_ && (is_new || has_changed(foreign_key.column_indexes, old_row, new_row))) {
       check_parent(get_parent_link(foreign_key, nullptr), new_row);
     }
   }

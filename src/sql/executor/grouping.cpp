@@ -69,6 +69,17 @@ class Grouping {
     if (is_complete && group) emit(*group);
   }
 
+  // Yields each group's first row at once.
+  void run_first_rows() {
+    KeySet seen(execution_);
+    const bool has_duplicates = block_.join.sources.size() > 1;
+    read_rows([&] {
+      if (!has_duplicates) return consume_();
+      make_key();
+      return !seen.insert(key_).is_new || consume_();
+    });
+  }
+
   void run_hashed_groups(bool sorts_groups) {
     KeyMap<Group*> table(execution_);
     std::vector<Group*> groups;
@@ -171,6 +182,8 @@ void run_grouping(const QueryBlock& block, const JoinOrder& order, Execution& ex
   if (block.group_by.empty()) {
     grouping.run_single_group(block.order_use == QueryBlock::OrderUse::kExtremum &&
                               order.has_desired_order);
+  } else if (block.order_use == QueryBlock::OrderUse::kSortBeforeGrouping) {
+    grouping.run_first_rows();
   } else if (has_ordered_groups(block, order)) {
     grouping.run_ordered_groups();
   } else {

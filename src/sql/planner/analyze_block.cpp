@@ -88,11 +88,34 @@ std::optional<SortKey> find_extremum_order(const QueryBlock& block) {
   return SortKey{argument, is_maximum};
 }
 
+// Whether the block has no aggregates, groups by one table's primary key and is ordered by that
+// table's columns. Any row of a group then stands for it.
+bool can_sort_before_grouping(const QueryBlock& block) {
+  if (!block.aggregates.empty() || block.order_by.empty()) return false;
+  return std::ranges::any_of(block.join.sources, [&](const Source& source) {
+    const auto is_group_key = [&](const KeyPart& part) {
+      return std::ranges::any_of(block.group_by, [&](const SortKey& key) {
+        return get_slot(*key.expression) == source.first_slot + part.column_index;
+      });
+    };
+    const auto is_own_column = [&](const SortKey& key) {
+      const std::optional<Slot> slot = get_slot(*key.expression);
+      return slot && source.has_slot(*slot);
+    };
+    return source.kind == Source::Kind::kTable && source.definition->has_primary_key() &&
+           std::ranges::all_of(source.definition->indexes.front().parts, is_group_key) &&
+           std::ranges::all_of(block.order_by, is_own_column);
+  });
+}
+
 void choose_desired_order(QueryBlock& block, const ExpressionFactory& factory) {
   using OrderUse = QueryBlock::OrderUse;
   Join& join = block.join;
   if (!block.windows.empty() || !block.rollup_slots.empty()) return;
   if (!block.is_grouped) {
+    join.desired_order = block.order_by;
+  } else if (can_sort_before_grouping(block)) {
+    block.order_use = OrderUse::kSortBeforeGrouping;
     join.desired_order = block.order_by;
   } else if (!block.group_by.empty()) {
     join.desired_order = block.group_by;

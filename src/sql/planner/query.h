@@ -100,7 +100,13 @@ struct QueryBlock final : Query {
   ExpressionList outputs;
 
   // What Join::desired_order is for.
-  enum class OrderUse : std::uint8_t { kSort, kGrouping, kGroupingAndSort, kExtremum };
+  enum class OrderUse : std::uint8_t {
+    kSort,
+    kGrouping,
+    kGroupingAndSort,
+    kSortBeforeGrouping,  // Grouping only removes duplicates, and so keeps the order.
+    kExtremum,
+  };
   OrderUse order_use = OrderUse::kSort;
   // The slots that each buffering operator must keep of a row.
   SlotList group_slots;
