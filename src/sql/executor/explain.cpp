@@ -144,7 +144,7 @@ class Explainer {
     set_text(kRows, {std::to_string(std::llround(row_count))});
 
     TextList notes;
-    if (step.filters.size() + step.build_filters.size() > path.equalities.size()) {
+    if (!step.filters.empty() || !step.build_filters.empty()) {
       notes.emplace_back("Using where");
     }
     if (path.index != nullptr && path.index->is_covering) notes.emplace_back("Using index");

@@ -158,7 +158,10 @@ bool TableReader::load_entry(std::string_view key, std::string_view value) {
     load_row(key, value);
     return true;
   }
-  if (!is_index_only_) return fetch_row(get_entry_row_key(value));
+  if (!is_index_only_) {
+    // A cascade of this statement may have changed the row since the cursor was opened.
+    return fetch_row(get_entry_row_key(value)) && (!execution_.has_locking_reads() || execution_.are_all_true(step_.key_filters));
+  }
   path_.index->decoder.decode(value, row_, *execution_.arena);
   if (source_.uses_row_key) {
     row_[source_.column_count] = Value::from_string(get_entry_row_key(value));

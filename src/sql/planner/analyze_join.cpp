@@ -106,6 +106,8 @@ class JoinAnalyzer {
       if (predicate->kind == Predicate::Kind::kAnd) {
         move_elements(predicate->children, source.predicate.children);
       } else {
+        const bool is_exact = expression.kind() == ExpressionKind::kEqual;
+        predicate->condition = is_exact ? &expression : nullptr;
         source.predicate.children.push_back(std::move(*predicate));
       }
     }

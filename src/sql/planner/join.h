@@ -62,6 +62,7 @@ struct Predicate {
   std::uint32_t column = 0;
   const Expression* operand = nullptr;
   const Subquery* subquery = nullptr;
+  const Expression* condition = nullptr;  // Set if the predicate is all that this one says.
   SourceSet required_sources = 0;  // Those that `operand` reads.
   bool is_constant = true;         // `operand` reads no slot, not even of an outer query.
   std::vector<Predicate> children;
@@ -186,6 +187,8 @@ struct JoinStep {
 
   const Source* source = nullptr;
   AccessPath path;
+  // The conditions that every key of `path` satisfies, and that are therefore not in `filters`.
+  std::vector<const Expression*> key_filters;
   // If not empty, `path` is read once, into a hash table of the rows that pass `build_filters`.
   std::vector<const HashKey*> hash_keys;
   std::vector<const Expression*> build_filters;

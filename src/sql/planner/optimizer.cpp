@@ -32,6 +32,20 @@ struct PartialOrder {
   double get_cost() const { return loop_cost + setup_cost; }
 };
 
+bool is_answered_by_key(const AccessPath& path, const Expression& condition) {
+  if (path.method != Method::kUniqueLookup && path.method != Method::kLookup) return false;
+  for (std::size_t part = 0; part < path.equalities.size(); ++part) {
+    if (path.equalities[part]->condition == &condition) return path.index->parts[part].prefix_length == 0;
+  }
+  return false;
+}
+
+void add_filter(JoinStep& step, const JoinCondition& condition, SourceSet step_sources) {
+  const bool is_build_filter = !step.hash_keys.empty() && condition.sources == step_sources && !condition.is_correlated;
+  auto& filters = is_answered_by_key(step.path, *condition.expression) ? step.key_filters : is_build_filter ? step.build_filters : step.filters;
+  filters.push_back(condition.expression.get());
+}
+
 // Gives each condition of `nest`, whose steps start at `first`, to the earliest step that has all
 // of its sources. Returns the position after the nest's last step.
 std::size_t assign_filters(const Join& join, const JoinNest& nest, std::vector<JoinStep>& steps,
@@ -47,9 +61,7 @@ std::size_t assign_filters(const Join& join, const JoinNest& nest, std::vector<J
       const JoinCondition& condition = nest.conditions[index];
       if (is_assigned[index] || !is_subset(condition.sources, available)) continue;
       is_assigned[index] = true;
-      const bool is_build_filter =
-          !step.hash_keys.empty() && condition.sources == self && !condition.is_correlated;
-      (is_build_filter ? step.build_filters : step.filters).push_back(condition.expression.get());
+      add_filter(step, condition, self);
     }
     if (is_subset(nest.all_sources, available)) return position + 1;
 
