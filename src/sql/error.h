@@ -189,6 +189,7 @@ enum class ErrorNumber : std::uint16_t {
   kStatementTimeout = 1969,
   kCannotConvertCharacter = 1977,
   kWrongCommonTableColumnCount = 4002,
+  kTooManyCommonTables = 4003,
   kDuplicateCommonTable = 4004,
   kRecursionWithoutAnchor = 4005,
   kUnknownWindow = 4009,

@@ -7,6 +7,8 @@
 namespace tenantdb::sql {
 namespace {
 
+constexpr std::size_t kMaxCommonTableCount = 64;
+
 void collect_operands(Query& query, std::vector<Query*>& operands) {
   if (query.kind != Query::Kind::kSetOperation) {
     operands.push_back(&query);
@@ -35,6 +37,9 @@ bool StatementBinder::has_clauses(const ast::Query& query) {
 QueryPtr StatementBinder::bind_query(const ast::Query& query, Scope* outer, std::string_view role,
                                      BlockHook before_analysis) {
   const auto depth = descend(kQueryDepthWeight);
+  if (query.common_tables.size() > kMaxCommonTableCount) {
+    throw_error(ErrorNumber::kTooManyCommonTables, "Too many WITH elements in WITH clause");
+  }
   for (std::size_t index = 0; index < query.common_tables.size(); ++index) {
     const std::string_view name = query.common_tables[index].name;
     if (std::ranges::any_of(query.common_tables.first(index), [&](const ast::CommonTable& earlier) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/hash.h"
 #include "sql/executor/execution.h"
 
 // Containers for operators that keep rows. Their memory counts against the statement's limit.
@@ -115,9 +116,13 @@ class KeyMap {
   // For what the mapped values refer to.
   OperatorMemory& memory() { return memory_; }
 
- private:
+  private:
+  struct Hash {
+    std::size_t operator()(std::string_view key) const { return compute_hash64(key); }
+  };
+
   OperatorMemory memory_;
-  absl::flat_hash_map<std::string_view, Mapped> entries_;
+  absl::flat_hash_map<std::string_view, Mapped, Hash> entries_;
 };
 
 using KeySet = KeyMap<bool>;

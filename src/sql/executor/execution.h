@@ -47,13 +47,7 @@ class Execution final : public PlanContext {
     return *static_cast<State*>(states_[id]);
   }
 
-  // Call for each unit of work, to let other fibers run and to notice KILL and timeouts.
-  void poll() {
-    if (--poll_countdown_ == 0) [[unlikely]] {
-      poll_countdown_ = kPollInterval;
-      session->check_interrupt();
-    }
-  }
+  
 
   // Accounts for buffered rows. Throws error 1037 beyond the statement's limit.
   void adjust_memory(std::ptrdiff_t byte_count);
@@ -93,7 +87,7 @@ class Execution final : public PlanContext {
   std::uint64_t get_memory_limit() const override { return statement_.max_memory_bytes; }
 
  private:
-  static constexpr std::uint32_t kPollInterval = 256;
+  
 
   const Plan& plan_;
   std::span<const Table* const> tables_;
@@ -105,7 +99,7 @@ class Execution final : public PlanContext {
   std::span<const JoinOrder*> orders_;  // By Join::state.
   txn::Transaction* transaction_ = nullptr;
   bool has_locking_reads_ = false;
-  std::uint32_t poll_countdown_ = kPollInterval;
+  
   std::size_t loop_depth_ = 0;
   std::uint64_t memory_bytes_ = 0;
 };

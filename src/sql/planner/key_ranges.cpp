@@ -9,6 +9,8 @@ namespace {
 
 // A conjunction ignores a conjunct rather than multiply out to more boxes than this.
 constexpr std::size_t kMaxProductBoxes = 16'384;
+// A disjunction with more intervals than this does not restrict the index.
+constexpr std::size_t kMaxIntervalCount = 1'000'000;
 
 // The encodings of one key part in [lower, upper). An empty bound is no bound.
 struct Interval {
@@ -77,7 +79,7 @@ class RangeBuilder {
     if (predicate.kind == Predicate::Kind::kAnd) return append_conjunction(predicate, boxes);
     if (predicate.kind == Predicate::Kind::kOr) {
       return std::ranges::all_of(
-          predicate.children, [&](const Predicate& child) { return append_boxes(child, boxes); });
+          predicate.children, [&](const Predicate& child) { return append_boxes(child, boxes) && boxes.size() <= kMaxIntervalCount; });
     }
     for (std::size_t part = 0; part < width_; ++part) {
       if (index_.parts[part].column_index == predicate.column) {
@@ -110,7 +112,8 @@ class RangeBuilder {
     Boxes product;
     for (std::size_t left_start = 0; left_start < left.size(); left_start += width_) {
       for (std::size_t right_start = 0; right_start < right.size(); right_start += width_) {
-        const std::size_t start = product.size();
+        context_.poll();
+ const std::size_t start = product.size();
         for (std::size_t part = 0; part < width_; ++part) {
           const auto interval = intersect(left[left_start + part], right[right_start + part]);
           if (!interval) {
@@ -137,7 +140,7 @@ class RangeBuilder {
       return true;
     }
     const auto values = context_.find_subquery_values(*leaf.subquery);
-    if (!values) return false;
+    if (!values || values->size() * width_ > kMaxIntervalCount) return false;
     for (const Value value : *values) append(make_interval(Predicate::Kind::kEqual, value, part));
     return true;
   }
@@ -145,7 +148,8 @@ class RangeBuilder {
   std::optional<Interval> make_interval(Predicate::Kind kind, Value operand, const KeyPart& part) {
     using Kind = Predicate::Kind;
     const Type& type = get_part_type(source_, part);
-    key_.clear();
+ context_.poll();
+ key_.clear();
     if (kind == Kind::kEqual || kind == Kind::kNullSafeEqual) {
       if (!append_equal_key(key_, operand, kind == Kind::kNullSafeEqual, type, part,
                             *context_.arena)) {

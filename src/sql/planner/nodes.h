@@ -17,6 +17,14 @@ class StatementHost;
 // What those nodes and the optimizer need from the running statement.
 class PlanContext : public EvaluationContext {
  public:
+  // Call for each unit of work, to let other fibers run and to notice KILL and timeouts.
+  void poll() {
+    if (--poll_countdown_ == 0) [[unlikely]] {
+      poll_countdown_ = kPollInterval;
+      session->check_interrupt();
+    }
+  }
+
   virtual StatementHost& get_host() = 0;
   virtual Value evaluate_subquery(const Subquery& subquery) = 0;
   virtual Value evaluate_match(const FulltextSearch& search) = 0;
@@ -39,6 +47,11 @@ class PlanContext : public EvaluationContext {
 
  protected:
   ~PlanContext() = default;
+
+ private:
+  static constexpr std::uint32_t kPollInterval = 256;
+
+  std::uint32_t poll_countdown_ = kPollInterval;
 };
 
 class SlotNode final : public Expression {

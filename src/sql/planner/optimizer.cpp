@@ -86,7 +86,7 @@ JoinOrder finish_order(const Join& join, std::vector<JoinStep> steps, bool has_d
 class JoinOptimizer {
  public:
   JoinOptimizer(const Join& join, PlanContext& context)
-      : join_(join), run_count_(join.is_correlated ? kAssumedRunCount : 1) {
+      : join_(join), context_(context), run_count_(join.is_correlated ? kAssumedRunCount : 1) {
     estimators_.reserve(join.sources.size());
     for (const Source& source : join.sources) estimators_.emplace_back(source, context);
     if (!join.row_limit.empty()) row_limit_ = 0;
@@ -128,42 +128,37 @@ class JoinOptimizer {
     is_best_ordered_ = is_ordered;
   }
 
-  // Appends the remaining members of the nest, each time the one that is cheapest to add.
+  // Appends the remaining members of the nest.
   void complete_nest(const JoinNest& nest, PartialOrder& order) const {
     while (!is_subset(nest.all_sources, order.sources)) {
-      const PartialOrder prefix{.sources = order.sources, .row_count = order.row_count};
-      std::optional<PartialOrder> best;
-      const auto offer = [&](PartialOrder candidate) {
-        if (!best || is_better_extension(candidate, *best)) best = std::move(candidate);
-      };
-      for (const std::uint32_t source : nest.sources) {
-        if (!is_subset(make_source_set(source), order.sources)) {
-          offer(extend_with_source(prefix, source));
-        }
-      }
-      for (const JoinNest& inner : nest.outer_joins) {
-        // An outer join cannot reduce the number of rows, so it waits for the inner joins.
-        if ((!best || join_.is_straight) && !is_subset(inner.all_sources, order.sources) &&
-            is_subset(inner.required_sources, order.sources)) {
-          offer(extend_with_outer_join(prefix, inner));
-        }
-      }
-      std::ranges::move(best->steps, std::back_inserter(order.steps));
-      order.sources = best->sources;
-      order.row_count = best->row_count;
-      order.loop_cost += best->loop_cost;
-      order.setup_cost += best->setup_cost;
+      PartialOrder next = choose_extension(nest, {.sources = order.sources, .row_count = order.row_count});
+      std::ranges::move(next.steps, std::back_inserter(order.steps));
+      order.sources = next.sources;
+      order.row_count = next.row_count;
+      order.loop_cost += next.loop_cost;
+      order.setup_cost += next.setup_cost;
     }
   }
 
-  bool is_better_extension(const PartialOrder& candidate, const PartialOrder& best) const {
-    if (join_.is_straight) {
-      return std::countr_zero(candidate.sources & ~best.sources) <
-             std::countr_zero(best.sources & ~candidate.sources);
-    }
+  // Takes the source that is cheapest to add. An outer join cannot reduce the number of rows, so it
+  // waits for all of those, unless the written order must be kept.
+  PartialOrder choose_extension(const JoinNest& nest, const PartialOrder& prefix) const {
+    const auto outer_join = std::ranges::find_if(nest.outer_joins, [&](const JoinNest& inner) {
+      return !is_subset(inner.all_sources, prefix.sources) && is_subset(inner.required_sources, prefix.sources);
+    });
     // Each row that an extension yields costs at least one lookup in what follows.
-    return candidate.get_cost() + candidate.row_count * kSeekCost <
-           best.get_cost() + best.row_count * kSeekCost;
+    const auto get_rank = [](const PartialOrder& order) { return order.get_cost() + order.row_count * kSeekCost; };
+    std::optional<PartialOrder> best;
+    for (const std::uint32_t source : nest.sources) {
+      if (is_subset(make_source_set(source), prefix.sources)) continue;
+      if (join_.is_straight && (best || (outer_join != nest.outer_joins.end() && outer_join->all_sources < make_source_set(source)))) {
+        break;
+      }
+      context_.poll();
+      PartialOrder candidate = extend_with_source(prefix, source);
+      if (!best || get_rank(candidate) < get_rank(*best)) best = std::move(candidate);
+    }
+    return best ? std::move(*best) : extend_with_outer_join(prefix, *outer_join);
   }
 
   PartialOrder extend_with_outer_join(PartialOrder order, const JoinNest& inner) const {
@@ -222,6 +217,7 @@ class JoinOptimizer {
   }
 
   const Join& join_;
+  PlanContext& context_;
   const double run_count_;
   double row_limit_ = std::numeric_limits<double>::infinity();
   std::vector<SourceEstimator> estimators_;
