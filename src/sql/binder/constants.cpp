@@ -1,5 +1,4 @@
 #include "sql/binder/statement_binder.h"
-#include "sql/types/ascii.h"
 
 // Literals, parameters, variables and the types of casts.
 namespace tenantdb::sql {
@@ -57,14 +56,11 @@ class SystemVariableNode final : public Expression {
 };
 
 // The type that a user variable has after a value of `type` is assigned to it.
-Type make_variable_type(const Type& type, const Collation& connection_collation) {
+Type make_variable_type(const Type& type) {
   if (type.is_floating()) return make_floating_type();
   if (type.id == TypeId::kDecimal) return make_decimal_type(Decimal::kMaxPrecision, type.scale);
   if (type.is_numeric()) return make_integer_type(TypeId::kBigInt, type.is_unsigned);
-  const Collation& collation = type.collation    ? *type.collation
-                               : type.is_temporal() ? connection_collation
-                                                    : get_bin_collation(Charset::kBinary);
-  return make_string_type(TypeId::kLongText, collation);
+  return make_string_type(TypeId::kLongText, type.collation ? *type.collation : get_bin_collation(Charset::kBinary));
 }
 
 Charset get_charset(std::string_view name) {
@@ -163,21 +159,15 @@ Type StatementBinder::make_general_type(Value value) const {
 
 ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& variable, Scope& scope) {
   plan_.is_cacheable = false;  // The variable's present type is part of the plan.
-  const std::string key = ascii::to_lower(variable.name);
-  const Collation& collation = *context_.typing.connection_collation;
   if (variable.assigned_value != nullptr) {
-    const ExpressionPtr value = factory_.make_result(bind(*variable.assigned_value, scope));
-    assigned_variable_types_.try_emplace(key, make_variable_type(value->type(), collation));
-    return std::make_shared<UserVariableAssignmentNode>(variable.name, value);
+    return std::make_shared<UserVariableAssignmentNode>(variable.name, factory_.make_result(bind(*variable.assigned_value, scope)));
   }
-  const TypedValue current = context_.host.get_user_variable(variable.name);
-  const auto assigned = assigned_variable_types_.find(key);
-  const bool uses_assigned_type =
-      current.value.is_null() && assigned != assigned_variable_types_.end();
+  const Type type = context_.host.get_user_variable(variable.name).type;
   const bool may_change = input_.text.find(":=") != std::string_view::npos;
-  return std::make_shared<UserVariableNode>(
-      variable.name,
-      uses_assigned_type ? assigned->second : make_variable_type(current.type, collation),
+  // A variable that this statement is the first to assign is read as text.
+  const bool is_text = type.is_temporal() || (type.id == TypeId::kNull && may_change);
+  return std::make_shared<UserVariableNode>(variable.name,
+      is_text ? make_string_type(TypeId::kLongText, *context_.typing.connection_collation) : make_variable_type(type),
       may_change ? Volatility::kPerCall : Volatility::kPerStatement);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -254,7 +254,7 @@ class StatementBinder {
   std::deque<NamedTable> named_tables_;
   std::vector<const QueryBlock*> slot_owners_;
   std::vector<const Table*> open_views_;
-  absl::flat_hash_map<std::string, Type> assigned_variable_types_;
+  
   // Set within ON DUPLICATE KEY UPDATE.
   const InsertPlan* insert_ = nullptr;
   const Relation* insert_relation_ = nullptr;

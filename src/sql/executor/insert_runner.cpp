@@ -36,7 +36,7 @@ class InsertRunner {
     } else {
       insert_listed_rows();
     }
-    result_.insert_id = result_.generated_id != 0 ? result_.generated_id : last_stored_id_;
+    result_.insert_id = result_.generated_id != 0 ? result_.generated_id : execution_.assigned_insert_id.value_or(last_stored_id_);
     if (plan_.row_count != 1) {
       const std::uint64_t duplicate_count =
           execution_.plan().is_ignore ? record_count_ - written_count_ : duplicate_count_;

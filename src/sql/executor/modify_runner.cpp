@@ -25,7 +25,8 @@ class ModifyRunner {
     const bool reports_matches = !plan_.is_delete && execution_.statement().reports_found_rows;
     result.affected_rows = reports_matches ? matched_count_ : changed_count_;
     if (plan_.is_delete) return;
-    fmt::format_to(std::back_inserter(result.info), "Rows matched: {}  Changed: {}  Warnings: {}",
+ result.insert_id = execution_.assigned_insert_id.value_or(0);
+   fmt::format_to(std::back_inserter(result.info), "Rows matched: {}  Changed: {}  Warnings: {}",
                    matched_count_, changed_count_, execution_.diagnostics->count());
   }
 

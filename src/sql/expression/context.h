@@ -51,6 +51,9 @@ struct EvaluationContext : ConversionContext {
   // Lives until the execution ends, and is not `arena` if that is rewound earlier.
   Arena* statement_arena = nullptr;
 
+  // The argument of the latest LAST_INSERT_ID(value), which the OK packet reports.
+  std::optional<std::uint64_t> assigned_insert_id;
+
   // State that nodes keep for one execution, such as a compiled pattern. Created on demand in
   // `statement_arena`; null at the start of each execution.
   ExpressionStates* expression_states = nullptr;
