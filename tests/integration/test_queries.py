@@ -1,0 +1,69 @@
+"""Runs the scripts in queries/ on tenantdb and on MariaDB, and compares every statement's outcome.
+
+A script has one statement per line. Rows must come in the same order only if the outermost query
+has ORDER BY.
+"""
+
+import re
+from pathlib import Path
+from typing import Any
+
+import pymysql
+import pytest
+
+from harness import Account, MariaDb
+from harness.sql import Connection
+from harness.tenant import Tenant
+
+SCRIPTS = sorted((Path(__file__).parent / "queries").glob("*.sql"))
+
+
+def has_outer_order(statement: str) -> bool:
+    replacement_count = 1
+    while replacement_count:
+        statement, replacement_count = re.subn(r"\([^()]*\)", "", statement)
+    return "ORDER BY" in statement
+
+
+def get_outcome(connection: Connection, statement: str) -> dict[str, Any]:
+    with connection.cursor() as cursor:
+        try:
+            affected_rows = cursor.execute(statement)
+        except pymysql.Error as error:
+            return {"error": error.args[0]}
+        if cursor.description is None:
+            return {"affected_rows": affected_rows, "insert_id": cursor.lastrowid}
+        rows = [repr(row) for row in cursor.fetchall()]
+        return {
+            "columns": [column[0] for column in cursor.description],
+            "rows": rows if has_outer_order(statement) else sorted(rows),
+        }
+
+
+def find_differences(actual: Connection, expected: Connection, statements: list[str]) -> list[str]:
+    differences = []
+    for statement in statements:
+        actual_outcome = get_outcome(actual, statement)
+        expected_outcome = get_outcome(expected, statement)
+        if actual_outcome != expected_outcome:
+            differences.append(f"{statement}\n  got {actual_outcome}\n  not {expected_outcome}")
+    return differences
+
+
+def read_statements(script: Path) -> list[str]:
+    lines = script.read_text().splitlines()
+    return [line.removesuffix(";") for line in lines if line and not line.startswith("--")]
+
+
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
+def test_script_matches_mariadb(script: Path, account: Account, mariadb: MariaDb) -> None:
+    with Tenant.create_in_account(account).connect() as actual:
+        with Tenant.create_in_mariadb(mariadb).connect() as expected:
+            differences = find_differences(actual, expected, read_statements(script))
+    assert not differences, "\n".join(differences)
+
+
+def test_comparison_detects_differences(mariadb: MariaDb) -> None:
+    with Tenant.create_in_mariadb(mariadb).connect() as first:
+        with Tenant.create_in_mariadb(mariadb).connect() as second:
+            assert len(find_differences(first, second, ["SELECT 1", "SELECT DATABASE()"])) == 1

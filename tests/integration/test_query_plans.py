@@ -1,0 +1,99 @@
+"""The optimizer's choices, the plan cache, and the limits of one query."""
+
+from typing import Any, Iterator
+
+import pymysql
+import pytest
+
+from harness import Account, Cluster
+from harness.sql import Connection, query_rows, query_value
+from harness.tenant import Tenant
+
+SHOP_STATEMENTS = [
+    "CREATE TABLE digit (d INT)",
+    "INSERT INTO digit VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9)",
+    "CREATE VIEW number AS SELECT a.d * 1000 + b.d * 100 + c.d * 10 + e.d AS n"
+    " FROM digit a, digit b, digit c, digit e",
+    "CREATE TABLE customer (id INT PRIMARY KEY, email VARCHAR(40) UNIQUE, region INT)",
+    "INSERT INTO customer SELECT n, CONCAT('c', n), n % 7 FROM number WHERE n < 1000",
+    "CREATE TABLE sale (id INT PRIMARY KEY, customer_id INT, state INT, day INT, note TEXT,"
+    " KEY (customer_id), KEY state_day (state, day))",
+    "INSERT INTO sale SELECT n, n % 1000, n > 9990, n DIV 10, 'x' FROM number",
+]
+
+
+@pytest.fixture(scope="module")
+def shop(cluster: Cluster) -> Iterator[Connection]:
+    tenant = Tenant.create_in_account(cluster.create_account(server="s0"))
+    tenant.execute(*SHOP_STATEMENTS)
+    with tenant.connect() as connection:
+        yield connection
+
+
+def explain(connection: Connection, query: str) -> list[tuple[Any, ...]]:
+    """Returns each step's table, access type and index."""
+    return [(row[2], row[3], row[5]) for row in query_rows(connection, f"EXPLAIN {query}")]
+
+
+@pytest.mark.parametrize("query, expected", [
+    ("SELECT * FROM sale WHERE id = 5 AND state = 0", [("sale", "const", "PRIMARY")]),
+    ("SELECT note FROM sale WHERE state = 1", [("sale", "ref", "state_day")]),
+    ("SELECT note FROM sale WHERE state = 0", [("sale", "ALL", None)]),
+    ("SELECT note FROM sale WHERE state = 0 ORDER BY day DESC LIMIT 5",
+     [("sale", "ref", "state_day")]),
+    ("SELECT note FROM sale WHERE state = 1 OR customer_id = 3",
+     [("sale", "index_merge", "state_day,customer_id")]),
+    ("SELECT note FROM sale LEFT JOIN customer c ON c.id = customer_id WHERE email = 'c1'",
+     [("c", "const", "email"), ("sale", "ref", "customer_id")]),
+    ("SELECT 1 FROM customer a JOIN customer b ON a.region = b.region + 1",
+     [("a", "ALL", None), ("b", "hash_ALL", None)]),
+    ("SELECT note FROM sale WHERE customer_id IN (SELECT id FROM customer WHERE email = 'c1')",
+     [("sale", "range", "customer_id"), ("customer", "const", "email")]),
+    ("SELECT * FROM (SELECT id, note FROM sale) d WHERE id = 5", [("sale", "const", "PRIMARY")]),
+])
+def test_access_paths(shop: Connection, query: str, expected: list[tuple[Any, ...]]) -> None:
+    assert explain(shop, query) == expected
+
+
+def test_cached_plan_follows_database_definition_and_literals(account: Account) -> None:
+    connection = Tenant.create_in_account(account).connect()
+    for database, columns, row in [
+        ("one", "id INT PRIMARY KEY, v INT", "1, 10"),
+        ("two", "id INT PRIMARY KEY, v INT", "1, 20"),
+        ("three", "v CHAR(2), id INT", "'30', 1"),
+    ]:
+        query_rows(connection, f"CREATE DATABASE {database}")
+        query_rows(connection, f"CREATE TABLE {database}.t ({columns})")
+        query_rows(connection, f"INSERT INTO {database}.t VALUES ({row})")
+    for database, expected in [("one", 10), ("two", 20), ("three", "30"), ("one", 10)]:
+        connection.select_db(database)
+        assert query_value(connection, "SELECT v FROM t WHERE id = 1") == expected
+    assert query_rows(connection, "SELECT v FROM t WHERE id = 2") == []
+    for scale, text in [(1, "3.3"), (2, "3.33"), (1, "3.3")]:
+        assert str(query_value(connection, f"SELECT ROUND(v / 3, {scale}) FROM t")) == text
+    query_rows(connection, "ALTER TABLE t MODIFY v CHAR(2)")
+    assert query_value(connection, "SELECT v FROM t WHERE id = 1") == "10"
+
+
+def test_sort_exceeds_memory_but_grouping_does_not(shop: Connection) -> None:
+    wide_rows = "(SELECT n, REPEAT('x', 30000) AS text FROM number LIMIT 10000) wide"
+    query = f"SELECT n, LENGTH(text) FROM {wide_rows} ORDER BY n % 100 DESC, n"
+    expected = sorted(((n, 30000) for n in range(10000)), key=lambda row: -(row[0] % 100))
+    assert query_rows(shop, query + " LIMIT 2") == expected[:2]
+    assert query_rows(shop, query) == expected
+    with pytest.raises(pymysql.Error, match="1037"):
+        query_rows(shop, f"SELECT LENGTH(text) FROM {wide_rows} GROUP BY n")
+
+
+def test_exponential_expansion_is_refused(shop: Connection) -> None:
+    query = "SELECT d FROM digit"
+    for _ in range(40):
+        query = f"SELECT d + d AS d FROM ({query}) t"
+    with pytest.raises(pymysql.Error, match="1037"):
+        query_rows(shop, query)
+
+
+def test_long_join_notices_its_timeout(shop: Connection) -> None:
+    with pytest.raises(pymysql.Error, match="1969"):
+        query_rows(shop, "SET STATEMENT max_statement_time = 0.05 FOR"
+                   " SELECT COUNT(*) FROM number a, number b, number c")
