@@ -1,6 +1,6 @@
 # With -DTENANTDB_SANITIZERS=fuzzer-no-link,... (see ./run) these are libFuzzer targets. Otherwise
 # they replay inputs, and CTest runs each on its seeds.
-foreach(name log_record packet sql_parser)
+foreach(name log_record packet sql_parser sql_session)
   add_executable(${name}_fuzzer ${name}_fuzzer.cpp)
   target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_fuzzer PRIVATE tenantdb_mysql GTest::gtest)

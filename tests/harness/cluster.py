@@ -1,8 +1,11 @@
 """A local cluster, driven through the real command line interface."""
 
+import http.client
 import itertools
 import json
+import ssl
 import subprocess
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Optional
@@ -56,6 +59,21 @@ class Gateway(Member):
         for key in name.split("."):
             value = value[key]
         return value
+
+    def read_metrics(self) -> dict[str, float]:
+        """Returns the samples of /metrics by name, labels included."""
+        authority, certificate, private_key = (
+            self.directory / self.get_setting(f"tls.{name}")
+            for name in ["authority", "certificate", "private_key"]
+        )
+        context = ssl.create_default_context(cafile=authority)
+        context.load_cert_chain(certificate, private_key)
+        port = self.get_port("admin.listen")
+        with closing(http.client.HTTPSConnection("127.0.0.1", port, context=context)) as connection:
+            connection.request("GET", "/metrics")
+            lines = connection.getresponse().read().decode().splitlines()
+        samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
+        return {name: float(value) for name, _, value in samples}
 
     def configure(self, settings: Settings) -> None:
         """Edits the configuration file, which takes effect at the next start.

@@ -9,7 +9,7 @@ import pymysql
 import pytest
 from pymysql.constants import CLIENT
 
-from harness import Account, Cluster, Connection, query_rows, query_value, wait_until
+from harness import Account, Cluster, Connection, Gateway, query_rows, query_value, wait_until
 
 SERVERS = ["s0", "s1", "s2"]
 
@@ -148,7 +148,7 @@ def test_kill_reaches_a_connection_at_another_server(shop: Account, server: str)
 
 
 def test_connection_limit_counts_all_gateways(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(server_count=2, gateway_count=1, settings={"limits.max_connections": 3})
+    cluster = make_cluster(server_count=2, gateway_count=1, settings={"limits.connections": 3})
     account, neighbour = cluster.create_account(server="s0"), cluster.create_account(server="s0")
     connections = [account.connect(server=name) for name in ["s0", "s1", "g0"]]
     for name in ["s0", "g0"]:
@@ -169,6 +169,10 @@ def test_dropped_account_closes_its_sessions(shop: Account) -> None:
             query_rows(connection, "SELECT * FROM items")
 
 
+def count_forwarded_requests(gateway: Gateway) -> float:
+    return gateway.read_metrics()["tenantdb_requests_forwarded_total"]
+
+
 @pytest.mark.parametrize("is_killed", [False, True], ids=["paused", "killed"])
 def test_sessions_after_a_failover(make_cluster: Callable[..., Cluster], is_killed: bool) -> None:
     cluster = make_cluster(server_count=2, gateway_count=1)
@@ -182,8 +186,7 @@ def test_sessions_after_a_failover(make_cluster: Callable[..., Cluster], is_kill
     for index, connection in enumerate([idle_transaction, busy_transaction, committer]):
         connection.begin()
         query_rows(connection, f"INSERT INTO items VALUES ({index})")
-    admin_counter = "tenantdb_sql_forwarded_requests_total"
-    forwarded_count = cluster.gateways[0].get_metric(admin_counter)
+    forwarded_count = count_forwarded_requests(cluster.gateways[0])
 
     # A paused owner receives the requests and never answers.
     cluster.servers[0].pause()
@@ -192,7 +195,7 @@ def test_sessions_after_a_failover(make_cluster: Callable[..., Cluster], is_kill
         write = pool.submit(query_rows, writer, "INSERT INTO items VALUES (10)")
         second_write = pool.submit(query_rows, busy_transaction, "INSERT INTO items VALUES (11)")
         commit = pool.submit(committer.commit)
-        wait_until(lambda: cluster.gateways[0].get_metric(admin_counter) >= forwarded_count + 4)
+        wait_until(lambda: count_forwarded_requests(cluster.gateways[0]) >= forwarded_count + 4)
         if is_killed:
             cluster.servers[0].kill()
         assert read.result() == [(1, 0)]

@@ -183,8 +183,8 @@ def test_tls_unix_socket_and_server_limits(
     socket_path = str(tmp_path / "mysql.sock")
     server.configure({
         "sql.socket": socket_path, "sql.require_tls": True, "sql.handshake_timeout": "3s",
-        "sql.max_connections": 3, "sql.tls_certificate": server.get_setting("tls.certificate"),
-        "sql.tls_private_key": server.get_setting("tls.private_key"),
+        "sql.max_connections": 3, "sql.certificate": server.get_setting("tls.certificate"),
+        "sql.private_key": server.get_setting("tls.private_key"),
     })
     cluster.start()
     account = cluster.create_account()
