@@ -9,8 +9,8 @@ on 8 cores of a busy shared machine, old and new binary alternately. *Standard* 
 | Resource | Cost | Limit |
 |---|---|---|
 | Sync | 0.17 ms for 4 KiB, 0.30 ms for 64 KiB | A commit waits for half of the group ahead and for its own: 0.26 ms. |
-| Disk | 380 bytes per commit in the WAL, again in a change log, about 150 in an SST; 875 MB/s | About 950,000 commits/s |
-| One account's serial work | Staging three keys: 4–7 µs, as replay on one core shows | 150,000–260,000 commits/s |
+| Disk | 380 bytes per commit in the WAL, again in a change log, an estimated 150 in an SST; 875 MB/s | About 950,000 commits/s |
+| One account's serial work | Staging and applying three keys: 4–7 µs, as replay on one core shows | 150,000–260,000 commits/s |
 | CPU | The same 4–7 µs on 8 cores | Above 1,000,000 commits/s |
 
 The first version took 36 µs of CPU per commit, and its profile was flat apart from the memtable.
