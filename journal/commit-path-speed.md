@@ -38,6 +38,19 @@ the batch becomes one WAL entry.
 CPU time. A new key now enters only the hash index. Every 32 keys, or before an ordered read, the
 searches advance in turn so that their cache misses overlap.
 
+## Result
+
+Three runs on an otherwise idle machine, after these changes:
+
+| Figure | Runs |
+|---|---|
+| Standard, thousand commits/s | 242, 274, 277 |
+| Hot, thousand commits/s | 123, 133, 127 |
+| Replay of one database, thousand commits/s | 252, 278, 258 |
+| p99 at 20,000/s without a checkpoint, ms | 1.20, 1.16, 1.24 |
+| The same with a checkpoint every 4 s | 2.00, 1.83, 1.88 |
+| Restart from saturation until all 250 accounts serve, s | 0.65, 0.51, 0.70 |
+
 ## What did not help
 
 | Attempt | Result |

@@ -33,24 +33,27 @@ cmake --build build --target commit-protocol
 build/commit-protocol --directory /tmp/x --protocol durable-prepare --instance-per-account
 ```
 
-Three alternating runs of 3 s, 512 clients, 8 cores of a busy shared machine. The third round was
-the noisiest.
+Three runs of 2 s with an instance per account, which moves need; 512 clients on 8 cores of an
+otherwise idle AMD EPYC machine. The store ran for 10 s and 13 s, with change logs and checkpoints,
+which the other two lack.
 
-| Form | Instances | Thousand commits/s | CPU µs/commit | Syncs/s | p50 at 20,000/s, ms | p99, ms |
-|---|---|---|---|---|---|---|
-| Durable prepare | 250 | 39, 26, 31 | 153, 184, 183 | 15,100–23,100 | 4.6, 2.9, 51 | 35, 12, 296 |
-| Coordinator log | 250 | 115, 122, 111 | 63, 59, 65 | 2,100–2,700 | 0.62, 0.78, 0.75 | 1.9, 3.1, 3.0 |
-| Durable prepare | 1 | 27, 20, 19 | 169, 151, 205 | 460–650 | 9.5, 27, 35 | 84, 210, 345 |
-| Coordinator log | 1 | 75, 19, 20 | 96, 148, 163 | 2,800–3,600 | 3.7, 3.3, 51 | 102, 55, 297 |
-| The store | 250 | 172, 191, 183 | 39, 36, 35 | 1,400–2,400 | 0.59, 0.72, 1.62 | 1.4, 4.1, 6.9 |
+| Form | Thousand commits/s | CPU µs/commit | Syncs/s | p50 at 20,000/s, ms | p99, ms |
+|---|---|---|---|---|---|
+| Durable prepare | 46, 49, 46 | 125, 121, 120 | 26,800–28,800 | 2.6, 2.4, 2.4 | 10.8, 11.2, 12.1 |
+| Coordinator log | 274, 245, 202 | 27, 30, 37 | 3,000–3,400 | 0.71, 0.68, 0.61 | 1.6, 1.8, 1.5 |
+| The store | 242, 274, 277 | 29, 25, 25 | 1,700–2,200 | 0.70, 0.63, 0.59 | 2.0, 1.8, 1.9 |
 
-With an instance per account, which moves need, a durable prepare is a sync per account and group,
-and costs a factor of 3 to 5. One shared instance would avoid that, but its write queue was the limit
-in both forms, so those two rows say little about the protocol. The coordinator log was chosen.
+A durable prepare is a sync per account and group. It costs a factor of 5 in throughput and 7 in p99,
+so the coordinator log was chosen. On a busy shared machine the factor in throughput was 3 to 5 (39,
+26, 31 against 115, 122, 111 thousand).
 
-The conventional form has one advantage. RocksDB replays its own WAL in parallel (1.5–1.8 s), while
-the experiment's single-threaded redo took 8.5–10.2 s. The store therefore redoes accounts in
-parallel (1.1–1.3 s in the same runs).
+One instance for all accounts would share the prepare's sync. On the busy machine it reached 27, 20,
+19 thousand commits/s with a durable prepare and 75, 19, 20 without. Its write queue was the limit in
+both forms, so that says little about the protocol.
+
+The conventional form has one advantage. RocksDB replays its own WALs in parallel (0.9–1.0 s), while
+the experiment's single-threaded redo, of five times as many commits, took 6.6–7.0 s. The store
+therefore redoes accounts in parallel, and restarted in 0.5–0.7 s.
 
 ## Decisions within the protocol
 
