@@ -19,19 +19,6 @@ bool are_types_compatible(const Type& child, const Type& parent) {
          (child.id != TypeId::kDecimal || child.scale == parent.scale);
 }
 
-std::optional<std::vector<std::uint32_t>> find_parent_columns(
-    const ForeignKeyDefinition& foreign_key, const TableDefinition& parent) {
-  std::vector<std::uint32_t> columns;
-  for (const std::string& name : foreign_key.parent_columns) {
-    const std::optional<std::uint32_t> column = parent.find_column(name);
-    if (!column) {
-      return std::nullopt;
-    }
-    columns.push_back(*column);
-  }
-  return columns;
-}
-
 // Returns what is wrong with the foreign key, or an empty string. `parent` may be null.
 std::string find_defect(const TableDefinition& child, const ForeignKeyDefinition& foreign_key,
                         const TableDefinition* parent) {
@@ -204,6 +191,19 @@ std::string get_foreign_key_name_prefix(std::string_view table_name) {
 QualifiedName get_parent_name(std::string_view database, const ForeignKeyDefinition& foreign_key) {
   return {foreign_key.parent_database.empty() ? std::string(database) : foreign_key.parent_database,
           foreign_key.parent_table};
+}
+
+std::optional<std::vector<std::uint32_t>> find_parent_columns(
+    const ForeignKeyDefinition& foreign_key, const TableDefinition& parent) {
+  std::vector<std::uint32_t> columns;
+  for (const std::string& name : foreign_key.parent_columns) {
+    const std::optional<std::uint32_t> column = parent.find_column(name);
+    if (!column) {
+      return std::nullopt;
+    }
+    columns.push_back(*column);
+  }
+  return columns;
 }
 
 void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, TableDraft& draft) {

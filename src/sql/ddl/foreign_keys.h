@@ -17,6 +17,10 @@ namespace tenantdb::sql {
 std::string get_foreign_key_name_prefix(std::string_view table_name);
 QualifiedName get_parent_name(std::string_view database, const ForeignKeyDefinition& foreign_key);
 
+// Absent if the parent lacks one of the columns.
+std::optional<std::vector<std::uint32_t>> find_parent_columns(
+    const ForeignKeyDefinition& foreign_key, const TableDefinition& parent);
+
 // Checks the draft's new foreign keys, locks their parents, and spells their columns as those do.
 void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, TableDraft& draft);
 // Checks the existing tables that reference a table which is about to get this name.

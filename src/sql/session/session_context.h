@@ -77,6 +77,8 @@ class SessionContext final : public StatementHost, public SessionAccess {
 
   Arena& get_arena() { return arena_; }
   Diagnostics& get_diagnostics() { return diagnostics_; }
+  // Makes this statement's conditions replace the last ones, even if it raises none.
+  void note_table_use() { has_used_table_ = true; }
   void add_note(ErrorNumber number, std::string message);
   // Throws the error, or with `is_tolerated`, as for IF EXISTS, makes it a note.
   void report_failure(bool is_tolerated, ErrorNumber number, std::string message);

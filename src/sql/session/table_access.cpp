@@ -148,14 +148,14 @@ void SessionContext::check_table_lock(std::string_view database, std::string_vie
 
 void SessionContext::check_table_access(std::string_view database, std::string_view name,
                                         std::string_view alias, std::uint8_t access) {
+  if (name == kStatementTableName) [[unlikely]] {
+    return;
+  }
   has_used_table_ = true;
   if (table_observer_) [[unlikely]] {
     table_observer_(database, name);
   }
   const bool is_write = (access & kWriteAccess) != 0;
-  if (name == kStatementTableName && statement_table_.table != nullptr) [[unlikely]] {
-    return;
-  }
   if (!settings_.temporary_tables.empty() && find_temporary_table(database, name) != nullptr) {
     if (is_write) {
       transactions_.note_session_change();

@@ -1,0 +1,227 @@
+#include "sql/show/show_create.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "sql/parser/parser.h"
+#include "sql/parser/printer.h"
+#include "sql/session/session_context.h"
+#include "sql/types/format.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// Parentheses are needed unless the expression is a function call.
+std::string format_default_expression(const std::string& text) {
+  Arena arena;
+  const ast::Expression& expression = parse_expression(text, arena);
+  const auto* call = expression.try_as<ast::Call>();
+  const bool is_function = call != nullptr && text.starts_with(std::string(call->name) + '(');
+  return is_function ? text : '(' + text + ')';
+}
+
+std::string format_default_value(const ColumnDefinition& column, const TimeZone& time_zone,
+                                 bool quotes_strings) {
+  const Type& type = column.type;
+  const Value value = column.default_value.get();
+  if (type.id == TypeId::kBit) {
+    return fmt::format("b'{:b}'", value.as_unsigned());
+  }
+  std::string text = format_value(value, type, time_zone);
+  if (type.is_numeric()) {
+    return text;
+  }
+  Arena arena;
+  const ConvertedText converted =
+      convert_charset(text, type.get_charset(), Charset::kUtf8mb4, arena);
+  if (converted.error_offset) {
+    return "0x" + absl::BytesToHexString(text);
+  }
+  return quotes_strings || type.is_large_object() ? quote_string(converted.text)
+                                                  : std::string(converted.text);
+}
+
+class TableFormatter {
+ public:
+  TableFormatter(SessionContext& context, const Table& table)
+      : context_(context),
+        table_(table),
+        definition_(*table.definition),
+        quote_(context.get_sql_mode().has(SqlMode::kAnsiQuotes) ? '"' : '`') {}
+
+  std::string format_table() const {
+    std::vector<std::string> lines;
+    for (const ColumnDefinition& column : definition_.columns) {
+      lines.push_back(format_column(column));
+    }
+    for (const IndexDefinition& index : definition_.indexes) {
+      lines.push_back(format_index(index));
+    }
+    std::vector<ForeignKeyDefinition> foreign_keys = definition_.foreign_keys;
+    std::ranges::sort(foreign_keys, {}, &ForeignKeyDefinition::name);
+    for (const ForeignKeyDefinition& foreign_key : foreign_keys) {
+      lines.push_back(format_foreign_key(foreign_key));
+    }
+    for (const CheckDefinition& check : definition_.checks) {
+      lines.push_back(fmt::format("CONSTRAINT {} CHECK ({})", quote(check.name), check.expression));
+    }
+    const bool has_options = !context_.get_sql_mode().has(SqlMode::kNoTableOptions);
+    return fmt::format("CREATE {}TABLE {} (\n  {}\n){}", table_.is_temporary() ? "TEMPORARY " : "",
+                       quote(definition_.name), fmt::join(lines, ",\n  "),
+                       has_options ? format_options() : "");
+  }
+
+ private:
+  std::string quote(std::string_view name) const { return quote_identifier(name, quote_); }
+
+  std::string format_value_attributes(const ColumnDefinition& column) const {
+    if (column.is_generated()) {
+      return fmt::format(" GENERATED ALWAYS AS ({}) {}", column.generated_expression,
+                         column.is_declared_stored ? "STORED" : "VIRTUAL");
+    }
+    const Type& type = column.type;
+    std::string text = !type.is_nullable               ? " NOT NULL"
+                       : type.id == TypeId::kTimestamp ? " NULL"
+                                                       : "";
+    const std::optional<std::string> value =
+        format_default(column, context_.get_variables().time_zone);
+    if (value || type.is_nullable) {
+      text += " DEFAULT " + value.value_or("NULL");
+    }
+    if (column.updates_to_current_timestamp) {
+      text += " ON UPDATE " + format_current_timestamp(type);
+    }
+    return text + (column.is_auto_increment ? " AUTO_INCREMENT" : "");
+  }
+
+  std::string format_column(const ColumnDefinition& column) const {
+    const Type& type = column.type;
+    std::string text = quote(column.name) + ' ' + format_type(type);
+    const bool implies_binary = type.is_string() && type.get_charset() == Charset::kBinary;
+    if (type.collation != nullptr && type.collation != definition_.collation && !implies_binary) {
+      text += fmt::format(" CHARACTER SET {} COLLATE {}", get_charset_name(type.get_charset()),
+                          type.collation->name);
+    }
+    text += format_value_attributes(column);
+    text += column.comment.empty() ? "" : " COMMENT " + quote_string(column.comment);
+    return text +
+           (column.check_expression.empty() ? "" : " CHECK (" + column.check_expression + ')');
+  }
+
+  std::string format_index(const IndexDefinition& index) const {
+    constexpr std::array kKeywords{"PRIMARY KEY", "UNIQUE KEY ", "KEY ", "FULLTEXT KEY "};
+    std::vector<std::string> parts;
+    for (const KeyPart& part : index.parts) {
+      parts.push_back(quote(definition_.columns[part.column_index].name) +
+                      (part.prefix_length != 0 ? fmt::format("({})", part.prefix_length) : "") +
+                      (part.is_descending ? " DESC" : ""));
+    }
+    return fmt::format("{}{} ({}){}", kKeywords[static_cast<std::size_t>(index.kind)],
+                       index.kind == IndexKind::kPrimary ? "" : quote(index.name),
+                       fmt::join(parts, ","),
+                       index.comment.empty() ? "" : " COMMENT " + quote_string(index.comment));
+  }
+
+  std::string format_foreign_key(const ForeignKeyDefinition& foreign_key) const {
+    std::vector<std::string> columns;
+    std::vector<std::string> parent_columns;
+    for (std::size_t part = 0; part < foreign_key.column_indexes.size(); ++part) {
+      columns.push_back(quote(definition_.columns[foreign_key.column_indexes[part]].name));
+      parent_columns.push_back(quote(foreign_key.parent_columns[part]));
+    }
+    const auto format_action = [](std::string_view event, ReferentialAction action) {
+      return action == ReferentialAction::kRestrict
+                 ? ""
+                 : fmt::format(" ON {} {}", event, get_action_name(action));
+    };
+    return fmt::format(
+        "CONSTRAINT {} FOREIGN KEY ({}) REFERENCES {}{} ({}){}{}", quote(foreign_key.name),
+        fmt::join(columns, ", "),
+        foreign_key.parent_database.empty() ? "" : quote(foreign_key.parent_database) + '.',
+        quote(foreign_key.parent_table), fmt::join(parent_columns, ", "),
+        format_action("DELETE", foreign_key.on_delete),
+        format_action("UPDATE", foreign_key.on_update));
+  }
+
+  std::string format_options() const {
+    std::string text = " ENGINE=" + definition_.engine;
+    if (const auto next_value = find_next_auto_increment(context_, table_); next_value > 1) {
+      text += fmt::format(" AUTO_INCREMENT={}", *next_value);
+    }
+    const Collation& collation = *definition_.collation;
+    text += fmt::format(" DEFAULT CHARSET={}", get_charset_name(collation.charset));
+    text += collation.charset == Charset::kBinary ? "" : fmt::format(" COLLATE={}", collation.name);
+    text += definition_.row_format.empty() ? "" : " ROW_FORMAT=" + definition_.row_format;
+    return text +
+           (definition_.comment.empty() ? "" : " COMMENT=" + quote_string(definition_.comment));
+  }
+
+  SessionContext& context_;
+  const Table& table_;
+  const TableDefinition& definition_;
+  const char quote_;
+};
+
+}  // namespace
+
+std::string format_create_table(SessionContext& context, const Table& table) {
+  return TableFormatter(context, table).format_table();
+}
+
+std::string format_create_view(const Table& view) {
+  const ViewDefinition& definition = view.definition->view;
+  const std::string_view definer = definition.definer;
+  const std::size_t separator = definer.rfind('@');
+  return fmt::format("CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY {} VIEW {} AS {}",
+                     quote_identifier(definer.substr(0, separator)),
+                     quote_identifier(definer.substr(separator + 1)),
+                     definition.has_invoker_rights ? "INVOKER" : "DEFINER",
+                     quote_identifier(view.definition->name), definition.query_text);
+}
+
+std::string format_create_database(const Database& database, bool if_not_exists) {
+  return fmt::format("CREATE DATABASE {}{} /*!40100 DEFAULT CHARACTER SET {} COLLATE {} */",
+                     if_not_exists ? "/*!32312 IF NOT EXISTS*/ " : "",
+                     quote_identifier(database.name), get_charset_name(database.collation->charset),
+                     database.collation->name);
+}
+
+std::optional<std::string> format_default(const ColumnDefinition& column, const TimeZone& time_zone,
+                                          bool quotes_strings) {
+  switch (column.default_kind) {
+    case DefaultKind::kValue:
+      return format_default_value(column, time_zone, quotes_strings);
+    case DefaultKind::kCurrentTimestamp:
+      return format_current_timestamp(column.type);
+    case DefaultKind::kExpression:
+      return format_default_expression(column.default_expression);
+    case DefaultKind::kNone:
+      break;
+  }
+  return std::nullopt;
+}
+
+std::string format_current_timestamp(const Type& type) {
+  return type.scale == 0 ? "current_timestamp()" : fmt::format("current_timestamp({})", type.scale);
+}
+
+std::string_view get_action_name(ReferentialAction action) {
+  constexpr std::array kNames{"RESTRICT", "NO ACTION", "CASCADE", "SET NULL"};
+  return kNames[static_cast<std::size_t>(action)];
+}
+
+std::optional<std::uint64_t> find_next_auto_increment(SessionContext& context, const Table& table) {
+  if (table.definition->kind != TableKind::kBase ||
+      !table.definition->find_auto_increment_column()) {
+    return std::nullopt;
+  }
+  txn::Transaction& transaction = table.is_temporary()
+                                      ? context.get_transactions().get_session_transaction()
+                                      : context.get_catalog_transaction();
+  return std::min(transaction.get_counter(table.get_row_space()), UINT64_MAX - 1) + 1;
+}
+
+}  // namespace tenantdb::sql

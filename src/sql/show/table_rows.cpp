@@ -1,0 +1,367 @@
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/indexes.h"
+#include "sql/show/information_rows.h"
+#include "sql/show/show_create.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr const char* kCatalog = "def";
+
+struct TableSizes {
+  std::uint64_t row_count = 0;
+  std::uint64_t data_bytes = 0;
+  std::uint64_t index_bytes = 0;
+
+  std::uint64_t get_average_row_bytes() const {
+    return row_count != 0 ? data_bytes / row_count : 0;
+  }
+};
+
+TableSizes get_sizes(SessionContext& context, const Table& table) {
+  txn::Transaction& transaction = context.get_catalog_transaction();
+  const txn::SpaceStatistics rows = transaction.get_space_statistics(table.get_row_space());
+  TableSizes sizes{rows.key_count, rows.byte_count};
+  for (const SpaceId space : table.index_spaces) {
+    if (space != table.row_space) {
+      sizes.index_bytes += transaction.get_space_statistics({table.database, space}).byte_count;
+    }
+  }
+  return sizes;
+}
+
+Cell get_creation_time(SessionContext& context, const Table& table) {
+  return Cell(Value::from_datetime(context.get_variables().time_zone.to_local(
+      from_unix_microseconds(table.creation_time * kMicrosecondsPerSecond))));
+}
+
+// Without a primary key, MariaDB presents the first unique index on whole NOT NULL columns as one.
+bool serves_as_primary_key(const TableDefinition& definition, const IndexDefinition& index) {
+  return index.kind == IndexKind::kPrimary ||
+         (&index == &definition.indexes.front() && index.is_unique() &&
+          std::ranges::all_of(index.parts, [&definition](const KeyPart& part) {
+            return part.prefix_length == 0 &&
+                   !definition.columns[part.column_index].type.is_nullable;
+          }));
+}
+
+std::string_view get_key_label(const TableDefinition& definition, std::uint32_t column) {
+  std::string_view label;
+  for (const IndexDefinition& index : definition.indexes) {
+    if (serves_as_primary_key(definition, index) &&
+        std::ranges::count(index.parts, column, &KeyPart::column_index) != 0) {
+      return "PRI";
+    }
+    if (index.parts.front().column_index == column && label != "UNI") {
+      label = index.is_unique() && index.parts.size() == 1 ? "UNI" : "MUL";
+    }
+  }
+  return label;
+}
+
+std::string get_extra(const ColumnDefinition& column) {
+  if (column.is_generated()) {
+    return column.is_declared_stored ? "STORED GENERATED" : "VIRTUAL GENERATED";
+  }
+  if (column.updates_to_current_timestamp) {
+    return "on update " + format_current_timestamp(column.type);
+  }
+  return column.is_auto_increment ? "auto_increment" : "";
+}
+
+std::optional<std::uint64_t> get_numeric_precision(const Type& type) {
+  constexpr std::uint64_t kIntegerDigits[] = {3, 5, 7, 10, 19};
+  if (type.is_integer()) {
+    const bool has_extra_digit =
+        type.is_unsigned && (type.id == TypeId::kBigInt || type.id == TypeId::kMediumInt);
+    return kIntegerDigits[static_cast<int>(type.id) - static_cast<int>(TypeId::kTinyInt)] +
+           (has_extra_digit ? 1 : 0);
+  }
+  return type.is_numeric() && type.id != TypeId::kYear ? std::optional<std::uint64_t>(type.length)
+                                                       : std::nullopt;
+}
+
+// In characters and in bytes.
+std::pair<Cell, Cell> get_maximum_lengths(const Type& type) {
+  if (!type.has_collation()) {
+    return {};
+  }
+  const std::uint64_t length = type.is_large_object() ? type.length : type.get_display_length();
+  return {length,
+          type.is_large_object() ? length : length * get_max_character_bytes(type.get_charset())};
+}
+
+std::string format_column_privileges(SessionContext& context, const Table& table) {
+  const Privileges privileges =
+      context.get_login().get_privileges(table.database_name) &
+      (kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kReferencesPrivilege);
+  return absl::AsciiStrToLower(fmt::to_string(fmt::join(list_privilege_names(privileges), ",")));
+}
+
+Cell find_referenced_index_name(SessionContext& context, const QualifiedName& parent_name,
+                                const ForeignKeyDefinition& foreign_key) {
+  const Table* parent = context.get_catalog().find_table(parent_name.database, parent_name.name);
+  const auto columns =
+      parent ? find_parent_columns(foreign_key, *parent->definition) : std::nullopt;
+  const IndexDefinition* index = columns ? find_index_on(*parent->definition, *columns) : nullptr;
+  return index != nullptr ? Cell(index->name) : Cell();
+}
+
+template <typename Visit>
+void visit_checks(const TableDefinition& definition, Visit visit) {
+  for (const ColumnDefinition& column : definition.columns) {
+    if (!column.check_expression.empty()) {
+      visit(column.name, "Column", column.check_expression);
+    }
+  }
+  for (const CheckDefinition& check : definition.checks) {
+    visit(check.name, "Table", check.expression);
+  }
+}
+
+}  // namespace
+
+void add_table_rows(const RowOutput& output, const Table& table) {
+  const TableDefinition& definition = *table.definition;
+  if (definition.kind != TableKind::kBase) {
+    const bool is_view = definition.kind == TableKind::kView;
+    return output.add_row({kCatalog,
+                           table.database_name,
+                           definition.name,
+                           is_view ? "VIEW" : "SYSTEM VIEW",
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           {},
+                           is_view ? "VIEW" : "",
+                           {},
+                           {}});
+  }
+  const TableSizes sizes = get_sizes(output.context, table);
+  std::string row_format =
+      absl::AsciiStrToLower(definition.row_format.empty() ? "dynamic" : definition.row_format);
+  row_format.front() = absl::ascii_toupper(row_format.front());
+  output.add_row({kCatalog,
+                  table.database_name,
+                  definition.name,
+                  "BASE TABLE",
+                  definition.engine,
+                  10,
+                  row_format,
+                  sizes.row_count,
+                  sizes.get_average_row_bytes(),
+                  sizes.data_bytes,
+                  0,
+                  sizes.index_bytes,
+                  0,
+                  find_next_auto_increment(output.context, table),
+                  get_creation_time(output.context, table),
+                  {},
+                  {},
+                  definition.collation->name,
+                  {},
+                  definition.row_format.empty() ? "" : "row_format=" + definition.row_format,
+                  definition.comment,
+                  0,
+                  "N"});
+}
+
+void add_partition_rows(const RowOutput& output, const Table& table) {
+  if (table.definition->kind == TableKind::kBase) {
+    const TableSizes sizes = get_sizes(output.context, table);
+    output.add_row({kCatalog,
+                    table.database_name,
+                    table.definition->name,
+                    {},
+                    {},
+                    {},
+                    {},
+                    {},
+                    {},
+                    {},
+                    {},
+                    {},
+                    sizes.row_count,
+                    sizes.get_average_row_bytes(),
+                    sizes.data_bytes,
+                    {},
+                    sizes.index_bytes,
+                    0,
+                    get_creation_time(output.context, table),
+                    {},
+                    {},
+                    {},
+                    "",
+                    "",
+                    {}});
+  }
+}
+
+void add_view_rows(const RowOutput& output, const Table& table) {
+  if (table.definition->kind != TableKind::kView) {
+    return;
+  }
+  const ViewDefinition& view = table.definition->view;
+  const bool shows_text =
+      (output.context.get_login().get_privileges(table.database_name) & kShowViewPrivilege) != 0;
+  output.add_row({kCatalog, table.database_name, table.definition->name,
+                  shows_text ? view.query_text : "", "NONE", "NO", view.definer,
+                  view.has_invoker_rights ? "INVOKER" : "DEFINER", "utf8mb4", "utf8mb4_general_ci",
+                  "UNDEFINED"});
+}
+
+void add_column_rows(const RowOutput& output, const Table& table) {
+  const TableDefinition& definition = *table.definition;
+  const std::string privileges = format_column_privileges(output.context, table);
+  for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
+    const ColumnDefinition& column = definition.columns[index];
+    const Type& type = column.type;
+    std::optional<std::string> default_text =
+        format_default(column, output.context.get_variables().time_zone, !output.is_for_show);
+    if (!default_text && type.is_nullable && !output.is_for_show) {
+      default_text = "NULL";
+    }
+    const bool is_text = type.get_charset() != Charset::kBinary;
+    const bool has_scale = type.is_integer() || type.id == TypeId::kDecimal ||
+                           (type.is_floating() && type.scale != kFloatingScale);
+    const std::pair<Cell, Cell> lengths = get_maximum_lengths(type);
+    output.add_row({kCatalog,
+                    table.database_name,
+                    definition.name,
+                    column.name,
+                    index + 1,
+                    default_text,
+                    type.is_nullable ? "YES" : "NO",
+                    get_type_name(type),
+                    lengths.first,
+                    lengths.second,
+                    get_numeric_precision(type),
+                    has_scale ? Cell(type.scale) : Cell(),
+                    type.is_temporal() && type.id != TypeId::kDate ? Cell(type.scale) : Cell(),
+                    is_text ? Cell(get_charset_name(type.get_charset())) : Cell(),
+                    is_text ? Cell(type.collation->name) : Cell(),
+                    format_type(type),
+                    get_key_label(definition, index),
+                    get_extra(column),
+                    privileges,
+                    column.comment,
+                    column.is_generated() ? "ALWAYS" : "NEVER",
+                    column.is_generated() ? Cell(column.generated_expression) : Cell()});
+  }
+}
+
+// The cardinality is known only for the whole of a unique key.
+void add_index_rows(const RowOutput& output, const Table& table) {
+  const TableDefinition& definition = *table.definition;
+  for (const IndexDefinition& index : definition.indexes) {
+    const bool is_fulltext = index.kind == IndexKind::kFulltext;
+    for (std::size_t position = 1; position <= index.parts.size(); ++position) {
+      const KeyPart& part = index.parts[position - 1];
+      const ColumnDefinition& column = definition.columns[part.column_index];
+      const bool has_cardinality =
+          index.is_unique() && position == index.parts.size() && !table.is_temporary();
+      output.add_row({kCatalog,
+                      table.database_name,
+                      definition.name,
+                      !index.is_unique(),
+                      table.database_name,
+                      index.name,
+                      position,
+                      column.name,
+                      is_fulltext ? Cell() : Cell(part.is_descending ? "D" : "A"),
+                      has_cardinality ? Cell(get_sizes(output.context, table).row_count) : Cell(),
+                      part.prefix_length != 0 ? Cell(part.prefix_length) : Cell(),
+                      {},
+                      column.type.is_nullable ? "YES" : "",
+                      is_fulltext ? "FULLTEXT" : "BTREE",
+                      "",
+                      index.comment,
+                      "NO"});
+    }
+  }
+}
+
+void add_constraint_rows(const RowOutput& output, const Table& table) {
+  const TableDefinition& definition = *table.definition;
+  const auto add_constraint = [&](const std::string& name, const char* type) {
+    output.add_row(
+        {kCatalog, table.database_name, name, table.database_name, definition.name, type});
+  };
+  for (const IndexDefinition& index : definition.indexes) {
+    if (index.is_unique()) {
+      add_constraint(index.name, index.kind == IndexKind::kPrimary ? "PRIMARY KEY" : "UNIQUE");
+    }
+  }
+  visit_checks(definition, [&](const std::string& name, const char*, const std::string&) {
+    add_constraint(name, "CHECK");
+  });
+  for (const ForeignKeyDefinition& foreign_key : definition.foreign_keys) {
+    add_constraint(foreign_key.name, "FOREIGN KEY");
+  }
+}
+
+void add_key_column_rows(const RowOutput& output, const Table& table) {
+  const TableDefinition& definition = *table.definition;
+  const std::string& database = table.database_name;
+  for (const IndexDefinition& index : definition.indexes) {
+    for (std::size_t part = 0; index.is_unique() && part < index.parts.size(); ++part) {
+      output.add_row({kCatalog,
+                      database,
+                      index.name,
+                      kCatalog,
+                      database,
+                      definition.name,
+                      definition.columns[index.parts[part].column_index].name,
+                      part + 1,
+                      {},
+                      {},
+                      {},
+                      {}});
+    }
+  }
+  for (const ForeignKeyDefinition& foreign_key : definition.foreign_keys) {
+    const QualifiedName parent = get_parent_name(database, foreign_key);
+    for (std::size_t part = 0; part < foreign_key.column_indexes.size(); ++part) {
+      output.add_row({kCatalog, database, foreign_key.name, kCatalog, database, definition.name,
+                      definition.columns[foreign_key.column_indexes[part]].name, part + 1, part + 1,
+                      parent.database, parent.name, foreign_key.parent_columns[part]});
+    }
+  }
+}
+
+void add_foreign_key_rows(const RowOutput& output, const Table& table) {
+  for (const ForeignKeyDefinition& foreign_key : table.definition->foreign_keys) {
+    const QualifiedName parent = get_parent_name(table.database_name, foreign_key);
+    output.add_row({kCatalog, table.database_name, foreign_key.name, kCatalog, parent.database,
+                    find_referenced_index_name(output.context, parent, foreign_key), "NONE",
+                    get_action_name(foreign_key.on_update), get_action_name(foreign_key.on_delete),
+                    table.definition->name, parent.name});
+  }
+}
+
+void add_check_rows(const RowOutput& output, const Table& table) {
+  visit_checks(*table.definition,
+               [&](const std::string& name, const char* level, const std::string& expression) {
+                 output.add_row({kCatalog, table.database_name, table.definition->name, name, level,
+                                 expression});
+               });
+}
+
+}  // namespace tenantdb::sql
