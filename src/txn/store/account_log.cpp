@@ -12,6 +12,12 @@ namespace {
 // Applied records stay in memory up to this size, for streams that lag.
 constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{4} << 20;
 
+// A standby receives a few commits at a time. Replaying many together costs less CPU for each.
+constexpr std::uint64_t kReplayBatchBytes = std::uint64_t{32} << 10;
+constexpr Duration kMaxReplayDelay = 40ms;
+// A wait for replay announces a cutover or a failover, which should find little left to apply.
+constexpr Duration kEagerReplayTime = 250ms;
+
 template <typename T>
 std::string_view view_bytes(const T& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
@@ -129,6 +135,9 @@ Result<void> AccountLog::append(std::string records, const LogEnd& new_end, cons
   progress_.sequenced_bytes += chunk.size;
   write_entry(EntryType::kRecords, *chunk.bytes);
   queue_.push(std::move(chunk));
+  if (queue_.get_unapplied_bytes() >= kReplayBatchBytes) {
+    batch_waiter_.wake_one();
+  }
   publish_progress();
   return {};
 }
@@ -239,6 +248,7 @@ Result<std::shared_ptr<Term>> AccountLog::begin_term(bool requires_acknowledgeme
                       term_ != nullptr, is_awaiting_snapshot_);
   }
   term_ = std::make_shared<Term>();
+  end_batch_wait();
   requires_acknowledgement_ = requires_acknowledgement;
   if (!requires_acknowledgement) {
     decided_ = end_.head.sequence;
@@ -261,6 +271,7 @@ void AccountLog::end_term_locked() {
     committers_.front()->wake(Committer::Action::kCheckAgain);
   }
   progress_waiters_.wake_all();
+  end_batch_wait();
 }
 
 Sequence AccountLog::set_acknowledgement_required(bool is_required) {
@@ -334,6 +345,19 @@ Result<void> AccountLog::wait_for_commit(Sequence sequence, const Term& term) {
   }
 }
 
+void AccountLog::wait_for_batch() {
+  const TimePoint now = context_.runtime.now();
+  const std::lock_guard guard(lock_);
+  if (term_ == nullptr && now >= eager_until_ && queue_.get_unapplied_bytes() < kReplayBatchBytes) {
+    batch_waiter_.wait(lock_, now + kMaxReplayDelay);
+  }
+}
+
+void AccountLog::end_batch_wait() {
+  eager_until_ = context_.runtime.now() + kEagerReplayTime;
+  batch_waiter_.wake_one();
+}
+
 void AccountLog::mark_applied(Head head, std::uint64_t byte_count) {
   const Guard guard(lock_);
   progress_.applied = head.sequence;
@@ -371,6 +395,9 @@ void AccountLog::remove_observer(ProgressObserver& observer) {
 Result<void> AccountLog::wait_for_progress(Sequence Progress::*watermark, Sequence sequence,
                                            TimePoint deadline, const Term* term) {
   const std::lock_guard guard(lock_);
+  if (watermark == &Progress::applied) {
+    end_batch_wait();
+  }
   for (bool is_woken = true; progress_.*watermark < sequence;
        is_woken = progress_waiters_.wait(lock_, deadline)) {
     TDB_TRY(health_);

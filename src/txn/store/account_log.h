@@ -97,6 +97,8 @@ class AccountLog final : private wal::DurabilityListener {
 
   // Returns once the commit is applied, or kOutcomeUnknown. The caller may be made to apply.
   Result<void> wait_for_commit(Sequence sequence, const Term& term);
+  // On a replica that nobody waits for, suspends briefly, so that replay gets a larger batch.
+  void wait_for_batch();
   void mark_applied(Head head, std::uint64_t byte_count);
   void finish_applying();
 
@@ -145,6 +147,7 @@ class AccountLog final : private wal::DurabilityListener {
   void end_term_locked();
   void fail_locked(Error reason);
   void trim_queue();
+  void end_batch_wait();
   void publish_progress();
 
   StoreContext& context_;
@@ -171,6 +174,8 @@ class AccountLog final : private wal::DurabilityListener {
   Result<void> health_;
   std::deque<Committer*> committers_;  // Ascending by sequence.
   WaitQueue progress_waiters_;
+  WaitQueue batch_waiter_;
+  TimePoint eager_until_;  // Replay does not wait for a batch before this time.
   std::vector<ProgressObserver*> observers_;
   std::vector<Pin*> pins_;
   std::string metadata_;

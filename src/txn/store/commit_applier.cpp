@@ -35,6 +35,7 @@ void CommitApplier::apply_in_background() {
 }
 
 void CommitApplier::run_background() {
+  log_.wait_for_batch();
   while (true) {
     const Result<void> result = storage_manager_.report_corruption(apply_committed(true));
     if (result.ok() || !log_.check_health().ok()) {
