@@ -75,7 +75,7 @@ class LayeredEngine final : public Engine {
       metadata_ = std::move(state.metadata);
       layers.disk = std::make_shared<DiskSnapshot>(instance_);
     }
-    staged_sequence_ = published_sequence_ = layers.disk_sequence;
+    staged_sequence_ = published_sequence_ = flushed_sequence_ = layers.disk_sequence;
     generation_ = std::make_shared<Generation>(resources_, std::move(layers));
     return {};
   }
@@ -127,10 +127,7 @@ class LayeredEngine final : public Engine {
   }
   Sequence get_staged_sequence() const override { return staged_sequence_; }
   Sequence get_published_sequence() const override { return published_sequence_; }
-  Sequence get_flushed_sequence() const override {
-    const std::lock_guard guard(generation_lock_);
-    return generation_->layers.disk_sequence;
-  }
+  Sequence get_flushed_sequence() const override { return flushed_sequence_; }
   std::string get_metadata() const override {
     const std::lock_guard guard(metadata_mutex_);
     return metadata_;
@@ -145,7 +142,8 @@ class LayeredEngine final : public Engine {
     const absl::Cleanup release_permit = [&] { resources_.flush_permits.release(); };
     TDB_TRY(ensure_writable());
     freeze_memtable(through);
-    Result<void> status = flush_frozen_memtable(metadata);
+    Result<void> status =
+        resources_.runtime.run_blocking([&] { return flush_frozen_memtable(metadata); });
     if (!status.ok()) {
       unfreeze_memtable();
     }
@@ -188,18 +186,17 @@ class LayeredEngine final : public Engine {
     TDB_TRY(ensure_writable());
     const std::shared_ptr<Instance> instance = instance_;
     lock.unlock();
-    return resources_.runtime.run_blocking(
-        [&] { return instance->run_checked([&] { return instance->check(instance->get_db().VerifyChecksum()); }); });
+    return resources_.runtime.run_blocking([&] {
+      return instance->run_checked(
+          [&] { return instance->check(instance->get_db().VerifyChecksum()); });
+    });
   }
 
  private:
   // Requires: `write_lock_`.
   void update_unflushed_bytes() {
     const Generation::Layers& layers = generation_->layers;
-    set_unflushed_bytes(staged_sequence_ == layers.disk_sequence
-                            ? 0
-                            : layers.active->get_allocated_bytes() +
-                                  (layers.frozen ? layers.frozen->get_allocated_bytes() : 0));
+    set_unflushed_bytes(staged_sequence_ == layers.disk_sequence ? 0 : layers.get_memtable_bytes());
   }
 
   void set_unflushed_bytes(std::size_t byte_count) {
@@ -226,8 +223,9 @@ class LayeredEngine final : public Engine {
     {
       const std::lock_guard guard(generation_lock_);
       generation_.swap(generation);
-      if (const Sequence ingested = generation_->layers.disk_sequence; ingested > staged_sequence_) {
-        published_sequence_ = staged_sequence_ = ingested;
+      flushed_sequence_ = generation_->layers.disk_sequence;
+      if (flushed_sequence_ > staged_sequence_) {
+        published_sequence_ = staged_sequence_ = flushed_sequence_.load();
       }
     }
     update_unflushed_bytes();
@@ -302,15 +300,12 @@ class LayeredEngine final : public Engine {
     }
     MemtableIterator iterator;
     iterator.seek(&memtable, {}, Direction::kForward, max_number);
-    for (std::size_t key_count = 1; iterator.get_version() != nullptr; iterator.advance()) {
+    for (; iterator.get_version() != nullptr; iterator.advance()) {
       const Memtable::Version& version = *iterator.get_version();
       if (version.get_number() >= memtable.find_tombstone(iterator.get_key(), max_number)) {
         writer.write(iterator.get_key(), version.get_value());
         resources_.row_cache.update(layers.cache_owner, version.get_node().get_hashed_key(),
                                     layers.frozen_sequence, version.get_value());
-      }
-      if (++key_count % 64 == 0) {
-        yield_if_due();
       }
     }
   }
@@ -359,7 +354,8 @@ class LayeredEngine final : public Engine {
   std::atomic<Sequence> staged_sequence_{};
   std::atomic<Sequence> published_sequence_{};
 
-  alignas(64) mutable Mutex metadata_mutex_;
+  alignas(64) std::atomic<Sequence> flushed_sequence_{};
+  mutable Mutex metadata_mutex_;
   std::string metadata_;
 };
 

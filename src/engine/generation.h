@@ -15,9 +15,13 @@ namespace tenantdb::engine {
 // each replace the generation; snapshots keep the one that they were taken from.
 struct Generation {
   struct Layers {
+    std::size_t get_memtable_bytes() const {
+      return active->get_allocated_bytes() + (frozen ? frozen->get_allocated_bytes() : 0);
+    }
+
     std::shared_ptr<Memtable> active;
-    std::shared_ptr<const Memtable> frozen;  // Null unless a flush is running.
-    Sequence frozen_sequence{};              // Later commits in `frozen` are also in `active`.
+    std::shared_ptr<const Memtable> frozen;    // Null unless a flush is running.
+    Sequence frozen_sequence{};                // Later commits in `frozen` are also in `active`.
     std::shared_ptr<const DiskSnapshot> disk;  // Null before the first flush.
     Sequence disk_sequence{};
     RowCache::OwnerId cache_owner{};

@@ -7,6 +7,7 @@ namespace {
 
 // An eviction step visits this fraction of an index, so that all pages age at the same rate.
 constexpr std::size_t kEvictionDivisor = 256;
+constexpr std::size_t kPagesFreedAtOnce = 32;
 
 }  // namespace
 
@@ -28,13 +29,23 @@ RangeCache::Index::Index(RangeCache& cache) : cache_(cache) {
 }
 
 RangeCache::Index::~Index() {
-  std::size_t byte_count = 0;
   const std::lock_guard guard(cache_.mutex_);
   cache_.indexes_.erase(position_);
-  for (const auto& [lower, page] : pages_) {
-    byte_count += page->get_memory_bytes();
+  cache_.used_bytes_ -= used_bytes_;
+  // The last reader of a flushed state should not pay for freeing all its pages.
+  if (pages_.size() > kPagesFreedAtOnce) {
+    cache_.tasks_.spawn("free pages", [pages = std::move(pages_)]() mutable {
+      for (auto& [lower, page] : pages) {
+        page.reset();
+        yield_if_due();
+      }
+    });
   }
-  cache_.used_bytes_ -= byte_count;
+}
+
+void RangeCache::Index::add_used_bytes(std::ptrdiff_t byte_count) {
+  used_bytes_ += byte_count;
+  cache_.used_bytes_ += byte_count;
 }
 
 std::shared_ptr<const Page> RangeCache::Index::find(KeyRange range, Direction direction,
@@ -64,7 +75,7 @@ void RangeCache::Index::insert(std::shared_ptr<const Page> page) {
     if (next != pages_.begin() && std::prev(next)->second->range.upper > page->range.lower) {
       return;
     }
-    cache_.used_bytes_ += page->get_memory_bytes();
+    add_used_bytes(page->get_memory_bytes());
     const std::string_view lower = page->range.lower;
     pages_.emplace_hint(next, lower, std::move(page));
   }
@@ -79,7 +90,7 @@ void RangeCache::Index::evict_some_pages() {
     if (entry->second->is_referenced.exchange(false, std::memory_order_relaxed)) {
       ++entry;
     } else {
-      cache_.used_bytes_ -= entry->second->get_memory_bytes();
+      add_used_bytes(-entry->second->get_memory_bytes());
       entry = pages_.erase(entry);
     }
   }

@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/task_group.h"
 #include "engine/key_range.h"
 
 namespace tenantdb::engine {
@@ -60,15 +61,18 @@ class RangeCache {
     friend class RangeCache;
 
     void evict_some_pages();
+    void add_used_bytes(std::ptrdiff_t byte_count);
 
     RangeCache& cache_;
     std::list<Index*>::iterator position_;
     mutable std::shared_mutex mutex_;
     absl::btree_map<std::string_view, std::shared_ptr<const Page>> pages_;  // By lower bound.
+    std::size_t used_bytes_ = 0;
     std::string clock_hand_;
   };
 
-  explicit RangeCache(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  RangeCache(Runtime& runtime, std::size_t capacity_bytes)
+      : capacity_bytes_(capacity_bytes), tasks_(runtime) {}
 
   std::size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
 
@@ -79,6 +83,7 @@ class RangeCache {
   std::atomic<std::size_t> used_bytes_ = 0;
   std::mutex mutex_;           // Taken before an index's.
   std::list<Index*> indexes_;  // Eviction takes them in turn.
+  TaskGroup tasks_;
 };
 
 }  // namespace tenantdb::engine

@@ -109,7 +109,8 @@ class MergingCursor final : public Cursor {
     const Memtable::Version& version = *memory->get_version();
     key_ = memory->get_key();
     for (MemtableIterator& iterator : iterators_) {
-      if (iterator.get_version() != nullptr && (&iterator == memory || iterator.get_key() == key_)) {
+      if (iterator.get_version() != nullptr &&
+          (&iterator == memory || iterator.get_key() == key_)) {
         iterator.advance();
       }
     }
@@ -159,6 +160,14 @@ Result<Snapshot::Lookup> get_from_disk(const Generation& generation, HashedKey k
 }
 
 }  // namespace
+
+Sequence Snapshot::get_flushed_sequence() const {
+  return generation_->layers.disk_sequence;
+}
+
+std::size_t Snapshot::get_memtable_bytes() const {
+  return generation_->layers.get_memtable_bytes();
+}
 
 Result<Snapshot::Lookup> Snapshot::get(std::string_view key, std::string& buffer) const {
   const HashedKey hashed_key = hash_key(key, generation_->resources.hash_seed);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -61,6 +62,9 @@ class Snapshot {
 
   explicit operator bool() const { return generation_ != nullptr; }
   Sequence get_sequence() const { return sequence_; }
+  // The later commits are in the memtables that the snapshot keeps alive.
+  Sequence get_flushed_sequence() const;
+  std::size_t get_memtable_bytes() const;
 
   // Suspends while it reads from disk.
   Result<Lookup> get(std::string_view key, std::string& buffer) const;

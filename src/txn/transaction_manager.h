@@ -28,6 +28,8 @@ struct TransactionLimits {
   // With this many key and gap locks in one space, a transaction takes a lock on the whole space if
   // that needs no wait. With eight times as many, it waits for one.
   std::size_t lock_escalation_count = 50'000;
+  // The flushed memtables that idle transactions' snapshots may keep in memory.
+  std::size_t snapshot_memory_bytes = std::size_t{256} << 20;
   std::size_t max_export_bytes = std::size_t{32} << 20;
   // An imported transaction that no session has resumed by then is rolled back.
   Duration resume_timeout = std::chrono::seconds(5);

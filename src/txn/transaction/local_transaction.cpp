@@ -65,6 +65,7 @@ Result<void> LocalTransaction::begin_statement(const StatementOptions& options) 
 }
 
 Result<void> LocalTransaction::finish_statement() {
+  set_view_in_use(false);
   if (options_.isolation == Isolation::kReadCommitted) {
     read_view_.reset();
   }
@@ -146,7 +147,22 @@ Result<void> LocalTransaction::undo_writes(std::uint64_t mark) {
   return {};
 }
 
+void LocalTransaction::set_view_in_use(bool is_in_use) {
+  if (is_view_in_use_ != is_in_use) {
+    const std::lock_guard guard(view_lock_);
+    is_view_in_use_ = is_in_use;
+  }
+}
+
+void LocalTransaction::visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor) {
+  const std::lock_guard guard(view_lock_);
+  if (carries_snapshot() && !is_view_in_use_ && read_view_) {
+    visitor(*read_view_);
+  }
+}
+
 Result<Sequence> LocalTransaction::acquire_snapshot() {
+  set_view_in_use(true);
   if (!read_view_) {
     Gate::Entry entry;
     if (carries_snapshot()) {
@@ -161,6 +177,7 @@ Result<Sequence> LocalTransaction::acquire_snapshot() {
 }
 
 Result<void> LocalTransaction::release_snapshot() {
+  set_view_in_use(true);
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   read_view_.reset();
   return {};
@@ -168,7 +185,7 @@ Result<void> LocalTransaction::release_snapshot() {
 
 Result<const ReadView*> LocalTransaction::prepare_read_view(Space space) {
   TDB_TRY(acquire_snapshot());
-  TDB_TRY(read_view_->prepare(space, shared_.pipeline, shared_.write_sets));
+  TDB_TRY(read_view_->prepare(space, shared_));
   return &*read_view_;
 }
 

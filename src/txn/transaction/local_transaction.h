@@ -33,6 +33,8 @@ class LocalTransaction final : public Transaction {
   bool export_state(std::string& output);
   // Marks `input` as failed if it is malformed.
   static std::unique_ptr<LocalTransaction> import_state(SharedState& shared, ByteReader& input);
+  // Calls `visitor` unless there is no view or a statement is using it. For any task.
+  void visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor);
 
   TransactionId get_id() const override { return id_; }
   bool has_writes() const override { return writes_.get_mark() > 0; }
@@ -106,6 +108,7 @@ class LocalTransaction final : public Transaction {
   Counters& get_counters(Space space);
   Result<std::uint64_t> change_counter(Space space, std::uint64_t minimum, std::uint64_t count);
   Result<std::uint32_t> allocate_identifier(DatabaseId database, std::uint64_t minimum);
+  void set_view_in_use(bool is_in_use);
   Result<void> finish_statement();
   Result<void> compact_writes();
 
@@ -129,6 +132,8 @@ class LocalTransaction final : public Transaction {
   Sequence dependency_{};
   std::string engine_key_;
   LockOwner locks_;
+  SpinLock view_lock_;
+  bool is_view_in_use_ = false;  // Changes under `view_lock_`.
 
   // The exported members.
   std::optional<ReadView> read_view_;

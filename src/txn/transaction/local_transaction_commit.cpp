@@ -2,6 +2,7 @@
 
 #include "txn/transaction/effects.h"
 #include "txn/transaction/local_transaction.h"
+#include "txn/transaction/snapshot_budget.h"
 
 namespace tenantdb::txn {
 
@@ -73,6 +74,7 @@ Result<void> LocalTransaction::commit_changes() {
   if (!writes_.is_spilled() && !changes_catalog_) {
     release_resources();
   }
+  enforce_snapshot_budget(shared_);
   TDB_TRY(shared_.pipeline.wait_until_applied(sequence));
   for (const Space space : effects.dropped_spaces) {
     shared_.counters.forget(space);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "txn/transaction/shared_state.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -90,20 +91,29 @@ std::unique_ptr<engine::Cursor> make_overlay_cursor(WriteSet::View writes,
 }
 
 ReadView::ReadView(engine::Snapshot snapshot, Sequence sequence, Sequence catalog_version)
-    : snapshot_(std::move(snapshot)), sequence_(sequence), catalog_version_(catalog_version) {
-  if (snapshot_.get_sequence() != sequence) {
-    snapshot_ = snapshot_.rewind(sequence).value_or(snapshot_);
-  }
+    : sequence_(sequence), catalog_version_(catalog_version) {
+  attach(std::move(snapshot));
 }
 
-Result<void> ReadView::reconstruct(Space space, CommitPipeline& pipeline,
-                                   const WriteSetEnvironment& environment) {
-  if (undo_ == nullptr) {
-    TDB_TRY(load_undo(pipeline, environment));
+void ReadView::attach(engine::Snapshot snapshot) {
+  contents_.snapshot = snapshot.get_sequence() == sequence_
+                           ? std::move(snapshot)
+                           : snapshot.rewind(sequence_).value_or(snapshot);
+}
+
+Result<void> ReadView::reconstruct(Space space, SharedState& shared) {
+  if (!contents_.snapshot) {
+    attach(shared.engine.get_snapshot());
+  }
+  if (is_exact()) {
+    return {};
+  }
+  if (contents_.undo == nullptr) {
+    TDB_TRY(load_undo(shared));
   }
   std::string space_prefix;
   append_engine_key(space_prefix, space);
-  if (std::ranges::any_of(undo_->dropped_prefixes, [&](const std::string& prefix) {
+  if (std::ranges::any_of(contents_.undo->dropped_prefixes, [&](const std::string& prefix) {
         return space_prefix.starts_with(prefix);
       })) {
     return make_error(ErrorCode::kAborted,
@@ -113,12 +123,12 @@ Result<void> ReadView::reconstruct(Space space, CommitPipeline& pipeline,
   return {};
 }
 
-Result<void> ReadView::load_undo(CommitPipeline& pipeline, const WriteSetEnvironment& environment) {
+Result<void> ReadView::load_undo(SharedState& shared) {
   TDB_PROBE("txn.snapshot_reconstructed");
-  auto undo = std::make_unique<Undo>(Undo{WriteSet(environment), {}});
+  auto undo = std::make_unique<Undo>(Undo{WriteSet(shared.write_sets), {}});
   std::string buffer;
-  const Result<void> status = pipeline.visit_history(
-      sequence_, snapshot_.get_sequence(),
+  const Result<void> status = shared.pipeline.visit_history(
+      sequence_, contents_.snapshot.get_sequence(),
       [&](const KeyChange& change) -> Result<void> {
         TDB_ASSIGN(const auto earlier, undo->old_values.find(change.engine_key, buffer));
         return earlier ? Result<void>()
@@ -130,25 +140,27 @@ Result<void> ReadView::load_undo(CommitPipeline& pipeline, const WriteSetEnviron
                       to_number(sequence_), status.error().message);
   }
   TDB_TRY(status);
-  undo_ = std::move(undo);
+  contents_.undo = std::move(undo);
   return {};
 }
 
 Result<WriteSet::Image> ReadView::get(std::string_view engine_key, std::string& buffer) const {
-  if (undo_ != nullptr) {
-    TDB_ASSIGN(const auto old_value, undo_->old_values.find(engine_key, buffer));
+  if (contents_.undo != nullptr) {
+    TDB_ASSIGN(const auto old_value, contents_.undo->old_values.find(engine_key, buffer));
     if (old_value) {
       return *old_value;
     }
   }
-  TDB_ASSIGN(const engine::Snapshot::Lookup lookup, snapshot_.get(engine_key, buffer));
+  TDB_ASSIGN(const engine::Snapshot::Lookup lookup, contents_.snapshot.get(engine_key, buffer));
   return lookup.value;
 }
 
 std::unique_ptr<engine::Cursor> ReadView::open_cursor() const {
-  std::unique_ptr<engine::Cursor> cursor = snapshot_.create_cursor(engine::ScanKind::kInteractive);
-  return undo_ == nullptr ? std::move(cursor)
-                          : make_overlay_cursor(undo_->old_values.get_view(), std::move(cursor));
+  std::unique_ptr<engine::Cursor> cursor =
+      contents_.snapshot.create_cursor(engine::ScanKind::kInteractive);
+  return contents_.undo == nullptr
+             ? std::move(cursor)
+             : make_overlay_cursor(contents_.undo->old_values.get_view(), std::move(cursor));
 }
 
 }  // namespace tenantdb::txn

@@ -4,11 +4,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
 #include "engine/snapshot.h"
-#include "txn/commit_pipeline.h"
 #include "txn/transaction/write_set.h"
 
 namespace tenantdb::txn {
@@ -18,42 +18,51 @@ namespace tenantdb::txn {
 std::unique_ptr<engine::Cursor> make_overlay_cursor(WriteSet::View writes,
                                                     std::unique_ptr<engine::Cursor> base);
 
+struct SharedState;
+
 // The committed data as of one sequence, which a transaction's plain reads see.
 //
-// A view that a move has carried here may be older than any version that this engine holds. It is
-// then a later engine snapshot, overlaid with the before images of the commits in between, which
-// the first read fetches from the change logs.
+// A view that a move has carried here, or that has been detached, may be older than any version
+// that the engine holds. It is then a later engine snapshot, overlaid with the before images of the
+// commits in between, which the next read fetches from the change logs.
 class ReadView {
  public:
+  struct Undo {
+    WriteSet old_values;
+    std::vector<std::string> dropped_prefixes;
+  };
+  struct Contents {
+    engine::Snapshot snapshot;
+    std::unique_ptr<Undo> undo;
+  };
+
   ReadView(engine::Snapshot snapshot, Sequence sequence, Sequence catalog_version);
 
   Sequence get_sequence() const { return sequence_; }
   Sequence get_catalog_version() const { return catalog_version_; }
+  // Empty while the view is detached.
+  const engine::Snapshot& get_engine_snapshot() const { return contents_.snapshot; }
+  Contents detach() { return std::exchange(contents_, {}); }
 
   // Call it before reading `space`. kAborted if the view can no longer be reconstructed.
-  Result<void> prepare(Space space, CommitPipeline& pipeline,
-                       const WriteSetEnvironment& environment) {
-    return snapshot_.get_sequence() == sequence_ ? Result<void>()
-                                                 : reconstruct(space, pipeline, environment);
+  Result<void> prepare(Space space, SharedState& shared) {
+    return is_exact() ? Result<void>() : reconstruct(space, shared);
   }
   Result<WriteSet::Image> get(std::string_view engine_key, std::string& buffer) const;
   // Call reset() on the result before next().
   std::unique_ptr<engine::Cursor> open_cursor() const;
 
  private:
-  struct Undo {
-    WriteSet old_values;
-    std::vector<std::string> dropped_prefixes;
-  };
+  bool is_exact() const {
+    return contents_.snapshot && contents_.snapshot.get_sequence() == sequence_;
+  }
+  void attach(engine::Snapshot snapshot);
+  Result<void> reconstruct(Space space, SharedState& shared);
+  Result<void> load_undo(SharedState& shared);
 
-  Result<void> reconstruct(Space space, CommitPipeline& pipeline,
-                           const WriteSetEnvironment& environment);
-  Result<void> load_undo(CommitPipeline& pipeline, const WriteSetEnvironment& environment);
-
-  engine::Snapshot snapshot_;
   Sequence sequence_;
   Sequence catalog_version_;
-  std::unique_ptr<Undo> undo_;
+  Contents contents_;
 };
 
 }  // namespace tenantdb::txn

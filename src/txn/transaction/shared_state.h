@@ -34,6 +34,7 @@ struct SharedState {
   CommitPipeline& pipeline;
   const WriteSetEnvironment write_sets;
   CatalogVersions catalog_versions;
+  std::atomic<Sequence> budgeted_flush{};  // See enforce_snapshot_budget().
   Gate gate;
   alignas(64) std::atomic<std::uint64_t> open_count = 0;
   alignas(64) LockTable locks;

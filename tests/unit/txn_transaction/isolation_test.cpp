@@ -72,6 +72,24 @@ TEST_F(IsolationTest, SnapshotKeepsItsCatalogVersion) {
   EXPECT_EQ(reader->acquire_snapshot().value(), version);
 }
 
+TEST_F(IsolationTest, SnapshotBeyondTheMemoryBudgetIsDetachedAndRebuilt) {
+  limits_.snapshot_memory_bytes = 0;
+  manager_ = create_manager();
+  const std::uint64_t detached_count = get_probe_counts()["txn.snapshot_detached"];
+  commit_rows({{"a", "1"}});
+  const auto reader = begin();
+  for (std::uint64_t round = 1; round <= 2; ++round) {
+    EXPECT_EQ(scan(*reader), (Contents{{"a", "1"}}));
+    reader->end_statement().value();
+    commit_rows({{"a", fmt::format("round {}", round)}});
+    engine_->flush(engine_->get_published_sequence(), "").value();
+    commit_rows({{"b", std::to_string(round)}});
+    EXPECT_EQ(get_probe_counts()["txn.snapshot_detached"], detached_count + round);
+    reader->begin_statement({}).value();
+  }
+  EXPECT_EQ(read(*reader, "b"), std::nullopt);
+}
+
 TEST_F(IsolationTest, CounterSurvivesRollbackAndIsStoredByCommit) {
   EXPECT_EQ(begin()->advance_counter(kTable, 5).value(), 0);
   const auto transaction = begin();
