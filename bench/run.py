@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import signal
 import statistics
 import sys
 import tempfile
@@ -75,6 +76,7 @@ def print_results(benchmark: str, results: Results) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the servers.
     settings = {
         name: json.loads(value) for name, value in (entry.split("=", 1) for entry in arguments.set)
     }

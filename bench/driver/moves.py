@@ -15,13 +15,17 @@ from harness.commands import REPOSITORY, make_command
 from harness.load import PASSWORD, Group, format_event, make_group
 
 MOVER_RATE = 3000
+MOVER_ROW_COUNT = 5000
+# Four tables in each of 40 databases, with rows of about 100 bytes.
+MOVER_TABLE_BYTES = 40 * 4 * MOVER_ROW_COUNT * 100
 
 
 def make_mover_group(options: Options, port: int) -> Group:
     """Returns the account of the standard move."""
+    archive_bytes = max(0, options.mover_megabytes * 10**6 - MOVER_TABLE_BYTES)
     return make_group(
-        "mover", port, database_count=40, active_database_count=1, row_count=25000,
-        archive_bytes=options.scale_count(options.mover_megabytes * 10**6), workload="transaction",
+        "mover", port, database_count=40, active_database_count=1, row_count=MOVER_ROW_COUNT,
+        archive_bytes=options.scale_count(archive_bytes), workload="transaction",
         connection_count=options.connection_count or 32, rate=options.scale_count(MOVER_RATE),
         think_time=options.think_seconds,
     )

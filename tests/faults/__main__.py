@@ -3,6 +3,7 @@
 import argparse
 import itertools
 import random
+import signal
 import statistics
 import subprocess
 import sys
@@ -123,6 +124,7 @@ def enable_private_loopback() -> None:
 
 def main() -> None:
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the cluster.
     arguments.directory.mkdir(parents=True)
     run = run_on_remote_cluster if arguments.cluster else run_on_local_cluster
     violations = run(arguments)

@@ -6,6 +6,8 @@ import select
 import signal
 from pathlib import Path
 
+from harness.polling import wait_until
+
 
 class Process:
     """A process that the launcher started. It holds a lock on `directory`/pid while it runs."""
@@ -17,7 +19,8 @@ class Process:
 
     @property
     def pid(self) -> int:
-        return int((self.directory / "pid").read_text())
+        """The launcher locks the file slightly before it writes it."""
+        return int(wait_until((self.directory / "pid").read_text, f"{self.name} has a pid"))
 
     def is_running(self) -> bool:
         """A paused process counts as running."""
