@@ -49,18 +49,25 @@ Result<void> check_account_name(DirectoryWriter& directory, const std::string& n
 }
 
 Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord record) {
+  TDB_ASSIGN(const DirectoryEntry creation, directory.read_entry(make_creation_key(record.name)));
   TDB_ASSIGN(auto existing, directory.read_account(record.name));
-  if (existing) {
-    if (existing->id != record.id) {
-      return make_account_exists_error(record.name);
-    }
+  if (existing && existing->id == record.id) {
     return std::move(*existing);
   }
-  TDB_ASSIGN(const auto login, find_free_login(directory, record.id, record.name));
-  DirectoryTransaction transaction{.conditions = {{make_account_key(record.name), kAbsent}, login},
-                                   .writes = make_account_writes(nullptr, &record)};
-  transaction.writes.push_back({login.key, encode_record(LoginRecord{record.name, record.id})});
+  DirectoryTransaction transaction{.conditions = {{creation.key, creation.revision}}};
+  const auto login = existing ? make_account_exists_error(record.name)
+                              : find_free_login(directory, record.id, record.name);
+  if (login.ok()) {
+    transaction.conditions.push_back(*login);
+    transaction.writes = make_account_writes(nullptr, &record);
+    transaction.writes.push_back({login->key, encode_record(LoginRecord{record.name, record.id})});
+  } else if (!login.has_error(ErrorCode::kAlreadyExists)) {
+    return login.error();
+  }
+  // Written for a refusal too, which voids the earlier attempts.
+  transaction.writes.push_back({creation.key, std::string()});
   TDB_ASSIGN(record.revision, commit_or_abort(directory, transaction));
+  TDB_TRY(login);
   return record;
 }
 

@@ -43,6 +43,8 @@ struct ClusterOptions {
   // A cap on the combined rate of a server's snapshot transfers; 0 leaves only the pacing by WAL
   // latency.
   std::uint64_t transfer_bytes_per_second = 0;
+  // Transfers slow down while the mean WAL sync takes twice as long as without them, plus this.
+  Duration transfer_latency_allowance = 500us;
 };
 
 }  // namespace tenantdb::cluster

@@ -62,6 +62,10 @@ std::string make_incarnation_key(std::string_view server) {
   return fmt::format("incarnations/{}", server);
 }
 
+std::string make_creation_key(std::string_view name) {
+  return fmt::format("creations/{:03x}", XXH32(name.data(), name.size(), 0) % 4096);
+}
+
 std::string make_copy_index_prefix(std::string_view server) {
   return fmt::format("copies/{}/", server);
 }

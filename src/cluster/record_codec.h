@@ -21,6 +21,9 @@ std::string make_login_key(std::string_view login);
 std::string make_server_key(std::string_view name);
 // Rewritten by each start of the server. Every write by that server is conditional on its revision.
 std::string make_incarnation_key(std::string_view server);
+// One of 4,096 keys. Creating the account `name` rewrites it and is conditional on its revision:
+// the absence of the account's own key would let a delayed request apply after a later drop.
+std::string make_creation_key(std::string_view name);
 // Followed by an account's name, it is a key with an empty value for each copy on `server`.
 std::string make_copy_index_prefix(std::string_view server);
 // The first key after all those with `prefix`, which ends in '/'.

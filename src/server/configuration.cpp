@@ -135,6 +135,9 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
   settings.add_byte_count("moves.pinned_budget", options.pinned_bytes_budget, kMiB,
                           "The most disk space that outgoing moves pin, or a quarter of the file "
                           "system if that is less.");
+  settings.add_duration(
+      "moves.latency_allowance", options.transfer_latency_allowance, 0s,
+      "Transfers slow down while a WAL sync takes twice as long as usual, plus this.");
   settings.add_duration("moves.switch_timeout", options.switch_timeout, 10ms,
                         "How long a fenced account waits for the destination to take over.");
   settings.add_duration("moves.stall_timeout", options.move_stall_timeout, 10ms,

@@ -97,6 +97,7 @@ Result<TransferScheduler::Slot> CatchUp::admit_transfer(std::uint64_t byte_count
       request.set_reserve_bytes(byte_count);
       TDB_TRY(call_replica(request, kRequestTimeout));
       observer_.report_phase(FeedPhase::kCopying, "");
+      admission_time_ = context_.runtime.now();
       return slot;
     }
     TDB_PROBE("cluster.transfer_queued_for_budget");
@@ -110,6 +111,7 @@ Result<void> CatchUp::finish_transfer() {
   SnapshotTransfer& transfer = *progress_.transfer;
   progress_.total_bytes = transfer.get_total_bytes();
   progress_.copied_bytes = transfer.get_total_bytes() - transfer.get_missing_bytes();
+  const TimePoint start_time = context_.runtime.now();
   Result<void> file_result;
   Result<bool> tail_result = false;
   Event files_done;
@@ -129,6 +131,7 @@ Result<void> CatchUp::finish_transfer() {
   tasks.join();
   TDB_TRY(tail_result);
 
+  const TimePoint sent_time = context_.runtime.now();
   wire::CatchUpRequest request;
   request.set_install_snapshot(true);
   const Result<void> result =
@@ -140,6 +143,11 @@ Result<void> CatchUp::finish_transfer() {
               account_.verify_contents().ok(), result.error().message);
   }
   TDB_TRY(result);
+  log_info(
+      "copied a snapshot: account={} bytes={} snapshot_ms={:.0f} send_ms={:.0f} install_ms={:.0f}",
+      account_.get_metadata(), transfer.get_total_bytes(),
+      to_milliseconds(start_time - admission_time_), to_milliseconds(sent_time - start_time),
+      to_milliseconds(context_.runtime.now() - sent_time));
   progress_.transfer.reset();
   progress_.snapshot_bytes.set_size(0);
   return {};

@@ -76,6 +76,7 @@ class CatchUp {
   Observer& observer_;
   std::shared_ptr<net::RpcStream> control_stream_;  // Opened on demand.
   std::unique_ptr<txn::CommitStream> records_;
+  TimePoint admission_time_;
 };
 
 }  // namespace tenantdb::cluster

@@ -16,8 +16,6 @@ constexpr double kSlowDownFactor = 0.7;
 constexpr double kSpeedUpFactor = 1.25;
 // Fewer syncs in a sample mean that hardly anyone is committing.
 constexpr std::uint64_t kMinSyncCount = 4;
-// Transfers may raise the mean WAL sync latency to twice its idle value plus this.
-constexpr Duration kLatencyAllowance = 500us;
 
 TransferScheduler::Slot make_slot(Semaphore& slots) {
   return {&slots, [](Semaphore* semaphore) { semaphore->release(); }};
@@ -34,6 +32,7 @@ TransferScheduler::TransferScheduler(Runtime& runtime, txn::Store& store,
       max_rate_(options.transfer_bytes_per_second == 0
                     ? kUnlimitedRate
                     : static_cast<double>(options.transfer_bytes_per_second)),
+      latency_allowance_(options.transfer_latency_allowance),
       send_slots_(options.max_transfer_count),
       receive_slots_(options.max_transfer_count),
       rate_(max_rate_) {}
@@ -53,7 +52,8 @@ Result<TransferScheduler::Slot> TransferScheduler::acquire_receive_slot() {
 }
 
 Result<void> TransferScheduler::admit_snapshot(std::uint64_t byte_count, PinnedBytes& pinned) {
-  const auto limit = static_cast<std::uint64_t>(kAdmissionShare * static_cast<double>(budget_bytes_));
+  const auto limit =
+      static_cast<std::uint64_t>(kAdmissionShare * static_cast<double>(budget_bytes_));
   const std::uint64_t charge = std::min(byte_count, limit);
   const std::lock_guard guard(mutex_);
   if (const std::uint64_t other_bytes = pinned_bytes_ - pinned.get_size();
@@ -83,9 +83,8 @@ void TransferScheduler::pace_transfer(std::size_t byte_count) {
   adjust_rate(now);
   bytes_since_sample_ += byte_count;
   const TimePoint send_time = std::max(now, next_send_time_);
-  next_send_time_ =
-      send_time + std::chrono::duration_cast<Duration>(
-                      std::chrono::duration<double>(static_cast<double>(byte_count) / rate_));
+  next_send_time_ = send_time + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+                                    static_cast<double>(byte_count) / rate_));
   lock.unlock();
   if (send_time > now) {
     runtime_.sleep_until(send_time);
@@ -110,12 +109,11 @@ void TransferScheduler::adjust_rate(TimePoint now) {
   if (bytes_since_sample_ == 0) {
     rate_ = max_rate_;
     if (latency > Duration::zero()) {
-      idle_sync_latency_ = idle_sync_latency_ == Duration::zero()
-                               ? latency
-                               : (3 * idle_sync_latency_ + latency) / 4;
+      idle_sync_latency_ =
+          idle_sync_latency_ == Duration::zero() ? latency : (3 * idle_sync_latency_ + latency) / 4;
     }
   } else if (idle_sync_latency_ > Duration::zero() &&
-             latency > 2 * idle_sync_latency_ + kLatencyAllowance) {
+             latency > 2 * idle_sync_latency_ + latency_allowance_) {
     const double actual_rate =
         static_cast<double>(bytes_since_sample_) / to_seconds(now - sample_time_);
     rate_ = std::min(max_rate_, std::max(kMinRate, kSlowDownFactor * actual_rate));

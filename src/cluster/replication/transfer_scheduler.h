@@ -63,6 +63,7 @@ class TransferScheduler {
   txn::Store& store_;
   const std::uint64_t budget_bytes_;
   const double max_rate_;
+  const Duration latency_allowance_;
   Semaphore send_slots_;
   Semaphore receive_slots_;
   std::atomic<std::uint64_t> pinned_bytes_ = 0;

@@ -25,9 +25,12 @@ OwnerRole::OwnerRole(NodeContext& context, TrackedRecord& record,
       base_(account_->get_progress().sequenced),
       wake_(std::move(wake)),
       carried_transactions_(std::move(inheritance.carried_transactions)),
+      fence_time_(inheritance.fence_time),
+      start_time_(context.now()),
       is_current_(inheritance.is_current) {
   // The source's waiting commits complete by what this server's first feed reports as durable.
   std::ignore = account_->wait_until_durable(base_.sequence, context_.now() + kSyncTimeout);
+  durable_time_ = context_.now();
 }
 
 OwnerRole::~OwnerRole() {
@@ -215,7 +218,15 @@ Result<void> OwnerRole::perform_action(OwnerAction action) {
 
 Result<void> OwnerRole::start_serving() {
   TDB_TRY(account_->wait_until_durable(base_.sequence, context_.now() + kSyncTimeout));
+  const TimePoint attach_time = context_.now();
   TDB_TRY(quorum_->start_serving(epoch_ = record_->epoch, carried_transactions_));
+  if (fence_time_) {
+    log_info(
+        "switched: account={} directory_ms={:.2f} sync_ms={:.2f} attach_ms={:.2f} import_ms={:.2f}",
+        record_->name, to_milliseconds(start_time_ - *fence_time_),
+        to_milliseconds(durable_time_ - start_time_), to_milliseconds(attach_time - durable_time_),
+        to_milliseconds(context_.now() - attach_time));
+  }
   carried_transactions_ = {};
   is_serving_ = true;
   return {};

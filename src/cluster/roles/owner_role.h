@@ -18,6 +18,7 @@ struct RoleInheritance {
   // It holds every committed record; see ReplicaLog::is_current.
   bool is_current = false;
   std::string carried_transactions;
+  std::optional<TimePoint> fence_time;  // When the fence arrived, after a switch.
 };
 
 // A copy's time as the owner, which begins with a compare-and-swap by this process. It serves the
@@ -82,6 +83,9 @@ class OwnerRole {
   const changelog::Head base_;
   const std::function<void()> wake_;
   std::string carried_transactions_;
+  const std::optional<TimePoint> fence_time_;
+  const TimePoint start_time_;
+  TimePoint durable_time_;
   bool is_current_;
   bool is_serving_ = false;
   Epoch epoch_{};  // As the account knows it.

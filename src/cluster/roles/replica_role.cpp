@@ -24,12 +24,14 @@ ReplicaRole::ReplicaRole(NodeContext& context, TrackedRecord& record,
       account_(account),
       current_sequence_(is_current ? std::optional(Sequence{}) : std::nullopt),
       // A former owner has granted no lease. A restarted process may have granted one.
-      promise_deadline_(context.now() + (is_current ? Duration::zero()
-                                                    : 2 * context.get_options().lease_duration)),
+      promise_deadline_(context.now() +
+                        (is_current ? Duration::zero() : 2 * context.get_options().lease_duration)),
       poll_time_(context.now() + context.get_options().standby_timeout),
       poll_interval_(kMinPollInterval) {}
 
-ReplicaRole::~ReplicaRole() { close_feed(); }
+ReplicaRole::~ReplicaRole() {
+  close_feed();
+}
 
 TimePoint ReplicaRole::step() {
   if (fence_ && record_->epoch > fence_->epoch && !has_switched()) {
@@ -141,7 +143,7 @@ Result<void> ReplicaRole::accept_fence(wire::Fence fence) {
                       record_->name, to_number(head.sequence));
   }
   fence_ = AcceptedFence{record_->epoch, record_->owner,
-                         std::move(*fence.mutable_carried_transactions())};
+                         std::move(*fence.mutable_carried_transactions()), context_.now()};
   TDB_TRY(record_.update(switch_owner(*record_)));
   has_claimed_ownership_ = true;
   return {};
@@ -171,7 +173,10 @@ TimePoint ReplicaRole::revoke_lease() {
 
 RoleInheritance ReplicaRole::take_inheritance() {
   close_feed();
-  return {is_current(), has_switched() ? std::move(fence_->carried_transactions) : std::string()};
+  if (!has_switched()) {
+    return {.is_current = is_current()};
+  }
+  return {is_current(), std::move(fence_->carried_transactions), fence_->arrival_time};
 }
 
 std::string ReplicaRole::describe_delay() const {

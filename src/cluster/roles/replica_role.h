@@ -45,6 +45,7 @@ class ReplicaRole {
     Epoch epoch;
     CopyLocation source;
     std::string carried_transactions;
+    TimePoint arrival_time;
   };
 
   bool is_current() const;
