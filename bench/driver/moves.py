@@ -1,6 +1,7 @@
 """Moves of busy accounts."""
 
 import json
+import re
 import shlex
 import statistics
 import sys
@@ -61,7 +62,17 @@ def measure_moves(options: Options) -> Figures:
         acknowledged = report["groups"]["mover"]["databases"]["mover0_d0"]["acknowledged_commits"]
         assert logged == acknowledged, f"logged_commits={logged} acknowledged={acknowledged}"
         account.verify()
-        return summarize_moves(report) | {"verified_commits": logged}
+        return summarize_moves(report) | summarize_steps(system) | {"verified_commits": logged}
+
+
+def summarize_steps(system: TenantDb) -> Figures:
+    """Returns the median time of each step of a copy and of a switch, from the servers' logs."""
+    log = "".join(server.read_log() for server in system.cluster.servers)
+    samples: dict[str, list[float]] = {}
+    for line in re.findall(r"(?:copied a snapshot|switched): account=mover0 (.*)", log):
+        for name, value in re.findall(r"(\w+_ms)=([0-9.]+)", line):
+            samples.setdefault(f"step_{name}", []).append(float(value))
+    return {name: statistics.median(values) for name, values in samples.items()}
 
 
 def summarize_moves(report: Any) -> Figures:
