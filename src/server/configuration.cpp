@@ -70,6 +70,9 @@ void bind_limit_settings(Settings& settings, Configuration& configuration) {
                         "The default for the longest statement; 0 removes the limit.");
   settings.add_byte_count("limits.query_memory", options.max_query_memory_bytes, kMiB,
                           "The default for the most memory of one statement.");
+  settings.add_byte_count("limits.storage", options.max_storage_bytes, 0,
+                          "The default for one account's rows and indexes, uncompressed; 0 removes "
+                          "the limit.");
   settings.add_byte_count("limits.transaction_size",
                           configuration.store.transactions.max_write_set_bytes, kMiB,
                           "The most bytes that one transaction may write.");

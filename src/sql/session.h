@@ -17,13 +17,14 @@
 
 namespace tenantdb::sql {
 
-// Server-wide settings. An account's own limits (sql/inspect.h) replace the last two.
+// Server-wide settings. An account's own limits (sql/inspect.h) replace those of equal name.
 struct SqlOptions {
   std::uint64_t max_allowed_packet = std::uint64_t{64} << 20;
   std::uint64_t max_connections = 1000;
   std::uint64_t wait_timeout_seconds = 28800;
   Duration max_statement_time{};  // Zero means no limit.
   std::uint64_t max_query_memory_bytes = std::uint64_t{256} << 20;
+  std::uint64_t max_storage_bytes = std::uint64_t{100} << 30;  // Zero means no limit.
 };
 
 // An authenticated connection.

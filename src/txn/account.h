@@ -188,9 +188,6 @@ class Account {
   virtual void acknowledge(Sequence sequence) = 0;
   // Delays commits so that they average at most this many record bytes; 0 removes the limit.
   virtual void set_write_rate_limit(std::uint64_t bytes_per_second) = 0;
-  // Commits that take data_bytes beyond it fail with kResourceExhausted; 0 removes the limit. Not
-  // durable.
-  virtual void set_data_quota(std::uint64_t byte_count) = 0;
 
   // The replica's side.
 

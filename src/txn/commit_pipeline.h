@@ -54,6 +54,7 @@ struct CommitRequest {
   // The pipeline calls this with the commit's sequence, in sequence order, before the commit can be
   // published. It never suspends.
   absl::FunctionRef<void(Sequence)> on_sequenced;
+  std::uint64_t max_data_bytes = 0;  // See CommitLimits.
 };
 
 // What transactions need from the layer that orders, logs and applies an account's commits.
@@ -64,7 +65,7 @@ class CommitPipeline {
   virtual Result<void> check_ownership() = 0;
   // Throttles the writer, before a commit of `byte_count` bytes. May suspend; a fence does not wait
   // for it.
-  virtual Result<void> admit_commit(std::uint64_t byte_count) = 0;
+  virtual Result<void> admit_commit(std::uint64_t byte_count, std::uint64_t max_commits_per_second) = 0;
   // Prepares and sequences the commit, and stages it in the engine unless it is spilled. After an
   // error nothing has been sequenced. A fence waits for this call.
   virtual Result<Sequence> sequence_commit(const CommitRequest& request) = 0;

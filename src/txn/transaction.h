@@ -66,6 +66,14 @@ struct StatementOptions {
   const std::atomic<bool>* cancelled = nullptr;
 };
 
+// The account's limits, which the caller passes with each commit. 0 means no limit.
+struct CommitLimits {
+  // A commit that takes the account's keys and values beyond this fails with kResourceExhausted.
+  std::uint64_t max_data_bytes = 0;
+  // Commits beyond this rate, after a burst of one second's worth, are delayed.
+  std::uint64_t max_commits_per_second = 0;
+};
+
 struct SpaceStatistics {
   std::uint64_t key_count = 0;
   std::uint64_t byte_count = 0;  // Of keys and values.
@@ -128,7 +136,7 @@ class Transaction {
   virtual Result<void> rollback_statement() = 0;
   // These two end the transaction, and work inside or outside a statement. After an error from
   // commit() other than kNotOwner and kOutcomeUnknown, the transaction is rolled back.
-  virtual Result<void> commit() = 0;
+  virtual Result<void> commit(const CommitLimits& limits = {}) = 0;
   virtual Result<void> rollback() = 0;
 
   // Names are compared bytewise. An unknown name is kNotFound. Locks survive a partial rollback.

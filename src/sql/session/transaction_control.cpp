@@ -204,7 +204,7 @@ Result<void> TransactionControl::commit_main() {
   if (main_.transaction == nullptr) {
     return is_open_ ? close_transaction(true) : Result<void>();
   }
-  Result<void> result = main_.transaction->commit();
+  Result<void> result = main_.transaction->commit(commit_limits_);
   if (result.has_error(ErrorCode::kNotOwner)) {
     return result;
   }

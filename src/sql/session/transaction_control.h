@@ -45,6 +45,7 @@ class TransactionControl {
 
   void start_statement() { statement_ = {.initial_named_lock_count = named_lock_count_}; }
   void set_statement_options(const txn::StatementOptions& options) { options_ = options; }
+  void set_commit_limits(const txn::CommitLimits& limits) { commit_limits_ = limits; }
   bool has_used_main() const { return statement_.has_used_main; }
   void note_base_table_write() { statement_.writes_main = true; }
   void note_session_change() { statement_.writes_session = true; }
@@ -123,6 +124,7 @@ class TransactionControl {
   const std::shared_ptr<txn::TransactionManager> manager_;
   const SystemVariables& variables_;
   txn::StatementOptions options_;
+  txn::CommitLimits commit_limits_;
   StatementState statement_;
   Slot main_;
   Slot session_;

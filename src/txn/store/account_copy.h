@@ -62,7 +62,6 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Sequence set_acknowledgement_required(bool is_required) override;
   void acknowledge(Sequence sequence) override { log_.decide_through(sequence, true); }
   void set_write_rate_limit(std::uint64_t bytes_per_second) override;
-  void set_data_quota(std::uint64_t byte_count) override { policy_.set_data_quota(byte_count); }
 
   Result<void> append_records(std::string_view records) override;
   void commit_through(Sequence sequence) override { log_.decide_through(sequence, false); }

@@ -9,6 +9,7 @@ namespace {
 
 // However low the limit or large the commit, no write stalls for longer than this.
 constexpr Duration kMaxThrottleDelay = 1s;
+constexpr Duration kCommitBurstDuration = 1s;
 
 }  // namespace
 
@@ -65,6 +66,19 @@ void OwnerPolicy::throttle_commit(std::uint64_t byte_count, const Term& term) {
                                 commit_time - now + cost, kMaxThrottleDelay));
   if (commit_time > now) {
     changed_.wait_until(lock, commit_time, [&] { return bytes_per_second_ == 0 || !term.is_active; });
+  }
+}
+
+void OwnerPolicy::limit_commit_rate(std::uint64_t commits_per_second, const Term& term) {
+  if (commits_per_second == 0) {
+    return;
+  }
+  const Duration interval(Duration(1s).count() / commits_per_second);
+  const TimePoint now = runtime_.now();
+  std::unique_lock lock(lock_);
+  last_turn_time_ = std::max(last_turn_time_, now - kCommitBurstDuration) + interval;
+  if (const TimePoint turn_time = last_turn_time_; turn_time > now) {
+    changed_.wait_until(lock, turn_time, [&] { return !term.is_active; });
   }
 }
 

@@ -19,8 +19,6 @@ class OwnerPolicy {
 
   Epoch get_epoch() const { return epoch_; }
   void set_epoch(Epoch epoch) { epoch_ = epoch; }
-  std::uint64_t get_data_quota() const { return data_quota_; }
-  void set_data_quota(std::uint64_t byte_count) { data_quota_ = byte_count; }
   void set_lease_deadline(TimePoint deadline);
   void set_write_rate_limit(std::uint64_t bytes_per_second);
   // Call it after a term has ended.
@@ -30,6 +28,8 @@ class OwnerPolicy {
   Result<void> check_lease(const Term& term);
   // Waits for the commit's turn under the rate limit, or until the limit or the term ends.
   void throttle_commit(std::uint64_t byte_count, const Term& term);
+  // Waits for the commit's turn under CommitLimits::max_commits_per_second, or until the term ends.
+  void limit_commit_rate(std::uint64_t commits_per_second, const Term& term);
 
  private:
   bool has_lease() const;
@@ -37,13 +37,13 @@ class OwnerPolicy {
   Runtime& runtime_;
   const Duration lease_timeout_;
   std::atomic<Epoch> epoch_{};
-  std::atomic<std::uint64_t> data_quota_ = 0;
   std::atomic<TimePoint> lease_deadline_{kNoDeadline};
   std::atomic<std::uint64_t> bytes_per_second_ = 0;
 
   SpinLock lock_;
   ConditionVariable changed_;
   TimePoint next_commit_time_;  // Guarded by `lock_`.
+  TimePoint last_turn_time_;  // Of limit_commit_rate(). Guarded by `lock_`.
 };
 
 }  // namespace tenantdb::txn

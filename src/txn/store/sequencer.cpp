@@ -53,7 +53,8 @@ Sequencer::Sequencer(Dependencies dependencies)
       term_(std::move(dependencies.term)),
       end_(storage_->get_end()) {}
 
-Result<void> Sequencer::admit_commit(std::uint64_t byte_count) {
+Result<void> Sequencer::admit_commit(std::uint64_t byte_count, std::uint64_t max_commits_per_second) {
+  policy_.limit_commit_rate(max_commits_per_second, *term_);
   policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, *term_);
   TDB_TRY(context_.wait_for_wal_capacity(byte_count));
   return applier_.wait_for_flush_capacity(*storage_);
@@ -61,7 +62,7 @@ Result<void> Sequencer::admit_commit(std::uint64_t byte_count) {
 
 Result<Sequence> Sequencer::sequence_commit(const CommitRequest& request) {
   TDB_ASSIGN(const CommitSummary summary, summarize_commit(request));
-  TDB_TRY(storage_->prepare(summary, policy_.get_data_quota()));
+  TDB_TRY(storage_->prepare(summary, request.max_data_bytes));
   return request.is_spilled ? sequence_bulk(request, summary)
                             : sequence_in_memory(request, summary);
 }

@@ -38,7 +38,7 @@ class Sequencer final : public CommitPipeline {
   TransactionManager& get_transactions() { return *transactions_; }
 
   Result<void> check_ownership() override { return policy_.check_lease(*term_); }
-  Result<void> admit_commit(std::uint64_t byte_count) override;
+  Result<void> admit_commit(std::uint64_t byte_count, std::uint64_t max_commits_per_second) override;
   Result<Sequence> sequence_commit(const CommitRequest& request) override;
   Result<void> wait_until_applied(Sequence sequence) override;
   SpaceStatistics get_space_statistics(Space space) override;

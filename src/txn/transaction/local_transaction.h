@@ -44,7 +44,7 @@ class LocalTransaction final : public Transaction {
   Result<void> begin_statement(const StatementOptions& options) override;
   Result<void> end_statement() override;
   Result<void> rollback_statement() override;
-  Result<void> commit() override;
+  Result<void> commit(const CommitLimits& limits) override;
   Result<void> rollback() override;
   Result<void> set_savepoint(std::string_view name) override;
   Result<void> rollback_to_savepoint(std::string_view name) override;
@@ -117,8 +117,8 @@ class LocalTransaction final : public Transaction {
   Result<Effects> load_effects() const;
   Result<void> visit_changes(const Effects& effects, ChangeVisitor visitor) const;
   Result<bool> has_changes(const Effects& effects) const;
-  Result<void> commit_changes();
-  Result<Sequence> sequence_commit(const Effects& effects);
+  Result<void> commit_changes(const CommitLimits& limits);
+  Result<Sequence> sequence_commit(const Effects& effects, std::uint64_t max_data_bytes);
   void stop_being_carried();
   void release_resources();
 

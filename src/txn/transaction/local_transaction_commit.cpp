@@ -6,8 +6,8 @@
 
 namespace tenantdb::txn {
 
-Result<void> LocalTransaction::commit() {
-  Result<void> status = commit_changes();
+Result<void> LocalTransaction::commit(const CommitLimits& limits) {
+  Result<void> status = commit_changes(limits);
   release_resources();
   return status;
 }
@@ -58,7 +58,7 @@ Result<bool> LocalTransaction::has_changes(const Effects& effects) const {
   }
 }
 
-Result<void> LocalTransaction::commit_changes() {
+Result<void> LocalTransaction::commit_changes(const CommitLimits& limits) {
   if (!has_writes()) {
     return rollback();
   }
@@ -68,8 +68,8 @@ Result<void> LocalTransaction::commit_changes() {
   if (!is_needed) {
     return rollback();
   }
-  TDB_TRY(shared_.pipeline.admit_commit(writes_.get_mark()));
-  TDB_ASSIGN(const Sequence sequence, sequence_commit(effects));
+  TDB_TRY(shared_.pipeline.admit_commit(writes_.get_mark(), limits.max_commits_per_second));
+  TDB_ASSIGN(const Sequence sequence, sequence_commit(effects, limits.max_data_bytes));
   // Locking reads see a staged commit, so the next writer of a hot row need not wait for the sync.
   if (!writes_.is_spilled() && !changes_catalog_) {
     release_resources();
@@ -82,7 +82,7 @@ Result<void> LocalTransaction::commit_changes() {
   return {};
 }
 
-Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects) {
+Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects, std::uint64_t max_data_bytes) {
   absl::InlinedVector<CounterValue, 4> counters;
   for (const Space space : changed_counters_) {
     if (!effects.is_dropped(space)) {
@@ -105,7 +105,8 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects) {
                                            .dropped_databases = effects.dropped_databases,
                                            .counters = counters,
                                            .annotations = effects.annotations,
-                                           .on_sequenced = on_sequenced});
+                                           .on_sequenced = on_sequenced,
+.max_data_bytes = max_data_bytes});
 }
 
 void LocalTransaction::stop_being_carried() {

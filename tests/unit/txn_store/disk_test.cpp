@@ -53,12 +53,16 @@ TEST_F(DiskTest, ReservationsExcludeEachOther) {
 TEST_F(DiskTest, TheQuotaRefusesGrowthOnly) {
   TestServer server(runtime_);
   Account& account = server.create_owner();
-  account.set_data_quota(1000);
-  commit_row(account, "a", std::string(900, 'v')).value();
-  EXPECT_TRUE(
-      commit_row(account, "b", std::string(200, 'v')).has_error(ErrorCode::kResourceExhausted));
-  commit_row(account, "a", "small").value();
-  EXPECT_TRUE(commit_row(account, "b", std::string(200, 'v')).ok());
+  const auto commit_with_quota = [&](const std::string& key, std::size_t value_bytes) {
+    const auto transaction = account.get_transactions().value()->begin();
+    transaction->begin_statement({}).value();
+    write_row(*transaction, kShop, key, std::string(value_bytes, 'v')).value();
+    return transaction->commit({.max_data_bytes = 1000});
+  };
+  commit_with_quota("a", 900).value();
+  EXPECT_TRUE(commit_with_quota("b", 200).has_error(ErrorCode::kResourceExhausted));
+  commit_with_quota("a", 5).value();
+  EXPECT_TRUE(commit_with_quota("b", 200).ok());
 }
 
 TEST_F(DiskTest, ACheckpointWithoutSpaceKeepsTheWal) {
