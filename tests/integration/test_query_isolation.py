@@ -43,8 +43,9 @@ def test_locking_reads_skip_or_refuse_locked_rows(tenant: Tenant) -> None:
     with tenant.connect(autocommit=False) as first, tenant.connect(autocommit=False) as second:
         assert query_rows(first, claim) == [(1,)]
         assert query_rows(second, claim + " SKIP LOCKED") == [(2,)]
-        with pytest.raises(pymysql.OperationalError, match="1205"):
-            query_rows(second, "SELECT * FROM job WHERE id = 1 FOR UPDATE NOWAIT")
+        for option in ["NOWAIT", "WAIT 1"]:
+            with pytest.raises(pymysql.OperationalError, match="1205"):
+                query_rows(second, f"SELECT * FROM job WHERE id = 1 FOR UPDATE {option}")
 
 
 def test_child_row_locks_its_parent(tenant: Tenant) -> None:

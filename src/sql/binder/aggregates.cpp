@@ -33,6 +33,22 @@ constexpr std::array<WindowSignature, 11> kWindowSignatures = {{
 constexpr std::uint8_t kRankFractionScale = 10;
 constexpr std::uint32_t kRankFractionLength = 17;
 
+// Reads a slot whose decimal has not been rounded to its type, as a column's would be.
+class QuotientNode final : public Expression {
+ public:
+  explicit QuotientNode(const ExpressionPtr& slot)
+      : Expression(ExpressionKind::kOther, slot->type(), {slot}) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    return arguments().front()->evaluate(context);
+  }
+};
+
+ExpressionPtr make_result_node(const ast::Call& call, Slot slot, const Type& type) {
+  const ExpressionPtr node = std::make_shared<SlotNode>(slot, type);
+  return call.name == "avg" ? std::make_shared<QuotientNode>(node) : node;
+}
+
 [[noreturn]] void throw_invalid_aggregate() {
   throw_error(ErrorNumber::kInvalidGroupFunctionUse, "Invalid use of group function");
 }
@@ -84,7 +100,7 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
   const Slot slot = allocate_slots(1, owner->block);
   owner->block->is_grouped = true;
   owner->block->aggregates.push_back({aggregate, slot});
-  return std::make_shared<SlotNode>(slot, aggregate->type());
+  return make_result_node(call, slot, aggregate->type());
 }
 
 ExpressionPtr StatementBinder::bind_window_call(const ast::Call& call, Scope& scope) {
@@ -98,7 +114,8 @@ ExpressionPtr StatementBinder::bind_window_call(const ast::Call& call, Scope& sc
   bind_window(*call.window, scope, function);
   if (scope.current_item != nullptr) scope.current_item->has_window = true;
   function.slot = allocate_slots(1, scope.block);
-  return std::make_shared<SlotNode>(scope.block->windows.emplace_back(std::move(function)).slot, type);
+  const Slot slot = scope.block->windows.emplace_back(std::move(function)).slot;
+  return factory_.make_result(make_result_node(call, slot, type));
 }
 
 Type StatementBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
@@ -145,9 +162,10 @@ void StatementBinder::bind_window(const ast::Window& window, Scope& scope,
                                   WindowFunction& function) {
   const auto depth = descend(1);
   if (!window.base_name.empty()) {
-    const auto base = std::ranges::find_if(scope.syntax->windows, [&](const ast::NamedWindow& named) {
-      return named.window != &window && are_names_equal(named.name, window.base_name);
-    });
+    const auto base =
+        std::ranges::find_if(scope.syntax->windows, [&](const ast::NamedWindow& named) {
+          return named.window != &window && are_names_equal(named.name, window.base_name);
+        });
     if (base == scope.syntax->windows.end()) {
       throw_error(ErrorNumber::kUnknownWindow, "Window specification with name '{}' is not defined",
                   window.base_name);
@@ -166,7 +184,10 @@ void StatementBinder::bind_window(const ast::Window& window, Scope& scope,
   function.is_range_frame = window.frame_unit == ast::Window::FrameUnit::kRange;
   const auto bind_bound = [&](const ast::FrameBound& bound) -> WindowFunction::Bound {
     if (bound.distance == nullptr) return {bound.type};
-    if (function.is_range_frame) throw_not_supported("RANGE frames with a distance");
+    if (function.is_range_frame && (function.order_by.size() != 1 ||
+                                    !function.order_by.front().expression->type().is_numeric())) {
+      throw_not_supported("a RANGE frame with a distance, unless it is ordered by one number");
+    }
     Scope empty_scope;
     return {bound.type, bind(*bound.distance, empty_scope)};
   };

@@ -9,8 +9,7 @@ namespace tenantdb::sql {
 namespace {
 
 constexpr std::array<std::string_view, 8> kVolatileFunctions = {
-    "rand",     "uuid",         "uuid_short", "sleep",
-    "get_lock", "release_lock", "sysdate",    "last_insert_id"};
+    "rand", "uuid", "uuid_short", "sleep", "get_lock", "release_lock", "sysdate", "last_insert_id"};
 
 // A merged item is evaluated at each of its uses, after the enclosing query's joins.
 bool prevents_merging(const ast::Expression& expression) {
@@ -77,9 +76,10 @@ NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const Join
   }
   const std::string& default_database = definition.view.default_database;
   const ScopedValue text(
-      text_, {.is_stored = true,
-              .database = default_database.empty() ? reference.database : default_database,
-              .has_definer_rights = text_.has_definer_rights || !definition.view.has_invoker_rights});
+      text_,
+      {.is_stored = true,
+       .database = default_database.empty() ? reference.database : default_database,
+       .has_definer_rights = text_.has_definer_rights || !definition.view.has_invoker_rights});
   const auto throw_invalid_view = [&] {
     throw_error(ErrorNumber::kViewInvalid,
                 "View '{}.{}' references invalid table(s) or column(s) or function(s) or "
@@ -169,8 +169,8 @@ NamedTable& StatementBinder::bind_common_table_query(const CommonTables& clause,
   return add_derived_source(bound, alias, join);
 }
 
-QueryPtr StatementBinder::bind_recursive_query(const ast::SetOperation& syntax, Recursion& recursion,
-                                               Scope* outer) {
+QueryPtr StatementBinder::bind_recursive_query(const ast::SetOperation& syntax,
+                                               Recursion& recursion, Scope* outer) {
   const ScopedValue pins_literals(pins_literals_, true);
   auto query = std::make_shared<RecursiveQuery>();
   query->anchor = bind_query(*syntax.left, outer, "DERIVED");
@@ -213,8 +213,8 @@ NamedTable& StatementBinder::merge_derived_table(const ast::Select& select, std:
   block.join.is_straight |= select.is_straight_join;
   const std::size_t first_source = block.join.sources.size();
   Scope scope{.parent = outer, .block = &block};
-  const Relation relation =
-      bind_from(*select.from, {scope, join.nest, join.is_nullable, join.lock, join.wait, join.access});
+  const Relation relation = bind_from(
+      *select.from, {scope, join.nest, join.is_nullable, join.lock, join.wait, join.access});
   scope.relation = &relation;
   list_items(select.items, scope);
   bind_items(scope);
@@ -225,7 +225,7 @@ NamedTable& StatementBinder::merge_derived_table(const ast::Select& select, std:
   table.is_updatable = std::ranges::all_of(relation.tables, &NamedTable::is_updatable);
   for (const SelectItem& item : scope.items) {
     table.columns.push_back({describe_derived_column(item.output.description, alias),
-                             item.output.expression, item.output.origin});
+                             item.exact_value, item.output.origin});
   }
   return table;
 }
@@ -247,7 +247,8 @@ NamedTable& StatementBinder::add_materialized_table(Source source,
   Slot slot = add_source(std::move(source), join).first_slot;
   table.sources = make_source_set(join.scope.block->join.sources.size() - 1);
   for (const ResultColumn& inner : columns) {
-    ResultColumn column = describe_derived_column({.name = inner.name, .type = inner.type}, table.alias);
+    ResultColumn column =
+        describe_derived_column({.name = inner.name, .type = inner.type}, table.alias);
     column.type.is_nullable |= join.is_nullable;
     column.type.is_hex_literal = column.type.is_boolean = column.type.is_extracted_json = false;
     if (column.type.has_collation()) column.type.coercibility = Coercibility::kImplicit;

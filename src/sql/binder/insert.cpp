@@ -21,6 +21,7 @@ InsertPlan StatementBinder::bind_insert(const ast::InsertStatement& statement) {
     bind_insert_query(statement, relation, insert);
   } else {
     bind_insert_rows(statement, relation, insert);
+    insert.reads_target = insert.row_count > 1 && is_read_elsewhere(insert.target.table);
     bind_on_duplicate_key(statement, relation, relation, insert);
   }
   insert.returning = bind_returning(statement.returning, relation);
@@ -29,10 +30,10 @@ InsertPlan StatementBinder::bind_insert(const ast::InsertStatement& statement) {
 
 const NamedTable& StatementBinder::bind_insert_table(const ast::InsertStatement& statement,
                                                      InsertPlan& insert) {
-  const auto access = static_cast<std::uint8_t>(
-      kAccessInsert | (statement.is_replace ? kAccessDelete : 0) |
-      (statement.on_duplicate_key.empty() ? 0 : kAccessUpdate) |
-      (statement.returning.empty() ? 0 : kAccessSelect));
+  const auto access =
+      static_cast<std::uint8_t>(kAccessInsert | (statement.is_replace ? kAccessDelete : 0) |
+                                (statement.on_duplicate_key.empty() ? 0 : kAccessUpdate) |
+                                (statement.returning.empty() ? 0 : kAccessSelect));
   // A view is bound as in FROM, into a block that never runs, to map its columns to a base table.
   QueryBlock block;
   Scope scope{.block = &block};
@@ -66,8 +67,10 @@ void StatementBinder::bind_insert_columns(const ast::InsertStatement& statement,
     is_listed[column.origin->column] = true;
     insert.columns.push_back(column.origin->column);
   };
-  for (const ast::Column* name : statement.columns) add(get_column(*name, relation, Clause::kInsert));
-  if (statement.columns.empty() && (statement.query != nullptr || !statement.rows.front().empty())) {
+  for (const ast::Column* name : statement.columns)
+    add(get_column(*name, relation, Clause::kInsert));
+  if (statement.columns.empty() &&
+      (statement.query != nullptr || !statement.rows.front().empty())) {
     for (const NamedColumn* column : relation.columns) add(*column);
   }
   for (std::uint32_t column = 0; column < is_listed.size(); ++column) {
@@ -140,7 +143,7 @@ void StatementBinder::bind_insert_query(const ast::InsertStatement& statement,
   const bool is_plain_copy = plan_.tables.size() == 2 && plan_.blocks.size() == 1 &&
                              !insert.is_replace && insert.on_duplicate_key.empty() &&
                              plan_.blocks.front()->join.nest.conditions.empty();
-  insert.buffers_query = is_read_elsewhere(insert.target.table) && !is_plain_copy;
+  insert.reads_target = is_read_elsewhere(insert.target.table) && !is_plain_copy;
 }
 
 void StatementBinder::bind_on_duplicate_key(const ast::InsertStatement& statement,

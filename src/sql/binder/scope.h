@@ -50,13 +50,23 @@ struct Relation {
 
 Relation make_relation(const NamedTable& table);
 
-enum class Clause : std::uint8_t { kSelect, kOn, kWhere, kGroupBy, kHaving, kOrderBy, kInsert, kAssignment };
+enum class Clause : std::uint8_t {
+  kSelect,
+  kOn,
+  kWhere,
+  kGroupBy,
+  kHaving,
+  kOrderBy,
+  kInsert,
+  kAssignment
+};
 
 // As error messages name it.
 std::string_view get_clause_name(Clause clause);
 
 struct SelectItem {
   NamedColumn output;
+  ExpressionPtr exact_value;                // Before a computed decimal is rounded to its type.
   const ast::Expression* syntax = nullptr;  // Null for a column of `*`.
   const NamedColumn* column = nullptr;      // Set if the item is only a column of FROM.
   bool has_aggregate = false;

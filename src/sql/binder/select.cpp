@@ -75,11 +75,11 @@ StatementBinder::JoinContext StatementBinder::make_join_context(const ast::Selec
   JoinContext join{.scope = scope, .nest = scope.block->join.nest, .lock = default_lock_};
   const ast::LockClause& clause = select.lock;
   if (clause.mode == ast::RowLock::kNone) return join;
-  if (clause.timeout_seconds.value_or(0) != 0) throw_not_supported("WAIT n in a locking read");
+  if (clause.timeout_seconds.value_or(0) != 0) plan_.lock_timeout_seconds = clause.timeout_seconds;
   join.lock = clause.mode == ast::RowLock::kShared ? ReadLock::kShared : ReadLock::kExclusive;
-  join.wait = clause.skips_locked_rows ? txn::LockWait::kSkipLocked
-              : clause.timeout_seconds ? txn::LockWait::kNoWait
-                                       : txn::LockWait::kWait;
+  join.wait = clause.skips_locked_rows       ? txn::LockWait::kSkipLocked
+              : clause.timeout_seconds == 0U ? txn::LockWait::kNoWait
+                                             : txn::LockWait::kWait;
   return join;
 }
 
@@ -108,7 +108,8 @@ void StatementBinder::list_items(ast::List<ast::SelectItem> items, Scope& scope)
 
 void StatementBinder::expand_star(const ast::Star& star, Scope& scope) {
   const auto add = [&](const NamedColumn& column) {
-    scope.items.push_back({.output = {column.description, nullptr, column.origin}, .column = &column});
+    scope.items.push_back(
+        {.output = {column.description, nullptr, column.origin}, .column = &column});
   };
   const Relation& relation = *scope.relation;
   if (star.table.name.empty()) {
@@ -130,7 +131,8 @@ std::string StatementBinder::make_item_name(const ast::Expression& expression) {
   std::string_view text = expression.text;
   if (const auto* literal = expression.try_as<ast::Literal>()) {
     if (literal->type == ast::LiteralType::kNull) return "NULL";
-    if (literal->type == ast::LiteralType::kBoolean) return literal->value == "1" ? "TRUE" : "FALSE";
+    if (literal->type == ast::LiteralType::kBoolean)
+      return literal->value == "1" ? "TRUE" : "FALSE";
     if (literal->type <= ast::LiteralType::kString) text = ascii::skip_spaces(literal->value);
   }
   const std::string name = convert_to_utf8(text.substr(0, 4 * kMaxItemNameLength));
@@ -142,8 +144,9 @@ void StatementBinder::bind_items(Scope& scope) {
   const ScopedValue clause(scope.clause, Clause::kSelect);
   for (SelectItem& item : scope.items) {
     const ScopedValue current_item(scope.current_item, &item);
-    item.output.expression = factory_.make_result(
-        item.column != nullptr ? use_column(*item.column, scope) : bind(*item.syntax, scope));
+    item.exact_value =
+        item.column != nullptr ? use_column(*item.column, scope) : bind(*item.syntax, scope);
+    item.output.expression = factory_.make_result(item.exact_value);
     item.output.description.type = item.output.expression->type();
   }
 }

@@ -44,8 +44,9 @@ struct Executor::Preparation {
                     return value.kind() == ValueKind::kString ? convert(value.as_string()) : value;
                   }).out;
     std::ranges::transform(literals, next, [&](const LiteralToken& literal) {
-      return literal.type == ast::LiteralType::kString ? convert(literal.value)
-                                                       : parse_numeric_literal(literal.value, arena);
+      return literal.type == ast::LiteralType::kString
+                 ? convert(literal.value)
+                 : parse_numeric_literal(literal.value, arena);
     });
   }
 
@@ -97,19 +98,22 @@ std::vector<ResultColumn> copy_result_columns(const Plan& plan) {
   return {columns.begin(), columns.end()};
 }
 
-void select_into_variables(const SelectPlan& select, Execution& execution, ExecutionResult& result) {
-  result.found_rows = run_block(*select.block, execution, [&](std::span<const Value> row) {
-                        if (result.affected_rows++ != 0) {
-                          throw_error(ErrorNumber::kTooManyRows, "Result consisted of more than one row");
-                        }
-                        for (std::size_t column = 0; column < row.size(); ++column) {
-                          execution.get_host().set_user_variable(select.into_variables[column], row[column],
-                                                                 select.block->columns[column].type);
-                        }
-                        return true;
-                      }).found_rows;
+void select_into_variables(const SelectPlan& select, Execution& execution,
+                           ExecutionResult& result) {
+  result.found_rows =
+      run_block(*select.block, execution, [&](std::span<const Value> row) {
+        if (result.affected_rows++ != 0) {
+          throw_error(ErrorNumber::kTooManyRows, "Result consisted of more than one row");
+        }
+        for (std::size_t column = 0; column < row.size(); ++column) {
+          execution.get_host().set_user_variable(select.into_variables[column], row[column],
+                                                 select.block->columns[column].type);
+        }
+        return true;
+      }).found_rows;
   if (result.affected_rows == 0) {
-    execution.warn(ErrorNumber::kNoRowsFetched, "No data - zero rows fetched, selected, or processed");
+    execution.warn(ErrorNumber::kNoRowsFetched,
+                   "No data - zero rows fetched, selected, or processed");
   }
 }
 
@@ -148,10 +152,7 @@ const ExecutionResult& Executor::execute(const NormalizedStatement& statement,
     PlanPtr bound = preparation.bind_plan([&](Plan& new_plan) {
       Arena syntax_arena;
       const ast::Statement& syntax = parse_statement(statement.text, context.dialect, syntax_arena);
-      if (syntax.parameter_count != parameters.size()) {
-        throw_error(ErrorNumber::kSyntaxError,
-                    "You have an error in your SQL syntax: '?' outside a prepared statement");
-      }
+
       BindInput input = preparation.make_bind_input(statement.text);
       input.literals = statement.literals;
       bind_statement(syntax, input, new_plan);
@@ -267,12 +268,14 @@ std::uint64_t Executor::copy_rows(const Table& source, const Table& target,
   Preparation preparation(context, {});
   preparation.tables = {&target};
   Plan plan{.is_ignore = ignores_duplicates};
-  const WriteTarget bound = bind_write_target(target.definition, preparation.make_bind_input({}), plan);
+  const WriteTarget bound =
+      bind_write_target(target.definition, preparation.make_bind_input({}), plan);
   Execution execution = preparation.start(plan);
   return copy_table_rows(source, bound, source_columns, execution);
 }
 
-void Executor::build_index(const Table& table, std::uint32_t index, const StatementContext& context) {
+void Executor::build_index(const Table& table, std::uint32_t index,
+                           const StatementContext& context) {
   Preparation preparation(context, {});
   preparation.tables = {&table};
   const Plan plan;

@@ -36,7 +36,9 @@ class InsertRunner {
     } else {
       insert_listed_rows();
     }
-    result_.insert_id = result_.generated_id != 0 ? result_.generated_id : execution_.assigned_insert_id.value_or(last_stored_id_);
+    result_.insert_id = result_.generated_id != 0
+                            ? result_.generated_id
+                            : execution_.assigned_insert_id.value_or(last_stored_id_);
     if (plan_.row_count != 1) {
       const std::uint64_t duplicate_count =
           execution_.plan().is_ignore ? record_count_ - written_count_ : duplicate_count_;
@@ -46,7 +48,19 @@ class InsertRunner {
   }
 
  private:
+  // Subqueries keep their first result, which must not include this statement's rows.
+  void run_subqueries() {
+    for (const InsertPlan::Cell& cell : plan_.cells) {
+      const RowScope scope(execution_);
+      if (cell.expression && cell.expression->volatility() == Volatility::kPerRow &&
+          list_slots(*cell.expression).empty()) {
+        cell.expression->evaluate(execution_);
+      }
+    }
+  }
+
   void insert_listed_rows() {
+    if (plan_.reads_target) run_subqueries();
     const std::size_t width = plan_.columns.size();
     for (std::size_t row = 0; row < plan_.row_count; ++row) {
       const RowScope scope(execution_);
@@ -86,7 +100,7 @@ class InsertRunner {
       store_row();
       return true;
     };
-    if (!plan_.buffers_query) {
+    if (!plan_.reads_target) {
       run_query(*plan_.query, execution_, insert);
       return;
     }
@@ -178,11 +192,14 @@ class InsertRunner {
 
   void count_written_row() {
     ++written_count_;
-    if (!auto_increment_) return;
+    // MySQL reports no stored value for INSERT ... SELECT ... ON DUPLICATE KEY UPDATE.
+    if (!auto_increment_ || (plan_.query && !plan_.on_duplicate_key.empty())) return;
     const std::uint32_t column = *plan_.target.auto_increment_column;
     const Value id = editor_.row()[column];
     last_stored_id_ =
-        id.is_null() ? 0 : static_cast<std::uint64_t>(to_integer(id, columns_[column].type, execution_));
+        id.is_null()
+            ? 0
+            : static_cast<std::uint64_t>(to_integer(id, columns_[column].type, execution_));
   }
 
   const InsertPlan& plan_;

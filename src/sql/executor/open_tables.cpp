@@ -21,8 +21,9 @@ txn::SpaceLockMode get_space_lock_mode(txn::LockMode row_lock) {
 
 // A space that was created after the snapshot would look empty in it.
 void check_table_in_snapshot(const Table& table, txn::Transaction& transaction) {
-  const TablePtr earlier = CatalogStore(transaction, txn::LockMode::kNone)
-                               .find_table({table.database_name, table.database}, table.definition->name);
+  const TablePtr earlier =
+      CatalogStore(transaction, txn::LockMode::kNone)
+          .find_table({table.database_name, table.database}, table.definition->name);
   const auto existed = [&](SpaceId space) {
     return std::ranges::count(earlier->index_spaces, space) != 0;
   };
@@ -54,6 +55,7 @@ bool lock_tables(const Plan& plan, const TableList& tables, const StatementConte
     return is_shared_base_table(*tables[index]) &&
            get_lock_mode(plan.tables[index], context) == txn::LockMode::kNone;
   };
+  if (plan.lock_timeout_seconds) context.host.set_lock_timeout(*plan.lock_timeout_seconds);
   txn::Transaction* transaction = nullptr;
   bool needs_snapshot = false;
   for (std::size_t index = 0; index < tables.size(); ++index) {
@@ -68,7 +70,8 @@ bool lock_tables(const Plan& plan, const TableList& tables, const StatementConte
   }
   if (!resolver.is_current()) return false;
   // The locks keep these tables as they are, so a newer snapshot is as good as a current one.
-  if (needs_snapshot && get_or_throw(transaction->acquire_snapshot()) < resolver.get_cache().version()) {
+  if (needs_snapshot &&
+      get_or_throw(transaction->acquire_snapshot()) < resolver.get_cache().version()) {
     for (std::size_t index = 0; index < tables.size(); ++index) {
       if (reads_snapshot(index)) check_table_in_snapshot(*tables[index], *transaction);
     }

@@ -59,9 +59,7 @@ Value RowEditor::replace_null(const ColumnDefinition& column) {
   std::string message = fmt::format("Column '{}' cannot be null", column.name);
   if (rejects_nulls_) throw SqlError(ErrorNumber::kColumnCannotBeNull, std::move(message));
   execution_.warn(ErrorNumber::kColumnCannotBeNull, std::move(message));
-  // The empty member, rather than the first one, which is the implicit default.
-  return column.type.id == TypeId::kEnum ? Value::from_unsigned(0)
-                                         : get_implicit_default(column.type);
+  return get_implicit_default(column.type);
 }
 
 void RowEditor::assign_default(std::uint32_t index) {

@@ -44,6 +44,8 @@ class StatementHost {
   // only by statements that use a base table, the second only for temporary tables.
   virtual txn::Transaction& get_transaction() = 0;
   virtual txn::Transaction& get_temporary_transaction() = 0;
+  // For the rest of the statement. Call it before get_transaction().
+  virtual void set_lock_timeout(std::uint64_t seconds) = 0;
 
   // Returns a table that hides the catalog, or null: a temporary table, a virtual table, or the
   // target of CREATE TABLE ... SELECT. It must stay valid until the statement ends.

@@ -49,7 +49,7 @@ class TableReader {
   std::string& row_buffer_;
   std::unique_ptr<txn::Cursor> cursor_;
   bool is_cursor_corrected_ = false;  // See stale_entries.h.
-  std::vector<IndexRange> ranges_;
+  IndexRangeList ranges_;
 };
 
 // Reads a key so that its value is valid until `buffer` changes.

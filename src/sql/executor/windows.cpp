@@ -105,17 +105,43 @@ class PartitionEvaluator {
     return arguments.size() > 2 ? arguments[2]->evaluate(execution_) : Value();
   }
 
+  // The first row whose key is at least (or if `is_end`, above) the current one plus the distance.
+  std::int64_t find_range_bound(const WindowFunction::Bound& bound, std::int64_t position,
+                                bool is_end) {
+    const SortKey& order = function_.order_by.front();
+    const Type& type = order.expression->type();
+    load_row(position);
+    const Value current = order.expression->evaluate(execution_);
+    const Value distance = bound.distance->evaluate(execution_);
+    if (current.is_null() || distance.is_null()) return is_end ? peer_end_ : peer_start_;
+    Decimal step = to_decimal(distance, bound.distance->type(), execution_);
+    if ((bound.type == BoundType::kPreceding) != order.is_descending) step = step.negate();
+    const Value target =
+        type.is_floating()
+            ? Value::from_double(current.as_double() + step.to_double())
+            : Value::from_decimal(Decimal::add(current.as_decimal(), step).value_or(step),
+                                  *execution_.arena);
+    std::string key(rows_.front().get_partition_key());
+    append_key_part(key, target, type, {.is_descending = order.is_descending});
+    return std::ranges::partition_point(
+               rows_,
+               [&](const WindowRow& row) { return is_end ? row.key <= key : row.key < key; }) -
+           rows_.begin();
+  }
+
   std::int64_t find_bound(const WindowFunction::Bound& bound, std::int64_t position, bool is_end) {
     if (bound.type == BoundType::kCurrentRow && function_.is_range_frame) {
       return is_end ? peer_end_ : peer_start_;
     }
+    if (bound.distance && function_.is_range_frame)
+      return find_range_bound(bound, position, is_end);
     std::int64_t distance = 0;
     if (bound.type != BoundType::kCurrentRow) {
       distance = bound.distance ? evaluate_count(*bound.distance).value_or(0) : row_count_;
     }
     return std::clamp<std::int64_t>(
-        position + (bound.type == BoundType::kPreceding ? -distance : distance) + (is_end ? 1 : 0), 0,
-        row_count_);
+        position + (bound.type == BoundType::kPreceding ? -distance : distance) + (is_end ? 1 : 0),
+        0, row_count_);
   }
 
   Value evaluate_over_frame(std::int64_t position) {

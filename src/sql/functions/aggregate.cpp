@@ -157,7 +157,8 @@ class SumAccumulator final : public RowAccumulator {
       result =
           *divide_decimals(result, Decimal::from_integer(row_count_), aggregate_.scale_increment());
     }
-    return Value::from_decimal(result.round(aggregate_.type().scale), *context.arena);
+    return Value::from_decimal(is_named("avg") ? result : result.round(aggregate_.type().scale),
+                               *context.arena);
   }
 
  private:

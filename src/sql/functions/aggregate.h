@@ -14,7 +14,8 @@ class Accumulator {
  public:
   // Evaluates the arguments on the current row.
   virtual void add_row(EvaluationContext& context) = 0;
-  // Valid until the next add_row, or until the accumulator or `context.arena` is released.
+  // Valid until the next add_row, or until the accumulator or `context.arena` is released. The
+  // decimal result of AVG has more digits than its type, as that of a division has.
   virtual Value get_result(EvaluationContext& context) = 0;
 
  protected:

@@ -50,7 +50,9 @@ std::optional<double> count_points(const Predicate& predicate, std::uint32_t col
 }
 
 AccessPath make_path(const Source& source, const IndexOption& index, Availability availability) {
-  AccessPath path{.index = &index, .available_sources = availability.sources, .reads_outer_row = availability.has_outer_row};
+  AccessPath path{.index = &index,
+                  .available_sources = availability.sources,
+                  .reads_outer_row = availability.has_outer_row};
   if (index.searchable_part_count == 0 ||
       !restricts_column(source.predicate, index.parts.front().column_index, availability)) {
     return path;
@@ -165,7 +167,8 @@ void SourceEstimator::consider_range_unions() {
         })) {
       continue;
     }
-    AccessPath path{.method = Method::kRangeUnion, .index = &source_.indexes.front(), .row_count = 0};
+    AccessPath path{
+        .method = Method::kRangeUnion, .index = &source_.indexes.front(), .row_count = 0};
     for (const Predicate& disjunct : disjunction.children) {
       const IndexOption* best_index = nullptr;
       RangeEstimate best;
@@ -194,7 +197,7 @@ std::optional<SourceEstimator::RangeEstimate> SourceEstimator::estimate_ranges(
     return std::nullopt;
   }
   const Arena::Mark mark = context_.arena->get_mark();
-  std::vector<IndexRange> ranges;
+  IndexRangeList ranges;
   build_index_ranges(source_, index, predicate, {}, context_, ranges);
   const std::size_t stride = (ranges.size() + kMaxEstimatedRanges - 1) / kMaxEstimatedRanges;
   RangeEstimate estimate;
@@ -203,10 +206,10 @@ std::optional<SourceEstimator::RangeEstimate> SourceEstimator::estimate_ranges(
     const auto weight = static_cast<double>(std::min(stride, ranges.size() - position));
     const bool is_whole_index = range.keys.lower.empty() && range.keys.upper.empty();
     estimate.seek_cost += weight * (range.is_unique_key ? kRowFetchCost : kSeekCost);
-    estimate.row_count += weight * (range.is_unique_key ? 1
-                                    : is_whole_index
-                                        ? row_count_
-                                        : context_.estimate_key_count(source_, index, range.keys));
+    estimate.row_count +=
+        weight * (range.is_unique_key ? 1
+                  : is_whole_index    ? row_count_
+                                      : context_.estimate_key_count(source_, index, range.keys));
   }
   context_.arena->rewind(mark);
   estimate.row_count = std::min(estimate.row_count, row_count_);
@@ -282,8 +285,8 @@ std::optional<AccessPath> SourceEstimator::choose_ordered_path() const {
 }
 
 double SourceEstimator::estimate_output(const AccessPath& path) const {
-  const bool is_filtered_by_others = path.index != nullptr && path.method <= Method::kRanges &&
-                                     is_dependent(source_, path);
+  const bool is_filtered_by_others =
+      path.index != nullptr && path.method <= Method::kRanges && is_dependent(source_, path);
   if (!is_filtered_by_others) return std::min(std::max(path.row_count, 1.0), filtered_row_count_);
   return std::max(path.row_count, 1.0) * filtered_row_count_ / row_count_;
 }

@@ -58,7 +58,7 @@ class RangeBuilder {
         availability_(availability),
         context_(context) {}
 
-  void build(const Predicate& predicate, std::vector<IndexRange>& ranges) {
+  void build(const Predicate& predicate, IndexRangeList& ranges) {
     ranges.clear();
     Boxes boxes;
     if (!append_boxes(predicate, boxes)) {
@@ -72,14 +72,15 @@ class RangeBuilder {
   }
 
  private:
-  using Boxes = std::vector<Interval>;
+  using Boxes = absl::InlinedVector<Interval, 4>;
 
   // Returns false if the predicate does not restrict the index; `boxes` is then unspecified.
   bool append_boxes(const Predicate& predicate, Boxes& boxes) {
     if (predicate.kind == Predicate::Kind::kAnd) return append_conjunction(predicate, boxes);
     if (predicate.kind == Predicate::Kind::kOr) {
-      return std::ranges::all_of(
-          predicate.children, [&](const Predicate& child) { return append_boxes(child, boxes) && boxes.size() <= kMaxIntervalCount; });
+      return std::ranges::all_of(predicate.children, [&](const Predicate& child) {
+        return append_boxes(child, boxes) && boxes.size() <= kMaxIntervalCount;
+      });
     }
     for (std::size_t part = 0; part < width_; ++part) {
       if (index_.parts[part].column_index == predicate.column) {
@@ -96,8 +97,8 @@ class RangeBuilder {
       if (!append_boxes(child, factor)) continue;
       const std::size_t left_count = product ? product->size() / width_ : 0;
       const std::size_t right_count = factor.size() / width_;
-      const bool is_small = std::min(left_count, right_count) <= 1 ||
-                            left_count * right_count <= kMaxProductBoxes;
+      const bool is_small =
+          std::min(left_count, right_count) <= 1 || left_count * right_count <= kMaxProductBoxes;
       if (!product || (!is_small && product->front().is_unbounded())) {
         product = std::move(factor);
       } else if (is_small) {
@@ -113,7 +114,7 @@ class RangeBuilder {
     for (std::size_t left_start = 0; left_start < left.size(); left_start += width_) {
       for (std::size_t right_start = 0; right_start < right.size(); right_start += width_) {
         context_.poll();
- const std::size_t start = product.size();
+        const std::size_t start = product.size();
         for (std::size_t part = 0; part < width_; ++part) {
           const auto interval = intersect(left[left_start + part], right[right_start + part]);
           if (!interval) {
@@ -148,8 +149,8 @@ class RangeBuilder {
   std::optional<Interval> make_interval(Predicate::Kind kind, Value operand, const KeyPart& part) {
     using Kind = Predicate::Kind;
     const Type& type = get_part_type(source_, part);
- context_.poll();
- key_.clear();
+    context_.poll();
+    key_.clear();
     if (kind == Kind::kEqual || kind == Kind::kNullSafeEqual) {
       if (!append_equal_key(key_, operand, kind == Kind::kNullSafeEqual, type, part,
                             *context_.arena)) {
@@ -183,7 +184,8 @@ class RangeBuilder {
   Interval make_like_interval(std::string_view pattern, const Type& type, const KeyPart& part) {
     const std::string literal_prefix = get_like_prefix(pattern, type.get_charset());
     std::string_view prefix = literal_prefix;
-    if (part.prefix_length != 0) prefix = get_prefix(prefix, part.prefix_length, type.get_charset());
+    if (part.prefix_length != 0)
+      prefix = get_prefix(prefix, part.prefix_length, type.get_charset());
     if (prefix.empty()) return make_not_null_interval(part);
     append_key_prefix(key_, prefix, type);
     if (part.is_descending) invert_key(key_, 0);
@@ -210,7 +212,7 @@ class RangeBuilder {
     return {{copy_key(), upper}};
   }
 
-  static void merge_ranges(std::vector<IndexRange>& ranges) {
+  static void merge_ranges(IndexRangeList& ranges) {
     std::ranges::sort(ranges, {}, [](const IndexRange& range) { return range.keys.lower; });
     std::size_t count = 0;
     for (const IndexRange& range : ranges) {
@@ -241,8 +243,7 @@ class RangeBuilder {
 }  // namespace
 
 void build_index_ranges(const Source& source, const IndexOption& index, const Predicate& predicate,
-                        Availability availability, PlanContext& context,
-                        std::vector<IndexRange>& ranges) {
+                        Availability availability, PlanContext& context, IndexRangeList& ranges) {
   RangeBuilder(source, index, availability, context).build(predicate, ranges);
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <span>
 #include <string>
-#include <vector>
 
 #include "sql/planner/nodes.h"
 
@@ -12,6 +13,8 @@ struct IndexRange {
   txn::KeyRange keys;
   bool is_unique_key = false;  // `keys.lower` is the only key that can be in the range.
 };
+
+using IndexRangeList = absl::InlinedVector<IndexRange, 2>;
 
 // Which leaves of a predicate have operands that can be evaluated.
 struct Availability {
@@ -26,8 +29,7 @@ struct Availability {
 // Evaluates the predicate's operands and replaces `ranges` with disjoint, ascending ranges of
 // `index` that hold every row that satisfies it. Their bounds are allocated from `context.arena`.
 void build_index_ranges(const Source& source, const IndexOption& index, const Predicate& predicate,
-                        Availability availability, PlanContext& context,
-                        std::vector<IndexRange>& ranges);
+                        Availability availability, PlanContext& context, IndexRangeList& ranges);
 
 // Replaces `key` with the key prefix that `equalities` give. False if no row can equal them.
 bool build_lookup_key(const Source& source, const IndexOption& index,

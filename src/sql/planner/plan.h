@@ -100,7 +100,7 @@ struct InsertPlan {
   QueryPtr query;
   // The query's outputs after `columns` hold these slots, for `on_duplicate_key`.
   SlotList carried_slots;
-  bool buffers_query = false;
+  bool reads_target = false;  // All input must be read before the first row is written.
 
   bool is_replace = false;
   std::vector<ColumnAssignment> on_duplicate_key;
@@ -130,8 +130,9 @@ struct Plan {
   bool is_ignore = false;
   bool is_explain = false;
   bool is_cacheable = true;
-  std::vector<TableReference> tables;     // A view precedes the tables that it reads.
-  std::vector<ParameterRule> parameters;  // The markers, then the literals.
+  std::optional<std::uint32_t> lock_timeout_seconds;  // FOR UPDATE WAIT n
+  std::vector<TableReference> tables;                 // A view precedes the tables that it reads.
+  std::vector<ParameterRule> parameters;              // The markers, then the literals.
   std::size_t marker_count = 0;
   std::vector<std::shared_ptr<QueryBlock>> blocks;  // Outermost first.
   std::uint32_t slot_count = 0;

@@ -105,7 +105,7 @@ class SessionContext final : public StatementHost, public SessionAccess {
   // Commits the open transaction, and returns one that commits when the statement ends.
   txn::Transaction& begin_schema_change();
   // Makes this statement's lock waits use a timeout other than innodb_lock_wait_timeout.
-  void set_lock_timeout(std::uint64_t seconds);
+  void set_lock_timeout(std::uint64_t seconds) override;
   // Both hold until the statement ends or they are replaced.
   void set_statement_table(StatementTable table) { statement_table_ = table; }
   void set_table_observer(TableObserver observer) { table_observer_ = std::move(observer); }
