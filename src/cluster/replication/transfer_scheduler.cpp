@@ -10,7 +10,8 @@ constexpr double kAdmissionShare = 0.6;
 constexpr double kThrottleShare = 0.8;
 
 constexpr Duration kSampleInterval = 50ms;
-constexpr double kMinRate = 32 << 20;
+// Of the best rate so far. Slow syncs may have another cause, which must not stop the transfers.
+constexpr double kMinRateShare = 0.3;
 constexpr double kUnlimitedRate = 8e9;
 constexpr double kSlowDownFactor = 0.7;
 constexpr double kSpeedUpFactor = 1.25;
@@ -106,6 +107,9 @@ void TransferScheduler::adjust_rate(TimePoint now) {
                                ? Duration::zero()
                                : (statistics.wal_sync_time - sampled_sync_time_) /
                                      static_cast<Duration::rep>(sync_count);
+  const double actual_rate =
+      static_cast<double>(bytes_since_sample_) / to_seconds(now - sample_time_);
+  peak_rate_ = bytes_since_sample_ == 0 ? 0 : std::max(peak_rate_, actual_rate);
   if (bytes_since_sample_ == 0) {
     rate_ = max_rate_;
     if (latency > Duration::zero()) {
@@ -114,9 +118,8 @@ void TransferScheduler::adjust_rate(TimePoint now) {
     }
   } else if (idle_sync_latency_ > Duration::zero() &&
              latency > 2 * idle_sync_latency_ + latency_allowance_) {
-    const double actual_rate =
-        static_cast<double>(bytes_since_sample_) / to_seconds(now - sample_time_);
-    rate_ = std::min(max_rate_, std::max(kMinRate, kSlowDownFactor * actual_rate));
+    rate_ =
+        std::min(max_rate_, std::max(kMinRateShare * peak_rate_, kSlowDownFactor * actual_rate));
   } else {
     rate_ = std::min(max_rate_, kSpeedUpFactor * rate_);
   }

@@ -68,8 +68,9 @@ class TransferScheduler {
   Semaphore receive_slots_;
   std::atomic<std::uint64_t> pinned_bytes_ = 0;
 
-  Mutex mutex_;  // Guards the members below, and orders admissions.
-  double rate_;  // In bytes per second.
+  Mutex mutex_;           // Guards the members below, and orders admissions.
+  double rate_;           // In bytes per second.
+  double peak_rate_ = 0;  // Since the last sample without transfers.
   TimePoint next_send_time_;
   TimePoint sample_time_;
   std::uint64_t sampled_sync_count_ = 0;
