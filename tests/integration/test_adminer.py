@@ -58,7 +58,7 @@ def test_browsing_and_editing(tenant: Tenant, adminer: Adminer) -> None:
         "": tenant.database,
         "&processlist=": tenant.user,
         "&variables=": "max_allowed_packet",
-        "&status=": "Uptime",
+        "&status=": "Threads_connected",
         database: "items",
         f"{database}&script=db": "Rows-items",
         f"{database}&database=": "utf8mb4_general_ci",
