@@ -145,7 +145,7 @@ NamedTable& StatementBinder::bind_recursive_reference(Recursion& recursion, std:
   return add_materialized_table({.kind = Source::Kind::kWorkingTable,
                                  .alias = std::string(alias),
                                  .working_table = recursion.working_table,
-                                 .outer_slots = {recursion.marker_slot}},
+                                 .outer_slots = {recursion.iteration_slot}},
                                 *recursion.columns, join);
 }
 
@@ -178,7 +178,7 @@ QueryPtr StatementBinder::bind_recursive_query(const ast::SetOperation& syntax,
   for (ResultColumn& column : query->columns) column.type.is_nullable = true;
   recursion.columns = &query->columns;
   recursion.working_table = query->working_table = allocate_state();
-  recursion.marker_slot = allocate_slots(1, nullptr);
+  recursion.iteration_slot = query->iteration_slot = allocate_slots(1, nullptr);
   query->step = bind_query(*syntax.right, outer, "RECURSIVE UNION");
 
   QueryPtr plain_union = make_set_operation(syntax, query->anchor, query->step);
@@ -190,7 +190,7 @@ QueryPtr StatementBinder::bind_recursive_query(const ast::SetOperation& syntax,
   query->is_distinct = syntax.is_distinct;
   query->is_volatile = plain_union->is_volatile;
   query->outer_slots = plain_union->outer_slots;
-  std::erase(query->outer_slots, recursion.marker_slot);
+  std::erase(query->outer_slots, recursion.iteration_slot);
   return query;
 }
 

@@ -31,7 +31,8 @@ std::string_view get_operand_role(ast::SetOperation::Type type) {
 }  // namespace
 
 bool StatementBinder::has_clauses(const ast::Query& query) {
-  return !query.common_tables.empty() || !query.order_by.empty() || query.limit.row_count != nullptr;
+  return !query.common_tables.empty() || !query.order_by.empty() ||
+         query.limit.row_count != nullptr;
 }
 
 QueryPtr StatementBinder::bind_query(const ast::Query& query, Scope* outer, std::string_view role,
@@ -101,8 +102,8 @@ QueryPtr StatementBinder::make_set_operation(const ast::SetOperation& syntax, Qu
     return candidate.type == ast::SetOperation::Type::kUnion;
   };
   if (is_union(*operation) && operation->is_distinct) {
-    for (Query* inner = left.get(); inner->kind == Query::Kind::kSetOperation &&
-                                    is_union(*static_cast<SetOperation*>(inner));
+    for (Query* inner = left.get();
+         inner->kind == Query::Kind::kSetOperation && is_union(*static_cast<SetOperation*>(inner));
          inner = static_cast<SetOperation*>(inner)->left.get()) {
       static_cast<SetOperation*>(inner)->is_distinct = false;
     }
@@ -183,7 +184,7 @@ std::shared_ptr<QueryBlock> StatementBinder::wrap_query(QueryPtr query, const as
   }
   set_outputs(scope);
   block->columns = query->columns;
-  analyze_block(*block, factory_);
+  analyze_block(*block, factory_, plan_.state_count);
   block->is_volatile |= query->is_volatile;
   return block;
 }

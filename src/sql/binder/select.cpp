@@ -66,7 +66,7 @@ std::shared_ptr<QueryBlock> StatementBinder::bind_select(const ast::Select& sele
   }
   set_outputs(scope);
   before_analysis(scope);
-  analyze_block(*block, factory_);
+  analyze_block(*block, factory_, plan_.state_count);
   return block;
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -32,8 +31,7 @@ class ScopedValue {
 struct Recursion {
   StateId working_table = 0;
   const std::vector<ResultColumn>* columns = nullptr;  // Null until the anchor is bound.
-  // Read by each reference, so that nothing that depends on one is cached between iterations.
-  Slot marker_slot = 0;
+  Slot iteration_slot = 0;
   bool is_referenced = false;
 };
 
@@ -125,7 +123,8 @@ class StatementBinder {
   std::string convert_to_utf8(std::string_view client_text);
 
   // names.cpp
-  const NamedColumn* find_column(const ast::Column& column, const Relation& relation, Clause clause);
+  const NamedColumn* find_column(const ast::Column& column, const Relation& relation,
+                                 Clause clause);
   const NamedColumn& get_column(const ast::Column& column, const Relation& relation, Clause clause);
   bool is_table_named(const NamedTable& table, const ast::TableName& name);
   SelectItem* find_item(const ast::Column& column, Scope& scope);
@@ -148,7 +147,8 @@ class StatementBinder {
                                          const ast::Expression& operand, const ast::Query& query,
                                          Scope& scope, bool is_null_false);
   ExpressionPtr decorrelate_exists(const QueryPtr& query);
-  ExpressionPtr make_subquery_comparison(Subquery subquery, std::string_view comparison, const ExpressionList& operands);
+  ExpressionPtr make_subquery_comparison(Subquery subquery, std::string_view comparison,
+                                         const ExpressionList& operands);
   void add_probe_join(Subquery& subquery, const ExpressionList& operands);
   ExpressionPtr make_subquery_node(Subquery subquery, Type type, const ExpressionList& operands);
 
@@ -175,19 +175,22 @@ class StatementBinder {
                                        const JoinContext& join);
   NamedTable& bind_common_table_query(const CommonTables& clause, std::size_t index,
                                       std::string_view alias, const JoinContext& join);
-  QueryPtr bind_recursive_query(const ast::SetOperation& syntax, Recursion& recursion, Scope* outer);
+  QueryPtr bind_recursive_query(const ast::SetOperation& syntax, Recursion& recursion,
+                                Scope* outer);
   NamedTable& bind_derived_table(const ast::Query& query, std::string_view alias, Scope* outer,
                                  const JoinContext& join);
   NamedTable& merge_derived_table(const ast::Select& select, std::string_view alias, Scope* outer,
                                   const JoinContext& join);
-  NamedTable& add_derived_source(const QueryPtr& query, std::string_view alias, const JoinContext& join);
+  NamedTable& add_derived_source(const QueryPtr& query, std::string_view alias,
+                                 const JoinContext& join);
   NamedTable& add_materialized_table(Source source, const std::vector<ResultColumn>& columns,
                                      const JoinContext& join);
 
   // queries.cpp
   static bool has_clauses(const ast::Query& query);
-  QueryPtr bind_query(const ast::Query& query, Scope* outer, std::string_view role,
- BlockHook before_analysis = [](Scope&) {});
+  QueryPtr bind_query(
+      const ast::Query& query, Scope* outer, std::string_view role,
+      BlockHook before_analysis = [](Scope&) {});
   QueryPtr bind_set_operand(const ast::Query& query, Scope* outer, std::string_view role);
   QueryPtr make_set_operation(const ast::SetOperation& syntax, QueryPtr left, QueryPtr right);
   void unify_set_operation(Query& root);
@@ -254,7 +257,7 @@ class StatementBinder {
   std::deque<NamedTable> named_tables_;
   std::vector<const QueryBlock*> slot_owners_;
   std::vector<const Table*> open_views_;
-  
+
   // Set within ON DUPLICATE KEY UPDATE.
   const InsertPlan* insert_ = nullptr;
   const Relation* insert_relation_ = nullptr;

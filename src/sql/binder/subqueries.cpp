@@ -13,8 +13,6 @@ void check_column_count(const Query& query, std::size_t expected_count) {
   }
 }
 
-
-
 // Whether the block's rows are its join's rows, apart from order and duplicates.
 bool is_plain_block(const QueryBlock& block) {
   return !block.is_grouped && !block.having && block.windows.empty() && !block.limit &&
@@ -22,21 +20,15 @@ bool is_plain_block(const QueryBlock& block) {
          block.computed_before_distinct.empty() && !block.join.sources.empty();
 }
 
-// The copy must be analyzed.
-Join copy_join(const Join& join, StateId state) {
-  return {.state = state, .sources = join.sources, .nest = join.nest, .is_straight = join.is_straight};
-}
-
 }  // namespace
-
 
 ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope& scope,
                                              bool is_null_false) {
   using Type = ast::Subquery::Type;
   if (syntax.type == Type::kAll && syntax.comparison == "<>") {
-    return factory_.make_call("not", {bind_subquery_comparison(Subquery::Kind::kAny, "=",
-                                                               *syntax.operand, *syntax.query, scope,
-                                                               false)});
+    return factory_.make_call(
+        "not", {bind_subquery_comparison(Subquery::Kind::kAny, "=", *syntax.operand, *syntax.query,
+                                         scope, false)});
   }
   if (syntax.type == Type::kAny || syntax.type == Type::kAll) {
     return bind_subquery_comparison(
@@ -45,7 +37,8 @@ ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope&
   }
 
   const ScopedValue in_subquery(scope.is_in_subquery, true);
-  Subquery subquery{.state = allocate_state(), .query = bind_query(*syntax.query, &scope, "SUBQUERY")};
+  Subquery subquery{.state = allocate_state(),
+                    .query = bind_query(*syntax.query, &scope, "SUBQUERY")};
   if (syntax.type == Type::kExists) {
     if (ExpressionPtr membership = decorrelate_exists(subquery.query)) return membership;
     subquery.kind = Subquery::Kind::kExists;
@@ -63,7 +56,10 @@ ExpressionPtr StatementBinder::bind_subquery_comparison(Subquery::Kind kind,
                                                         bool is_null_false) {
   const ExpressionList operands = bind_row(operand, scope);
   const ScopedValue in_subquery(scope.is_in_subquery, true);
-  return make_subquery_comparison({.kind = kind, .is_null_false = is_null_false, .query = bind_query(query, &scope, "SUBQUERY")}, comparison, operands);
+  return make_subquery_comparison({.kind = kind,
+                                   .is_null_false = is_null_false,
+                                   .query = bind_query(query, &scope, "SUBQUERY")},
+                                  comparison, operands);
 }
 
 // Rewrites EXISTS (... WHERE inner = outer AND rest) as outer IN (SELECT inner ... WHERE rest),
@@ -89,13 +85,16 @@ ExpressionPtr StatementBinder::decorrelate_exists(const QueryPtr& query) {
   remaining.erase(remaining.begin() + (link - conditions.begin()));
   block->outputs = {sides[1]};
   block->columns = {{.type = sides[1]->type()}};
-  analyze_block(*block, factory_);
+  analyze_block(*block, factory_, plan_.state_count);
   if (block->is_correlated()) return nullptr;
   *std::ranges::find(plan_.blocks, query) = block;
-  return make_subquery_comparison({.kind = Subquery::Kind::kAny, .is_null_false = true, .query = block}, "=", {sides[0]});
+  return make_subquery_comparison(
+      {.kind = Subquery::Kind::kAny, .is_null_false = true, .query = block}, "=", {sides[0]});
 }
 
-ExpressionPtr StatementBinder::make_subquery_comparison(Subquery subquery, std::string_view comparison, const ExpressionList& operands) {
+ExpressionPtr StatementBinder::make_subquery_comparison(Subquery subquery,
+                                                        std::string_view comparison,
+                                                        const ExpressionList& operands) {
   const Subquery::Kind kind = subquery.kind;
   subquery.state = allocate_state();
   const bool is_membership = kind == Subquery::Kind::kAny && comparison == "=";

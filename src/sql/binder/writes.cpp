@@ -36,12 +36,11 @@ bool is_single_table(const ast::TableReference& tables) {
 
 WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot first_slot) {
   const TableDefinitionPtr definition = plan_.tables[reference].definition;
-  WriteTarget target{
-      .table = reference,
-      .first_slot = first_slot,
-      .decoder =
-          RowDecoder::for_rows(*definition, std::vector<bool>(definition->columns.size(), true)),
-      .auto_increment_column = definition->find_auto_increment_column()};
+  WriteTarget target{.table = reference,
+                     .first_slot = first_slot,
+                     .decoder = RowDecoder::for_rows(
+                         *definition, std::vector<bool>(definition->columns.size(), true)),
+                     .auto_increment_column = definition->find_auto_increment_column()};
 
   std::optional<Relation> relation;
   const auto bind_text = [&](const std::string& text) -> ExpressionPtr {
@@ -53,10 +52,12 @@ WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot fir
   };
   for (const ColumnDefinition& column : definition->columns) {
     const bool has_default_expression = column.default_kind == DefaultKind::kExpression;
-    target.column_expressions.push_back(
-        bind_text(has_default_expression ? column.default_expression : column.generated_expression));
+    target.column_expressions.push_back(bind_text(
+        has_default_expression ? column.default_expression : column.generated_expression));
     const bool is_json = column.type.id == TypeId::kJson && column.check_expression.empty();
-    if (ExpressionPtr check = bind_text(is_json ? "json_valid(" + quote_identifier(column.name) + ")" : column.check_expression)) {
+    if (ExpressionPtr check =
+            bind_text(is_json ? "json_valid(" + quote_identifier(column.name) + ")"
+                              : column.check_expression)) {
       target.checks.push_back({definition->name + "." + column.name, std::move(check)});
     }
   }
@@ -78,7 +79,8 @@ ExpressionPtr StatementBinder::bind_default(const ast::Default& syntax, Scope& s
     throw_not_supported("DEFAULT() of a column whose default is an expression");
   }
   if (column.default_kind == DefaultKind::kCurrentTimestamp) {
-    return factory_.make_call("now", {factory_.make_literal(Value::from_integer(column.type.scale))});
+    return factory_.make_call("now",
+                              {factory_.make_literal(Value::from_integer(column.type.scale))});
   }
   if (column.is_auto_increment) {
     return factory_.make_literal(get_implicit_default(column.type), column.type);
@@ -145,9 +147,9 @@ ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
                   column.description.name);
     }
     const ColumnOrigin origin = *column.origin;
-    auto target = std::ranges::find(modify.targets, origin.table, [](const ModifyPlan::Target& entry) {
-      return entry.target.table;
-    });
+    auto target =
+        std::ranges::find(modify.targets, origin.table,
+                          [](const ModifyPlan::Target& entry) { return entry.target.table; });
     if (target == modify.targets.end()) {
       claim_target(table, origin.table, kAccessUpdate);
       target = modify.targets.insert(target, {bind_write_target(origin.table, origin.first_slot)});
@@ -180,7 +182,8 @@ ModifyPlan StatementBinder::bind_delete(const ast::DeleteStatement& statement) {
       return is_table_named(*candidate, name);
     });
     if (table == relation.tables.end()) {
-      throw_error(ErrorNumber::kUnknownTableInClause, "Unknown table '{}' in MULTI DELETE", name.name);
+      throw_error(ErrorNumber::kUnknownTableInClause, "Unknown table '{}' in MULTI DELETE",
+                  name.name);
     }
     if (std::ranges::count(tables, *table) != 0) {
       throw_error(ErrorNumber::kDuplicateTableAlias, "Not unique table/alias: '{}'", name.name);
@@ -221,7 +224,7 @@ void StatementBinder::finish_modify(ModifyPlan& modify, Scope& scope) {
       block.outputs.push_back(assignment.value ? assignment.value : factory_.make_literal(Value()));
     }
   }
-  analyze_block(block, factory_);
+  analyze_block(block, factory_, plan_.state_count);
 }
 
 }  // namespace tenantdb::sql

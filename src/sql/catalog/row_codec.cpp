@@ -105,13 +105,12 @@ void RowDecoder::decode(std::string_view bytes, Value* row, Arena& arena) const 
   }
 }
 
-bool is_index_covering(const TableDefinition& definition, const IndexDefinition& index,
-                       const std::vector<bool>& columns) {
-  const ColumnList entry_columns = list_entry_columns(definition, index);
-  for (std::uint32_t column = 0; column < columns.size(); ++column) {
-    if (columns[column] && std::ranges::count(entry_columns, column) == 0) return false;
-  }
-  return true;
+std::vector<bool> find_covered_columns(const TableDefinition& definition,
+                                       const IndexDefinition& index) {
+  std::vector<bool> is_covered(definition.columns.size());
+  for (const std::uint32_t column : list_entry_columns(definition, index))
+    is_covered[column] = true;
+  return is_covered;
 }
 
 void append_key_part(std::string& key, Value value, const Type& type, const KeyPart& part) {
@@ -153,8 +152,9 @@ std::uint64_t get_entry_word_count(std::string_view entry_value) {
 }
 
 void visit_index_entries(const TableDefinition& definition, const IndexDefinition& index,
-                         std::span<const Value> row, std::string_view row_key, std::string& key, std::string& value,
- absl::FunctionRef<void(std::string_view, std::string_view)> visit) {
+                         std::span<const Value> row, std::string_view row_key, std::string& key,
+                         std::string& value,
+                         absl::FunctionRef<void(std::string_view, std::string_view)> visit) {
   if (index.kind != IndexKind::kFulltext) {
     // A unique key stands alone, so that locking it is enough to keep it unique.
     key.clear();

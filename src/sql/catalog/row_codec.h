@@ -10,9 +10,9 @@
 
 #include "sql/catalog/definitions.h"
 
-// The stored forms of rows and index entries; docs/queries.md gives the formats. A `row` has one value
-// per column of the definition, each of its column's type. Decoded strings refer to the input.
-// Decoders throw error 1030 for malformed bytes.
+// The stored forms of rows and index entries; docs/queries.md gives the formats. A `row` has one
+// value per column of the definition, each of its column's type. Decoded strings refer to the
+// input. Decoders throw error 1030 for malformed bytes.
 namespace tenantdb::sql {
 
 void append_row(std::string& output, const Table& table, std::span<const Value> row);
@@ -27,7 +27,7 @@ class RowDecoder {
   RowDecoder() = default;
   // `definition` must outlive the decoder.
   static RowDecoder for_rows(const TableDefinition& definition, const std::vector<bool>& columns);
-  // Requires: is_index_covering().
+  // Decodes those of `columns` that the entries hold.
   static RowDecoder for_index(const TableDefinition& definition, const IndexDefinition& index,
                               const std::vector<bool>& columns);
 
@@ -45,9 +45,9 @@ class RowDecoder {
   std::vector<Field> fields_;  // In stored order.
 };
 
-// Whether the entries of the secondary `index` hold the whole value of each of `columns`.
-bool is_index_covering(const TableDefinition& definition, const IndexDefinition& index,
-                       const std::vector<bool>& columns);
+// Per column, whether the entries of the secondary `index` hold its whole value.
+std::vector<bool> find_covered_columns(const TableDefinition& definition,
+                                       const IndexDefinition& index);
 
 void append_key_part(std::string& key, Value value, const Type& type, const KeyPart& part);
 // Inverts the bytes from `start` on, which reverses their order.
@@ -64,7 +64,8 @@ std::uint64_t get_entry_word_count(std::string_view entry_value);
 // Calls `visit` with the key and value of each entry that a row has in a secondary index. `row_key`
 // is the row's key in the row space. `key` and `value` are scratch buffers.
 void visit_index_entries(const TableDefinition& definition, const IndexDefinition& index,
-                         std::span<const Value> row, std::string_view row_key, std::string& key, std::string& value,
- absl::FunctionRef<void(std::string_view, std::string_view)> visit);
+                         std::span<const Value> row, std::string_view row_key, std::string& key,
+                         std::string& value,
+                         absl::FunctionRef<void(std::string_view, std::string_view)> visit);
 
 }  // namespace tenantdb::sql

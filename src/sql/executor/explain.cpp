@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "sql/executor/block_runner.h"
+#include "sql/executor/grouping.h"
 #include "sql/planner/access_paths.h"
 
 namespace tenantdb::sql {
@@ -55,7 +56,8 @@ TextList list_used_indexes(const Source& source, const AccessPath& path) {
   if (path.method == Method::kFulltext) return {get_name(source.required_match->index)};
   TextList names;
   for (const auto& entry : path.union_indexes) names.push_back(get_name(*entry.first->index));
-  if (names.empty() && get_access_type(path) != "ALL") names.push_back(get_name(*path.index->index));
+  if (names.empty() && get_access_type(path) != "ALL")
+    names.push_back(get_name(*path.index->index));
   return names;
 }
 
@@ -73,7 +75,8 @@ TextList list_references(const Join& join, const AccessPath& path) {
   TextList references;
   for (const Predicate* equality : path.equalities) {
     std::string& text = references.emplace_back(equality->is_constant ? "const" : "func");
-    const std::optional<Slot> slot = equality->operand ? get_slot(*equality->operand) : std::nullopt;
+    const std::optional<Slot> slot =
+        equality->operand ? get_slot(*equality->operand) : std::nullopt;
     for (const Source& source : join.sources) {
       if (slot && source.has_slot(*slot) && source.definition != nullptr) {
         text = source.alias + "." + source.definition->columns[*slot - source.first_slot].name;
@@ -94,10 +97,12 @@ class Explainer {
     const std::string_view role = is_only_block  ? "SIMPLE"
                                   : is_dependent ? "DEPENDENT SUBQUERY"
                                                  : block.role;
-    if (block.join.sources.empty()) {
+    const bool is_optimized_away = has_ordered_extrema(block, execution_);
+    if (block.join.sources.empty() || is_optimized_away) {
       begin_row(id, role);
-      set_text(kExtra, {"No tables used"});
+      set_text(kExtra, {is_optimized_away ? "Select tables optimized away" : "No tables used"});
       consume_(row_);
+      return;
     }
     TextList block_notes;
     if (block.is_distinct || (!block.group_by.empty() && !has_ordered_groups(block, order))) {
@@ -134,16 +139,19 @@ class Explainer {
   void describe_step(const Join& join, const JoinStep& step, const TextList& block_notes) {
     const Source& source = *step.source;
     const AccessPath& path = step.path;
-    set_text(kTable, {source.kind == Source::Kind::kDerived ? "<derived>" + source.alias : source.alias});
+    set_text(kTable,
+             {source.kind == Source::Kind::kDerived ? "<derived>" + source.alias : source.alias});
     set_text(kType, {(step.hash_keys.empty() ? "" : "hash_") + std::string(get_access_type(path))});
     set_text(kPossibleKeys, list_searchable_indexes(source));
     set_text(kKey, list_used_indexes(source, path));
     set_text(kReference, list_references(join, path));
-    const double row_count =
-        join.fixed_order ? execution_.get_estimated_order(join).steps[1].path.row_count : path.row_count;
+    const double row_count = join.fixed_order
+                                 ? execution_.get_estimated_order(join).steps[1].path.row_count
+                                 : path.row_count;
     set_text(kRows, {std::to_string(std::llround(row_count))});
 
     TextList notes;
+    if (!step.entry_filters.empty()) notes.emplace_back("Using index condition");
     if (!step.filters.empty() || !step.build_filters.empty()) {
       notes.emplace_back("Using where");
     }
@@ -165,8 +173,8 @@ const std::vector<ResultColumn>& get_explain_columns() {
     const Type text =
         make_string_type(TypeId::kVarchar, get_default_collation(Charset::kUtf8mb3), kTextLength);
     std::vector<ResultColumn> list = {{"id", make_integer_type(TypeId::kBigInt, true)}};
-    for (const char* name : {"select_type", "table", "type", "possible_keys", "key", "key_len", "ref",
-                             "rows", "Extra"}) {
+    for (const char* name : {"select_type", "table", "type", "possible_keys", "key", "key_len",
+                             "ref", "rows", "Extra"}) {
       list.push_back({name, text});
     }
     return list;

@@ -26,16 +26,25 @@ class Grouping {
   Grouping(const QueryBlock& block, Execution& execution, Continuation consume)
       : block_(block), execution_(execution), consume_(consume) {}
 
-  void run_single_group(bool stops_at_first_value) {
+  void run_single_group() {
     OperatorMemory memory(execution_);
     std::optional<Group> group;
-    read_rows([&] {
+    const auto add_row = [&] {
       if (!group) group = create_group(memory);
       accumulate(*group);
       memory.update_charge(0);
-      return !stops_at_first_value ||
-             block_.join.desired_order.front().expression->evaluate(execution_).is_null();
-    });
+      return true;
+    };
+    if (has_ordered_extrema(block_, execution_)) {
+      for (const Join& join : block_.extremum_joins) {
+        run_join(join, execution_, [&] {
+          execution_.compute_slots(block_.computed_before_grouping);
+          return add_row() && join.desired_order.front().expression->evaluate(execution_).is_null();
+        });
+      }
+    } else {
+      read_rows(add_row);
+    }
     if (!group) {
       clear_slots(execution_, block_.group_slots);
       group = create_group(memory);
@@ -147,7 +156,8 @@ class Grouping {
     for (std::size_t index = 0; index < accumulators.size(); ++index) {
       accumulators[index] = block_.aggregates[index].aggregate->create_accumulator(memory.arena());
     }
-    return {.first_row = memory.save_slots(block_.group_slots), .accumulators = accumulators.data()};
+    return {.first_row = memory.save_slots(block_.group_slots),
+            .accumulators = accumulators.data()};
   }
 
   void accumulate(const Group& group) {
@@ -176,12 +186,18 @@ class Grouping {
 
 }  // namespace
 
+bool has_ordered_extrema(const QueryBlock& block, Execution& execution) {
+  return !block.extremum_joins.empty() &&
+         std::ranges::all_of(block.extremum_joins, [&](const Join& join) {
+           return execution.get_order(join).has_desired_order;
+         });
+}
+
 void run_grouping(const QueryBlock& block, const JoinOrder& order, Execution& execution,
                   Continuation consume) {
   Grouping grouping(block, execution, consume);
   if (block.group_by.empty()) {
-    grouping.run_single_group(block.order_use == QueryBlock::OrderUse::kExtremum &&
-                              order.has_desired_order);
+    grouping.run_single_group();
   } else if (block.order_use == QueryBlock::OrderUse::kSortBeforeGrouping) {
     grouping.run_first_rows();
   } else if (has_ordered_groups(block, order)) {

@@ -9,4 +9,7 @@ namespace tenantdb::sql {
 void run_grouping(const QueryBlock& block, const JoinOrder& order, Execution& execution,
                   Continuation consume);
 
+// Whether each aggregate needs only the first row of an index.
+bool has_ordered_extrema(const QueryBlock& block, Execution& execution);
+
 }  // namespace tenantdb::sql

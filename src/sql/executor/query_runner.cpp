@@ -10,12 +10,14 @@ constexpr std::size_t kMaxRecursiveIterations = 1000;
 
 struct WorkingTable {
   const RowBuffer* rows = nullptr;
+  std::uint64_t iteration_count = 0;  // Over all runs of the query.
 };
 
 // Counts the occurrences of distinct rows.
 class RowCounter {
  public:
-  RowCounter(const Query& query, Execution& execution) : columns_(query.columns), counts_(execution) {}
+  RowCounter(const Query& query, Execution& execution)
+      : columns_(query.columns), counts_(execution) {}
 
   std::uint64_t& get_count(std::span<const Value> row) {
     key_.clear();
@@ -89,15 +91,18 @@ bool run_recursive(const RecursiveQuery& query, Execution& execution, RowConsume
   if (!run_query(*query.anchor, execution, consume_new)) return false;
   for (std::size_t iteration = 0; new_rows->size() != 0; ++iteration) {
     if (iteration == kMaxRecursiveIterations) {
-      execution.warn(ErrorNumber::kRecursionLimitReached,
-                     fmt::format("Query execution was interrupted. The query exceeded "
-                                 "max_recursive_iterations = {}. The query result may be incomplete",
-                                 kMaxRecursiveIterations));
+      execution.warn(
+          ErrorNumber::kRecursionLimitReached,
+          fmt::format("Query execution was interrupted. The query exceeded "
+                      "max_recursive_iterations = {}. The query result may be incomplete",
+                      kMaxRecursiveIterations));
       break;
     }
     std::swap(new_rows, previous_rows);
     new_rows->clear();
-    execution.get_state<WorkingTable>(query.working_table).rows = previous_rows;
+    auto& working_table = execution.get_state<WorkingTable>(query.working_table);
+    working_table.rows = previous_rows;
+    execution.slots[query.iteration_slot] = Value::from_unsigned(++working_table.iteration_count);
     if (!run_query(*query.step, execution, consume_new)) return false;
   }
   return true;

@@ -6,9 +6,14 @@
 #include "sql/executor/query_runner.h"
 #include "sql/planner/access_paths.h"
 #include "sql/planner/optimizer.h"
+#include "sql/types/encoding.h"
 
 namespace tenantdb::sql {
 namespace {
+
+// Results are cached until this many misses show that the outer values rarely repeat.
+constexpr std::size_t kTrialMissCount = 1000;
+constexpr std::size_t kMaxCacheBytes = std::size_t{4} << 20;
 
 void require_first_row(bool& has_row) {
   if (std::exchange(has_row, true)) {
@@ -21,9 +26,7 @@ void require_first_row(bool& has_row) {
 Value SubqueryRunner::evaluate() {
   execution_.poll();
   if (subquery_.kind == Subquery::Kind::kScalar || subquery_.kind == Subquery::Kind::kExists) {
-    if (!subquery_.query->is_correlated() && has_run_) return scalar_.get();
-    run_scalar();
-    return scalar_.get().copy_to(*execution_.arena);
+    return evaluate_scalar();
   }
   execution_.compute_slots(subquery_.operands);
   if (subquery_.kind == Subquery::Kind::kRow) return compare_with_row();
@@ -33,6 +36,29 @@ Value SubqueryRunner::evaluate() {
   const bool is_hashable = !subquery_.operand_keys.empty() && !subquery_.query->is_correlated();
   const Value result = is_hashable ? test_membership() : compare_with_each_row();
   return result.is_null() && subquery_.is_null_false ? Value::from_boolean(false) : result;
+}
+
+Value SubqueryRunner::evaluate_scalar() {
+  if (!subquery_.query->is_correlated()) {
+    if (!has_run_) run_scalar();
+    return scalar_.get();
+  }
+  const bool is_worth_caching = miss_count_ < kTrialMissCount + 4 * hit_count_;
+  if (subquery_.query->is_volatile || !is_worth_caching) {
+    run_scalar();
+    return scalar_.get().copy_to(*execution_.arena);
+  }
+  key_.clear();
+  for (const Slot slot : subquery_.outer_slots) append_value(key_, execution_.slots[slot]);
+  if (const Value* cached = scalars_.find(key_)) {
+    ++hit_count_;
+    return *cached;
+  }
+  ++miss_count_;
+  run_scalar();
+  Arena& arena = scalars_.memory().arena();
+  if (arena.allocated_bytes() >= kMaxCacheBytes) return scalar_.get().copy_to(*execution_.arena);
+  return scalars_.insert(key_).mapped = scalar_.get().copy_to(arena);
 }
 
 void SubqueryRunner::run_scalar() {

@@ -13,7 +13,11 @@ namespace tenantdb::sql {
 class SubqueryRunner {
  public:
   SubqueryRunner(const Subquery& subquery, Execution& execution)
-      : subquery_(subquery), execution_(execution), rows_(execution), keys_(execution) {}
+      : subquery_(subquery),
+        execution_(execution),
+        rows_(execution),
+        keys_(execution),
+        scalars_(execution) {}
 
   Value evaluate();
 
@@ -22,6 +26,7 @@ class SubqueryRunner {
   std::optional<std::span<const Value>> find_values() const;
 
  private:
+  Value evaluate_scalar();
   void run_scalar();
   Value compare_with_row();
   Value compare_with_each_row();
@@ -38,6 +43,10 @@ class SubqueryRunner {
   RowBuffer rows_;
   KeySet keys_;
   std::vector<Value> values_;
+  // Of a correlated scalar or EXISTS, by the values that it reads from outside.
+  KeyMap<Value> scalars_;
+  std::size_t hit_count_ = 0;
+  std::size_t miss_count_ = 0;
   bool has_null_ = false;
   std::string key_;
   std::optional<double> remaining_probe_cost_;

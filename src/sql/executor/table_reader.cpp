@@ -18,7 +18,9 @@ txn::Transaction::OptionalValue read_into_buffer(txn::Transaction& transaction, 
 }
 
 TableReader::TableReader(const JoinStep& step, Execution& execution)
-    : step_(step), source_(*step.source), path_(step.path),
+    : step_(step),
+      source_(*step.source),
+      path_(step.path),
       execution_(execution),
       table_(execution.get_table(source_.table)),
       transaction_(execution.get_transaction(table_)),
@@ -71,7 +73,8 @@ bool TableReader::scan_and_lock_matches(Continuation consume) {
     const RowScope scope(execution_);
     execution_.poll();
     load_row(cursor->key(), cursor->value());
-    if (execution_.are_all_true(step_.filters) && fetch_row(cursor->key()) && !consume()) return false;
+    if (execution_.are_all_true(step_.filters) && fetch_row(cursor->key()) && !consume())
+      return false;
   }
   return true;
 }
@@ -158,15 +161,24 @@ bool TableReader::load_entry(std::string_view key, std::string_view value) {
     load_row(key, value);
     return true;
   }
-  if (!is_index_only_) {
-    // A cascade of this statement may have changed the row since the cursor was opened.
-    return fetch_row(get_entry_row_key(value)) && (!execution_.has_locking_reads() || execution_.are_all_true(step_.key_filters));
-  }
+  if (!is_index_only_) return fetch_entry_row(value);
   path_.index->decoder.decode(value, row_, *execution_.arena);
   if (source_.uses_row_key) {
     row_[source_.column_count] = Value::from_string(get_entry_row_key(value));
   }
   return true;
+}
+
+bool TableReader::fetch_entry_row(std::string_view entry) {
+  if (!step_.entry_filters.empty()) {
+    path_.index->decoder.decode(entry, row_, *execution_.arena);
+    if (!execution_.are_all_true(step_.entry_filters)) return false;
+  }
+  if (!fetch_row(get_entry_row_key(entry))) return false;
+  // A cascade of this statement may have changed the row since the cursor was opened.
+  return table_.definition->foreign_keys.empty() || !execution_.has_locking_reads() ||
+         (execution_.are_all_true(step_.key_filters) &&
+          execution_.are_all_true(step_.entry_filters));
 }
 
 bool TableReader::fetch_row(std::string_view row_key) {

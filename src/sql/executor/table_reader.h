@@ -30,6 +30,7 @@ class TableReader {
                                              std::string& buffer);
   // Fills the slots from an entry of the path's index. False if its row is to be skipped.
   bool load_entry(std::string_view key, std::string_view value);
+  bool fetch_entry_row(std::string_view entry);
   bool fetch_row(std::string_view row_key);
   void load_row(std::string_view row_key, std::string_view stored_row);
 

@@ -72,20 +72,32 @@ bool is_same_key(const SortKey& left, const SortKey& right) {
          (left.expression == right.expression || (slot && slot == get_slot(*right.expression)));
 }
 
-// The argument of a block's only aggregate if that is MIN or MAX, whose value is the first one in
-// the returned order.
-std::optional<SortKey> find_extremum_order(const QueryBlock& block) {
-  if (block.aggregates.size() != 1) return std::nullopt;
-  const Aggregate& aggregate = *block.aggregates.front().aggregate;
-  const bool is_maximum = aggregate.kind() == AggregateKind::kMaximum;
-  if (!is_maximum && aggregate.kind() != AggregateKind::kMinimum) return std::nullopt;
-  const ExpressionPtr& argument = aggregate.arguments().front();
-  // MIN and MAX compare ENUM and SET values as text, unlike an index. A column beside the
-  // aggregate takes its value from the first row, which must not depend on this optimization.
-  if (!get_slot(*argument) || argument->type().has_members() || !block.group_slots.empty()) {
-    return std::nullopt;
+bool is_column_extremum(const AggregateSlot& entry) {
+  const Aggregate& aggregate = *entry.aggregate;
+  // MIN and MAX compare ENUM and SET values as text, unlike an index.
+  return (aggregate.kind() == AggregateKind::kMinimum ||
+          aggregate.kind() == AggregateKind::kMaximum) &&
+         get_slot(*aggregate.arguments().front()) &&
+         !aggregate.arguments().front()->type().has_members();
+}
+
+void add_extremum_joins(QueryBlock& block, const SlotList& result_slots,
+                        const ExpressionFactory& factory, StateId& state_count) {
+  constexpr std::size_t kMaxExtremumCount = 4;
+  // A column beside the aggregates takes its value from the first row, which this would change.
+  if (!block.group_by.empty() || !block.group_slots.empty() || block.is_volatile ||
+      block.join.sources.size() != 1 || block.aggregates.size() > kMaxExtremumCount ||
+      !std::ranges::all_of(block.aggregates, is_column_extremum)) {
+    return;
   }
-  return SortKey{argument, is_maximum};
+  for (const AggregateSlot& entry : block.aggregates) {
+    const Aggregate& aggregate = *entry.aggregate;
+    Join& join = block.extremum_joins.emplace_back(copy_join(block.join, state_count++));
+    join.desired_order = {
+        {aggregate.arguments().front(), aggregate.kind() == AggregateKind::kMaximum}};
+    join.row_limit = {factory.make_literal(Value::from_integer(1))};
+    analyze_join(join, result_slots, factory);
+  }
 }
 
 // Whether the block has no aggregates, groups by one table's primary key and is ordered by that
@@ -108,7 +120,7 @@ bool can_sort_before_grouping(const QueryBlock& block) {
   });
 }
 
-void choose_desired_order(QueryBlock& block, const ExpressionFactory& factory) {
+void choose_desired_order(QueryBlock& block) {
   using OrderUse = QueryBlock::OrderUse;
   Join& join = block.join;
   if (!block.windows.empty() || !block.rollup_slots.empty()) return;
@@ -119,17 +131,12 @@ void choose_desired_order(QueryBlock& block, const ExpressionFactory& factory) {
     join.desired_order = block.order_by;
   } else if (!block.group_by.empty()) {
     join.desired_order = block.group_by;
-    const bool is_prefix =
-        block.order_by.size() <= block.group_by.size() &&
-        std::equal(block.order_by.begin(), block.order_by.end(), block.group_by.begin(), is_same_key);
+    const bool is_prefix = block.order_by.size() <= block.group_by.size() &&
+                           std::equal(block.order_by.begin(), block.order_by.end(),
+                                      block.group_by.begin(), is_same_key);
     block.order_use = is_prefix ? OrderUse::kGroupingAndSort : OrderUse::kGrouping;
     if (!is_prefix) return;
   } else {
-    if (const std::optional<SortKey> order = find_extremum_order(block)) {
-      block.order_use = OrderUse::kExtremum;
-      join.desired_order = {*order};
-      join.row_limit = {factory.make_literal(Value::from_integer(1))};
-    }
     return;
   }
   if (block.limit && !block.calculates_found_rows) {
@@ -140,7 +147,7 @@ void choose_desired_order(QueryBlock& block, const ExpressionFactory& factory) {
 
 }  // namespace
 
-void analyze_block(QueryBlock& block, const ExpressionFactory& factory) {
+void analyze_block(QueryBlock& block, const ExpressionFactory& factory, StateId& state_count) {
   // Walks the pipeline backwards, to find what is still needed after each buffering operator.
   SlotUse use;
   use.add(block.outputs);
@@ -176,8 +183,9 @@ void analyze_block(QueryBlock& block, const ExpressionFactory& factory) {
   block.is_volatile = use.is_volatile;
   block.join.is_correlated = !block.outer_slots.empty();
 
-  choose_desired_order(block, factory);
+  choose_desired_order(block);
   analyze_join(block.join, result_slots, factory);
+  add_extremum_joins(block, result_slots, factory, state_count);
 }
 
 }  // namespace tenantdb::sql

@@ -88,7 +88,8 @@ class JoinAnalyzer {
       condition.is_correlated = dependencies.has_outer_slots || is_volatile;
       nest.required_sources |= condition.sources;
       for (const std::uint32_t source : nest.sources) {
-        if ((dependencies.sources & make_source_set(source)) != 0) apply_condition(condition, source);
+        if ((dependencies.sources & make_source_set(source)) != 0)
+          apply_condition(condition, source);
       }
     }
     for (JoinNest& inner : nest.outer_joins) {
@@ -228,9 +229,11 @@ class JoinAnalyzer {
       // The key of a unique index includes the primary key only if it has a NULL.
       option.searchable_part_count = index.is_unique() ? index.parts.size() : option.parts.size();
     }
-    if (!option.is_row_space && !source.uses_stored_row &&
-        is_index_covering(definition, index, columns)) {
-      option.is_covering = true;
+    if (!option.is_row_space) {
+      option.has_column = find_covered_columns(definition, index);
+      option.is_covering =
+          !source.uses_stored_row && std::equal(columns.begin(), columns.end(),
+                                                option.has_column.begin(), std::less_equal<bool>());
       option.decoder = RowDecoder::for_index(definition, index, columns);
     }
     return option;
@@ -245,6 +248,14 @@ class JoinAnalyzer {
 
 void analyze_join(Join& join, const SlotList& result_slots, const ExpressionFactory& factory) {
   JoinAnalyzer(join, factory).analyze(result_slots);
+}
+
+Join copy_join(const Join& join, StateId state) {
+  return {.state = state,
+          .sources = join.sources,
+          .nest = join.nest,
+          .is_straight = join.is_straight,
+          .is_correlated = join.is_correlated};
 }
 
 void add_conditions(JoinNest& nest, const ExpressionPtr& condition) {

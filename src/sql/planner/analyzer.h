@@ -11,9 +11,12 @@ namespace tenantdb::sql {
 // predicates, indexes and hash keys. `result_slots` are read by the consumer of the join's rows.
 void analyze_join(Join& join, const SlotList& result_slots, const ExpressionFactory& factory);
 
-// Sets the block's saved and outer slots, chooses the order that it asks of its join, and analyzes
+// Sets the block's slot lists, chooses the order that it asks of its join, and analyzes
 // the join. Requires: every other member is final.
-void analyze_block(QueryBlock& block, const ExpressionFactory& factory);
+void analyze_block(QueryBlock& block, const ExpressionFactory& factory, StateId& state_count);
+
+// Copies the sources and conditions. The copy must be analyzed.
+Join copy_join(const Join& join, StateId state);
 
 // Adds the conjuncts of `condition` to the nest.
 void add_conditions(JoinNest& nest, const ExpressionPtr& condition);

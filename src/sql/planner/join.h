@@ -63,8 +63,8 @@ struct Predicate {
   const Expression* operand = nullptr;
   const Subquery* subquery = nullptr;
   const Expression* condition = nullptr;  // Set if the predicate is all that this one says.
-  SourceSet required_sources = 0;  // Those that `operand` reads.
-  bool is_constant = true;         // `operand` reads no slot, not even of an outer query.
+  SourceSet required_sources = 0;         // Those that `operand` reads.
+  bool is_constant = true;                // `operand` reads no slot, not even of an outer query.
   std::vector<Predicate> children;
 
   bool is_equality() const { return kind == Kind::kEqual || kind == Kind::kNullSafeEqual; }
@@ -80,7 +80,8 @@ struct IndexOption {
   std::size_t searchable_part_count = 0;  // 0 if a hint forbids searching the index.
   std::size_t unique_part_count = 0;      // 0 unless the index is unique.
   bool is_covering = false;
-  RowDecoder decoder;  // For the values of a covering index.
+  RowDecoder decoder;            // For the used columns that a secondary index holds.
+  std::vector<bool> has_column;  // Per column, whether a secondary index holds its value.
   // The direction in which a scan yields Join::desired_order, if there is one.
   std::optional<txn::Direction> ordered_direction;
 };
@@ -123,7 +124,7 @@ struct Source {
   bool uses_row_key = false;
   bool uses_stored_row = false;
   RowDecoder row_decoder;
-  Predicate predicate;  // Always kAnd.
+  Predicate predicate;               // Always kAnd.
   std::vector<IndexOption> indexes;  // The row space comes first.
   std::vector<HashKey> hash_keys;
   const FulltextSearch* required_match = nullptr;  // Every row must match it.
@@ -189,6 +190,8 @@ struct JoinStep {
   AccessPath path;
   // The conditions that every key of `path` satisfies, and that are therefore not in `filters`.
   std::vector<const Expression*> key_filters;
+  // Those that an index entry can decide before its row is fetched; not in `filters` either.
+  std::vector<const Expression*> entry_filters;
   // If not empty, `path` is read once, into a hash table of the rows that pass `build_filters`.
   std::vector<const HashKey*> hash_keys;
   std::vector<const Expression*> build_filters;

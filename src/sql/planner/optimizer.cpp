@@ -35,14 +35,34 @@ struct PartialOrder {
 bool is_answered_by_key(const AccessPath& path, const Expression& condition) {
   if (path.method != Method::kUniqueLookup && path.method != Method::kLookup) return false;
   for (std::size_t part = 0; part < path.equalities.size(); ++part) {
-    if (path.equalities[part]->condition == &condition) return path.index->parts[part].prefix_length == 0;
+    if (path.equalities[part]->condition == &condition)
+      return path.index->parts[part].prefix_length == 0;
   }
   return false;
 }
 
+bool is_answered_by_entry(const JoinStep& step, const Expression& condition) {
+  const IndexOption* index = step.path.index;
+  if (index == nullptr || index->is_row_space || index->is_covering || !step.hash_keys.empty() ||
+      condition.volatility() == Volatility::kPerCall) {
+    return false;
+  }
+  bool needs_row = false;
+  visit_slots(condition, [&](Slot slot) {
+    const Slot column = slot - step.source->first_slot;
+    needs_row |= step.source->has_slot(slot) &&
+                 (column >= index->has_column.size() || !index->has_column[column]);
+  });
+  return !needs_row;
+}
+
 void add_filter(JoinStep& step, const JoinCondition& condition, SourceSet step_sources) {
-  const bool is_build_filter = !step.hash_keys.empty() && condition.sources == step_sources && !condition.is_correlated;
-  auto& filters = is_answered_by_key(step.path, *condition.expression) ? step.key_filters : is_build_filter ? step.build_filters : step.filters;
+  const bool is_build_filter =
+      !step.hash_keys.empty() && condition.sources == step_sources && !condition.is_correlated;
+  auto& filters = is_answered_by_key(step.path, *condition.expression) ? step.key_filters
+                  : is_answered_by_entry(step, *condition.expression)  ? step.entry_filters
+                  : is_build_filter                                    ? step.build_filters
+                                                                       : step.filters;
   filters.push_back(condition.expression.get());
 }
 
@@ -55,7 +75,8 @@ std::size_t assign_filters(const Join& join, const JoinNest& nest, std::vector<J
   while (true) {
     JoinStep& step = steps[position];
     const SourceSet self =
-        step.source ? make_source_set(static_cast<std::size_t>(step.source - join.sources.data())) : 0;
+        step.source ? make_source_set(static_cast<std::size_t>(step.source - join.sources.data()))
+                    : 0;
     available |= self;
     for (std::size_t index = 0; index < nest.conditions.size(); ++index) {
       const JoinCondition& condition = nest.conditions[index];
@@ -131,7 +152,8 @@ class JoinOptimizer {
   // Appends the remaining members of the nest.
   void complete_nest(const JoinNest& nest, PartialOrder& order) const {
     while (!is_subset(nest.all_sources, order.sources)) {
-      PartialOrder next = choose_extension(nest, {.sources = order.sources, .row_count = order.row_count});
+      PartialOrder next =
+          choose_extension(nest, {.sources = order.sources, .row_count = order.row_count});
       std::ranges::move(next.steps, std::back_inserter(order.steps));
       order.sources = next.sources;
       order.row_count = next.row_count;
@@ -144,14 +166,18 @@ class JoinOptimizer {
   // waits for all of those, unless the written order must be kept.
   PartialOrder choose_extension(const JoinNest& nest, const PartialOrder& prefix) const {
     const auto outer_join = std::ranges::find_if(nest.outer_joins, [&](const JoinNest& inner) {
-      return !is_subset(inner.all_sources, prefix.sources) && is_subset(inner.required_sources, prefix.sources);
+      return !is_subset(inner.all_sources, prefix.sources) &&
+             is_subset(inner.required_sources, prefix.sources);
     });
     // Each row that an extension yields costs at least one lookup in what follows.
-    const auto get_rank = [](const PartialOrder& order) { return order.get_cost() + order.row_count * kSeekCost; };
+    const auto get_rank = [](const PartialOrder& order) {
+      return order.get_cost() + order.row_count * kSeekCost;
+    };
     std::optional<PartialOrder> best;
     for (const std::uint32_t source : nest.sources) {
       if (is_subset(make_source_set(source), prefix.sources)) continue;
-      if (join_.is_straight && (best || (outer_join != nest.outer_joins.end() && outer_join->all_sources < make_source_set(source)))) {
+      if (join_.is_straight && (best || (outer_join != nest.outer_joins.end() &&
+                                         outer_join->all_sources < make_source_set(source)))) {
         break;
       }
       context_.poll();
@@ -177,8 +203,9 @@ class JoinOptimizer {
     order.setup_cost += estimator.get_setup_cost() / run_count_;
     order.loop_cost += order.row_count * path.cost;
     order.row_count = std::max(1.0, order.row_count * estimator.estimate_output(path));
-    order.steps.push_back(
-        {.kind = JoinStep::Kind::kSource, .source = &join_.sources[source], .path = std::move(path)});
+    order.steps.push_back({.kind = JoinStep::Kind::kSource,
+                           .source = &join_.sources[source],
+                           .path = std::move(path)});
     return order;
   }
 
@@ -244,11 +271,10 @@ std::optional<AccessPath> find_fixed_path(const Join& join) {
 
   AccessPath& path = searches.front();
   const bool beats_scan = path.index->is_row_space || path.index->is_covering;
-  const bool has_ordered_rival =
-      !path.index->ordered_direction &&
-      std::ranges::any_of(source.indexes, [](const IndexOption& index) {
-        return index.ordered_direction.has_value();
-      });
+  const bool has_ordered_rival = !path.index->ordered_direction &&
+                                 std::ranges::any_of(source.indexes, [](const IndexOption& index) {
+                                   return index.ordered_direction.has_value();
+                                 });
   if (!beats_scan || has_ordered_rival) return std::nullopt;
   path.direction = path.index->ordered_direction.value_or(txn::Direction::kForward);
   return std::move(path);

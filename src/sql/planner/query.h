@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -85,6 +86,8 @@ struct QueryBlock final : Query {
   std::vector<SortKey> group_by;
   SlotList rollup_slots;  // WITH ROLLUP: one per key, NULL in the rows that total over it.
   std::vector<AggregateSlot> aggregates;
+  // If every aggregate is MIN or MAX: for each, the join, with its extreme row desired first.
+  std::deque<Join> extremum_joins;
 
   std::vector<ComputedSlot> computed_before_having;
   ExpressionPtr having;
@@ -105,7 +108,7 @@ struct QueryBlock final : Query {
     kGrouping,
     kGroupingAndSort,
     kSortBeforeGrouping,  // Grouping only removes duplicates, and so keeps the order.
-    kExtremum,
+
   };
   OrderUse order_use = OrderUse::kSort;
   // The slots that each buffering operator must keep of a row.
@@ -138,6 +141,9 @@ struct RecursiveQuery final : Query {
   QueryPtr anchor;
   QueryPtr step;
   bool is_distinct = true;
+  // Differs in each iteration. Each reference to the working table has it as an outer slot, so that
+  // no result that depends on one is reused in the next iteration.
+  Slot iteration_slot = 0;
   StateId working_table = 0;
 };
 

@@ -43,5 +43,6 @@ SELECT id FROM t WHERE e = 1;
 SELECT id FROM t WHERE a = 255 OR s = 'ab' OR id = 5;
 SELECT MAX(a) FROM t;
 SELECT MIN(a) FROM t;
+SELECT MIN(id), MAX(id), MAX(d), MIN(a) FROM t;
 SELECT MIN(b) FROM t WHERE a = 1;
 SELECT MAX(id) FROM t WHERE id < -100;

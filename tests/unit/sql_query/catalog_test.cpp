@@ -96,10 +96,11 @@ TEST(RowCodecTest, UniqueKeysCollideUnlessTheyHoldNull) {
 
 TEST(RowCodecTest, IndexCoversItsWholeColumnsAndThePrimaryKey) {
   TableDefinition definition = make_definition();
-  EXPECT_TRUE(is_index_covering(definition, definition.indexes[1], {true, true, false}));
-  EXPECT_FALSE(is_index_covering(definition, definition.indexes[1], {true, true, true}));
+  EXPECT_THAT(find_covered_columns(definition, definition.indexes[1]),
+              ElementsAre(true, true, false));
   definition.indexes[1].parts[0].prefix_length = 5;
-  EXPECT_FALSE(is_index_covering(definition, definition.indexes[1], {false, true, false}));
+  EXPECT_THAT(find_covered_columns(definition, definition.indexes[1]),
+              ElementsAre(true, false, false));
 }
 
 TEST(WordsTest, SplitsAtPunctuationAndOmitsShortAndStopWords) {
