@@ -8,6 +8,8 @@ Requires: root, in a private network namespace.
 import subprocess
 from typing import Iterable
 
+from harness.polling import wait_until
+
 FIRST_GROUP_ID = 61000
 
 
@@ -39,10 +41,13 @@ class Firewall:
         )
 
     def record_listening_ports(self, name: str, pid: int) -> None:
-        lines = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
-        self._listening_ports[name] = [
-            line.split()[3].rpartition(":")[2] for line in lines if f"pid={pid}," in line
-        ]
+        """Requires: the process is ready. A member keeps its ports across restarts."""
+        def list_ports() -> list[str]:
+            lines = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
+            return [line.split()[3].rpartition(":")[2] for line in lines if f"pid={pid}," in line]
+
+        if name not in self._listening_ports:
+            self._listening_ports[name] = wait_until(list_ports, f"{name} listens")
 
     def drop_packets(self, senders: Iterable[str], receivers: Iterable[str]) -> None:
         """Clients still reach every process."""
