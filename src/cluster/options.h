@@ -45,6 +45,9 @@ struct ClusterOptions {
   std::uint64_t transfer_bytes_per_second = 0;
   // Transfers slow down while the mean WAL sync takes twice as long as without them, plus this.
   Duration transfer_latency_allowance = 500us;
+
+  // How long a standby waits after granting a lease. The margin covers any plausible clock drift.
+  Duration get_promise_duration() const { return lease_duration + lease_duration / 8; }
 };
 
 }  // namespace tenantdb::cluster

@@ -9,6 +9,8 @@ namespace {
 
 // A feed's turn on its link.
 constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 10;
+// About half a second of replay.
+constexpr std::uint64_t kMaxBacklogCommits = 100'000;
 
 Result<bool> contains_head(txn::Account& account, const changelog::Head& head) {
   const Result<changelog::Head> own_head = account.find_head(head.sequence);
@@ -206,8 +208,12 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
     return;
   }
   status_.round_trip = heartbeat.round_trip;
-  const bool has_news = std::exchange(status_.is_peer_draining, heartbeat.is_peer_draining) !=
-                        heartbeat.is_peer_draining;
+  const bool has_backlog =
+      to_number(status_.durable) > to_number(status_.applied) + kMaxBacklogCommits;
+  const bool has_news = status_.is_peer_draining != heartbeat.is_peer_draining ||
+                        status_.has_replay_backlog != has_backlog;
+  status_.is_peer_draining = heartbeat.is_peer_draining;
+  status_.has_replay_backlog = has_backlog;
   const bool is_stalled =
       is_following_ && check_stall(progress.sequenced.sequence, context_.runtime.now());
   const bool owes_watermark = is_following_ && progress.committed > sent_committed_;

@@ -21,6 +21,7 @@ struct FeedStatus {
   Sequence applied{};
   Duration round_trip{};
   bool is_peer_draining = false;
+  bool has_replay_backlog = false;  // So long that it would delay a failover.
   // Of the latest probe or fence; both are empty while it is unanswered.
   std::optional<Duration> probe_latency;
   std::optional<Error> refusal;

@@ -39,6 +39,11 @@ OwnerRole::~OwnerRole() {
 }
 
 TimePoint OwnerRole::step() {
+  // The controller is about to end this role. Until then, feeds that fail because of the damage
+  // must not cost the account its standby.
+  if (account_->get_quarantine_reason()) {
+    return kNoDeadline;
+  }
   update_move();
   TimePoint next_time = update_replicas();
   if (!move_ || !move_->is_fenced()) {

@@ -24,8 +24,9 @@ ReplicaRole::ReplicaRole(NodeContext& context, TrackedRecord& record,
       account_(account),
       current_sequence_(is_current ? std::optional(Sequence{}) : std::nullopt),
       // A former owner has granted no lease. A restarted process may have granted one.
-      promise_deadline_(context.now() +
-                        (is_current ? Duration::zero() : 2 * context.get_options().lease_duration)),
+      promise_deadline_(context.now() + (is_current
+                                             ? Duration::zero()
+                                             : context.get_options().get_promise_duration())),
       poll_time_(context.now() + context.get_options().standby_timeout),
       poll_interval_(kMinPollInterval) {}
 

@@ -68,7 +68,7 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
   if (feed_) {
     feed_->set_eager(!is_standby || is_destination);
   }
-  if (is_standby && !is_destination) {
+  if (is_standby && !is_destination && !status_.has_replay_backlog) {
     throttle_ = {};
     tail_bytes_.set_size(0);
     if (status_.phase == FeedPhase::kFollowing) {
