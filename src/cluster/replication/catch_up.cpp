@@ -9,7 +9,11 @@ namespace {
 
 // A history up to this size is replayed from its start, which takes fewer syncs than a snapshot.
 constexpr std::uint64_t kMaxReplayedBytes = std::uint64_t{1} << 20;
-constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
+// A chunk of records is sized to take about kChunkTime beyond the round trip. On a slow link the
+// throttle then gets frequent reports, and a replica that reaches the end is close to current.
+constexpr std::size_t kMinChunkBytes = std::size_t{16} << 10;
+constexpr std::size_t kMaxChunkBytes = std::size_t{2} << 20;
+constexpr Duration kChunkTime = 50ms;
 constexpr Duration kQueuePollInterval = 50ms;
 constexpr Duration kTailInterval = 20ms;
 // A dead replica is detected sooner, by its link.
@@ -24,7 +28,8 @@ CatchUp::CatchUp(ReplicationContext& context, txn::Account& account, FeedStreams
       account_(account),
       streams_(streams),
       progress_(progress),
-      observer_(observer) {}
+      observer_(observer),
+      chunk_bytes_(kMinChunkBytes) {}
 
 Result<std::unique_ptr<txn::CommitStream>> CatchUp::run(AttachAction action, Sequence start) {
   if (action != AttachAction::kResumeSnapshot) {
@@ -161,14 +166,25 @@ Result<void> CatchUp::start_records(Sequence after) {
 Result<bool> CatchUp::send_records() {
   wire::CatchUpRequest request;
   TDB_ASSIGN(const std::size_t byte_count,
-             records_->read_records(*request.mutable_records(), kChunkBytes));
-  if (byte_count > 0) {
-    TDB_TRY(call_replica(request, kRequestTimeout));
-    progress_.total_bytes += byte_count;
-    progress_.copied_bytes += byte_count;
-    context_.sent_bytes += byte_count;
+             records_->read_records(*request.mutable_records(), chunk_bytes_));
+  if (byte_count == 0) {
+    return true;
   }
-  return byte_count < kChunkBytes;
+  const TimePoint start_time = context_.runtime.now();
+  TDB_TRY(call_replica(request, kRequestTimeout));
+  progress_.total_bytes += byte_count;
+  progress_.copied_bytes += byte_count;
+  context_.sent_bytes += byte_count;
+
+  const bool is_at_end = byte_count < chunk_bytes_;
+  const Duration latency = context_.runtime.now() - start_time;
+  min_latency_ = std::min(min_latency_, latency);
+  if (latency > min_latency_ + kChunkTime) {
+    chunk_bytes_ = std::max(kMinChunkBytes, chunk_bytes_ / 2);
+  } else if (!is_at_end) {
+    chunk_bytes_ = std::min(kMaxChunkBytes, 2 * chunk_bytes_);
+  }
+  return is_at_end;
 }
 
 Result<void> CatchUp::call_replica(wire::CatchUpRequest& request, Duration timeout) {

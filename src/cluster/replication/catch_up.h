@@ -76,6 +76,8 @@ class CatchUp {
   Observer& observer_;
   std::shared_ptr<net::RpcStream> control_stream_;  // Opened on demand.
   std::unique_ptr<txn::CommitStream> records_;
+  std::size_t chunk_bytes_;
+  Duration min_latency_ = Duration::max();  // Of a chunk.
   TimePoint admission_time_;
 };
 
