@@ -71,9 +71,10 @@ class ChangeDecoder {
   static std::unique_ptr<ChangeDecoder> create(engine::Snapshot snapshot, DatabaseId database);
   virtual ~ChangeDecoder() = default;
 
-  // Returns nullopt for a mutation that is not a table's row, such as an index entry.
+  // Returns nullopt for a mutation that is not a table's row, such as an index entry. The images
+  // have the columns that the table had at the commit `sequence`.
   virtual Result<std::optional<RowChange>> decode_mutation(
-      SpaceId space, std::string_view key, std::optional<std::string_view> before,
+      Sequence sequence, SpaceId space, std::optional<std::string_view> before,
       std::optional<std::string_view> after) = 0;
 };
 

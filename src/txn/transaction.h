@@ -162,6 +162,8 @@ class Transaction {
   virtual std::unique_ptr<Cursor> open_cursor(Space space, KeyRange range,
                                               Direction direction = Direction::kForward,
                                               ReadOptions options = {}) = 0;
+  // Of the newest commit that a locking read would see.
+  virtual Sequence get_latest_sequence() const = 0;
   // As of the newest commit, without this transaction's writes. Exact.
   virtual SpaceStatistics get_space_statistics(Space space) = 0;
   // Exact for up to a few dozen keys, which costs a short scan; otherwise an estimate.

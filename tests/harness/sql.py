@@ -32,3 +32,12 @@ def query_value(connection: Connection, statement: str, parameters: Any = None) 
     """Returns the result of a statement that yields one row of one column."""
     ((value,),) = query_rows(connection, statement, parameters)
     return value
+
+
+def get_error_number(connection: Connection, statement: str) -> Optional[int]:
+    """Runs a statement and returns its error number, or None if it succeeds."""
+    try:
+        query_rows(connection, statement)
+    except pymysql.Error as error:
+        return int(error.args[0])
+    return None

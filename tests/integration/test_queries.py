@@ -31,6 +31,9 @@ def get_outcome(connection: Connection, statement: str) -> dict[str, Any]:
             affected_rows = cursor.execute(statement)
         except pymysql.Error as error:
             return {"error": error.args[0]}
+        # Whether rows are counted depends on the algorithm that the server chooses.
+        if re.match("ALTER|CREATE (UNIQUE )?INDEX", statement):
+            return {}
         if cursor.description is None:
             return {"affected_rows": affected_rows, "insert_id": cursor.lastrowid}
         rows = [repr(row) for row in cursor.fetchall()]

@@ -96,7 +96,7 @@ class CommitFormatter {
     if (mutation.kind != changelog::Mutation::Kind::kWrite) {
       return {};
     }
-    TDB_ASSIGN(const auto change, decoder_->decode_mutation(mutation.space, mutation.key,
+    TDB_ASSIGN(const auto change, decoder_->decode_mutation(last_header_->sequence, mutation.space,
                                                             mutation.before, mutation.after));
     if (change) {
       const char* operation = !change->before ? "insert" : change->after ? "update" : "delete";

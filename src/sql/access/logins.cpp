@@ -99,6 +99,19 @@ void write_entry(txn::Transaction& transaction, std::string_view key,
   }
 }
 
+// The most specific host comes first: the one whose first wildcard comes last.
+std::span<const Login> find_cached_logins(CatalogCache& catalog, std::string_view name) {
+  using Logins = std::vector<Login>;
+  const Logins* logins =
+      catalog.find_entry<Logins>(make_login_key(name), [name](txn::Transaction& transaction) {
+        Logins found = LoginStore(transaction, txn::LockMode::kNone).find_logins(name);
+        std::ranges::stable_sort(found, std::greater<>(),
+                                 [](const Login& login) { return login.host.find_first_of("%_"); });
+        return found.empty() ? nullptr : std::make_shared<const Logins>(std::move(found));
+      });
+  return logins != nullptr ? *logins : std::span<const Login>();
+}
+
 }  // namespace
 
 Privileges Login::get_privileges(std::string_view database) const {
@@ -182,22 +195,26 @@ void LoginStore::put_limits(const AccountLimits& limits) {
 
 const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
                                std::string_view client_host) {
-  using Logins = std::vector<Login>;
-  const Logins* logins =
-      catalog.find_entry<Logins>(make_login_key(name), [name](txn::Transaction& transaction) {
-        Logins found = LoginStore(transaction, txn::LockMode::kNone).find_logins(name);
-        // The later its first wildcard, the more specific a pattern is.
-        std::ranges::stable_sort(found, std::greater<>(),
-                                 [](const Login& login) { return login.host.find_first_of("%_"); });
-        return found.empty() ? nullptr : std::make_shared<const Logins>(std::move(found));
-      });
-  if (logins == nullptr) {
-    return nullptr;
+  for (const Login& login : find_cached_logins(catalog, name)) {
+    if (login.host == "%" || matches_host(client_host, login.host)) {
+      return &login;
+    }
   }
-  const auto match = std::ranges::find_if(*logins, [client_host](const Login& login) {
-    return login.host == "%" || matches_host(client_host, login.host);
-  });
-  return match != logins->end() ? &*match : nullptr;
+  return nullptr;
+}
+
+const Login* find_cached_definer(CatalogCache& catalog, std::string_view definer) {
+  if (definer == kMainDefiner) {
+    return catalog.find_entry<Login>(kMainDefiner, [](txn::Transaction& transaction) {
+      const std::vector<Login> logins = LoginStore(transaction, txn::LockMode::kNone).list_logins();
+      const auto match = std::ranges::find(logins, true, &Login::is_main);
+      return match != logins.end() ? std::make_shared<const Login>(*match) : nullptr;
+    });
+  }
+  const std::size_t separator = definer.rfind('@');
+  const std::span<const Login> logins = find_cached_logins(catalog, definer.substr(0, separator));
+  const auto match = std::ranges::find(logins, definer.substr(separator + 1), &Login::host);
+  return match != logins.end() ? &*match : nullptr;
 }
 
 const AccountLimits& get_cached_limits(CatalogCache& catalog) {

@@ -15,6 +15,9 @@ namespace tenantdb::sql {
 // In the system database's catalog space: the login's name follows.
 inline constexpr std::string_view kLoginKeyPrefix = "u";
 
+// Stands for the main login as a view's definer, because a restored account has another name.
+inline constexpr std::string_view kMainDefiner = "@";
+
 struct Login {
   std::string name;
   // "localhost", or a LIKE pattern for the client's address.
@@ -49,9 +52,11 @@ class LoginStore {
 };
 
 // Returns the login of that name whose host matches `client_host` most specifically, or null.
-// Both results live as long as `catalog`.
+// These results live as long as `catalog`.
 const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
                                std::string_view client_host);
+// `definer` is a qualified name or kMainDefiner.
+const Login* find_cached_definer(CatalogCache& catalog, std::string_view definer);
 const AccountLimits& get_cached_limits(CatalogCache& catalog);
 
 // The text form is '*' and 40 hexadecimal digits, or empty for an empty password.

@@ -79,7 +79,7 @@ NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const Join
       text_,
       {.is_stored = true,
        .database = default_database.empty() ? reference.database : default_database,
-       .has_definer_rights = text_.has_definer_rights || !definition.view.has_invoker_rights});
+       .definer = definition.view.has_invoker_rights ? text_.definer : definition.view.definer});
   const auto throw_invalid_view = [&] {
     throw_error(ErrorNumber::kViewInvalid,
                 "View '{}.{}' references invalid table(s) or column(s) or function(s) or "

@@ -38,17 +38,16 @@ IndexHints resolve_hints(ast::List<ast::IndexHint> hints, const TableReference& 
 ResultColumn describe_column(const TableReference& table, std::uint32_t column_index) {
   const TableDefinition& definition = *table.definition;
   const ColumnDefinition& column = definition.columns[column_index];
-  ResultColumn description{
-      .name = column.name,
-      .type = column.type,
-      .database = table.database,
-      .table = table.alias,
-      .original_table = table.name,
-      .original_name = column.name,
-      .is_in_default_database = table.database.empty(),
-      .is_auto_increment = column.is_auto_increment,
-      .has_no_default = column.default_kind == DefaultKind::kNone && !column.type.is_nullable &&
-                        !column.is_auto_increment};
+  ResultColumn description{.name = column.name,
+                           .type = column.type,
+                           .database = table.database,
+                           .table = table.alias,
+                           .original_table = table.name,
+                           .original_name = column.name,
+                           .is_in_default_database = table.database.empty(),
+                           .is_auto_increment = column.is_auto_increment,
+                           .has_no_default = column.default_kind == DefaultKind::kNone &&
+                                             !column.type.is_nullable && !column.is_auto_increment};
   for (const IndexDefinition& index : definition.indexes) {
     if (index.kind == IndexKind::kPrimary) {
       description.is_primary_key =
@@ -81,7 +80,8 @@ Relation StatementBinder::bind_from(const ast::TableReference& reference, const 
     return make_relation(bind_named_table(*named, join));
   }
   if (const auto* derived = reference.try_as<ast::DerivedTable>()) {
-    NamedTable& table = bind_derived_table(*derived->query, derived->alias, join.scope.parent, join);
+    NamedTable& table =
+        bind_derived_table(*derived->query, derived->alias, join.scope.parent, join);
     table.is_updatable = false;
     name_derived_columns(table, derived->column_names);
     return make_relation(table);
@@ -106,7 +106,8 @@ Relation StatementBinder::bind_join(const ast::Join& syntax, const JoinContext& 
   result.append(right);
   if (syntax.is_natural || !syntax.using_columns.empty()) {
     result.columns =
-        bind_using(syntax, is_right ? right : left, is_right ? left : right, condition_nest).columns;
+        bind_using(syntax, is_right ? right : left, is_right ? left : right, condition_nest)
+            .columns;
   } else if (syntax.condition != nullptr) {
     const ScopedValue relation(join.scope.relation, &result);
     add_conditions(condition_nest, bind_clause(*syntax.condition, join.scope, Clause::kOn));
@@ -154,7 +155,8 @@ void StatementBinder::check_unique_aliases(const Relation& left, const Relation&
       if (!first->database || !second->database ||
           input_.tables.resolve_database(*first->database) ==
               input_.tables.resolve_database(*second->database)) {
-        throw_error(ErrorNumber::kDuplicateTableAlias, "Not unique table/alias: '{}'", first->alias);
+        throw_error(ErrorNumber::kDuplicateTableAlias, "Not unique table/alias: '{}'",
+                    first->alias);
       }
     }
   }
@@ -177,10 +179,11 @@ std::uint32_t StatementBinder::add_table_reference(const ast::TableName& name,
       .database = name.database.empty() ? text_.database : std::string(name.database),
       .name = std::string(name.name),
       .alias = std::string(alias.empty() ? name.name : alias),
-      .access = static_cast<std::uint8_t>(access |
-                                          (text_.has_definer_rights ? kAccessThroughDefiner : 0))};
+      .definer = text_.definer,
+      .access = access};
   const std::string_view database = input_.tables.resolve_database(reference.database);
-  context_.host.check_table_access(database, reference.name, reference.alias, reference.access);
+  context_.host.check_table_access(database, reference.name, reference.alias, reference.access,
+                                   reference.definer);
   const Table* table = input_.tables.find_table(database, reference.name);
   if (table == nullptr) {
     throw_error(ErrorNumber::kNoSuchTable, "Table '{}.{}' doesn't exist", database, reference.name);

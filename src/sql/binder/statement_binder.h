@@ -68,7 +68,7 @@ class StatementBinder {
   struct TextContext {
     bool is_stored = false;
     std::string database;  // Of unqualified names; empty for the session's.
-    bool has_definer_rights = false;
+    std::string definer;   // Empty if the session's own grants apply.
     const CommonTables* common_tables = nullptr;
   };
 

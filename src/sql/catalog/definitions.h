@@ -154,6 +154,8 @@ struct Table {
   // Written into each row. Rises with each stored change of the table.
   std::uint32_t version = 0;
   std::int64_t creation_time = 0;  // In seconds since 1970.
+  // Every commit that changed rows under an earlier version has at most this sequence.
+  Sequence valid_after{};
   // The tables whose foreign keys name this one. Filled in when the table is read.
   std::vector<QualifiedName> child_tables;
 

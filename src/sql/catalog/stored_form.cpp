@@ -286,6 +286,7 @@ std::string encode_table(const Table& table) {
   for (const SpaceId space : table.index_spaces) message.add_index_spaces(to_number(space));
   message.set_version(table.version);
   message.set_creation_time(table.creation_time);
+  message.set_valid_after(to_number(table.valid_after));
   return message.SerializeAsString();
 }
 
@@ -297,7 +298,8 @@ Table decode_table(std::string_view bytes, const Database& database) {
               .database = database.id,
               .row_space = SpaceId{message.row_space()},
               .version = message.version(),
-              .creation_time = message.creation_time()};
+              .creation_time = message.creation_time(),
+              .valid_after = Sequence{message.valid_after()}};
   for (const std::uint32_t space : message.index_spaces()) {
     table.index_spaces.push_back(SpaceId{space});
   }

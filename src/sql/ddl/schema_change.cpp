@@ -152,12 +152,13 @@ void SchemaChange::exclude_readers(const Table& table) {
   }
 }
 
-void SchemaChange::put_table(const Table& table) {
+void SchemaChange::put_table(Table table) {
   if (table.is_temporary()) {
     temporary_tables_.push_back(std::make_shared<const Table>(table));
     changes_session_ = true;
     return;
   }
+  table.valid_after = get_transaction().get_latest_sequence();
   get_store().put_table(table);
   annotate(table.database);
 }

@@ -49,7 +49,7 @@ class SchemaChange {
   void exclude_readers(const Table& table);
 
   // Requires: the version has been raised, and a temporary table's predecessor has been erased.
-  void put_table(const Table& table);
+  void put_table(Table table);
   void erase_table(const Table& table);
   // Makes the session's LOCK TABLES entries for `old_table` follow it, or end if it is null.
   void transfer_table_locks(const Table& old_table, const Table* new_table);

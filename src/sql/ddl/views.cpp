@@ -97,14 +97,16 @@ TableDefinition make_view_definition(SessionContext& context, const ast::CreateV
                                return expand_star(context, *statement.query, select, star);
                              }};
   definition.view = {.query_text = print_query(*statement.query, column_names, options),
-                     .definer = context.get_login().get_qualified_name(),
+                     .definer = context.get_login().is_main
+                                    ? std::string(kMainDefiner)
+                                    : context.get_login().get_qualified_name(),
                      .has_invoker_rights = statement.has_invoker_rights};
   // A dump names the logins of its source server.
   if (!statement.definer.name.empty() && statement.definer.name != context.get_login().name) {
     context.add_note(
         ErrorNumber::kUnknownDefiner,
         fmt::format("The definer is '{}', who created the view, instead of '{}'@'{}'",
-                    definition.view.definer, statement.definer.name, statement.definer.host));
+                    context.get_current_user(), statement.definer.name, statement.definer.host));
   }
   return definition;
 }

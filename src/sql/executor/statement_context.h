@@ -21,7 +21,7 @@ enum TableAccess : std::uint8_t {
   kAccessInsert = 2,
   kAccessUpdate = 4,
   kAccessDelete = 8,
-  kAccessThroughDefiner = 16,  // Inside a view with definer's rights: grants do not apply.
+
 };
 
 struct TypedValue {
@@ -50,9 +50,11 @@ class StatementHost {
   // Returns a table that hides the catalog, or null: a temporary table, a virtual table, or the
   // target of CREATE TABLE ... SELECT. It must stay valid until the statement ends.
   virtual const Table* find_session_table(std::string_view database, std::string_view name) = 0;
-  // Checks grants, LOCK TABLES and READ ONLY. Called before the table is looked up.
+  // Checks grants, LOCK TABLES and READ ONLY. Called before the table is looked up. Inside a
+  // view with definer's rights, the grants of `definer` apply; otherwise it is empty.
   virtual void check_table_access(std::string_view database, std::string_view name,
-                                  std::string_view alias, std::uint8_t access) = 0;
+                                  std::string_view alias, std::uint8_t access,
+                                  std::string_view definer) = 0;
   // Calls `consume` with each row. The filters are hints, which the executor applies again.
   virtual void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
                                   absl::FunctionRef<void(std::span<const Value>)> consume) = 0;

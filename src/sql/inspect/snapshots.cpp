@@ -46,18 +46,16 @@ class SnapshotChangeDecoder final : public ChangeDecoder {
   SnapshotChangeDecoder(engine::Snapshot snapshot, DatabaseId database)
       : snapshot_(std::move(snapshot)), database_(database) {}
 
-  Result<std::optional<RowChange>> decode_mutation(SpaceId space, std::string_view,
+  Result<std::optional<RowChange>> decode_mutation(Sequence sequence, SpaceId space,
                                                    std::optional<std::string_view> before,
                                                    std::optional<std::string_view> after) override {
     return catch_errors([&]() -> std::optional<RowChange> {
       const std::vector<Table>& versions = get_versions(space);
-      if (versions.empty() || (!before && !after)) {
+      const auto later = std::ranges::lower_bound(versions, sequence, {}, &Table::valid_after);
+      if (later == versions.begin() || (!before && !after)) {
         return std::nullopt;
       }
-      const std::uint32_t version = get_row_version(after ? *after : *before);
-      const auto table = std::ranges::lower_bound(versions, version, {}, &Table::version);
-      const TableDefinition& definition =
-          *(table != versions.end() ? *table : versions.back()).definition;
+      const TableDefinition& definition = *std::prev(later)->definition;
       return RowChange{definition.name, decode_image(definition, before),
                        decode_image(definition, after)};
     });

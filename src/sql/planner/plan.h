@@ -24,6 +24,7 @@ struct TableReference {
   std::string database;  // Empty for the session's.
   std::string name;
   std::string alias;
+  std::string definer;  // As for StatementHost::check_table_access().
   TableDefinitionPtr definition;
   std::uint8_t access = 0;  // TableAccess bits.
   ReadLock lock = ReadLock::kNone;

@@ -130,7 +130,7 @@ class SessionContext final : public StatementHost, public SessionAccess {
   }
   const Table* find_session_table(std::string_view database, std::string_view name) override;
   void check_table_access(std::string_view database, std::string_view name, std::string_view alias,
-                          std::uint8_t access) override;
+                          std::uint8_t access, std::string_view definer) override;
   void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
                           absl::FunctionRef<void(std::span<const Value>)> consume) override;
   TypedValue get_user_variable(std::string_view name) override;
@@ -163,6 +163,8 @@ class SessionContext final : public StatementHost, public SessionAccess {
  private:
   void apply_handshake_collation();
   void load_catalog();
+  void require_definer_privileges(std::string_view definer, std::string_view database,
+                                  Privileges privileges);
   void check_table_lock(std::string_view database, std::string_view name, std::string_view alias,
                         std::uint8_t access) const;
   std::uint64_t get_memory_limit() const;

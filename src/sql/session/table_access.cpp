@@ -100,7 +100,7 @@ void SessionContext::require_database_privilege(std::string_view database, Privi
 void SessionContext::require_table_privileges(std::string_view database, std::string_view name,
                                               Privileges privileges) {
   if (is_information_schema(database)) [[unlikely]] {
-    if (privileges != kSelectPrivilege) {
+    if ((privileges & ~kSelectPrivilege) != 0) {
       throw_database_access_denied(database);
     }
     return;
@@ -111,6 +111,19 @@ void SessionContext::require_table_privileges(std::string_view database, std::st
                 "{} command denied to user '{}'@'{}' for table `{}`.`{}`",
                 format_privileges(missing, kAccountPrivileges), identity_.login_name,
                 identity_.client_host, database, name);
+  }
+}
+
+void SessionContext::require_definer_privileges(std::string_view definer, std::string_view database,
+                                                Privileges privileges) {
+  const Login* login = find_cached_definer(*catalog_, definer);
+  if (login == nullptr) {
+    throw_error(ErrorNumber::kUnknownDefiner,
+                "The user specified as a definer ('{}') does not exist", definer);
+  }
+  if ((privileges & ~login->get_privileges(database)) != 0) {
+    throw_error(ErrorNumber::kViewInvalid,
+                "The view's definer '{}' lacks the rights to use its tables", definer);
   }
 }
 
@@ -147,7 +160,8 @@ void SessionContext::check_table_lock(std::string_view database, std::string_vie
 }
 
 void SessionContext::check_table_access(std::string_view database, std::string_view name,
-                                        std::string_view alias, std::uint8_t access) {
+                                        std::string_view alias, std::uint8_t access,
+                                        std::string_view definer) {
   if (name == kStatementTableName) [[unlikely]] {
     return;
   }
@@ -162,11 +176,10 @@ void SessionContext::check_table_access(std::string_view database, std::string_v
     }
     return;
   }
-  // A view's definer vouches only for reads, which were checked when the view was created.
-  const bool is_vouched_for = (access & kAccessThroughDefiner) != 0;
-  const Privileges privileges = access & (kWriteAccess | (is_vouched_for ? 0 : kAccessSelect));
-  if (privileges != 0) {
-    require_table_privileges(database, name, privileges);
+  if (definer.empty() || is_information_schema(database)) {
+    require_table_privileges(database, name, access);
+  } else {
+    require_definer_privileges(definer, database, access);
   }
   if (is_write) {
     require_writable(transactions_);

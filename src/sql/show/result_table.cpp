@@ -30,8 +30,8 @@ std::vector<ColumnDefinition> parse_columns(std::string_view specification) {
   std::vector<ColumnDefinition> columns;
   while (!specification.empty()) {
     const std::string_view entry = specification.substr(0, specification.find(','));
-    columns.push_back(
-        {std::string(entry.substr(0, entry.find_first_of("#@*"))), get_suffix_type(entry.back())});
+    columns.push_back({std::string(entry.substr(0, entry.find_last_not_of("#@*") + 1)),
+                       get_suffix_type(entry.back())});
     specification.remove_prefix(std::min(entry.size() + 1, specification.size()));
   }
   return columns;

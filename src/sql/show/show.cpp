@@ -200,7 +200,7 @@ class ShowRunner {
       context_.require_table_privileges(table.database_name, name, kShowViewPrivilege);
       ResultTable result(
           parse_columns("View,Create View*,character_set_client,collation_connection"));
-      result.add_row({name, format_create_view(table), "utf8mb4", "utf8mb4_general_ci"});
+      result.add_row({name, format_create_view(context_, table), "utf8mb4", "utf8mb4_general_ci"});
       return result;
     }
     if (statement_.type == Form::kCreateView) {

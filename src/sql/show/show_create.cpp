@@ -171,9 +171,14 @@ std::string format_create_table(SessionContext& context, const Table& table) {
   return TableFormatter(context, table).format_table();
 }
 
-std::string format_create_view(const Table& view) {
+std::string get_definer_name(SessionContext& context, const ViewDefinition& view) {
+  const Login* login = find_cached_definer(context.get_catalog(), view.definer);
+  return login != nullptr ? login->get_qualified_name() : view.definer;
+}
+
+std::string format_create_view(SessionContext& context, const Table& view) {
   const ViewDefinition& definition = view.definition->view;
-  const std::string_view definer = definition.definer;
+  const std::string definer = get_definer_name(context, definition);
   const std::size_t separator = definer.rfind('@');
   return fmt::format("CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY {} VIEW {} AS {}",
                      quote_identifier(definer.substr(0, separator)),

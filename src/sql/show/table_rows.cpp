@@ -91,7 +91,7 @@ std::pair<Cell, Cell> get_maximum_lengths(const Type& type) {
   if (!type.has_collation()) {
     return {};
   }
-  const std::uint64_t length = type.is_large_object() ? type.length : type.get_display_length();
+  const std::uint64_t length = type.get_display_length();
   return {length,
           type.is_large_object() ? length : length * get_max_character_bytes(type.get_charset())};
 }
@@ -222,7 +222,8 @@ void add_view_rows(const RowOutput& output, const Table& table) {
   const bool shows_text =
       (output.context.get_login().get_privileges(table.database_name) & kShowViewPrivilege) != 0;
   output.add_row({kCatalog, table.database_name, table.definition->name,
-                  shows_text ? view.query_text : "", "NONE", "NO", view.definer,
+                  shows_text ? view.query_text : "", "NONE", "NO",
+                  get_definer_name(output.context, view),
                   view.has_invoker_rights ? "INVOKER" : "DEFINER", "utf8mb4", "utf8mb4_general_ci",
                   "UNDEFINED"});
 }

@@ -355,6 +355,10 @@ Result<void> LocalTransaction::lock_space(Space space, SpaceLockMode mode, LockW
     return {};
   }
   TDB_TRY(shared_.locks.lock_space(locks_, space, mode, {wait, statement_}));
+  // Writers release their locks before they are visible. After LOCK TABLES, plain reads must agree.
+  if (mode >= SpaceLockMode::kShared) {
+    add_dependency(get_latest_sequence());
+  }
   return shared_.gate.pass();
 }
 

@@ -56,6 +56,7 @@ class LocalTransaction final : public Transaction {
                             ReadOptions options) override;
   std::unique_ptr<Cursor> open_cursor(Space space, KeyRange range, Direction direction,
                                       ReadOptions options) override;
+  Sequence get_latest_sequence() const override { return get_latest().get_sequence(); }
   SpaceStatistics get_space_statistics(Space space) override;
   Result<std::uint64_t> estimate_key_count(Space space, KeyRange range) override;
 

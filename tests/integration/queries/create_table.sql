@@ -1,0 +1,88 @@
+-- Types and their synonyms.
+CREATE TABLE a (a BOOL, b INTEGER(3) ZEROFILL, c NUMERIC, d DEC(4), e FIXED(6,2) UNSIGNED, f REAL, g FLOAT(30), h FLOAT(7,3), i DOUBLE PRECISION, j BIT, k NCHAR(2), l NATIONAL VARCHAR(3), m LONG, n LONG VARBINARY, o TEXT(70000), p BLOB(10), q CHAR(2) BINARY, r CHAR(2) CHARACTER SET binary, s SERIAL, t TIME(3), u YEAR, v SET('a ','b') CHARSET latin1, w CHAR VARYING(4), x MEDIUMINT UNSIGNED, y JSON, z CHAR);
+SHOW CREATE TABLE a;
+DESCRIBE a;
+SELECT column_name, data_type, character_maximum_length, character_octet_length, numeric_precision, numeric_scale, datetime_precision, collation_name, column_default FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'a';
+INSERT INTO a (y) VALUES ('{');
+-- Defaults.
+CREATE TABLE b (a INT DEFAULT -1, b INT DEFAULT '7', c DECIMAL(5,2) DEFAULT 1.005, d CHAR(5) DEFAULT 'it''s', e DATE DEFAULT '2020-1-2', f DATETIME(2) DEFAULT NOW() ON UPDATE NOW(), g TIMESTAMP NOT NULL DEFAULT 0, h BIT(4) DEFAULT b'11', i ENUM('x','y') DEFAULT 'Y', j INT DEFAULT (a + 1), k BOOL DEFAULT TRUE, l VARCHAR(5) DEFAULT "é", m DOUBLE DEFAULT +1.5, n SET('a','b') DEFAULT 'b,a');
+SHOW CREATE TABLE b;
+INSERT INTO b () VALUES ();
+SELECT a, b, c, d, e, g, h, i, j, k, l, m, n FROM b;
+CREATE TABLE x (a TINYINT DEFAULT 300);
+CREATE TABLE x (a INT NOT NULL DEFAULT NULL);
+CREATE TABLE x (a CHAR(1) DEFAULT 'ab');
+CREATE TABLE x (a ENUM('a') DEFAULT 'b');
+CREATE TABLE x (a INT AUTO_INCREMENT DEFAULT 1 PRIMARY KEY);
+CREATE TABLE x (a INT ON UPDATE NOW());
+CREATE TABLE x (a DATE DEFAULT '2020-13-01');
+-- Invalid definitions.
+CREATE TABLE a (a INT);
+CREATE TABLE IF NOT EXISTS a (a INT);
+CREATE TABLE x (a INT, A INT);
+CREATE TABLE x (a INT PRIMARY KEY, b INT PRIMARY KEY);
+CREATE TABLE x (a INT, KEY k (a), KEY k (a));
+CREATE TABLE x (a INT, KEY (b));
+CREATE TABLE x (a INT, KEY (a, a));
+CREATE TABLE x (a INT, KEY (a(2)));
+CREATE TABLE x (a CHAR(2), KEY (a(3)));
+CREATE TABLE x (a CHAR(2), KEY (a(0)));
+CREATE TABLE x (a TEXT PRIMARY KEY);
+CREATE TABLE x (a VARCHAR(800), b INT, KEY (a, b));
+CREATE TABLE x (a INT, KEY `primary` (a));
+CREATE TABLE x (a INT AUTO_INCREMENT);
+CREATE TABLE x (a CHAR(2) AUTO_INCREMENT PRIMARY KEY);
+CREATE TABLE x (a INT, FULLTEXT (a));
+CREATE TABLE x (a CHAR(256));
+CREATE TABLE x (a VARCHAR(20000));
+CREATE TABLE x (a VARCHAR(10000), b VARCHAR(10000));
+CREATE TABLE x (a DECIMAL(66));
+CREATE TABLE x (a DECIMAL(3,4));
+CREATE TABLE x (a DATETIME(7));
+CREATE TABLE x (a INT(300));
+CREATE TABLE x (a BIT(65));
+CREATE TABLE x (a ENUM('a','A'));
+CREATE TABLE x (a CHAR(1) CHARSET nothing);
+CREATE TABLE x (a CHAR(1) COLLATE nothing);
+CREATE TABLE x (a CHAR(1) CHARSET latin1 COLLATE utf8mb4_bin);
+CREATE TABLE x (a INT) ENGINE=nothing;
+CREATE TABLE x (a INT CHECK (b > 0));
+CREATE TABLE x (`` INT);
+CREATE TABLE `x ` (a INT);
+CREATE TABLE x (aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa INT);
+CREATE TABLE x;
+CREATE TABLE nothing.x (a INT);
+-- Index names, order and prefixes.
+CREATE TABLE c (a INT, b INT NOT NULL, c TEXT, d VARCHAR(1000), e CHAR(4), KEY (a), UNIQUE (a), UNIQUE (b), KEY (c), KEY (d), KEY (e(4)), FULLTEXT (c), KEY named USING BTREE (a, b DESC) COMMENT 'x', CONSTRAINT u UNIQUE (e)) AUTO_INCREMENT=5 COMMENT='a\nb';
+SELECT index_name, seq_in_index, column_name, non_unique, sub_part, collation, index_type FROM information_schema.statistics WHERE table_schema = DATABASE() AND table_name = 'c';
+DESCRIBE c;
+-- Checks and generated columns.
+CREATE TABLE d (a INT CHECK (a > 0), b INT, s INT AS (a + b * 2) STORED, v VARCHAR(9) AS (CONCAT(a, '-', b)), CHECK (a <> b OR b IS NULL), CONSTRAINT c CHECK (b NOT IN (7, 8) AND b BETWEEN 0 AND 9), KEY (s));
+SHOW CREATE TABLE d;
+INSERT INTO d (a, b) VALUES (1, 2);
+INSERT INTO d (a, b) VALUES (0, 2);
+INSERT INTO d (a, b) VALUES (2, 2);
+INSERT INTO d (a, b) VALUES (2, 7);
+SELECT * FROM d;
+-- Copies.
+CREATE TABLE e LIKE d;
+SHOW CREATE TABLE e;
+CREATE TABLE s (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(9) NOT NULL DEFAULT 'n' COMMENT 'c', price DECIMAL(5,2));
+INSERT INTO s (price) VALUES (1), (1), (2.5);
+CREATE TABLE f AS SELECT *, price + price AS twice, CONCAT(name, 'x') AS label, NULL AS nothing FROM s;
+SHOW CREATE TABLE f;
+SELECT * FROM f;
+CREATE TABLE g (extra INT DEFAULT 4, price DOUBLE, UNIQUE (price)) IGNORE SELECT id, price FROM s;
+SELECT * FROM g;
+CREATE TABLE h (UNIQUE (price)) SELECT price FROM s;
+SELECT * FROM h;
+CREATE OR REPLACE TABLE g (a INT);
+SELECT * FROM g;
+-- Removal.
+TRUNCATE s;
+INSERT INTO s () VALUES ();
+SELECT id FROM s;
+DROP TABLE nothing;
+DROP TABLE IF EXISTS nothing, e;
+TRUNCATE nothing;
+SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = DATABASE();

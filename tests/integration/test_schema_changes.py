@@ -1,0 +1,148 @@
+"""DDL beside other sessions, in the change log, and during moves."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import Account
+from harness.sql import get_error_number, query_rows, query_value
+from harness.tenant import Tenant
+
+WRITER_COUNT = 4
+UNSUPPORTED_STATEMENTS = [
+    "CREATE TRIGGER x BEFORE INSERT ON t FOR EACH ROW SET @a = 1",
+    "CREATE DEFINER = root@localhost PROCEDURE x() SELECT 1",
+    "CREATE EVENT x ON SCHEDULE EVERY 1 DAY DO SELECT 1",
+    "CREATE TABLE x (a INT) PARTITION BY HASH (a)",
+    "CREATE TABLE x (a POINT)",
+    "CREATE TABLE x (a INT INVISIBLE, b INT)",
+    "CREATE TABLE x (a INT) WITH SYSTEM VERSIONING",
+    "CREATE VIEW x AS SELECT a FROM t WITH CHECK OPTION",
+    "GRANT SELECT ON t TO x",
+    "FLUSH TABLES WITH READ LOCK",
+    "SET sql_safe_updates = 1",
+    "SELECT a FROM t INTO OUTFILE 'x'",
+]
+
+
+def test_unsupported_features_are_refused(account: Account) -> None:
+    with Tenant.create_in_account(account).connect() as connection:
+        query_rows(connection, "CREATE TABLE t (a INT)")
+        for statement in UNSUPPORTED_STATEMENTS:
+            assert get_error_number(connection, statement) == 1235, statement
+        assert get_error_number(connection, "ALTER TABLE t ADD KEY (a), LOCK=NONE") == 1846
+
+
+def test_ddl_waits_for_open_transactions(tenant: Tenant) -> None:
+    tenant.execute("CREATE TABLE t (a INT)")
+    with tenant.connect() as reader, tenant.connect() as connection:
+        query_rows(reader, "BEGIN")
+        query_rows(reader, "SELECT * FROM t")
+        query_rows(connection, "SET lock_wait_timeout = 0")
+        for statement in ("ALTER TABLE t ADD b INT", "TRUNCATE t", "DROP TABLE t"):
+            assert get_error_number(connection, statement) == 1205
+        query_rows(reader, "COMMIT")
+        query_rows(connection, "DROP TABLE t")
+
+
+def test_old_snapshot_does_not_see_a_copied_table_as_empty(tenant: Tenant) -> None:
+    tenant.execute("CREATE TABLE t (a INT)", "INSERT INTO t VALUES (1)")
+    with tenant.connect() as reader:
+        query_rows(reader, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+        tenant.execute("ALTER TABLE t MODIFY a CHAR(1)")
+        assert get_error_number(reader, "SELECT * FROM t") == 1412
+
+
+def test_session_state_survives_a_move(tenant: Tenant) -> None:
+    tenant.execute("CREATE TABLE t (a INT)")
+    with tenant.connect() as connection, tenant.connect() as other:
+        for statement in (
+            "SET @a = 1.5, time_zone = '+03:00'", "PREPARE p FROM 'SELECT @a * 2, @@time_zone'",
+            "CREATE TEMPORARY TABLE m (id INT AUTO_INCREMENT PRIMARY KEY)",
+            "INSERT INTO m VALUES ()", "DO GET_LOCK('name', 0)", "SET autocommit = 0",
+            "LOCK TABLES t WRITE", "INSERT INTO t VALUES (1)", "SAVEPOINT s",
+            "INSERT INTO t VALUES (2)", "INSERT INTO m VALUES ()", "DO 1 / 0",
+        ):
+            query_rows(connection, statement)
+        tenant.move()
+        assert query_rows(connection, "SHOW WARNINGS")[0][1] == 1365
+        assert query_rows(connection, "EXECUTE p") == [(3, "+03:00")]
+        assert query_value(other, "SELECT GET_LOCK('name', 0)") == 0
+        assert get_error_number(
+            other, "SET STATEMENT lock_wait_timeout = 0, innodb_lock_wait_timeout = 0 FOR "
+            "SELECT * FROM t") == 1205
+        query_rows(connection, "ROLLBACK TO s")
+        tenant.move()
+        query_rows(connection, "INSERT INTO m VALUES ()")
+        query_rows(connection, "UNLOCK TABLES")
+        assert query_rows(connection, "SELECT * FROM m") == [(1,), (3,)]
+        assert query_rows(other, "SELECT * FROM t") == [(1,)]
+
+
+def test_change_log_shows_the_columns_of_each_commit(account: Account) -> None:
+    tenant = Tenant.create_in_account(account)
+    tenant.execute(
+        "CREATE TABLE t (id INT PRIMARY KEY, old BINARY(1))",
+        "INSERT INTO t VALUES (1, 'a'), (2, 'b')",
+        "ALTER TABLE t DROP old, ADD new INT DEFAULT 7, RENAME u",
+        "DELETE FROM u WHERE id = 1",
+        "DROP TABLE u",
+    )
+    log = account.read_change_log(tenant.database)
+    assert [line.get("ddl", "").split(" ")[0] for line in log] == [
+        "CREATE", "CREATE", "", "ALTER", "", "DROP"]
+    assert log[2]["changes"][0]["after"] == {"id": "1", "old": "0x61"}
+    (deletion,) = log[4]["changes"]
+    assert (deletion["table"], deletion["before"]) == ("u", {"id": "1", "new": "7"})
+
+
+def test_table_moves_between_databases_atomically(account: Account) -> None:
+    account.execute(
+        "CREATE DATABASE a", "CREATE DATABASE b", "CREATE TABLE a.p (id INT PRIMARY KEY)",
+        "CREATE TABLE a.c (id INT REFERENCES p (id))", "INSERT INTO a.p VALUES (1)",
+        "INSERT INTO a.c VALUES (1)",
+    )
+    with account.connect() as connection:
+        assert get_error_number(connection, "RENAME TABLE a.p TO b.p, a.missing TO b.m") == 1146
+        assert query_rows(connection, "SHOW TABLES FROM b") == []
+        query_rows(connection, "RENAME TABLE a.p TO b.p")
+        assert get_error_number(connection, "DELETE FROM b.p") == 1451
+        assert get_error_number(connection, "DROP DATABASE b") == 1451
+        query_rows(connection, "DROP DATABASE a")
+        query_rows(connection, "DELETE FROM b.p")
+    account.verify()
+
+
+def test_alterations_lose_no_write_during_moves(account: Account) -> None:
+    tenant = Tenant.create_in_account(account)
+    tenant.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, a INT)")
+    is_done = threading.Event()
+
+    def insert_rows() -> int:
+        row_count = 0
+        with tenant.connect() as connection:
+            while not is_done.is_set():
+                query_rows(connection, "INSERT INTO t (a) VALUES (1)")
+                row_count += 1
+        return row_count
+
+    def alter_table() -> None:
+        while not is_done.is_set():
+            tenant.execute(
+                "ALTER TABLE t ADD b INT DEFAULT 2", "CREATE INDEX i ON t (b, a)",
+                "ALTER TABLE t MODIFY a CHAR(3)", "RENAME TABLE t TO u, u TO t",
+                "ALTER TABLE t DROP b, DROP INDEX i, MODIFY a INT, ADD KEY k (a)",
+            )
+            assert tenant.execute("CHECK TABLE t")[0][3] == "OK"
+            tenant.execute("DROP INDEX k ON t")
+
+    with ThreadPoolExecutor(WRITER_COUNT + 1) as pool:
+        writers = [pool.submit(insert_rows) for _ in range(WRITER_COUNT)]
+        alterer = pool.submit(alter_table)
+        try:
+            for _ in range(6):
+                tenant.move()
+        finally:
+            is_done.set()
+    alterer.result()
+    assert tenant.execute("SELECT SUM(a) FROM t") == [(sum(task.result() for task in writers),)]
+    account.verify()
