@@ -8,8 +8,8 @@
 namespace tenantdb::mysql {
 namespace {
 
-// After a switch, sessions with a statement to run resume at once. Idle ones wait for one to two
-// times this delay, so that they do not lengthen the others' stall; a command ends the wait.
+// After a switch, sessions with a statement to run change owner at once. Idle ones wait for one to
+// two times this delay, so that they do not lengthen the others' stall; a command ends the wait.
 constexpr Duration kIdleResumeDelay = 100ms;
 constexpr Duration kIdleResumeRetryDelay = 500ms;
 // Bounds each wait for a route, so that a closed client is noticed.
@@ -69,17 +69,25 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
 }
 
 std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
-  if (needs_attention_ && !check_backend(channel)) {
+  if (!needs_attention_ && backend_ != nullptr) [[likely]] {
+    return follow_time_ = kNoDeadline;
+  }
+  if (follow_time_ == kNoDeadline) {
+    follow_time_ = add_jitter(kIdleResumeDelay);
+  }
+  if (context_.runtime.now() < follow_time_) {
+    return follow_time_;
+  }
+  if (!check_backend(channel)) {
     return std::nullopt;
   }
-  if (backend_ == nullptr && context_.runtime.now() >= resume_time_) {
+  if (backend_ == nullptr) {
     const Response response = resume_session(channel, context_.runtime.now() + kRouteWaitInterval);
     if (backend_ == nullptr && response.completion != Completion::kNotOwner) {
       return std::nullopt;
     }
-    resume_time_ = add_jitter(kIdleResumeRetryDelay);
   }
-  return backend_ != nullptr ? kNoDeadline : resume_time_;
+  return follow_time_ = backend_ != nullptr ? kNoDeadline : add_jitter(kIdleResumeRetryDelay);
 }
 
 void RoutedSession::request_attention() {
@@ -114,7 +122,6 @@ bool RoutedSession::check_backend(ReplyChannel& channel) {
 void RoutedSession::detach_backend() {
   state_ = backend_->export_state();
   backend_.reset();
-  resume_time_ = add_jitter(kIdleResumeDelay);
 }
 
 Response RoutedSession::attach_backend(const Request& first_request, ReplyChannel& channel,

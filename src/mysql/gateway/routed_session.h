@@ -55,9 +55,8 @@ class RoutedSession {
   SessionSummary summary_;
   std::atomic<bool> needs_attention_ = false;
   std::shared_ptr<const cluster::Route> route_;  // Of the current or last backend.
-  // While there is no backend: the state to resume, and when to do that if the client stays idle.
-  SessionState state_;
-  TimePoint resume_time_;
+  SessionState state_;                           // To resume, while there is no backend.
+  TimePoint follow_time_ = kNoDeadline;          // When an idle session acts on a change.
   std::unique_ptr<Backend> backend_;
   const std::unique_ptr<cluster::RouteSubscription> subscription_;
 };
