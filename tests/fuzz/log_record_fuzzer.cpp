@@ -21,8 +21,8 @@ void decode_row_image(std::string_view image) {
     while (!image.empty()) {
       std::string_view skipped = image;
       sql::read_value(image, arena);
-      sql::skip_value(skipped);
-      TDB_CHECK(skipped.size() == image.size(), "skip_value and read_value disagree");
+      sql::skip_values(skipped, 1);
+      TDB_CHECK(skipped.size() == image.size(), "skip_values and read_value disagree");
     }
     sql::read_type(type_image);
   } catch (const sql::SqlError&) {

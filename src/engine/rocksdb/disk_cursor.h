@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <span>
@@ -34,10 +35,25 @@ class DiskCursor {
   std::string_view get_value() const { return page_->get_value(*entry_); }
 
  private:
+  static constexpr std::size_t kPrefetchDistance = 4;
+  static constexpr std::size_t kCacheLineBytes = 64;
+  static constexpr std::size_t kMaxPrefetchBytes = 512;
+
   void take_entry() {
     const bool is_forward = direction_ == Direction::kForward;
     entry_ = is_forward ? &unread_entries_.front() : &unread_entries_.back();
     unread_entries_ = unread_entries_.subspan(is_forward ? 1 : 0, unread_entries_.size() - 1);
+    if (unread_entries_.size() > kPrefetchDistance) {
+      prefetch_entry(is_forward ? entry_[kPrefetchDistance] : *(entry_ - kPrefetchDistance));
+    }
+  }
+  // Decoding a row is a chain of dependent loads, which would each miss the CPU's caches.
+  void prefetch_entry(const Page::Entry& entry) const {
+    const std::size_t size =
+        std::min<std::size_t>(entry.key_size + entry.value_size, kMaxPrefetchBytes);
+    for (std::size_t offset = 0; offset < size; offset += kCacheLineBytes) {
+      __builtin_prefetch(page_->bytes.data() + entry.offset + offset);
+    }
   }
   Result<void> advance_to_next_page();
   Result<std::shared_ptr<const Page>> load_page();

@@ -16,9 +16,14 @@ std::shared_ptr<const Page> fill_page(rocksdb::Iterator& iterator, const PageReq
   const bool is_forward = request.direction == Direction::kForward;
   const auto page = std::make_shared<Page>();
   page->range = {std::string(request.range.lower), std::string(request.range.upper)};
+  page->bytes.reserve(request.max_bytes);
+  const auto has_capacity = [&] {
+    return page->entries.empty() ||
+           page->bytes.size() + iterator.key().size() + iterator.value().size() <=
+               request.max_bytes;
+  };
   for (is_forward ? iterator.Seek(request.range.lower) : iterator.SeekToLast();
-       iterator.Valid() && page->bytes.size() < request.max_bytes;
-       is_forward ? iterator.Next() : iterator.Prev()) {
+       iterator.Valid() && has_capacity(); is_forward ? iterator.Next() : iterator.Prev()) {
     page->append_entry(iterator.key().ToStringView(), iterator.value().ToStringView());
   }
   if (is_forward && iterator.Valid()) {
@@ -29,7 +34,10 @@ std::shared_ptr<const Page> fill_page(rocksdb::Iterator& iterator, const PageReq
   if (!is_forward) {
     std::ranges::reverse(page->entries);
   }
-  page->bytes.shrink_to_fit();
+  // A long scan copies each entry only once.
+  if (page->bytes.size() < request.max_bytes / 4 * 3) {
+    page->bytes.shrink_to_fit();
+  }
   return page;
 }
 
@@ -42,7 +50,9 @@ auto read_from_disk(SharedResources& resources, Function function) {
 }  // namespace
 
 DiskSnapshot::DiskSnapshot(std::shared_ptr<Instance> instance)
-    : instance_(std::move(instance)), snapshot_(instance_->get_db().GetSnapshot()), pages_(instance_->get_resources().range_cache) {}
+    : instance_(std::move(instance)),
+      snapshot_(instance_->get_db().GetSnapshot()),
+      pages_(instance_->get_resources().range_cache) {}
 
 DiskSnapshot::~DiskSnapshot() {
   instance_->invalidate_iterators();
@@ -71,8 +81,8 @@ std::uint64_t DiskSnapshot::estimate_bytes(KeyRange range) const {
 Result<std::shared_ptr<const Page>> DiskSnapshot::read_page(PageRequest request,
                                                             ScanKind kind) const {
   if (kind == ScanKind::kInteractive) {
-    if (auto page = read_page_from_cache(
-            {request.range, request.direction, std::min(request.max_bytes, kMaxPageBytesOnEventLoop)})) {
+    if (auto page = read_page_from_cache({request.range, request.direction,
+                                          std::min(request.max_bytes, kMaxPageBytesOnEventLoop)})) {
       return page;
     }
   }

@@ -95,12 +95,12 @@ void RowDecoder::decode(std::string_view bytes, Value* row, Arena& arena) const 
   std::string_view input = reader.get_remaining();
   std::uint32_t next_field = 0;
   for (const Field& field : fields_) {
-    for (; next_field < field.field_index && !input.empty(); ++next_field) skip_value(input);
+    if (next_field < field.field_index) skip_values(input, field.field_index - next_field);
+    next_field = field.field_index + 1;
     if (input.empty()) [[unlikely]] {
       row[field.column_index] = definition_->columns[field.column_index].absent_value.get();
     } else {
       row[field.column_index] = read_value(input, arena);
-      ++next_field;
     }
   }
 }

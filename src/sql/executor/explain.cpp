@@ -32,6 +32,7 @@ enum Column : std::uint8_t {
 
 std::string_view get_access_type(const AccessPath& path) {
   const bool is_constant = std::ranges::all_of(path.equalities, &Predicate::is_constant);
+  if (path.intersected_index != nullptr) return "index_merge";
   switch (path.method) {
     case Method::kUniqueLookup:
       return is_constant ? "const" : "eq_ref";
@@ -58,6 +59,7 @@ TextList list_used_indexes(const Source& source, const AccessPath& path) {
   for (const auto& entry : path.union_indexes) names.push_back(get_name(*entry.first->index));
   if (names.empty() && get_access_type(path) != "ALL")
     names.push_back(get_name(*path.index->index));
+  if (path.intersected_index != nullptr) names.push_back(get_name(*path.intersected_index->index));
   return names;
 }
 

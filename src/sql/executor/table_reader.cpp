@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/executor/buffers.h"
 #include "sql/executor/fulltext.h"
 #include "sql/executor/stale_entries.h"
 #include "sql/storage_error.h"
@@ -39,6 +38,7 @@ TableReader::TableReader(const JoinStep& step, Execution& execution)
 
 bool TableReader::read_rows(Continuation consume) {
   const RowScope scope(execution_);
+  if (path_.intersected_index != nullptr && !intersected_entries_) hash_intersected_index();
   switch (path_.method) {
     case AccessPath::Method::kScan:
       return locks_only_matches() ? scan_and_lock_matches(consume) : scan_range({}, consume);
@@ -91,21 +91,38 @@ bool TableReader::read_ranges(Continuation consume) {
   });
 }
 
+void TableReader::visit_entries(const IndexOption& index, const Predicate& predicate,
+                                absl::FunctionRef<void(const txn::Cursor&)> visit) {
+  IndexRangeList ranges;
+  build_index_ranges(source_, index, predicate, {}, execution_, ranges);
+  for (const IndexRange& range : ranges) {
+    const auto cursor = open_index_cursor(table_, *index.index, range.keys, options_, execution_);
+    while (get_or_throw(cursor->next())) {
+      execution_.poll();
+      visit(*cursor);
+    }
+  }
+}
+
+void TableReader::hash_intersected_index() {
+  intersected_entries_ = std::make_unique<KeyMap<std::string_view>>(execution_);
+  Arena& arena = intersected_entries_->memory().arena();
+  visit_entries(*path_.intersected_index, source_.predicate, [&](const txn::Cursor& cursor) {
+    intersected_entries_->insert(get_entry_row_key(cursor.value())).mapped =
+        arena.copy(cursor.value());
+  });
+}
+
 bool TableReader::read_range_union(Continuation consume) {
   OperatorMemory memory(execution_);
   std::vector<std::string_view> row_keys;
-  for (const auto& [index, predicate] : path_.union_indexes) {
-    build_index_ranges(source_, *index, *predicate, {}, execution_, ranges_);
-    for (const IndexRange& range : ranges_) {
-      const auto cursor =
-          open_index_cursor(table_, *index->index, range.keys, options_, execution_);
-      while (get_or_throw(cursor->next())) {
-        execution_.poll();
-        row_keys.push_back(memory.arena().copy(
-            index->is_row_space ? cursor->key() : get_entry_row_key(cursor->value())));
-        memory.update_charge(row_keys.capacity() * sizeof(std::string_view));
-      }
-    }
+  for (const auto& disjunct : path_.union_indexes) {
+    const IndexOption& index = *disjunct.first;
+    visit_entries(index, *disjunct.second, [&](const txn::Cursor& cursor) {
+      row_keys.push_back(memory.arena().copy(
+          index.is_row_space ? cursor.key() : get_entry_row_key(cursor.value())));
+      memory.update_charge(row_keys.capacity() * sizeof(std::string_view));
+    });
   }
   std::ranges::sort(row_keys);
   row_keys.erase(std::unique(row_keys.begin(), row_keys.end()), row_keys.end());
@@ -160,6 +177,15 @@ bool TableReader::load_entry(std::string_view key, std::string_view value) {
   if (path_.index->is_row_space) {
     load_row(key, value);
     return true;
+  }
+  if (intersected_entries_) {
+    const std::string_view* other = intersected_entries_->find(get_entry_row_key(value));
+    if (other == nullptr) return false;
+    if (path_.is_covered_by_intersection) {
+      path_.intersected_index->decoder.decode(*other, row_, *execution_.arena);
+      path_.index->decoder.decode(value, row_, *execution_.arena);
+      return execution_.are_all_true(step_.entry_filters);
+    }
   }
   if (!is_index_only_) return fetch_entry_row(value);
   path_.index->decoder.decode(value, row_, *execution_.arena);

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "sql/executor/execution.h"
+#include "sql/executor/buffers.h"
 #include "sql/planner/key_ranges.h"
 
 namespace tenantdb::sql {
@@ -31,6 +31,10 @@ class TableReader {
   // Fills the slots from an entry of the path's index. False if its row is to be skipped.
   bool load_entry(std::string_view key, std::string_view value);
   bool fetch_entry_row(std::string_view entry);
+  void hash_intersected_index();
+  // Visits the entries of the ranges of another index that a constant predicate selects.
+  void visit_entries(const IndexOption& index, const Predicate& predicate,
+                     absl::FunctionRef<void(const txn::Cursor&)> visit);
   bool fetch_row(std::string_view row_key);
   void load_row(std::string_view row_key, std::string_view stored_row);
 
@@ -51,6 +55,7 @@ class TableReader {
   std::unique_ptr<txn::Cursor> cursor_;
   bool is_cursor_corrected_ = false;  // See stale_entries.h.
   IndexRangeList ranges_;
+  std::unique_ptr<KeyMap<std::string_view>> intersected_entries_;  // By row key.
 };
 
 // Reads a key so that its value is valid until `buffer` changes.

@@ -16,8 +16,9 @@ constexpr std::size_t kMaxEstimatedRanges = 8;
 constexpr double kUnknownRowCount = 100;
 constexpr double kUnknownRangeSelectivity = 0.3;
 constexpr double kUnknownFilterSelectivity = 0.5;
+constexpr double kHashedEntryBytes = 200;
 constexpr double kMatchSelectivity = 0.01;
-constexpr double kBytesPerScanCost = 500;
+constexpr double kBytesPerScanCost = 250;
 // A scan is the last resort after FORCE INDEX, and for a locking read, whose locks would cover the
 // whole table however small it is.
 constexpr double kLastResortFactor = 1e3;
@@ -101,6 +102,7 @@ SourceEstimator::SourceEstimator(const Source& source, PlanContext& context)
     estimate_constant_ranges();
     materialize_cheap_subqueries();
     consider_range_unions();
+    consider_intersections();
     if (source.required_match != nullptr) {
       const double match_count = std::max(1.0, row_count_ * kMatchSelectivity);
       constant_path_ = {.method = Method::kFulltext,
@@ -188,6 +190,45 @@ void SourceEstimator::consider_range_unions() {
       keep_cheaper(constant_path_, std::move(path));
     }
   }
+}
+
+// For `a = 1 AND b = 2`, finds the rows in both indexes, assuming that the two are independent.
+void SourceEstimator::consider_intersections() {
+  if (context_.locks_rows(source_)) return;
+  const double max_hashed_count =
+      static_cast<double>(context_.get_memory_limit()) / 4 / kHashedEntryBytes;
+  for (std::size_t first = 1; first < source_.indexes.size(); ++first) {
+    for (std::size_t second = 1; second < source_.indexes.size(); ++second) {
+      const std::optional<RangeEstimate>& scanned = constant_ranges_[first];
+      const std::optional<RangeEstimate>& hashed = constant_ranges_[second];
+      const IndexOption& index = source_.indexes[first];
+      const IndexOption& other = source_.indexes[second];
+      if (!scanned || !hashed || index.is_covering || hashed->row_count > max_hashed_count ||
+          index.has_column[other.parts.front().column_index] || first == second) {
+        continue;
+      }
+      const bool is_covered = is_covered_by_pair(index, other);
+      const double match_count = scanned->row_count * hashed->row_count / row_count_;
+      const double cost =
+          scanned->seek_cost + scanned->row_count * (kEntryScanCost + kHashProbeCost) +
+          hashed->seek_cost + hashed->row_count * (kEntryScanCost + kHashBuildCost) +
+          (is_covered ? 0 : match_count * get_row_cost(index));
+      if (cost >= constant_path_.cost) continue;
+      constant_path_ = make_path(source_, index, {});
+      constant_path_.intersected_index = &other;
+      constant_path_.is_covered_by_intersection = is_covered;
+      constant_path_.row_count = match_count;
+      constant_path_.cost = cost;
+    }
+  }
+}
+
+bool SourceEstimator::is_covered_by_pair(const IndexOption& first,
+                                         const IndexOption& second) const {
+  return std::ranges::all_of(source_.used_slots, [&](Slot slot) {
+    const Slot column = slot - source_.first_slot;
+    return column < source_.column_count && (first.has_column[column] || second.has_column[column]);
+  });
 }
 
 std::optional<SourceEstimator::RangeEstimate> SourceEstimator::estimate_ranges(

@@ -47,6 +47,8 @@ class SourceEstimator {
   void estimate_constant_ranges();
   void materialize_cheap_subqueries();
   void consider_range_unions();
+  void consider_intersections();
+  bool is_covered_by_pair(const IndexOption& first, const IndexOption& second) const;
   std::optional<RangeEstimate> estimate_ranges(const IndexOption& index,
                                                const Predicate& predicate) const;
   AccessPath estimate_path(std::size_t option, SourceSet available, bool is_constant) const;

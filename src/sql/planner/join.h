@@ -172,6 +172,10 @@ struct AccessPath {
   const IndexOption* index = nullptr;  // Null unless the source is a table.
   std::vector<const Predicate*> equalities;
   std::vector<std::pair<const IndexOption*, const Predicate*>> union_indexes;
+  // Another secondary index, in whose constant ranges a row must be too. They are read once, into a
+  // hash table. If the two indexes together hold every used column, no row is fetched.
+  const IndexOption* intersected_index = nullptr;
+  bool is_covered_by_intersection = false;
   SourceSet available_sources = 0;
   bool reads_outer_row = false;  // Whether kRanges may use predicates that are not constant.
   txn::Direction direction = txn::Direction::kForward;

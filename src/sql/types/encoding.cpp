@@ -98,7 +98,7 @@ void append_decimal_key(std::string& key, const Decimal& number) {
   }
 }
 
-Value decode_value(ByteReader& reader, Arena* arena) {
+[[gnu::always_inline]] inline Value decode_value(ByteReader& reader, Arena* arena) {
   const auto tag = reader.read_fixed<std::uint8_t>();
   if (tag >= kShortStringTag) return Value::from_string(reader.read_bytes(tag - kShortStringTag));
   switch (tag) {
@@ -128,6 +128,21 @@ Value decode_value(ByteReader& reader, Arena* arena) {
   }
   reader.mark_failed();
   return {};
+}
+
+// Scans spend most of their time here, so the common tags bypass decode_value.
+void skip_value(ByteReader& reader) {
+  const auto tag = static_cast<std::uint8_t>(reader.get_remaining().front());
+  if (tag >= kShortStringTag) {
+    reader.read_bytes(1 + tag - kShortStringTag);
+  } else if (tag == kIntegerTag || tag == kUnsignedTag) {
+    reader.read_bytes(1);
+    reader.read_varint();
+  } else if (tag == kDatetimeTag || tag == kDoubleTag) {
+    reader.read_bytes(1 + sizeof(std::int64_t));
+  } else {
+    decode_value(reader, nullptr);
+  }
 }
 
 }  // namespace
@@ -215,9 +230,9 @@ Value read_value(std::string_view& input, Arena& arena) {
   return value;
 }
 
-void skip_value(std::string_view& input) {
+void skip_values(std::string_view& input, std::size_t count) {
   ByteReader reader(input);
-  decode_value(reader, nullptr);
+  for (; count > 0 && !reader.empty(); --count) skip_value(reader);
   finish_reading(reader, input, "value");
 }
 

@@ -33,10 +33,11 @@ KeyProbe make_key_probe(Value operand, const Type& column_type, Arena& arena);
 
 // Appends a compact, self-describing encoding of any value, including NULL.
 void append_value(std::string& output, Value value);
-// Both consume one value from `input` and throw error 1030 when it is malformed. A string refers
+// Consumes one value from `input` and throws error 1030 when it is malformed. A string refers
 // to `input`; `arena` holds decimals of more than 18 digits.
 Value read_value(std::string_view& input, Arena& arena);
-void skip_value(std::string_view& input);
+// Consumes `count` values, or all that there are.
+void skip_values(std::string_view& input, std::size_t count);
 
 void append_type(std::string& output, const Type& type);
 Type read_type(std::string_view& input);
