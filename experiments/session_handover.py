@@ -22,7 +22,8 @@ LOADS = [(0, 32, 3000), (1000, 32, 3000), (0, 1000, 3000), (0, 1000, 0)]
 def measure_stalls(cluster: Cluster, entry: str, idle_count: int, count: int, rate: int) -> str:
     """Half of the idle connections have an open transaction."""
     account = Account(cluster, "shop0", PASSWORD)
-    group = make_group("shop", cluster.get_member(entry).sql_port, connection_count=count, rate=rate)
+    port = cluster.get_member(entry).sql_port
+    group = make_group("shop", port, connection_count=count, rate=rate)
     moves = [format_event(cluster, "move", "shop0", "--to", server) for server in ["s1", "s0"]]
     with ExitStack() as stack:
         for index in range(idle_count):

@@ -3,6 +3,7 @@
 #include <cxxabi.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <boost/context/detail/fcontext.hpp>
 #include <cerrno>
 #include <cstring>
@@ -38,6 +39,7 @@ class StackPool {
     if (const std::lock_guard guard(lock_); !stacks_.empty()) {
       char* stack = stacks_.back();
       stacks_.pop_back();
+      unused_count_ = std::min(unused_count_, stacks_.size());
       return stack;
     }
     void* mapping = mmap(nullptr, kGuardBytes + kFiberStackBytes, PROT_READ | PROT_WRITE,
@@ -51,19 +53,27 @@ class StackPool {
     if (__asan_unpoison_memory_region != nullptr) {
       __asan_unpoison_memory_region(stack, kFiberStackBytes);
     }
-    if (const std::lock_guard guard(lock_); stacks_.size() < kMaxPooledStacks) {
-      stacks_.push_back(stack);
-      return;
+    const std::lock_guard guard(lock_);
+    stacks_.push_back(stack);
+  }
+
+  void unmap_unused_stacks() {
+    std::unique_lock lock(lock_);
+    const std::vector<char*> unused(stacks_.begin(), stacks_.begin() + unused_count_);
+    stacks_.erase(stacks_.begin(), stacks_.begin() + unused_count_);
+    unused_count_ = stacks_.size();
+    lock.unlock();
+    for (char* stack : unused) {
+      munmap(stack - kGuardBytes, kGuardBytes + kFiberStackBytes);
     }
-    munmap(stack - kGuardBytes, kGuardBytes + kFiberStackBytes);
   }
 
  private:
   static constexpr std::size_t kGuardBytes = 64 << 10;
-  static constexpr std::size_t kMaxPooledStacks = 256;
 
   SpinLock lock_;
   std::vector<char*> stacks_;
+  std::size_t unused_count_ = 0;  // The first stacks, which no fiber took since the last unmapping.
 };
 
 StackPool& get_stack_pool() {
@@ -144,6 +154,10 @@ Fiber::~Fiber() {
     __tsan_destroy_fiber(context_->fiber.thread_sanitizer_state);
   }
   get_stack_pool().release_stack(context_->stack);
+}
+
+void Fiber::unmap_unused_stacks() {
+  get_stack_pool().unmap_unused_stacks();
 }
 
 bool Fiber::resume() {

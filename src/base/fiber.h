@@ -22,6 +22,10 @@ class Fiber {
   // Returns to the caller of resume(). Requires: called on this fiber.
   void suspend();
 
+  // Frees the pooled stacks that no fiber has used since the previous call. It is separate from the
+  // destructor so that a thousand fibers can end at once without stalling their event loops.
+  static void unmap_unused_stacks();
+
  private:
   struct Context;
   std::unique_ptr<Context> context_;

@@ -10,10 +10,13 @@
 
 #include "base/blocking_pool.h"
 #include "base/event_loop.h"
+#include "base/fiber.h"
 #include "base/log.h"
 
 namespace tenantdb {
 namespace {
+
+constexpr Duration kStackTrimInterval = 5s;
 
 std::size_t count_usable_cpus() {
   cpu_set_t cpus;
@@ -32,10 +35,18 @@ SystemRuntime::SystemRuntime(std::size_t loop_count)
   for (std::size_t index = 0; index < loop_count; ++index) {
     loops_.push_back(std::make_unique<EventLoop>(index, "loop"));
   }
+  stack_trimmer_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "stack trimmer");
+    while (!is_stopping_.wait_until(std::chrono::steady_clock::now() + kStackTrimInterval)) {
+      Fiber::unmap_unused_stacks();
+    }
+  });
 }
 
 SystemRuntime::~SystemRuntime() {
   tasks_.wait_until_zero();
+  is_stopping_.set();
+  stack_trimmer_.join();
 }
 
 TimePoint SystemRuntime::now() const {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
+#include <thread>
 #include <vector>
 
 #include "base/runtime.h"
@@ -42,6 +43,8 @@ class SystemRuntime final : public Runtime {
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::atomic<std::size_t> next_loop_index_ = 0;
   TaskCounter tasks_;
+  Event is_stopping_;
+  std::thread stack_trimmer_;
 };
 
 }  // namespace tenantdb
