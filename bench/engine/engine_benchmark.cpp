@@ -132,13 +132,12 @@ class Benchmark {
   void run() {
     measure("insert", kRowCount, [&](std::size_t row) { write_row(row); });
     measure("flush of the inserts", 1, [&](std::size_t) { subject_.flush(); });
-    // Warms the caches.
-    for (std::uint64_t row = 0; row < kRowCount; ++row) {
-      subject_.read_row(make_key(row));
-      if (row % kScanRows == 0) {
-        subject_.scan_rows({make_key(row), make_key(row + kScanRows)});
-      }
+    for (std::uint64_t row = 0; row < kRowCount; row += kScanRows) {
+      subject_.scan_rows({make_key(row), make_key(row + kScanRows)});
     }
+    // Only the row cache is still cold. The stride visits each row once.
+    measure("first read of each row", kRowCount,
+            [&](std::size_t index) { subject_.read_row(make_key(index * 7919 % kRowCount)); });
     measure_reads("flushed");
     measure("update, skewed", kOperationCount, [&](auto index) { write_row(skewed_rows_[index]); });
     measure_reads("updated");

@@ -82,9 +82,13 @@ void Machine::stop(bool hands_over_accounts) {
     });
   }
   Server* const stopping = server_;
-  const bool has_stopped = call("stop", [&](Server& server) {
+  bool is_stopper = false;
+  const bool has_returned = call("stop", [&](Server& server) {
+    if (!std::exchange(is_ready_, false)) {
+      return;  // A concurrent call is stopping it.
+    }
+    is_stopper = true;
     log_info("stopping");
-    is_ready_ = false;
     server.node->stop();
     server.rpc->stop();
     server.store->stop();
@@ -95,11 +99,12 @@ void Machine::stop(bool hands_over_accounts) {
     server.rpc.reset();
     server.store.reset();
   });
-  if (has_stopped) {
-    // A joined task may not have returned from its function's wrapper yet.
-    scheduler_.get_root().sleep_for(1ms);
+  if (!has_returned || !is_stopper) {
+    return;
   }
-  if (has_stopped && server_ == stopping) {
+  // A joined task may not have returned from its function's wrapper yet.
+  scheduler_.get_root().sleep_for(1ms);
+  if (server_ == stopping) {
     TDB_CHECK(server_->process.get_task_count() == 0, "tasks remain after stop: count={}",
               server_->process.get_task_count());
     kill(std::nullopt);
