@@ -70,6 +70,11 @@ def test_cached_plan_follows_database_definition_and_literals(account: Account) 
     for database, expected in [("one", 10), ("two", 20), ("three", "30"), ("one", 10)]:
         connection.select_db(database)
         assert query_value(connection, "SELECT v FROM t WHERE id = 1") == expected
+    for database, expected in [("one", 10), ("two", 20), ("three", "30"), ("`two`", 20)]:
+        assert query_value(connection, f"SELECT v FROM {database}.t WHERE id = 1") == expected
+    for database, other, total in [("two", "two", 40), ("two", "one", 30), ("one", "one", 20)]:
+        connection.select_db(database)
+        assert query_value(connection, f"SELECT a.v + b.v FROM {other}.t a, t b") == total
     assert query_rows(connection, "SELECT v FROM t WHERE id = 2") == []
     for scale, text in [(1, "3.3"), (2, "3.33"), (1, "3.3")]:
         assert str(query_value(connection, f"SELECT ROUND(v / 3, {scale}) FROM t")) == text

@@ -173,14 +173,21 @@ NamedTable& StatementBinder::bind_named_table(const ast::NamedTable& syntax,
   return table;
 }
 
+std::string StatementBinder::get_plan_database(std::string_view written_name) {
+  const std::string_view qualifier = input_.tables.get_qualifier();
+  if (text_.is_stored || qualifier.empty())
+    return written_name.empty() ? text_.database : std::string(written_name);
+  if (written_name.empty()) return plan_.session_database = input_.tables.get_session_database();
+  return std::string(written_name == qualifier ? "" : written_name);
+}
+
 std::uint32_t StatementBinder::add_table_reference(const ast::TableName& name,
                                                    std::string_view alias, std::uint8_t access) {
-  TableReference reference{
-      .database = name.database.empty() ? text_.database : std::string(name.database),
-      .name = std::string(name.name),
-      .alias = std::string(alias.empty() ? name.name : alias),
-      .definer = text_.definer,
-      .access = access};
+  TableReference reference{.database = get_plan_database(name.database),
+                           .name = std::string(name.name),
+                           .alias = std::string(alias.empty() ? name.name : alias),
+                           .definer = text_.definer,
+                           .access = access};
   const std::string_view database = input_.tables.resolve_database(reference.database);
   context_.host.check_table_access(database, reference.name, reference.alias, reference.access,
                                    reference.definer);

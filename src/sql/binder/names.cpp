@@ -12,8 +12,8 @@ namespace {
 }
 
 [[noreturn]] void throw_unknown_column(const ast::Column& column, Clause clause) {
-  throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in '{}'", format_column_name(column),
-              get_clause_name(clause));
+  throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in '{}'",
+              format_column_name(column), get_clause_name(clause));
 }
 
 std::size_t count_tree_nodes(const Expression& expression) {
@@ -34,7 +34,7 @@ bool StatementBinder::is_table_named(const NamedTable& table, const ast::TableNa
   if (name.database.empty() || !table.database || *table.database == name.database) return true;
   if (!table.database->empty()) return false;
   plan_.is_cacheable = false;  // The answer depends on the session's database.
-  return context_.database == name.database;
+  return input_.tables.get_default_database() == name.database;
 }
 
 const NamedColumn* StatementBinder::find_column(const ast::Column& column, const Relation& relation,
@@ -67,10 +67,10 @@ SelectItem* StatementBinder::find_item(const ast::Column& column, Scope& scope) 
   for (const bool is_by_column : {false, true}) {
     SelectItem* found = nullptr;
     for (SelectItem& item : scope.items) {
-      const bool is_match =
-          is_by_column
-              ? item.column != nullptr && is_column_named(*item.column, column)
-              : column.table.name.empty() && are_names_equal(item.output.description.name, column.name);
+      const bool is_match = is_by_column
+                                ? item.column != nullptr && is_column_named(*item.column, column)
+                                : column.table.name.empty() &&
+                                      are_names_equal(item.output.description.name, column.name);
       if (!is_match) continue;
       if (item.column == nullptr) return &item;
       if (found != nullptr && found->column != item.column) {
@@ -99,9 +99,10 @@ ExpressionPtr StatementBinder::resolve_in_scope(const ast::Column& column, Scope
       return use_column(*found, scope);
     }
   }
-  const bool sees_items = scope.clause == Clause::kGroupBy || scope.clause == Clause::kHaving ||
-                          scope.clause == Clause::kOrderBy ||
-                          (scope.clause == Clause::kSelect && (scope.is_in_subquery || scope.is_in_window));
+  const bool sees_items =
+      scope.clause == Clause::kGroupBy || scope.clause == Clause::kHaving ||
+      scope.clause == Clause::kOrderBy ||
+      (scope.clause == Clause::kSelect && (scope.is_in_subquery || scope.is_in_window));
   SelectItem* item = sees_items ? find_item(column, scope) : nullptr;
   return item != nullptr ? use_item(*item, scope) : nullptr;
 }
@@ -131,7 +132,8 @@ ExpressionPtr StatementBinder::use_column(const NamedColumn& column, Scope& scop
   // A merged derived table's expression must be NULL too when there is no row.
   const ExpressionPtr stored =
       slot ? column.expression
-           : compute_into_slot(column.expression, scope.block->computed_before_grouping, scope.block);
+           : compute_into_slot(column.expression, scope.block->computed_before_grouping,
+                               scope.block);
   return std::make_shared<SlotNode>(*get_slot(*stored), stored->type().with_nullable(true));
 }
 

@@ -129,6 +129,8 @@ void StatementBinder::expand_star(const ast::Star& star, Scope& scope) {
 std::string StatementBinder::make_item_name(const ast::Expression& expression) {
   if (const auto* column = expression.try_as<ast::Column>()) return std::string(column->name);
   std::string_view text = expression.text;
+  const std::string_view qualifier = input_.tables.get_qualifier();
+  if (!qualifier.empty() && text.find(qualifier) != text.npos) plan_.is_cacheable = false;
   if (const auto* literal = expression.try_as<ast::Literal>()) {
     if (literal->type == ast::LiteralType::kNull) return "NULL";
     if (literal->type == ast::LiteralType::kBoolean)

@@ -159,6 +159,7 @@ class StatementBinder {
                       JoinNest& nest);
   void check_unique_aliases(const Relation& left, const Relation& right);
   NamedTable& bind_named_table(const ast::NamedTable& syntax, const JoinContext& join);
+  std::string get_plan_database(std::string_view written_name);
   std::uint32_t add_table_reference(const ast::TableName& name, std::string_view alias,
                                     std::uint8_t access);
   NamedTable& bind_base_table(std::uint32_t reference, ast::List<ast::IndexHint> hints,

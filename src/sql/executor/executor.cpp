@@ -33,8 +33,8 @@ struct Executor::DeferredRows {
 // What one call needs before it has a plan.
 struct Executor::Preparation {
   Preparation(const StatementContext& statement, std::span<const Value> markers,
-              std::span<const LiteralToken> literals = {})
-      : context(statement), resolver(statement) {
+              std::span<const LiteralToken> literals = {}, std::string_view qualifier = {})
+      : context(statement), resolver(statement, qualifier) {
     Arena& arena = workspace->statement_arena;
     parameters = arena.create_array<Value>(markers.size() + literals.size());
     const auto convert = [&](std::string_view text) {
@@ -141,7 +141,7 @@ Executor::~Executor() = default;
 const ExecutionResult& Executor::execute(const NormalizedStatement& statement,
                                          std::span<const Value> parameters,
                                          const StatementContext& context, ResultSink& sink) {
-  Preparation preparation(context, parameters, statement.literals);
+  Preparation preparation(context, parameters, statement.literals, statement.database);
   const PlanPtr plan = preparation.open([&]() -> PlanPtr {
     PlanCache& cache = PlanCache::get_for_thread();
     for (PlanPtr& cached : cache.find_plans(statement, preparation.parameters, context)) {
@@ -184,7 +184,8 @@ const ExecutionResult& Executor::run_plan(const PlanPtr& plan, Preparation& prep
   result_ = {.has_result_set = !columns.empty(),
              .has_deferred_rows = !columns.empty() && execution.has_locking_reads(),
              .info = std::move(result_.info)};
-  const ResultFormat format{context.result_collation, context.time_zone, context.database};
+  const ResultFormat format{context.result_collation, context.time_zone,
+                            preparation.resolver.get_default_database()};
   deferred_rows_.reset();
   if (result_.has_deferred_rows) {
     auto deferred = std::make_unique<DeferredRows>(context.max_memory_bytes);

@@ -18,9 +18,10 @@ bool accepts_parameters(const Plan& plan, const NormalizedStatement& statement,
     const Value value = parameters[index];
     if (rule.kind != value.kind() || rule.scale != get_parameter_scale(value)) return false;
     if (!rule.is_pinned) continue;
-    const bool is_same = index < plan.marker_count
-                             ? are_identical(rule.value.get(), value)
-                             : rule.literal_text == statement.literals[index - plan.marker_count].text;
+    const bool is_same =
+        index < plan.marker_count
+            ? are_identical(rule.value.get(), value)
+            : rule.literal_text == statement.literals[index - plan.marker_count].text;
     if (!is_same) return false;
   }
   return true;
@@ -30,7 +31,8 @@ std::size_t estimate_size(const Plan& plan, std::string_view key) {
   std::size_t byte_count = kBytesPerPlan + key.size() + plan.node_count * kBytesPerNode;
   for (const ParameterRule& rule : plan.parameters) {
     // A pinned value is also held by its node, and often by a column name.
-    byte_count += sizeof rule + 3 * (rule.literal_text.size() + rule.value.get().get_external_bytes().size());
+    byte_count +=
+        sizeof rule + 3 * (rule.literal_text.size() + rule.value.get().get_external_bytes().size());
   }
   return byte_count;
 }
@@ -56,7 +58,9 @@ PlanCache::PlanList PlanCache::find_plans(const NormalizedStatement& statement,
   entries_.splice(entries_.begin(), entries_, found->second);
   const Settings settings = get_settings(context);
   for (const Variant& variant : found->second->variants) {
-    if (variant.settings == settings && accepts_parameters(*variant.plan, statement, parameters)) {
+    const std::string& database = variant.plan->session_database;
+    if (variant.settings == settings && (database.empty() || database == context.database) &&
+        accepts_parameters(*variant.plan, statement, parameters)) {
       plans.push_back(variant.plan);
     }
   }
@@ -73,7 +77,8 @@ void PlanCache::add_plan(const NormalizedStatement& statement, const StatementCo
     found = index_.emplace(entries_.front().key, entries_.begin()).first;
   }
   const auto entry = found->second;
-  entry->variants.insert(entry->variants.begin(), {get_settings(context), std::move(plan), size_bytes});
+  entry->variants.insert(entry->variants.begin(),
+                         {get_settings(context), std::move(plan), size_bytes});
   size_bytes_ += size_bytes;
   if (entry->variants.size() > kMaxVariantCount) remove_oldest_variant(entry);
   while (size_bytes_ > capacity_bytes_) remove_oldest_variant(std::prev(entries_.end()));

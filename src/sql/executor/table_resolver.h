@@ -13,11 +13,22 @@ namespace tenantdb::sql {
 // Finds tables for one statement. What it returns stays valid as long as the resolver.
 class TableResolver {
  public:
-  explicit TableResolver(const StatementContext& context) : context_(context) {}
+  // `qualifier` is NormalizedStatement::database.
+  TableResolver(const StatementContext& context, std::string_view qualifier)
+      : context_(context), qualifier_(qualifier) {}
 
-  // Replaces an empty name by the session's database. Throws error 1046 if there is none.
+  // The database that a plan leaves unnamed: the statement's qualifier, or else the session's.
+  std::string_view get_default_database() const {
+    return qualifier_.empty() ? context_.database : qualifier_;
+  }
+  std::string_view get_qualifier() const { return qualifier_; }
+
+  // Replaces an empty name by the default database. Throws error 1046 if there is none.
   std::string_view resolve_database(std::string_view database) const {
     if (!database.empty()) return database;
+    return qualifier_.empty() ? get_session_database() : qualifier_;
+  }
+  std::string_view get_session_database() const {
     if (context_.database.empty()) {
       throw_error(ErrorNumber::kNoDatabaseSelected, "No database selected");
     }
@@ -40,6 +51,7 @@ class TableResolver {
 
  private:
   const StatementContext& context_;
+  const std::string_view qualifier_;
   absl::InlinedVector<std::shared_ptr<CatalogCache>, 1> caches_;
 };
 

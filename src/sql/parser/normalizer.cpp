@@ -1,5 +1,7 @@
 #include "sql/parser/normalizer.h"
 
+#include <utility>
+
 #include "sql/parser/lexer.h"
 
 namespace tenantdb::sql {
@@ -14,6 +16,18 @@ bool starts_cacheable_statement(const Token& token) {
          token.matches("(");
 }
 
+// The plain name of `name`, if it follows a keyword that a table can follow; otherwise empty.
+std::string_view get_qualifier(const Token& keyword, const Token& name) {
+  const bool is_quoted = name.type == TokenType::kQuotedIdentifier;
+  if ((!is_quoted && name.type != TokenType::kQualifiedWord) || name.has_escapes ||
+      !is_ascii(name.text) ||
+      !(keyword.matches("FROM") || keyword.matches("INTO") || keyword.matches("UPDATE") ||
+        keyword.matches("JOIN"))) {
+    return {};
+  }
+  return is_quoted ? name.text.substr(1, name.text.size() - 2) : name.text;
+}
+
 }  // namespace
 
 bool normalize_statement(std::string_view text, Dialect dialect, Arena& arena,
@@ -26,6 +40,9 @@ bool normalize_statement(std::string_view text, Dialect dialect, Arena& arena,
   output.key.clear();
   output.literals.clear();
   output.parameter_count = 0;
+  output.database = {};
+  Token previous;
+  Token before_previous;
   const char* const start = token.text.data();
   const char* copied_end = start;
   const char* end = start;
@@ -48,9 +65,21 @@ bool normalize_statement(std::string_view text, Dialect dialect, Arena& arena,
       copied_end = end;
     } else if (token.matches("?")) {
       ++output.parameter_count;
+    } else if (token.matches(".")) {
+      const std::string_view name = get_qualifier(before_previous, previous);
+      if (!name.empty() && (output.database.empty() || output.database == name)) {
+        output.database = name;
+        output.key.append(copied_end, previous.text.data() - copied_end).append("\\9");
+        copied_end = previous.text.data() + previous.text.size();
+      }
     }
+    before_previous = std::exchange(previous, token);
   }
   output.key.append(copied_end, end - copied_end);
+  if (!output.database.empty() && output.key.find(output.database) != std::string::npos) {
+    // The name may also be a table's or an alias, so the key stays specific to it.
+    output.key.append("\\8").append(std::exchange(output.database, {}));
+  }
   output.text = {start, static_cast<std::size_t>(end - start)};
   output.remaining_text = lexer.get_remaining_text();
   return output.key.size() <= kMaxKeyBytes;

@@ -25,6 +25,9 @@ struct NormalizedStatement {
   std::string key;
   std::vector<LiteralToken> literals;
   std::size_t parameter_count = 0;
+  // The name in `FROM name.table` and the like, if the key has a marker for each of its
+  // occurrences. Statements that differ only in it share a plan.
+  std::string_view database;
   // As in ast::Statement and parse_statement().
   std::string_view text;
   std::string_view remaining_text;

@@ -21,7 +21,7 @@ enum class ReadLock : std::uint8_t {
 // One use of a table or view. A plan names its tables and does not identify them, so it serves
 // every database in which those names have these definitions.
 struct TableReference {
-  std::string database;  // Empty for the session's.
+  std::string database;  // Empty for TableResolver::get_default_database().
   std::string name;
   std::string alias;
   std::string definer;  // As for StatementHost::check_table_access().
@@ -132,8 +132,10 @@ struct Plan {
   bool is_explain = false;
   bool is_cacheable = true;
   std::optional<std::uint32_t> lock_timeout_seconds;  // FOR UPDATE WAIT n
-  std::vector<TableReference> tables;                 // A view precedes the tables that it reads.
-  std::vector<ParameterRule> parameters;              // The markers, then the literals.
+  // Unless empty, the plan applies only to sessions in this database.
+  std::string session_database;
+  std::vector<TableReference> tables;     // A view precedes the tables that it reads.
+  std::vector<ParameterRule> parameters;  // The markers, then the literals.
   std::size_t marker_count = 0;
   std::vector<std::shared_ptr<QueryBlock>> blocks;  // Outermost first.
   std::uint32_t slot_count = 0;
