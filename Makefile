@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 # A multi-process test keeps about four CPUs busy.
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-.PHONY: build build-all configure demo test lint clean
+.PHONY: build build-all configure demo test lint package clean
 
 build: configure
 	cmake --build build --parallel $(JOBS) --target tenantdb tenantdb-load
@@ -19,6 +19,10 @@ test: build-all
 lint: build-all
 	scripts/install-packages packaging/lint-packages.txt
 	scripts/lint
+
+package: build
+	scripts/install-packages packaging/debian-packages.txt
+	cpack --config build/CPackConfig.cmake
 
 clean:
 	rm -rf build

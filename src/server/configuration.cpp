@@ -134,7 +134,8 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
   settings.add_integer("moves.max_transfers", options.max_transfer_count, 1, 1000,
                        "The most snapshots that this server sends, and receives, at a time.");
   settings.add_byte_count("moves.transfer_rate", options.transfer_bytes_per_second, 0,
-                          "The most snapshot bytes sent in a second; 0 removes the limit.");
+                          "The most snapshot bytes sent and received in a second; 0 removes the "
+"limit.");
   settings.add_byte_count("moves.pinned_budget", options.pinned_bytes_budget, kMiB,
                           "The most disk space that outgoing moves pin, or a quarter of the file "
                           "system if that is less.");

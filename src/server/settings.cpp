@@ -92,6 +92,9 @@ Result<SettingValue> parse_argument(const std::string& text) {
 }
 
 Result<void> check_address(const std::string& address) {
+  if (address.find("://") != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "expected host:port, found the URL {}", address);
+  }
   if (!address.starts_with("unix:")) {
     TDB_TRY(net::split_address(address));
   }

@@ -17,7 +17,8 @@ class Replay {
   virtual AccountContents get_contents() = 0;
   virtual engine::Snapshot get_snapshot() = 0;
   // Applies records from a CommitStream. Checks their order, their checksums, and each before image
-  // against the replayed data; a mismatch is kCorruption.
+  // against the replayed data; a mismatch is kCorruption. An insert over an existing key shows only
+  // when its space is dropped, or in verify_contents().
   virtual Result<void> apply_records(std::string_view records) = 0;
   // As Account::verify_contents().
   virtual Result<AccountContents> verify_contents() = 0;

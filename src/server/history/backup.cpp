@@ -46,7 +46,7 @@ class Restore {
     Sequence end = start;
     if (get_flag(parameters_, "replays")) {
       TDB_ASSIGN(source_, get_owned_copy(server_, get_text(parameters_, "source")));
-      TDB_ASSIGN(stream_, source_.account->open_stream(start, txn::StreamEnd::kApplied));
+      TDB_ASSIGN(feed_, CommitFeed::open(*source_.account, start));
       end = source_.account->get_progress().applied;
     }
     target_.sequence = Sequence{find_number(parameters_, "to_sequence").value_or(to_number(end))};
@@ -74,15 +74,15 @@ class Restore {
       reservation_.reset();
       TDB_TRY(account.install_snapshot());
     }
-    if (stream_) {
-      TDB_TRY(feed_commits(*stream_, target_, [&](std::string_view records) -> Result<void> {
+    if (feed_) {
+      TDB_TRY(feed_->feed_commits(target_, [&](std::string_view records) -> Result<void> {
         TDB_TRY(request_.check_connected());
         TDB_TRY(account.append_records(records));
         const Sequence sequence = account.get_progress().sequenced.sequence;
         account.commit_through(sequence);
         return account.wait_until_applied(sequence, kNoDeadline);
       }));
-      stream_.reset();
+      feed_.reset();
     }
     TDB_ASSIGN(const txn::AccountContents contents, account.get_contents());
     if (contents.head.sequence == Sequence{0}) {
@@ -117,7 +117,7 @@ class Restore {
   std::optional<SnapshotManifest> manifest_;
   std::unique_ptr<txn::DiskReservation> reservation_;
   LocalCopy source_;
-  std::unique_ptr<txn::CommitStream> stream_;
+  std::optional<CommitFeed> feed_;
   ReplayTarget target_;
   json::object result_;
 };

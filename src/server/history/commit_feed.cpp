@@ -7,40 +7,48 @@ namespace {
 
 constexpr std::size_t kBatchBytes = 256 << 10;
 
-std::string_view cut_at_target(std::string_view records, const ReplayTarget& target) {
-  for (std::string_view rest = records; !rest.empty();) {
-    const std::size_t offset = records.size() - rest.size();
-    const changelog::RecordHeader header = changelog::take_record(rest).header;
-    if (header.sequence > target.sequence || header.time > target.time) {
-      return records.substr(0, offset);
-    }
-  }
-  return records;
-}
-
 }  // namespace
 
-Result<void> feed_commits(txn::CommitStream& stream, const ReplayTarget& target,
-                          absl::FunctionRef<Result<void>(std::string_view records)> sink) {
-  std::string batch;
-  while (stream.get_sequence() < target.sequence) {
-    batch.clear();
-    TDB_TRY(stream.read_records(batch, kBatchBytes));
-    if (batch.empty()) {
+Result<CommitFeed> CommitFeed::open(txn::Account& account, Sequence after) {
+  TDB_ASSIGN(auto stream, account.open_stream(after, txn::StreamEnd::kApplied));
+  return CommitFeed(std::move(stream), after);
+}
+
+Result<void> CommitFeed::feed_commits(
+    const ReplayTarget& target, absl::FunctionRef<Result<void>(std::string_view records)> sink) {
+  while (sequence_ < target.sequence) {
+    if (pending_.empty()) {
+      TDB_TRY(stream_->read_records(pending_, kBatchBytes));
+    }
+    if (pending_.empty()) {
       return make_error(ErrorCode::kCorruption,
                         "the change logs end early: last_sequence={} expected_sequence={}",
-                        to_number(stream.get_sequence()), to_number(target.sequence));
+                        to_number(sequence_), to_number(target.sequence));
     }
-    const std::string_view records = cut_at_target(batch, target);
-    if (!records.empty()) {
-      TDB_TRY(sink(records));
-    }
-    if (records.size() < batch.size()) {
+    const std::size_t byte_count = take_records(target);
+    if (byte_count == 0) {
       break;
     }
+    TDB_TRY(sink(std::string_view(pending_).substr(0, byte_count)));
+    pending_.erase(0, byte_count);
     yield_if_due();
   }
   return {};
+}
+
+std::size_t CommitFeed::take_records(const ReplayTarget& target) {
+  std::size_t byte_count = 0;
+  for (std::string_view rest = pending_; !rest.empty();) {
+    const changelog::RecordHeader header = changelog::take_record(rest).header;
+    if (header.sequence > target.sequence || header.time > target.time) {
+      break;
+    }
+    byte_count += header.size;
+    if (header.is_last_part()) {
+      sequence_ = header.sequence;
+    }
+  }
+  return byte_count;
 }
 
 }  // namespace tenantdb::server

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <memory>
+#include <string>
 #include <string_view>
 
 #include "txn/account.h"
@@ -14,9 +16,30 @@ struct ReplayTarget {
   WallTime time = WallTime::max();
 };
 
-// Passes the records of `stream` up to `target` to `sink`, in batches. Requires: the stream's
-// account has applied `target.sequence`.
-Result<void> feed_commits(txn::CommitStream& stream, const ReplayTarget& target,
-                          absl::FunctionRef<Result<void>(std::string_view records)> sink);
+// An account's applied commits in order, up to successive targets. It pins those that it has not
+// read yet.
+class CommitFeed {
+ public:
+  // kNotFound if the commit after `after` is no longer retained.
+  static Result<CommitFeed> open(txn::Account& account, Sequence after);
+
+  // The last commit that has been fed completely.
+  Sequence get_sequence() const { return sequence_; }
+  // Passes the records up to `target` to `sink`, in batches. Requires: the account has applied
+  // `target.sequence`.
+  Result<void> feed_commits(const ReplayTarget& target,
+                            absl::FunctionRef<Result<void>(std::string_view records)> sink);
+
+ private:
+  CommitFeed(std::unique_ptr<txn::CommitStream> stream, Sequence sequence)
+      : stream_(std::move(stream)), sequence_(sequence) {}
+
+  // Advances `sequence_` over the pending records within `target`, and returns their size.
+  std::size_t take_records(const ReplayTarget& target);
+
+  std::unique_ptr<txn::CommitStream> stream_;
+  Sequence sequence_;
+  std::string pending_;  // Read from `stream_` and not yet fed.
+};
 
 }  // namespace tenantdb::server

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/task_group.h"
 #include "server/history/commit_feed.h"
 #include "server/history/operations.h"
 #include "server/history/snapshot_archive.h"
@@ -40,6 +41,7 @@ Result<void> compare_contents(const txn::AccountContents& stored,
   return {};
 }
 
+// Blocks in system calls, so it needs a thread of its own.
 class Verification {
  public:
   Verification(const ServerParts& server, Request& request, LocalCopy copy)
@@ -47,33 +49,19 @@ class Verification {
 
   ~Verification() {
     replay_.reset();
-    if (!upload_directory_.empty()) {  // The next start removes what this leaves.
-      (void)server_.runtime.run_blocking(
-          [this] { return remove_tree(server_.file_system, upload_directory_); });
+    if (!upload_directory_.empty()) {
+      (void)remove_tree(server_.file_system, upload_directory_);  // Or else at the next start.
     }
   }
 
-  // The stream is open before the scan fixes the sequence to compare at, and pins the history.
-  OperationResult run() {
-    TDB_ASSIGN(const char* origin, start_replay());
-    const Sequence first_sequence = stream_->get_sequence();
-    TDB_ASSIGN(const txn::AccountContents stored, copy_.account->verify_contents());
-    TDB_TRY(feed_commits(*stream_, {stored.head.sequence},
-                         [this](std::string_view records) -> Result<void> {
-                           TDB_TRY(request_.check_connected());
-                           return replay_->apply_records(records);
-                         }));
-    stream_.reset();
-    TDB_ASSIGN(const txn::AccountContents replayed, replay_->verify_contents());
-    TDB_TRY(compare_contents(stored, replayed));
-
-    // The checksums cover the indexes, so the replay's indexes stand for the copy's.
+  // The feed is open before the scan fixes the sequence to compare at, and pins the history.
+  OperationResult run(bool has_snapshot) {
+    TDB_ASSIGN(const char* origin, start_replay(has_snapshot));
+    const Sequence first_sequence = feed_->get_sequence();
+    TDB_ASSIGN(const txn::AccountContents stored, scan_and_replay());
+    TDB_TRY(compare_contents(stored, replay_->get_contents()));
     const engine::Snapshot snapshot = replay_->get_snapshot();
-    TDB_ASSIGN(const auto names, sql::list_databases(snapshot));
-    for (const sql::DatabaseName& database : names) {
-      TDB_TRY(request_.check_connected());
-      TDB_TRY(sql::check_indexes(snapshot, database.id));
-    }
+    TDB_TRY(check_replayed_data(snapshot));
     TDB_ASSIGN(json::array databases, describe_databases(stored, snapshot));
     return json::object{
         {"origin", origin},
@@ -84,9 +72,47 @@ class Verification {
   }
 
  private:
+  // Returns the copy's contents, which a full scan has confirmed, with the replay at that sequence.
+  // The replay starts during the scan, whose sequence cannot be below the one applied now.
+  Result<txn::AccountContents> scan_and_replay() {
+    const Sequence applied = copy_.account->get_progress().applied;
+    Result<txn::AccountContents> stored = txn::AccountContents();
+    TaskGroup scanner(server_.runtime);
+    scanner.spawn_thread("verify", [&] { stored = copy_.account->verify_contents(); });
+    const Result<void> replayed = replay_through(applied);
+    scanner.join();
+    TDB_TRY(stored);
+    TDB_TRY(replayed);
+    TDB_TRY(replay_through(stored->head.sequence));
+    feed_.reset();
+    return stored;
+  }
+
+  Result<void> replay_through(Sequence sequence) {
+    return feed_->feed_commits({sequence}, [this](std::string_view records) -> Result<void> {
+      TDB_TRY(request_.check_connected());
+      return replay_->apply_records(records);
+    });
+  }
+
+  // The checksums cover the indexes, so the replay's indexes stand for the copy's.
+  Result<void> check_replayed_data(const engine::Snapshot& snapshot) {
+    Result<txn::AccountContents> scanned = txn::AccountContents();
+    TaskGroup scanner(server_.runtime);
+    scanner.spawn_thread("verify", [&] { scanned = replay_->verify_contents(); });
+    TDB_ASSIGN(const auto databases, sql::list_databases(snapshot));
+    for (const sql::DatabaseName& database : databases) {
+      TDB_TRY(request_.check_connected());
+      TDB_TRY(sql::check_indexes(snapshot, database.id));
+    }
+    scanner.join();
+    TDB_TRY(scanned);
+    return {};
+  }
+
   // Returns the name of the starting point.
-  Result<const char*> start_replay() {
-    if (get_flag(request_.get_parameters(), "has_snapshot")) {
+  Result<const char*> start_replay(bool has_snapshot) {
+    if (has_snapshot) {
       TDB_ASSIGN(const Sequence sequence, receive_snapshot());
       TDB_TRY(open_replay(upload_directory_, sequence));
       return "snapshot";
@@ -102,7 +128,7 @@ class Verification {
   }
 
   Result<void> open_replay(const std::string& snapshot_directory, Sequence sequence) {
-    TDB_ASSIGN(stream_, copy_.account->open_stream(sequence, txn::StreamEnd::kApplied));
+    TDB_ASSIGN(feed_, CommitFeed::open(*copy_.account, sequence));
     TDB_ASSIGN(replay_, server_.store.open_replay(snapshot_directory));
     return {};
   }
@@ -113,13 +139,12 @@ class Verification {
     TDB_ASSIGN(const auto reservation, server_.store.reserve_disk(manifest.get_total_bytes()));
     upload_directory_ =
         fmt::format("{}/{:016x}", server_.upload_directory, server_.runtime.generate_random());
-    TDB_TRY(archive.extract_files(server_.runtime, [this](const std::string& name) {
-      return server_.runtime.run_blocking([&]() -> Result<std::unique_ptr<File>> {
-        const std::string path = upload_directory_ + "/" + name;
-        TDB_TRY(create_directories(server_.file_system, get_parent_path(path)));
-        return server_.file_system.open_file(path, {OpenMode::kTruncate});
-      });
-    }));
+    TDB_TRY(archive.extract_files(
+        server_.runtime, [this](const std::string& name) -> Result<std::unique_ptr<File>> {
+          const std::string path = upload_directory_ + "/" + name;
+          TDB_TRY(create_directories(server_.file_system, get_parent_path(path)));
+          return server_.file_system.open_file(path, {OpenMode::kTruncate});
+        }));
     // A standby may be slightly behind the owner's snapshot.
     TDB_TRY(copy_.account->wait_until_applied(manifest.head.sequence,
                                               server_.runtime.now() + kOperationTimeout));
@@ -131,7 +156,7 @@ class Verification {
   const LocalCopy copy_;
   std::string upload_directory_;
   std::unique_ptr<txn::FileSnapshot> snapshot_;
-  std::unique_ptr<txn::CommitStream> stream_;
+  std::optional<CommitFeed> feed_;
   std::unique_ptr<txn::Replay> replay_;
 };
 
@@ -142,7 +167,14 @@ OperationResult verify_copy(const ServerParts& server, Request& request) {
   if (const std::optional<Error> reason = copy.account->get_quarantine_reason()) {
     return make_error(ErrorCode::kCorruption, "the copy is quarantined: {}", reason->message);
   }
-  return Verification(server, request, std::move(copy)).run();
+  // A thread of its own keeps minutes of computation off the event loops that serve clients.
+  OperationResult result = json::object();
+  TaskGroup verifier(server.runtime);
+  verifier.spawn_thread("verify", [&, has_snapshot = get_flag(request.get_parameters(), "has_snapshot")] {
+    result = Verification(server, request, std::move(copy)).run(has_snapshot);
+  });
+  verifier.join();
+  return result;
 }
 
 OperationResult find_history_hash(const ServerParts& server, Request& request) {

@@ -11,10 +11,11 @@ using changelog::Mutation;
 constexpr std::uint64_t kMetadataVersion = 1;
 constexpr std::uint64_t kKeysPerYield = 256;
 
-Result<absl::btree_map<Space, SpaceTotals>> scan_totals(const engine::Snapshot& snapshot) {
+Result<absl::btree_map<Space, SpaceTotals>> scan_totals(const engine::Snapshot& snapshot, std::string_view key_prefix) {
   absl::btree_map<Space, SpaceTotals> totals;
+  const std::string end_key = engine::get_prefix_end(key_prefix);
   const std::unique_ptr<engine::Cursor> cursor =
-      snapshot.open_cursor({}, Direction::kForward, engine::ScanKind::kBulk);
+      snapshot.open_cursor({key_prefix, end_key}, Direction::kForward, engine::ScanKind::kBulk);
   for (std::uint64_t key_count = 1;; ++key_count) {
     TDB_ASSIGN(const bool has_key, cursor->next());
     if (!has_key) {
@@ -162,11 +163,15 @@ AccountContents AccountState::get_contents() const {
   return contents;
 }
 
-Result<void> AccountState::check_against(const engine::Snapshot& snapshot) const {
-  TDB_ASSIGN(auto scanned_totals, scan_totals(snapshot));
+Result<void> AccountState::check_against(const engine::Snapshot& snapshot, std::string_view key_prefix) const {
+  TDB_ASSIGN(auto scanned_totals, scan_totals(snapshot, key_prefix));
   for (const auto& [database_id, database] : databases_) {
     for (const auto& [space_id, space] : database.spaces) {
-      scanned_totals.try_emplace({database_id, space_id});
+      std::string space_prefix;
+      append_engine_key(space_prefix, {database_id, space_id});
+      if (space_prefix.starts_with(key_prefix)) {
+        scanned_totals.try_emplace({database_id, space_id});
+      }
     }
   }
   for (const auto& [space, scanned] : scanned_totals) {

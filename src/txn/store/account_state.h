@@ -65,8 +65,9 @@ class AccountState {
   SpaceState get_space(Space space) const;
   // Without the members that describe change logs.
   AccountContents get_contents() const;
-  // Compares every space's totals with a scan of `snapshot`; a difference is kCorruption. Suspends.
-  Result<void> check_against(const engine::Snapshot& snapshot) const;
+  // Compares the totals of every space under `key_prefix` with a scan of `snapshot`; a difference
+  // is kCorruption. Suspends.
+  Result<void> check_against(const engine::Snapshot& snapshot, std::string_view key_prefix = {}) const;
 
   // The engine's metadata blob: this state and the change logs' manifest.
   std::string encode_metadata(std::string_view log_manifest) const;

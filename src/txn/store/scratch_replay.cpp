@@ -60,8 +60,8 @@ class ScratchReplay final : public Replay {
     TDB_TRY(context_.disk_budget.check_write(records.size()));
     while (!records.empty()) {
       TDB_ASSIGN(const changelog::Record record, changelog::parse_record(records));
-      TDB_TRY(state_.apply_record(record));
       TDB_TRY(check_before_images(record));
+      TDB_TRY(state_.apply_record(record));
       const Sequence sequence = get_successor(engine_->get_staged_sequence());
       engine_->stage(sequence,
                      [&](engine::Writer& writer) { write_to_engine(record, writer).value(); });
@@ -81,14 +81,22 @@ class ScratchReplay final : public Replay {
   }
 
  private:
+  // An absent before image needs no lookup: an insert over an existing key leaves its space's key
+  // count too high for good, which the scan before the space's drop, or the final one, detects.
   Result<void> check_before_images(const changelog::Record& record) {
     const engine::Snapshot snapshot = engine_->get_snapshot();
     return record.visit_mutations([&](const Mutation& mutation) -> Result<void> {
-      if (mutation.kind != Mutation::Kind::kWrite) {
-        return {};
-      }
       key_.clear();
       append_engine_key(key_, {record.header.database, mutation.space}, mutation.key);
+      if (mutation.kind == Mutation::Kind::kDropSpace) {
+        return state_.check_against(snapshot, key_);
+      }
+      if (mutation.kind == Mutation::Kind::kDropDatabase) {
+        return state_.check_against(snapshot, key_.substr(0, sizeof(DatabaseId)));
+      }
+      if (mutation.kind != Mutation::Kind::kWrite || !mutation.before) {
+        return {};
+      }
       TDB_ASSIGN(const engine::Snapshot::Lookup lookup, snapshot.get(key_, value_buffer_));
       if (lookup.value == mutation.before) {
         return {};

@@ -159,6 +159,24 @@ TEST_F(CommitTest, ReplayDetectsAWrongBeforeImage) {
   EXPECT_TRUE(account.get_quarantine_reason().has_value());
 }
 
+TEST_F(CommitTest, ReplayDetectsAnInsertOverAnExistingKey) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  commit_row(account, "key", "old").value();
+  run_transaction(account, [](Transaction& transaction) {
+    return transaction.put(kShop, "key", std::nullopt, "new");
+  }).value();
+  const auto stream = account.open_stream(Sequence{0}, StreamEnd::kApplied).value();
+  const auto replay = server.get_store().open_replay("").value();
+  replay->apply_records(read_stream(*stream).value()).value();
+  EXPECT_TRUE(replay->verify_contents().has_error(ErrorCode::kCorruption));
+
+  run_transaction(account, [](Transaction& transaction) {
+    return transaction.drop_space(kShop);
+  }).value();
+  EXPECT_TRUE(replay->apply_records(read_stream(*stream).value()).has_error(ErrorCode::kCorruption));
+}
+
 TEST_F(CommitTest, RefusesStatementsWithoutTheLease) {
   TestServer server(runtime_, [](StoreOptions& options) { options.lease_timeout = 10ms; });
   Account& account = server.create_owner();

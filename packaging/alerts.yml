@@ -1,0 +1,51 @@
+# Example Prometheus alerting rules. operations.md says what to do about each.
+groups:
+  - name: tenantdb
+    rules:
+      - alert: TenantdbServerDown
+        expr: up{job="tenantdb"} == 0 or tenantdb_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down or not ready"}
+      - alert: TenantdbAccountsNotServing
+        expr: tenantdb_accounts_degraded{problem!="no_standby"} > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} do not serve"}
+      - alert: TenantdbAccountsWithoutStandby
+        expr: tenantdb_accounts_degraded{problem="no_standby"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} have one copy"}
+      - alert: TenantdbCopyQuarantined
+        expr: tenantdb_copies_quarantined > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} found damaged files"}
+      - alert: TenantdbDiskLow
+        expr: tenantdb_disk_usable_bytes / tenantdb_disk_total_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has less than 15% of its disk left"}
+      - alert: TenantdbSlowWalSyncs
+        expr: rate(tenantdb_wal_sync_seconds_total[5m]) / rate(tenantdb_wal_syncs_total[5m]) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "WAL syncs on {{ $labels.instance }} average over 20 ms"}
+      - alert: TenantdbFailover
+        expr: increase(tenantdb_failovers_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} took over accounts from a silent server"}
+      - alert: TenantdbMoveFailed
+        expr: increase(tenantdb_moves_failed_total[30m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A move from {{ $labels.instance }} failed"}
+      - alert: TenantdbConnectionsRefused
+        expr: rate(tenantdb_connections_refused_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refuses connections at a limit"}
+      - alert: TenantdbDescriptorsLow
+        expr: process_open_fds{job="tenantdb"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} uses over 80% of its file descriptors"}
