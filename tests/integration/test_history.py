@@ -1,0 +1,265 @@
+"""log show, verify, snapshot create and restore."""
+
+import json
+import shutil
+import threading
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, Callable, Iterator
+
+import pytest
+
+from harness import Account, Cluster, query_rows, wait_until
+
+MakeCluster = Callable[..., Cluster]
+
+
+def create_shop(account: Account) -> Account:
+    account.execute(
+        "CREATE DATABASE shop", "CREATE DATABASE ledger",
+        "CREATE TABLE shop.orders (id INT PRIMARY KEY, state TEXT, code BLOB, KEY (state(8)))",
+        "CREATE TABLE ledger.entries (id INT PRIMARY KEY)",
+    )
+    return account
+
+
+def insert_orders(account: Account, identifiers: range, state: str = "new") -> None:
+    account.execute(
+        *(f"INSERT INTO shop.orders VALUES ({number}, '{state}', NULL)" for number in identifiers)
+    )
+
+
+def list_orders(account: Account) -> list[int]:
+    return [row[0] for row in account.execute("SELECT id FROM shop.orders ORDER BY id")]
+
+
+def get_positions(result: Any) -> list[tuple[str, int, str]]:
+    return [(entry["name"], entry["position"], entry["checksum"]) for entry in result["databases"]]
+
+
+def invert_byte(path: Path) -> None:
+    with open(path, "r+b") as file:
+        file.seek(path.stat().st_size // 2)
+        value = file.read(1)[0]
+        file.seek(-1, 1)
+        file.write(bytes([value ^ 0xFF]))
+
+
+@contextmanager
+def write_continuously(account: Account) -> Iterator[None]:
+    stopped = threading.Event()
+
+    def write_orders() -> None:
+        with account.connect() as connection:
+            while not stopped.is_set():
+                query_rows(connection, "REPLACE INTO shop.orders VALUES (-1, RAND(), NULL)")
+
+    writer = threading.Thread(target=write_orders)
+    writer.start()
+    try:
+        yield
+    finally:
+        stopped.set()
+        writer.join()
+
+
+@pytest.fixture
+def shop(account: Account) -> Account:
+    return create_shop(account)
+
+
+def test_log_lines(shop: Account) -> None:
+    shop.execute(
+        "INSERT INTO shop.orders VALUES (4, 'n\\ne\"w \x1b ü', x'00ff')",
+        "BEGIN", "UPDATE shop.orders SET state = 'paid', code = NULL",
+        "INSERT INTO ledger.entries VALUES (4)", "COMMIT",
+        "BEGIN", "INSERT INTO shop.orders VALUES (5, 'rolled back', NULL)", "ROLLBACK",
+        "ALTER TABLE shop.orders DROP COLUMN code", "DELETE FROM shop.orders",
+    )
+    log = shop.read_change_log("shop")
+    assert [commit["position"] for commit in log] == [1, 2, 3, 4, 5, 6]
+    assert [commit["position"] for commit in log if "ddl" in commit] == [1, 2, 5]
+    new = {"id": "4", "state": 'n\ne"w \x1b ü', "code": "0x00ff"}
+    paid = {"id": "4", "state": "paid", "code": None}
+    assert [log[index]["changes"] for index in (2, 3, 5)] == [
+        [{"table": "orders", "op": "insert", "before": None, "after": new}],
+        [{"table": "orders", "op": "update", "before": new, "after": paid}],
+        [{"table": "orders", "op": "delete", "before": {"id": "4", "state": "paid"},
+          "after": None}],
+    ]
+    ledger_commit = shop.read_change_log("ledger")[-1]
+    for key in ("transaction_id", "sequence", "time", "databases"):
+        assert ledger_commit[key] == log[3][key]
+    assert log[3]["databases"] == ["shop", "ledger"]
+    assert ("shop", 6, log[-1]["checksum"]) in get_positions(shop.get_status())
+
+    assert shop.read_change_log("shop", "--from", 3, "--to", 4) == log[2:4]
+    assert shop.read_change_log("shop", "--from", 6, "--to", 100) == log[5:]
+    assert shop.read_change_log("shop", "--from", 7) == []
+    assert "\x1b" not in shop.cluster.run("log", "show", f"{shop.name}/shop").stdout
+
+
+def test_large_commit_is_one_line(shop: Account) -> None:
+    rows = ",".join(f"({number}, REPEAT('x', 5000), NULL)" for number in range(4000))
+    shop.execute(f"INSERT INTO shop.orders VALUES {rows}")
+    (commit,) = shop.read_change_log("shop", "--from", 3)
+    assert len(commit["changes"]) == 4000
+    assert ("shop", 3, commit["checksum"]) in get_positions(shop.get_status())
+    assert shop.verify()["match"]
+    restored = shop.cluster.run_json("restore", f"{shop.name}-r", "--from-account", shop.name)
+    assert get_positions(restored) == get_positions(shop.get_status())
+
+
+def test_follow_continues_across_a_move_and_failovers(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster()
+    shop = create_shop(cluster.create_account(server="s0"))
+    follower = cluster.spawn("log", "show", f"{shop.name}/shop", "--from", 3, "--follow", "--json")
+
+    def insert_and_expect(number: int) -> None:
+        insert_orders(shop, range(number, number + 1))
+        commit = json.loads(follower.stdout.readline())
+        assert (commit["position"], commit["changes"][0]["after"]["id"]) == (number, str(number))
+
+    insert_and_expect(3)
+    shop.move_to("s1")
+    insert_and_expect(4)
+    for number, fault in ((5, "kill"), (6, "pause")):
+        wait_until(lambda: not cluster.run_json("status")["degraded_accounts"])
+        owner = cluster.get_server(shop.get_owner())
+        getattr(owner, fault)()
+        wait_until(lambda: shop.get_owner() != owner.name)
+        insert_and_expect(number)
+        owner.restart()
+    shop.execute("DROP DATABASE shop")
+    assert follower.wait() == 1 and "dropped" in follower.stderr.read()
+
+
+def test_history_that_retention_has_removed(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(server_count=1, settings={
+        "change_log.segment_size": "4KiB", "change_log.retention_size": "16KiB",
+        "storage.checkpoint_interval": "100ms",
+    })
+    shop = create_shop(cluster.create_account())
+    cluster.run("snapshot", "create", shop.name, "--output", tmp_path / "old")
+    insert_orders(shop, range(200), "x" * 1000)
+    wait_until(lambda: shop.get_status()["databases"][1]["oldest_position"] > 170)
+
+    result = cluster.run("log", "show", f"{shop.name}/shop", "--from", 1, check=False)
+    oldest = shop.read_change_log("shop")[0]["position"]
+    assert result.returncode == 1 and "oldest" in result.stderr and oldest > 170
+    assert shop.verify()["copies"][0]["origin"] == "fresh_snapshot"
+    assert cluster.run("restore", "r", "--snapshot", tmp_path / "old", check=False).returncode == 1
+    cluster.run("restore", "r", "--snapshot", tmp_path / "old", "--no-replay")
+
+
+def test_verify_under_load(shop: Account, tmp_path: Path) -> None:
+    path = tmp_path / "snapshot"
+    with write_continuously(shop):
+        shop.cluster.run("snapshot", "create", shop.name, "--output", path)
+        for arguments, origin in (([], "empty"), (["--snapshot", path], "snapshot")) * 3:
+            report = shop.cluster.run_json("verify", shop.name, *arguments)
+            assert [(copy["origin"], copy["result"]) for copy in report["copies"]] == [
+                (origin, "match")
+            ] * 2
+    other = shop.cluster.create_account()
+    result = shop.cluster.run("verify", other.name, "--snapshot", path, check=False)
+    assert result.returncode == 1 and "another account" in result.stderr
+
+
+@pytest.mark.parametrize("server, pattern", [
+    ("s0", "engine/*.sst"), ("s0", "log/1-*.log"), ("s1", "engine/*.sst"), ("s1", "log/1-*.log"),
+])
+def test_verify_fails_on_a_damaged_file(make_cluster: MakeCluster, server: str,
+                                        pattern: str) -> None:
+    cluster = make_cluster(server_count=2)
+    shop = create_shop(cluster.create_account(server="s0"))
+    shop.execute(*(
+        f"INSERT INTO shop.orders VALUES ({number}, 'new', SHA2({number}, 512))"
+        for number in range(500)
+    ))
+    cluster.stop()
+    cluster.start()
+    wait_until(lambda: not cluster.run_json("status")["degraded_accounts"])
+    assert shop.verify()["match"]
+    paths = cluster.get_server(server).data_directory.glob(f"accounts/*/{pattern}")
+    invert_byte(max(paths, key=lambda path: path.stat().st_size))
+    result = cluster.run("verify", shop.name, "--json", check=False)
+    assert result.returncode == 1
+    copies = json.loads(result.stdout)["copies"]
+    assert [copy["server"] for copy in copies if copy["result"] == "mismatch"] == [server]
+
+
+def test_verify_fails_on_well_formed_data_of_another_history(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=1)
+    accounts = [create_shop(cluster.create_account()) for _ in range(2)]
+    for account in accounts:
+        insert_orders(account, range(3), account.name)
+    cluster.stop()
+    first, second = cluster.servers[0].data_directory.glob("accounts/*/engine")
+    shutil.move(first, cluster.directory / "engine")
+    shutil.move(second, first)
+    shutil.move(cluster.directory / "engine", second)
+    cluster.start()
+    for account in accounts:
+        assert cluster.run("verify", account.name, check=False).returncode == 1
+
+
+def test_restore_to_a_sequence_or_a_time(shop: Account, tmp_path: Path) -> None:
+    cluster, path = shop.cluster, tmp_path / "snapshot"
+    insert_orders(shop, range(3))
+    snapshot = cluster.run_json("snapshot", "create", shop.name, "--output", path)
+    assert get_positions(snapshot) == get_positions(shop.get_status())
+    insert_orders(shop, range(3, 8))
+    shop.execute("DROP TABLE shop.orders")
+    shop.move_to("s1")
+    original = get_positions(shop.get_status())
+    commit = shop.read_change_log("shop")[-3]
+
+    for index, (arguments, order_count) in enumerate([
+        (["--snapshot", path, "--to-sequence", commit["sequence"]], 7),
+        (["--snapshot", path, "--to-time", commit["time"]], 7),
+        (["--from-account", shop.name, "--to-time", commit["time"]], 7),
+        (["--snapshot", path, "--to-sequence", snapshot["sequence"]], 3),
+        (["--snapshot", path, "--no-replay"], 3),
+    ]):
+        restored = Account(cluster, f"{shop.name}-{index}", shop.password)
+        cluster.run("restore", restored.name, *arguments)
+        assert list_orders(restored) == list(range(order_count))
+        if order_count == 7:
+            expected = ("shop", commit["position"], commit["checksum"])
+            assert expected in get_positions(restored.get_status())
+        insert_orders(restored, range(100, 101))
+        assert len(restored.verify()["copies"]) == 2
+
+    assert get_positions(cluster.run_json("restore", f"{shop.name}-end", "--snapshot", path)) \
+        == get_positions(shop.get_status()) == original
+    for arguments in (
+        ["--to-sequence", snapshot["sequence"] - 1], ["--to-sequence", 10**6],
+        ["--to-time", "2001-01-01T00:00:00Z"], ["--to-time", "14:02"],
+    ):
+        result = cluster.run("restore", "refused", "--snapshot", path, *arguments, check=False)
+        assert result.returncode == 1 and str(arguments[1])[:10] in result.stderr
+    assert "refused" not in cluster.run("account", "list").stdout
+
+
+def test_restore_of_a_dropped_account(shop: Account, tmp_path: Path) -> None:
+    cluster, path = shop.cluster, tmp_path / "snapshot"
+    insert_orders(shop, range(3))
+    cluster.run("snapshot", "create", shop.name, "--output", path)
+    assert path.stat().st_mode & 0o077 == 0
+    assert cluster.run("snapshot", "create", shop.name, "--output", path, check=False).returncode
+    cluster.run("account", "drop", shop.name)
+    cluster.run("restore", shop.name, "--snapshot", path, "--password", "new")
+    assert list_orders(Account(cluster, shop.name, "new")) == [0, 1, 2]
+
+
+def test_damaged_snapshot_is_refused(shop: Account, tmp_path: Path) -> None:
+    path = tmp_path / "snapshot"
+    shop.cluster.run("snapshot", "create", shop.name, "--output", path)
+    (tmp_path / "truncated").write_bytes(path.read_bytes()[:-1])
+    (tmp_path / "dump").write_text("-- MariaDB dump\n")
+    invert_byte(path)
+    for name in ("snapshot", "truncated", "dump"):
+        for command in (["restore", "refused"], ["verify", shop.name]):
+            result = shop.cluster.run(*command, "--snapshot", tmp_path / name, check=False)
+            assert result.returncode == 1 and "invalid snapshot file" in result.stderr
