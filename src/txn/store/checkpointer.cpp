@@ -13,6 +13,8 @@ constexpr std::size_t kConcurrency = 4;
 constexpr double kSpreadFraction = 0.5;
 constexpr Duration kMaxFlushSpacing = 50ms;
 constexpr Duration kPollInterval = 10ms;
+// For this long after a start, the WAL may grow further, which leaves the CPUs to redo.
+constexpr Duration kRedoTime = 2s;
 constexpr Duration kRetryInterval = 500ms;
 
 }  // namespace
@@ -21,7 +23,8 @@ Checkpointer::Checkpointer(StoreContext& context, CopyTable& copies, Checkpoint 
     : context_(context),
       copies_(copies),
       checkpoints_{std::move(checkpoint)},
-      next_time_(context.runtime.now() + context.options.checkpoint_interval) {}
+      start_time_(context.runtime.now()),
+      next_time_(start_time_ + context.options.checkpoint_interval) {}
 
 void Checkpointer::run_if_due() {
   const std::lock_guard guard(mutex_);
@@ -54,7 +57,9 @@ bool Checkpointer::is_disk_short() const {
 bool Checkpointer::is_due() {
   const TimePoint now = context_.runtime.now();
   const std::uint64_t wal_bytes = context_.disk_budget.get_wal_bytes_since_checkpoint();
-  const bool is_urgent = wal_bytes >= context_.get_checkpoint_wal_bytes() || is_disk_short();
+  const std::uint64_t limit =
+      context_.get_checkpoint_wal_bytes() * (now < start_time_ + kRedoTime ? 2 : 1);
+  const bool is_urgent = wal_bytes >= limit || is_disk_short();
   if (now < retry_time_ || (now < next_time_ && !is_urgent)) {
     return false;
   }
@@ -67,8 +72,8 @@ bool Checkpointer::is_due() {
 
 Result<void> Checkpointer::run() {
   const Checkpoint& previous = checkpoints_.front();
-  Checkpoint checkpoint{previous.store_id, previous.incarnation, previous.wal_checksum_seed, previous.wal_segment_bytes,
-                        context_.wal.get_durable_lsn()};
+  Checkpoint checkpoint{previous.store_id, previous.incarnation, previous.wal_checksum_seed,
+                        previous.wal_segment_bytes, context_.wal.get_durable_lsn()};
   TDB_ASSIGN(checkpoint.copies, checkpoint_copies());
   // The images may reflect entries that are still queued, deletions among them.
   TDB_TRY(context_.wal.sync());
@@ -121,12 +126,13 @@ void Checkpointer::wait_for_turn(const Pace& pace, std::size_t turn) const {
   const double progress =
       kSpreadFraction * static_cast<double>(turn) / static_cast<double>(pace.turn_count);
   const TimePoint turn_time =
-      pace.start_time +
-      std::min(std::chrono::duration_cast<Duration>(context_.options.checkpoint_interval * progress),
-               kMaxFlushSpacing * static_cast<std::int64_t>(turn));
+      pace.start_time + std::min(std::chrono::duration_cast<Duration>(
+                                     context_.options.checkpoint_interval * progress),
+                                 kMaxFlushSpacing * static_cast<std::int64_t>(turn));
   const std::uint64_t limit = context_.get_checkpoint_wal_bytes();
-  const std::uint64_t turn_wal_bytes = std::min(pace.start_wal_bytes, limit) +
-                                       static_cast<std::uint64_t>(static_cast<double>(limit) * progress);
+  const std::uint64_t turn_wal_bytes =
+      std::min(pace.start_wal_bytes, limit) +
+      static_cast<std::uint64_t>(static_cast<double>(limit) * progress);
   while (context_.runtime.now() < turn_time &&
          context_.disk_budget.get_wal_bytes_since_checkpoint() < turn_wal_bytes &&
          waiter_count_ == 0 && !is_disk_short() && !context_.is_stopping) {

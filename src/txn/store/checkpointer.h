@@ -49,6 +49,7 @@ class Checkpointer {
   // Guarded by `mutex_`. The last durable checkpoint, then failed ones that may have replaced it.
   // They keep their backlog files from removal.
   std::vector<Checkpoint> checkpoints_;
+  const TimePoint start_time_;
   TimePoint next_time_;
   TimePoint retry_time_;
 };

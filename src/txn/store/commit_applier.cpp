@@ -9,6 +9,8 @@ namespace {
 
 // Small enough that a batch does not hold up its event loop noticeably.
 constexpr std::size_t kBatchBytes = std::size_t{32} << 10;
+// Longer redo or replay leaves the event loops, where short requests would starve it.
+constexpr std::uint64_t kOwnThreadBytes = std::uint64_t{256} << 10;
 constexpr Duration kRetryInterval = 200ms;
 
 // Committed records are in the queue until they are applied, so a missing one is damage.
@@ -37,7 +39,10 @@ void CommitApplier::apply_in_background() {
 void CommitApplier::run_background() {
   log_.wait_for_batch();
   while (true) {
-    const Result<void> result = storage_manager_.report_corruption(apply_committed(true));
+    const auto apply = [this] { return apply_committed(true); };
+    const Result<void> result = storage_manager_.report_corruption(
+        log_.get_unapplied_bytes() < kOwnThreadBytes ? apply()
+                                                     : context_.runtime.run_blocking(apply));
     if (result.ok() || !log_.check_health().ok()) {
       break;
     }
