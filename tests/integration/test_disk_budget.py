@@ -1,0 +1,110 @@
+"""Many simultaneous moves off and onto a small file system."""
+
+import os
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+
+from harness import Account
+from harness.load import (
+    PASSWORD, create_accounts, create_dataset, list_account_names, make_group, run_load
+)
+from harness.polling import wait_until
+
+MIB = 1 << 20
+MOVE_COUNT = 50
+FILE_SYSTEM_BYTES = 1024 * MIB
+PINNED_BUDGET_BYTES = 16 * MIB
+SETTINGS = {
+    "moves.pinned_budget": PINNED_BUDGET_BYTES, "moves.max_transfers": MOVE_COUNT,
+    "moves.stall_timeout": "600s", "storage.wal_segment_size": 4 * MIB,
+    "storage.checkpoint_size": 8 * MIB,
+}
+
+
+@contextmanager
+def mount_small_file_system(directory):
+    directory.mkdir(exist_ok=True)
+    subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", f"size={FILE_SYSTEM_BYTES}", "small", directory], check=True
+    )
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+def measure_tree_bytes(directory):
+    """Counts each file once. Files may vanish meanwhile, so du's exit code is ignored."""
+    output = subprocess.run(["du", "-sB1", directory], capture_output=True).stdout
+    return int(output.split()[0])
+
+
+def measure_available_bytes(directory):
+    status = os.statvfs(directory)
+    return status.f_bavail * status.f_frsize
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
+def test_fifty_moves_stay_within_the_budget_and_fail_no_commit(make_cluster):
+    cluster = make_cluster(copies=1, settings=SETTINGS, start=False)
+    small_server, _, paused_server = cluster.servers
+    with mount_small_file_system(small_server.data_directory):
+        cluster.start()
+        port = small_server.sql_port
+        movers = make_group(
+            "mover", port, account_count=MOVE_COUNT, connection_count=MOVE_COUNT, row_count=20,
+            archive_bytes=2 * MIB, workload="transaction", rate=500,
+        )
+        neighbours = make_group("neighbour", port, account_count=5, connection_count=10, rate=300)
+        for group in (movers, neighbours):
+            create_accounts(cluster, group)
+        create_dataset(movers, neighbours)
+        accounts = [Account(cluster, name, PASSWORD) for name in list_account_names(movers)]
+        spool_samples, available_samples = [], []
+        is_done = threading.Event()
+
+        def sample_disk_use():
+            while not is_done.wait(0.01):
+                # Snapshots in transfer are hard links in the spool.
+                spool_samples.append(measure_tree_bytes(small_server.data_directory / "spool"))
+                available_samples.append(measure_available_bytes(small_server.data_directory))
+
+        def run_until_done():
+            errors = []
+            while not is_done.is_set():
+                report = run_load(movers, neighbours, duration=5, warmup=0)
+                errors += [group["errors"] for group in report["groups"].values()]
+            return errors
+
+        with ThreadPoolExecutor(MOVE_COUNT + 2) as executor:
+            sampler, load = executor.submit(sample_disk_use), executor.submit(run_until_done)
+            try:
+                time.sleep(1)
+                paused_server.pause()
+                moves = [
+                    executor.submit(account.move_to, f"s{1 + index % 2}")
+                    for index, account in enumerate(accounts)
+                ]
+                wait_until(
+                    lambda: all(move.done() for move in moves[::2]),
+                    "the moves to the running destination end", timeout=300,
+                )
+                paused_server.resume()
+                assert [move.result()["state"] for move in moves] == ["completed"] * MOVE_COUNT
+                list(executor.map(lambda account: account.move_to("s0"), accounts))
+            finally:
+                is_done.set()
+            sampler.result()
+            assert not any(load.result())
+
+        assert 0 < max(spool_samples) <= PINNED_BUDGET_BYTES
+        assert min(available_samples) > FILE_SYSTEM_BYTES // 10
+        for account in accounts:
+            assert account.get_owner() == "s0"
+            account.verify()
+        cluster.stop(force=True)
