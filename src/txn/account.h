@@ -134,6 +134,7 @@ struct AccountStatistics {
   std::uint64_t commit_count = 0;  // Sequenced here as owner, since the store was opened.
   std::uint64_t data_bytes = 0;    // Keys and values, uncompressed.
   std::uint64_t engine_bytes = 0;  // On disk.
+  std::uint64_t unflushed_bytes = 0;  // At least what a flush would add to `engine_bytes`.
   std::uint64_t log_bytes = 0;
   std::uint64_t unapplied_bytes = 0;
   // An upper bound of the change log bytes after the oldest pin or stream.

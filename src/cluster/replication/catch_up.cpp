@@ -63,7 +63,7 @@ Result<std::unique_ptr<txn::CommitStream>> CatchUp::run(AttachAction action, Seq
 Result<void> CatchUp::create_copy() {
   const txn::AccountStatistics statistics = account_.get_statistics();
   const std::uint64_t size_estimate =
-      std::max(statistics.engine_bytes, statistics.data_bytes / 2) + statistics.log_bytes;
+      statistics.engine_bytes + statistics.unflushed_bytes + statistics.log_bytes;
   wire::CatchUpRequest request;
   if (progress_.may_replay_history && size_estimate <= kMaxReplayedBytes &&
       start_records(Sequence{}).ok()) {

@@ -101,6 +101,7 @@ AccountStatistics AccountCopy::get_statistics() const {
                                .commit_count = log_.get_owner_commit_count(),
                                .data_bytes = summary.data_bytes,
                                .engine_bytes = summary.engine_bytes,
+                               .unflushed_bytes = storage ? storage->get_unflushed_bytes() : 0,
                                .log_bytes = summary.log_bytes,
                                .unapplied_bytes = log_.get_unapplied_bytes()};
   if (const std::optional<Sequence> pinned = log_.get_pinned_sequence();
