@@ -27,6 +27,7 @@ bool ScratchSpace::has_queued_removals() const {
 }
 
 void ScratchSpace::remove_queued() {
+  const std::lock_guard removal_guard(removal_mutex_);
   std::unique_lock lock(lock_);
   const std::vector<std::string> paths = std::exchange(queued_paths_, {});
   lock.unlock();

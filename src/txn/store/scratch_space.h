@@ -29,7 +29,7 @@ class ScratchSpace {
 
   void queue_removal(std::string path);
   bool has_queued_removals() const;
-  // Blocks.
+  // Blocks until every path that was queued before the call is gone.
   void remove_queued();
 
  private:
@@ -37,6 +37,7 @@ class ScratchSpace {
   const std::string directory_;
   const std::uint64_t name_prefix_;
   std::atomic<std::uint64_t> path_count_ = 0;
+  Mutex removal_mutex_;
   mutable SpinLock lock_;
   std::vector<std::string> queued_paths_;  // Guarded by `lock_`.
 };
