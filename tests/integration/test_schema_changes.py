@@ -2,8 +2,10 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from typing import Callable
 
-from harness import Account
+from harness import Account, Cluster
+from harness.polling import wait_until
 from harness.sql import get_error_number, query_rows, query_value
 from harness.tenant import Tenant
 
@@ -145,4 +147,57 @@ def test_alterations_lose_no_write_during_moves(account: Account) -> None:
             is_done.set()
     alterer.result()
     assert tenant.execute("SELECT SUM(a) FROM t") == [(sum(task.result() for task in writers),)]
+    account.verify()
+
+
+def create_large_table(tenant: Tenant) -> None:
+    """Its 8 MB of rows make ALTER TABLE work in batches. Only the last row repeats a value of k."""
+    tenant.execute(
+        "CREATE TABLE t (id INT PRIMARY KEY, k INT, padding TEXT)",
+        "INSERT INTO t VALUES " + ",".join(
+            f"({index}, {index % 1999}, REPEAT('x', 4000))" for index in range(2000)),
+    )
+
+
+def get_data_bytes(account: Account) -> int:
+    return int(account.get_status()["databases"][0]["data_bytes"])
+
+
+def test_large_alteration_is_atomic(account: Account) -> None:
+    tenant = Tenant.create_in_account(account)
+    create_large_table(tenant)
+    checksum = tenant.execute("CHECKSUM TABLE t")
+    data_bytes = get_data_bytes(account)
+    with tenant.connect() as connection:
+        for clauses in ("ADD UNIQUE (k)", "DROP id, ADD PRIMARY KEY (k)"):
+            assert get_error_number(connection, f"ALTER TABLE t {clauses}") == 1062
+        assert tenant.execute("CHECKSUM TABLE t") == checksum
+        assert get_data_bytes(account) == data_bytes
+        query_rows(connection, "LOCK TABLES t WRITE")
+        query_rows(connection, "ALTER TABLE t DROP PRIMARY KEY, ADD n SERIAL, ADD KEY (k)")
+        query_rows(connection, "CREATE UNIQUE INDEX i ON t (id)")
+        assert query_rows(connection, "SELECT id, n FROM t WHERE k = 0") == [(0, 1), (1999, 2000)]
+    assert sum(len(line["changes"]) for line in account.read_change_log(tenant.database)) == 2000
+    account.verify()
+
+
+def test_crash_during_an_alteration_keeps_the_table(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(server_count=1, copies=1)
+    account = cluster.create_account(server="s0")
+    tenant = Tenant.create_in_account(account)
+    create_large_table(tenant)
+    definition = tenant.execute("SHOW CREATE TABLE t")
+    data_bytes = get_data_bytes(account)
+    # The reader keeps the alteration from finishing.
+    with tenant.connect() as reader, ThreadPoolExecutor() as pool:
+        query_rows(reader, "BEGIN")
+        query_rows(reader, "SELECT COUNT(*) FROM t")
+        alteration = pool.submit(tenant.execute, "ALTER TABLE t MODIFY k CHAR(9)")
+        wait_until(lambda: get_data_bytes(account) > 1.5 * data_bytes, "rows are copied")
+        assert query_value(reader, "SELECT MAX(k) FROM t") == 1998
+        cluster.get_server("s0").restart()
+        assert alteration.exception() is not None
+    assert tenant.execute("SHOW CREATE TABLE t") == definition
+    tenant.execute("ALTER TABLE t COMMENT 'drops the copied rows'")
+    assert get_data_bytes(account) < 1.1 * data_bytes
     account.verify()

@@ -97,6 +97,25 @@ void CatalogStore::erase_table(const Table& table) {
   write_entry(table.database, key, std::nullopt);
 }
 
+std::vector<SpaceId> CatalogStore::exchange_pending_spaces(const Table& table,
+                                                           const std::vector<SpaceId>& spaces) {
+  std::string key(kPendingSpacesKeyPrefix);
+  append_big_endian(key, to_number(table.row_space));
+  std::string buffer;
+  ByteReader reader(get_or_throw(transaction_.get(get_catalog_space(table.database), key, buffer,
+                                                  {.lock = txn::LockMode::kExclusive}))
+                        .value_or(""));
+  std::vector<SpaceId> previous;
+  while (!reader.empty()) previous.push_back(reader.read_fixed<SpaceId>());
+  if (!reader.ok())
+    throw_error(ErrorNumber::kStorageError, "A list of pending spaces is truncated");
+  std::string value;
+  for (const SpaceId space : spaces) append_fixed(value, space);
+  write_entry(table.database, key,
+              spaces.empty() ? std::nullopt : txn::Transaction::OptionalValue(value));
+  return previous;
+}
+
 void CatalogStore::write_entry(DatabaseId database, std::string_view key,
                                txn::Transaction::OptionalValue value) {
   const txn::Space space = get_catalog_space(database);

@@ -34,6 +34,9 @@ class CatalogStore {
   void put_table(const Table& table);
   // Keeps the retained versions and the spaces. To rename, erase and then put.
   void erase_table(const Table& table);
+  // Replaces the list of spaces that DDL is filling for the table, and returns the previous one.
+  std::vector<SpaceId> exchange_pending_spaces(const Table& table,
+                                               const std::vector<SpaceId>& spaces);
 
  private:
   void write_entry(DatabaseId database, std::string_view key,

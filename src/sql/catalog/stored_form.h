@@ -6,14 +6,16 @@
 
 #include "sql/catalog/definitions.h"
 
-// The keys and values of the catalog spaces; docs/queries.md gives the formats. Decoders throw error
-// 1030 for malformed bytes or an unknown format version.
+// The keys and values of the catalog spaces; docs/queries.md gives the formats. Decoders throw
+// error 1030 for malformed bytes or an unknown format version.
 namespace tenantdb::sql {
 
 // In the system database: the name follows.
 inline constexpr std::string_view kDatabaseKeyPrefix = "d";
 // In each other database: the name follows.
 inline constexpr std::string_view kTableKeyPrefix = "t";
+// In each other database: a row space follows.
+inline constexpr std::string_view kPendingSpacesKeyPrefix = "p";
 
 // The key of one retained version of a table, whose value is as for the current version. Versions
 // of one row space sort in order, after make_table_versions_prefix().

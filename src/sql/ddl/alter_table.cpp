@@ -6,6 +6,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/names.h"
+#include "sql/ddl/space_builder.h"
 #include "sql/ddl/statements.h"
 #include "sql/storage_error.h"
 
@@ -36,13 +37,20 @@ class TableAlteration {
     }
     table_.definition = intern_definition(draft_.definition);
     ++table_.version;
+    SpaceBuilder builder(change_, *old_table_, table_);
     std::uint64_t row_count = 0;
-    if (copies_rows) {
-      row_count = copy_table();
-    } else {
-      update_indexes();
+    try {
+      if (copies_rows) {
+        row_count = copy_table(builder);
+      } else {
+        update_indexes(builder);
+      }
+      validate_foreign_key_rows(change_, table_, draft_.added_foreign_key_count);
+      change_.exclude_readers(*old_table_);
+    } catch (const SqlError&) {
+      builder.discard_spaces();
+      throw;
     }
-    validate_foreign_key_rows(change_, table_, draft_.added_foreign_key_count);
     apply_counter_option();
     change_.erase_table(*old_table_);
     change_.drop_spaces(*old_table_, &table_);
@@ -174,35 +182,47 @@ class TableAlteration {
     }
   }
 
-  std::uint64_t copy_table() {
+  std::uint64_t copy_table(SpaceBuilder& builder) {
     require_row_access_allowed();
-    change_.allocate_spaces(table_);
+    assign_spaces(table_, builder.create_spaces(count_spaces(*table_.definition)));
     if (!lowers_counter() && old_definition_.find_auto_increment_column()) {
       raise_counter(get_old_counter());
     }
     apply_counter_option();
-    return context_.get_executor().copy_rows(*old_table_, table_, draft_.source_columns,
-                                             statement_.is_ignore,
-                                             context_.make_statement_context());
+    std::uint64_t row_count = 0;
+    builder.fill_spaces([&](TableScan& scan) {
+      row_count += context_.get_executor().copy_rows(*old_table_, table_, draft_.source_columns,
+                                                     statement_.is_ignore, scan,
+                                                     context_.make_statement_context());
+    });
+    return row_count;
   }
 
-  void update_indexes() {
+  void update_indexes(SpaceBuilder& builder) {
+    const std::vector<IndexDefinition>& indexes = table_.definition->indexes;
     std::vector<std::uint32_t> new_indexes;
-    table_.index_spaces.clear();
-    for (const IndexDefinition& index : table_.definition->indexes) {
-      const std::optional<std::size_t> old_index = find_equal_index(index);
+    table_.index_spaces.assign(indexes.size(), txn::kCatalogSpace);
+    for (std::uint32_t index = 0; index < indexes.size(); ++index) {
+      const std::optional<std::size_t> old_index = find_equal_index(indexes[index]);
       if (old_index &&
           std::ranges::count(table_.index_spaces, old_table_->index_spaces[*old_index]) == 0) {
-        table_.index_spaces.push_back(old_table_->index_spaces[*old_index]);
-        continue;
+        table_.index_spaces[index] = old_table_->index_spaces[*old_index];
+      } else {
+        new_indexes.push_back(index);
       }
-      require_row_access_allowed();
-      new_indexes.push_back(static_cast<std::uint32_t>(table_.index_spaces.size()));
-      table_.index_spaces.push_back(
-          get_or_throw(change_.get_transaction(table_).create_space(table_.database)).id);
+    }
+    if (new_indexes.empty()) {
+      return;
+    }
+    require_row_access_allowed();
+    const std::vector<SpaceId> spaces = builder.create_spaces(new_indexes.size());
+    for (std::size_t position = 0; position < spaces.size(); ++position) {
+      table_.index_spaces[new_indexes[position]] = spaces[position];
     }
     for (const std::uint32_t index : new_indexes) {
-      context_.get_executor().build_index(table_, index, context_.make_statement_context());
+      builder.fill_spaces([&](TableScan& scan) {
+        context_.get_executor().build_index(table_, index, scan, context_.make_statement_context());
+      });
     }
   }
 

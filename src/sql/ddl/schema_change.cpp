@@ -28,6 +28,18 @@ QualifiedName get_qualified_name(const Table& table) {
   return {table.database_name, table.definition->name};
 }
 
+std::size_t count_spaces(const TableDefinition& definition) {
+  return definition.indexes.size() + (definition.has_primary_key() ? 0 : 1);
+}
+
+void assign_spaces(Table& table, std::vector<SpaceId> spaces) {
+  table.row_space = spaces.front();
+  if (!table.definition->has_primary_key()) {
+    spaces.erase(spaces.begin());
+  }
+  table.index_spaces = std::move(spaces);
+}
+
 SchemaChange::SchemaChange(SessionContext& context, const ast::Statement& statement)
     : context_(context),
       statement_text_(statement.text),
@@ -118,14 +130,11 @@ Table SchemaChange::make_table(const Database& database) const {
 }
 
 void SchemaChange::allocate_spaces(Table& table) {
-  txn::Transaction& transaction = get_transaction(table);
-  table.row_space = get_or_throw(transaction.create_space(table.database)).id;
-  table.index_spaces.clear();
-  for (const IndexDefinition& index : table.definition->indexes) {
-    table.index_spaces.push_back(index.kind == IndexKind::kPrimary
-                                     ? table.row_space
-                                     : get_or_throw(transaction.create_space(table.database)).id);
+  std::vector<SpaceId> spaces(count_spaces(*table.definition));
+  for (SpaceId& space : spaces) {
+    space = get_or_throw(get_transaction(table).create_space(table.database)).id;
   }
+  assign_spaces(table, std::move(spaces));
 }
 
 void SchemaChange::drop_spaces(const Table& table, const Table* successor) {
@@ -134,8 +143,12 @@ void SchemaChange::drop_spaces(const Table& table, const Table* successor) {
   }
   std::set<SpaceId> spaces(table.index_spaces.begin(), table.index_spaces.end());
   spaces.insert(table.row_space);
-  if (successor != nullptr && successor->get_row_space() == table.get_row_space()) {
-    spaces.erase(table.row_space);
+  if (!table.is_temporary()) {
+    const std::vector<SpaceId> pending = get_store().exchange_pending_spaces(table, {});
+    spaces.insert(pending.begin(), pending.end());
+  }
+  if (successor != nullptr && successor->database == table.database) {
+    spaces.erase(successor->row_space);
     for (const SpaceId space : successor->index_spaces) {
       spaces.erase(space);
     }

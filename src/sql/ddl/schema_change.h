@@ -43,7 +43,7 @@ class SchemaChange {
   Table make_table(const Database& database) const;
   // Gives the table new, empty spaces.
   void allocate_spaces(Table& table);
-  // Keeps those that `successor` uses.
+  // Also drops its pending spaces (space_builder.h). Keeps those that `successor` uses.
   void drop_spaces(const Table& table, const Table* successor = nullptr);
   // Waits for the table's readers, and keeps new ones waiting.
   void exclude_readers(const Table& table);
@@ -71,5 +71,8 @@ class SchemaChange {
 [[noreturn]] void throw_no_such_table(const QualifiedName& name);
 void require_base_table(const Table& table);
 QualifiedName get_qualified_name(const Table& table);
+std::size_t count_spaces(const TableDefinition& definition);
+// Requires: spaces.size() == count_spaces(*table.definition).
+void assign_spaces(Table& table, std::vector<SpaceId> spaces);
 
 }  // namespace tenantdb::sql

@@ -265,23 +265,24 @@ void Executor::validate_expressions(const TableDefinition& definition,
 
 std::uint64_t Executor::copy_rows(const Table& source, const Table& target,
                                   std::span<const std::optional<std::uint32_t>> source_columns,
-                                  bool ignores_duplicates, const StatementContext& context) {
+                                  bool ignores_duplicates, TableScan& scan,
+                                  const StatementContext& context) {
   Preparation preparation(context, {});
   preparation.tables = {&target};
   Plan plan{.is_ignore = ignores_duplicates};
   const WriteTarget bound =
       bind_write_target(target.definition, preparation.make_bind_input({}), plan);
   Execution execution = preparation.start(plan);
-  return copy_table_rows(source, bound, source_columns, execution);
+  return copy_table_rows(source, bound, source_columns, scan, execution);
 }
 
-void Executor::build_index(const Table& table, std::uint32_t index,
+void Executor::build_index(const Table& table, std::uint32_t index, TableScan& scan,
                            const StatementContext& context) {
   Preparation preparation(context, {});
   preparation.tables = {&table};
   const Plan plan;
   Execution execution = preparation.start(plan);
-  fill_index(index, execution);
+  fill_index(index, scan, execution);
 }
 
 void Executor::validate_foreign_key(const Table& child, const ForeignKeyDefinition& foreign_key,

@@ -26,6 +26,15 @@ struct ExecutionResult {
   std::string info;                         // "Rows matched: 1  Changed: 1  Warnings: 0"
 };
 
+// The progress of a scan of a whole table that may take several calls.
+struct TableScan {
+  // A call returns after the row that takes it past this many bytes.
+  std::uint64_t max_bytes = std::numeric_limits<std::uint64_t>::max();
+  std::string next_key;
+  std::uint64_t row_count = 0;
+  bool is_complete = false;
+};
+
 // Runs one session's queries and data changes. It locks the tables that a statement uses, and
 // leaves ending, committing or rolling back the statement to the caller. Every method throws
 // SqlError, and StorageError (sql/storage_error.h) for errors of the transaction. A statement that
@@ -62,14 +71,16 @@ class Executor {
 
   // Checks the default, generated and check expressions.
   void validate_expressions(const TableDefinition& definition, const StatementContext& context);
-  // Inserts every row of `source` into the empty `target` in bounded memory, with the conversions
+  // Inserts the next rows of `source` into `target` in bounded memory, with the conversions
   // and checks of INSERT except foreign keys, and returns their number. Column i of `target` takes
   // column source_columns[i] of `source`, or else its default or implicit default.
   std::uint64_t copy_rows(const Table& source, const Table& target,
                           std::span<const std::optional<std::uint32_t>> source_columns,
-                          bool ignores_duplicates, const StatementContext& context);
-  // Fills the empty space of a secondary index from the table's rows.
-  void build_index(const Table& table, std::uint32_t index, const StatementContext& context);
+                          bool ignores_duplicates, TableScan& scan,
+                          const StatementContext& context);
+  // Adds the table's next rows to the new space of a secondary index.
+  void build_index(const Table& table, std::uint32_t index, TableScan& scan,
+                   const StatementContext& context);
   // Throws error 1452 unless every row of `child` satisfies `foreign_key`.
   void validate_foreign_key(const Table& child, const ForeignKeyDefinition& foreign_key,
                             const Table& parent, const StatementContext& context);

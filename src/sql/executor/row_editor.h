@@ -27,6 +27,7 @@ class RowEditor {
   TableWriter& writer() { return writer_; }
   // Counts a row, for messages.
   void begin_row() { ++row_number_; }
+  void begin_row(std::uint64_t row_number) { row_number_ = row_number; }
   // Makes NULL in a NOT NULL column an error in every mode, as in an INSERT of one row.
   void reject_nulls() { rejects_nulls_ = true; }
 

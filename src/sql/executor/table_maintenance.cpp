@@ -9,18 +9,26 @@ namespace {
 using RowVisitor = absl::FunctionRef<void(std::string_view row_key, std::span<const Value> row)>;
 
 // Reads the newest rows. The caller's lock on the table makes locks on them unnecessary.
-void scan_table(const Table& table, Execution& execution, RowVisitor visit) {
+void scan_table(const Table& table, TableScan& scan, Execution& execution, RowVisitor visit) {
   const std::size_t column_count = table.definition->columns.size();
-  const auto decoder = RowDecoder::for_rows(*table.definition, std::vector<bool>(column_count, true));
+  const auto decoder =
+      RowDecoder::for_rows(*table.definition, std::vector<bool>(column_count, true));
   std::vector<Value> row(column_count);
   const auto cursor = execution.get_transaction(table).open_cursor(
-      table.get_row_space(), {}, txn::Direction::kForward, {.lock = txn::LockMode::kShared});
-  while (get_or_throw(cursor->next())) {
+      table.get_row_space(), {scan.next_key, {}}, txn::Direction::kForward,
+      {.lock = txn::LockMode::kShared});
+  for (std::uint64_t byte_count = 0; get_or_throw(cursor->next()); ++scan.row_count) {
+    if (byte_count >= scan.max_bytes) {
+      scan.next_key = cursor->key();
+      return;
+    }
+    byte_count += cursor->key().size() + cursor->value().size();
     const RowScope scope(execution);
     execution.poll();
     decoder.decode(cursor->value(), row.data(), *execution.arena);
     visit(cursor->key(), row);
   }
+  scan.is_complete = true;
 }
 
 class RowCopier {
@@ -33,7 +41,7 @@ class RowCopier {
         editor_(target, execution, false),
         columns_(editor_.writer().table().definition->columns) {
     if (const auto column = target.auto_increment_column) {
-      auto_increment_.emplace(editor_, *column, 0, execution);
+      auto_increment_column_ = column;
       // A zero stays a zero in a column that was auto-increment already.
       const std::optional<std::uint32_t> origin = mapping_[*column];
       keeps_counter_values_ = origin && source_columns_[*origin].is_auto_increment;
@@ -42,8 +50,8 @@ class RowCopier {
   }
 
   // Returns false if IGNORE has skipped the row.
-  bool copy_row(std::span<const Value> values) {
-    editor_.begin_row();
+  bool copy_row(std::span<const Value> values, std::uint64_t row_number) {
+    editor_.begin_row(row_number);
     editor_.reset_row();
     for (std::uint32_t column = 0; column < columns_.size(); ++column) {
       if (mapping_[column] && !columns_[column].is_generated()) copy_value(column, values);
@@ -54,12 +62,15 @@ class RowCopier {
       }
     }
     if (!editor_.complete_row()) return false;
-    if (auto_increment_ && !keeps_counter_values_) auto_increment_->fill_row(is_counter_new_);
+    if (auto_increment_column_ && !keeps_counter_values_) {
+      // One value at a time, so that the batches of a copy leave no gaps.
+      AutoIncrement(editor_, *auto_increment_column_, 1, execution_).fill_row(is_counter_new_);
+    }
     if (const auto conflict = editor_.insert_row().conflict) {
       if (execution_.plan().is_ignore) return false;
       throw editor_.writer().make_duplicate_error(*conflict, editor_.row());
     }
-    if (auto_increment_) editor_.raise_auto_increment();
+    if (auto_increment_column_) editor_.raise_auto_increment();
     return true;
   }
 
@@ -85,7 +96,7 @@ class RowCopier {
   Execution& execution_;
   RowEditor editor_;
   const std::vector<ColumnDefinition>& columns_;
-  std::optional<AutoIncrement> auto_increment_;
+  std::optional<std::uint32_t> auto_increment_column_;
   bool keeps_counter_values_ = false;
   bool is_counter_new_ = false;
 };
@@ -94,30 +105,32 @@ class RowCopier {
 
 std::uint64_t copy_table_rows(const Table& source, const WriteTarget& target,
                               std::span<const std::optional<std::uint32_t>> source_columns,
-                              Execution& execution) {
+                              TableScan& scan, Execution& execution) {
   execution.are_warnings_errors = execution.sql_mode.is_strict() && !execution.plan().is_ignore;
   RowCopier copier(source, target, source_columns, execution);
   std::uint64_t row_count = 0;
-  scan_table(source, execution, [&](std::string_view, std::span<const Value> row) {
-    if (copier.copy_row(row)) ++row_count;
+  scan_table(source, scan, execution, [&](std::string_view, std::span<const Value> row) {
+    if (copier.copy_row(row, scan.row_count + 1)) ++row_count;
   });
   return row_count;
 }
 
-void fill_index(std::uint32_t index, Execution& execution) {
+void fill_index(std::uint32_t index, TableScan& scan, Execution& execution) {
   TableWriter writer(execution.get_table(0), execution);
-  scan_table(writer.table(), execution, [&](std::string_view row_key, std::span<const Value> row) {
-    if (const auto conflict = writer.add_to_index(index, row_key, row)) {
-      throw writer.make_duplicate_error(*conflict, row);
-    }
-  });
+  scan_table(writer.table(), scan, execution,
+             [&](std::string_view row_key, std::span<const Value> row) {
+               if (const auto conflict = writer.add_to_index(index, row_key, row)) {
+                 throw writer.make_duplicate_error(*conflict, row);
+               }
+             });
 }
 
 void check_child_rows(const ForeignKeyDefinition& foreign_key, const Table& parent,
                       Execution& execution) {
   const Table& child = execution.get_table(0);
   ForeignKeyEnforcer enforcer(child, execution);
-  scan_table(child, execution, [&](std::string_view, std::span<const Value> row) {
+  TableScan scan;
+  scan_table(child, scan, execution, [&](std::string_view, std::span<const Value> row) {
     enforcer.check_parent(foreign_key, parent, row);
   });
 }

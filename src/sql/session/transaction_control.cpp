@@ -1,5 +1,7 @@
 #include "sql/session/transaction_control.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "sql/storage_error.h"
@@ -62,11 +64,24 @@ txn::Transaction& TransactionControl::enter_main_transaction() {
                          ? txn::Isolation::kRepeatableRead
                          : txn::Isolation::kReadCommitted,
         .is_single_statement = !is_open_,
-        .lock_group =
-            session_.transaction ? std::optional(session_.transaction->get_id()) : std::nullopt,
+        .lock_group = get_lock_group(),
     });
   }
   return enter_statement(main_);
+}
+
+std::optional<TransactionId> TransactionControl::get_lock_group() const {
+  return session_.transaction ? std::optional(session_.transaction->get_id()) : std::nullopt;
+}
+
+void TransactionControl::run_batch(absl::FunctionRef<void(txn::Transaction&)> function) {
+  Slot other{
+      manager_->begin({.is_single_statement = true,
+                       .lock_group = get_lock_group().value_or(main_.transaction->get_id())})};
+  std::swap(main_, other);
+  const absl::Cleanup restore_main = [this, &other] { std::swap(main_, other); };
+  function(enter_statement(main_));
+  get_or_throw(main_.transaction->commit());
 }
 
 txn::Transaction& TransactionControl::get_session_transaction() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -67,6 +69,9 @@ class TransactionControl {
   txn::Transaction& get_main_transaction() {
     return main_.is_in_statement ? *main_.transaction : enter_main_transaction();
   }
+  // Runs `function` in a transaction that stands in for the main one and shares its locks, and
+  // commits that at once. Requires: the statement has used the main transaction.
+  void run_batch(absl::FunctionRef<void(txn::Transaction&)> function);
   txn::Transaction& get_session_transaction();
   // The session transaction, prepared so that ROLLBACK undoes its writes.
   txn::Transaction& get_temporary_transaction();
@@ -114,6 +119,7 @@ class TransactionControl {
 
   txn::Transaction& enter_main_transaction();
   txn::Transaction& enter_statement(Slot& slot);
+  std::optional<TransactionId> get_lock_group() const;
   Result<void> end_main_statement();
   static Result<void> leave_statement(Slot& slot, Result<void> (txn::Transaction::*end)());
   Result<void> commit_main();

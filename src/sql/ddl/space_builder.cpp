@@ -1,0 +1,82 @@
+#include "sql/ddl/space_builder.h"
+
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// Of the source's rows.
+constexpr std::uint64_t kBatchBytes = 1 << 20;
+
+// Drops the spaces that an earlier statement has left, and records `spaces` instead.
+void replace_pending_spaces(txn::Transaction& transaction, const Table& table,
+                            const std::vector<SpaceId>& spaces) {
+  for (const SpaceId space : CatalogStore(transaction, txn::LockMode::kExclusive)
+                                 .exchange_pending_spaces(table, spaces)) {
+    get_or_throw(transaction.drop_space({table.database, space}));
+  }
+}
+
+}  // namespace
+
+// The rows of a table that enters another database must appear in that one's change log.
+SpaceBuilder::SpaceBuilder(SchemaChange& change, const Table& source, const Table& target)
+    : change_(change),
+      transactions_(change.get_context().get_transactions()),
+      source_(source),
+      target_(target),
+      is_batched_(!source.is_temporary() && source.database == target.database &&
+                  change.get_transaction().get_space_statistics(source.get_row_space()).byte_count >
+                      kBatchBytes) {}
+
+std::vector<SpaceId> SpaceBuilder::create_spaces(std::size_t count) {
+  const auto create = [this, count](txn::Transaction& transaction) {
+    while (spaces_.size() < count) {
+      spaces_.push_back(get_or_throw(transaction.create_space(target_.database)).id);
+    }
+  };
+  if (!is_batched_) {
+    create(change_.get_transaction(target_));
+    return spaces_;
+  }
+  transactions_.run_batch([&](txn::Transaction& transaction) {
+    create(transaction);
+    replace_pending_spaces(transaction, source_, spaces_);
+  });
+  return spaces_;
+}
+
+void SpaceBuilder::fill_spaces(absl::FunctionRef<void(TableScan&)> process_rows) {
+  TableScan scan;
+  if (!is_batched_) {
+    return process_rows(scan);
+  }
+  scan.max_bytes = kBatchBytes;
+  while (!scan.is_complete) {
+    change_.get_context().check_interrupt();
+    transactions_.run_batch([&](txn::Transaction& transaction) {
+      // These make locks on single keys unnecessary.
+      get_or_throw(transaction.lock_space(source_.get_row_space(), txn::SpaceLockMode::kShared));
+      for (const SpaceId space : spaces_) {
+        get_or_throw(
+            transaction.lock_space({target_.database, space}, txn::SpaceLockMode::kExclusive));
+      }
+      process_rows(scan);
+    });
+  }
+}
+
+void SpaceBuilder::discard_spaces() {
+  if (!is_batched_ || spaces_.empty()) {
+    return;
+  }
+  try {
+    transactions_.run_batch([this](txn::Transaction& transaction) {
+      replace_pending_spaces(transaction, source_, {});
+    });
+  } catch (const SqlError&) {
+    // They stay pending.
+  }
+}
+
+}  // namespace tenantdb::sql

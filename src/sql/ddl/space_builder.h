@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "sql/ddl/schema_change.h"
+
+namespace tenantdb::sql {
+
+// Creates new spaces for a table, and fills them from its rows. Methods throw SqlError.
+//
+// A large table is processed in many small commits, because one large commit would hold up the
+// account's other commits, its standby and its moves. No statement can reach the spaces before the
+// catalog names them, so the change is still atomic. Until then the catalog lists them as pending,
+// and if the statement is cut short the table's next DDL statement drops them.
+class SpaceBuilder {
+ public:
+  // Requires: `change` has locked `source` against writers.
+  SpaceBuilder(SchemaChange& change, const Table& source, const Table& target);
+
+  // Requires: called once, before fill_spaces().
+  std::vector<SpaceId> create_spaces(std::size_t count);
+  // Calls `process_rows` until it has completed the scan of the source.
+  void fill_spaces(absl::FunctionRef<void(TableScan&)> process_rows);
+  // Drops the spaces after a failure, if that is possible.
+  void discard_spaces();
+
+ private:
+  SchemaChange& change_;
+  TransactionControl& transactions_;
+  const Table& source_;
+  const Table& target_;
+  bool is_batched_;
+  std::vector<SpaceId> spaces_;
+};
+
+}  // namespace tenantdb::sql
