@@ -191,9 +191,9 @@ Result<void> IncomingFeed::append_records(std::string_view records, Sequence com
 Result<void> IncomingFeed::run_probe(Sequence sequence) {
   TDB_TRY(context_.check_admission());
   TDB_ASSIGN(const auto account, get_account());
-  // The new owner needs these connections, an open account and a live directory connection.
-  for (const net::Lane lane : {net::Lane::kReplication, net::Lane::kControl}) {
-    context_.rpc.warm_up(link_->get_owner_address(), lane);
+  // The new owner needs a link to the source, a live directory connection and an open account.
+  if (const auto host = host_.lock()) {
+    host->prepare_switch(link_->get_owner());
   }
   TDB_TRY(context_.directory.read_account(account_name_));
   TDB_TRY(account->wait_until_applied(sequence, context_.runtime.now() + kProbeTimeout));

@@ -21,6 +21,7 @@ class IncomingFeed final : public Link::Endpoint,
         const IncomingFeed& feed, std::optional<changelog::Head> snapshot_head) = 0;
     // These never suspend.
     virtual void observe_record(AccountRecord record) = 0;
+    virtual void prepare_switch(const std::string& source) = 0;
     virtual void handle_fence(std::shared_ptr<IncomingFeed> feed, wire::Fence fence) = 0;
     virtual void handle_feed_end() = 0;
 

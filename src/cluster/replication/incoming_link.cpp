@@ -4,7 +4,7 @@ namespace tenantdb::cluster {
 
 IncomingLink::IncomingLink(ReplicationContext& context, const wire::LinkOpen& open)
     : context_(context),
-      owner_address_(open.address()),
+      owner_(open.server()),
       link_(context.runtime, LinkId{open.link_id()}),
       promise_deadline_(context.runtime.now() + context.options.get_promise_duration()) {}
 
@@ -25,7 +25,7 @@ TimePoint IncomingLink::get_promise_deadline() const {
 void IncomingLink::enforce_promise() {
   while (!link_.wait_for_failure(get_promise_deadline())) {
     if (context_.runtime.now() >= get_promise_deadline()) {
-      link_.fail(make_error(ErrorCode::kUnavailable, "no heartbeat: address={}", owner_address_));
+      link_.fail(make_error(ErrorCode::kUnavailable, "no heartbeat: server={}", owner_));
     }
   }
 }

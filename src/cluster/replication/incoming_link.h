@@ -12,7 +12,7 @@ class IncomingLink {
   IncomingLink(ReplicationContext& context, const wire::LinkOpen& open);
 
   Link& get_link() { return link_; }
-  const std::string& get_owner_address() const { return owner_address_; }
+  const std::string& get_owner() const { return owner_; }
 
   // Promises not to take over any attached account for the returned time. Fails once the link has.
   Result<Duration> grant_lease();
@@ -24,7 +24,7 @@ class IncomingLink {
 
  private:
   ReplicationContext& context_;
-  const std::string owner_address_;
+  const std::string owner_;
   Link link_;
   mutable SpinLock lock_;
   TimePoint promise_deadline_;  // Guarded by `lock_`.

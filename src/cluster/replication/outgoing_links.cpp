@@ -8,17 +8,23 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr Duration kIdleTimeout = 10s;
+// The first heartbeats may overtake the message that opens the link.
+constexpr Duration kOpenPollInterval = 2ms;
 // A failed link stands in for its successor for this long, which bounds the rate of connection
 // attempts and address lookups however many feeds retry.
 constexpr Duration kReconnectDelay = 40ms;
 
-Error make_stop_error() { return {ErrorCode::kUnavailable, "the server is stopping"}; }
+Error make_stop_error() {
+  return {ErrorCode::kUnavailable, "the server is stopping"};
+}
 
 }  // namespace
 
 std::shared_ptr<Link> OutgoingLinks::open_link(const std::string& server) {
   const std::lock_guard guard(mutex_);
-  std::shared_ptr<Link>& link = links_[server];
+  Entry& entry = links_[server];
+  entry.use_time = context_.runtime.now();
+  std::shared_ptr<Link>& link = entry.link;
   if (link) {
     return link;
   }
@@ -56,8 +62,8 @@ void OutgoingLinks::stop() {
   is_stopped_ = true;
   const auto links = links_;
   lock.unlock();
-  for (const auto& [server, link] : links) {
-    link->fail(make_stop_error());
+  for (const auto& [server, entry] : links) {
+    entry.link->fail(make_stop_error());
   }
 }
 
@@ -72,16 +78,32 @@ Result<void> OutgoingLinks::run_link(const std::string& server, Link& link) {
   open.set_address(context_.identity.peer_address);
   open.set_expected_server(server);
   TDB_TRY(send_message(*stream, open));
+  Event answered;
   TaskGroup tasks(context_.runtime);
   tasks.spawn(
-      "heartbeat", [&] { link.fail(exchange_heartbeats(server, address, link)); },
+      "heartbeat",
+      [&] {
+        link.fail(exchange_heartbeats(server, address, link, answered));
+        answered.set();
+      },
       Placement::kControlLoop);
+  // A server that can send but not receive would otherwise keep attaching feeds, and each time
+  // obtain a lease that postpones the failover.
+  answered.wait();
   link.serve_stream(*stream, [](wire::FeedMessage&) {});
   return {};
 }
 
+bool OutgoingLinks::check_idle(const std::string& server, bool has_feeds) {
+  const TimePoint now = context_.runtime.now();
+  const std::lock_guard guard(mutex_);
+  TimePoint& use_time = links_.at(server).use_time;
+  use_time = has_feeds ? now : use_time;
+  return now - use_time > kIdleTimeout;
+}
+
 Error OutgoingLinks::exchange_heartbeats(const std::string& server, const std::string& address,
-                                         Link& link) {
+                                         Link& link, Event& answered) {
   Runtime& runtime = context_.runtime;
   const ClusterOptions& options = context_.options;
   const auto stream = context_.rpc.open_stream(address, net::Lane::kControl, kHeartbeatMethod);
@@ -89,7 +111,6 @@ Error OutgoingLinks::exchange_heartbeats(const std::string& server, const std::s
   request.set_link_id(to_number(link.get_id()));
   request.set_server(context_.identity.name);
   TimePoint answer_time = runtime.now();
-  TimePoint use_time = answer_time;
   for (;;) {
     const TimePoint send_time = runtime.now();
     const TimePoint deadline = answer_time + options.standby_timeout;
@@ -111,15 +132,15 @@ Error OutgoingLinks::exchange_heartbeats(const std::string& server, const std::s
     const auto endpoints = link.list_endpoints();
     if (reply.lease_ns() > 0) {
       answer_time = now;
+      answered.set();
       const Heartbeat heartbeat{send_time + Duration(reply.lease_ns()), now - send_time,
                                 reply.draining()};
       for (const auto& endpoint : endpoints) {
         static_cast<OutgoingEndpoint&>(*endpoint).handle_heartbeat(heartbeat);
       }
     }
-    use_time = endpoints.empty() ? use_time : now;
-    if (now - use_time > kIdleTimeout ||
-        link.wait_for_failure(send_time + options.heartbeat_interval)) {
+    const Duration interval = answered.is_set() ? options.heartbeat_interval : kOpenPollInterval;
+    if (check_idle(server, !endpoints.empty()) || link.wait_for_failure(send_time + interval)) {
       return make_error(ErrorCode::kUnavailable, "the link was closed: server={}", server);
     }
   }

@@ -45,12 +45,20 @@ class OutgoingLinks {
  private:
   Result<void> run_link(const std::string& server, Link& link);
   // Returns why the link must end.
-  Error exchange_heartbeats(const std::string& server, const std::string& address, Link& link);
+  Error exchange_heartbeats(const std::string& server, const std::string& address, Link& link,
+                            Event& answered);
+  // Whether the link has had no feeds, and has not been asked for, for a while.
+  bool check_idle(const std::string& server, bool has_feeds);
+
+  struct Entry {
+    std::shared_ptr<Link> link;
+    TimePoint use_time;
+  };
 
   ReplicationContext& context_;
   std::atomic<std::uint64_t> feed_count_ = 0;
   mutable std::mutex mutex_;  // Guards the members below.
-  std::map<std::string, std::shared_ptr<Link>> links_;
+  std::map<std::string, Entry> links_;
   bool is_stopped_ = false;
 };
 

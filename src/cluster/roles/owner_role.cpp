@@ -240,6 +240,13 @@ Result<void> OwnerRole::start_serving() {
 Result<void> OwnerRole::drop_standby() {
   const std::string reason = find_tracker(record_->standby)->describe_delay();
   const std::string server = record_->standby->server;
+  // An owner that can send but not receive would remove the standby and never learn of it, which
+  // leaves nobody to serve. The read shows that replies arrive.
+  const Revision revision = record_->revision;
+  TDB_TRY(record_.refresh());
+  if (record_->revision != revision) {
+    return {};
+  }
   TDB_TRY(record_.update(remove_standby(*record_)));
   TDB_PROBE("cluster.standby_removed");
   ++context_.standby_removal_count;

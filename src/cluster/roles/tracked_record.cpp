@@ -15,8 +15,12 @@ void TrackedRecord::observe(const std::optional<AccountRecord>& record) {
 }
 
 Result<void> TrackedRecord::refresh() {
-  TDB_ASSIGN(const auto record, context_.replication.directory.read_account(record_.name));
-  observe(record);
+  const auto record = context_.replication.directory.read_account(record_.name);
+  if (!record.ok()) {
+    context_.route_publisher.report_isolation();
+    return record.error();
+  }
+  observe(*record);
   return {};
 }
 

@@ -25,7 +25,7 @@ class RoutePublisher {
   void announce_move(const AccountRecord& record);
   // Call it when this server has stopped owning the account.
   void publish_owner(const AccountRecord& record);
-  // Call it when a directory write has failed. Watchers then poll the directory for a while.
+  // Call it when a directory request has failed. Watchers then poll the directory for a while.
   void report_isolation();
 
   Result<void> serve_watcher(net::RpcStream& stream);

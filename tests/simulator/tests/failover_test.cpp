@@ -10,8 +10,9 @@ using cluster::Node;
 
 Result<cluster::AccountRecord> recover_account(ScriptedCluster& cluster,
                                                const std::string& server) {
-  return cluster.call_node(
-      server, [](Node& node, TimePoint deadline) { return node.recover_account("shop", deadline); });
+  return cluster.call_node(server, [](Node& node, TimePoint deadline) {
+    return node.recover_account("shop", deadline);
+  });
 }
 
 TEST(FailoverTest, AllAccountsOfALostServerServeWithinTwoSecondsAndRegainTwoCopies) {
@@ -66,6 +67,20 @@ TEST(FailoverTest, CommitsContinueWhileTheDirectoryIsDownEvenAfterAPause) {
       cluster.root.sleep_for(6s);
       EXPECT_TRUE(cluster.insert_key("shop", server).ok());
     }
+  });
+}
+
+TEST(FailoverTest, OwnerThatCanSendButNotReceiveIsReplaced) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    Writer writer(cluster, "shop", 50ms);
+    cluster.fabric.block_link("s1", "s0");
+    cluster.fabric.block_link(kDirectoryHost, "s0");
+    cluster.root.sleep_for(5s);
+    EXPECT_LT(to_milliseconds(writer.get_longest_stall()), 2000);
+    cluster.fabric.unblock_all_links();
+    writer.stop();
+    EXPECT_EQ(writer.count_missing_keys(), 0);
   });
 }
 
@@ -166,8 +181,8 @@ TEST(AccountNameTest, LoginBelongsToOneAccountUntilItIsReleasedOrTheAccountIsDro
     EXPECT_EQ(resolve_login(LoginLookup::kCached), "first");
 
     cluster
-        .call_node("s0",
-                   [](Node& node, TimePoint deadline) { return node.drop_account("first", deadline); })
+        .call_node("s0", [](Node& node,
+                            TimePoint deadline) { return node.drop_account("first", deadline); })
         .value();
     EXPECT_TRUE(cluster.insert_key("first", "key").has_error(ErrorCode::kNotFound));
     EXPECT_TRUE(claim_login("second", "web").ok());

@@ -103,6 +103,24 @@ TEST(MoveTest, ResumesAfterEitherSideRestarts) {
   }
 }
 
+TEST_P(MoveTest, FinishesWithDistantServersAndSlowDisks) {
+  Scenario scenario = make_scripted_scenario(3, GetParam());
+  scenario.network.min_latency = scenario.network.max_latency = 15ms;
+  scenario.disk.min_sync_time = 5ms;
+  scenario.disk.max_sync_time = 10ms;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", kMebibyte);
+    Writer writer(cluster, "shop", 2ms);
+    for (const char* destination : {"s1", "s2", "s0"}) {
+      const MoveStatus status = cluster.move_account("shop", destination).value();
+      EXPECT_EQ(status.phase, MovePhase::kCompleted);
+      EXPECT_LT(to_seconds(status.duration), 3);
+    }
+    EXPECT_EQ(writer.get_error_count(), 0);
+    EXPECT_LT(to_milliseconds(writer.get_longest_stall()), 250);
+  });
+}
+
 TEST(MoveTest, FailsWhenTheDestinationStaysDown) {
   ScriptedCluster::run(make_scripted_scenario(2, 1), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
