@@ -61,6 +61,16 @@ stack, not its creation. Hence the range cache, which keeps what a scan has deco
 With the fills included, 20,000 uniform scans of a cold cache averaged 39 µs, no better than without
 it, and each flush empties an account's pages.
 
+Two smaller experiments, on a machine with a load average of 20-35, alternating builds:
+
+- **Pinning index and filter partitions.** A read that misses the row cache is 14-15% of the
+  standard server's CPU time in a short run. With three level 0 files above the base file, it took
+  10.8-16.2 µs unpinned, 9.7-10.8 µs with level 0 pinned, 8.8-13.2 µs with everything pinned and
+  6.7-11.8 µs unpartitioned. Level 0 is now pinned. The other two make memory grow with the account,
+  for a gain that this noise cannot confirm.
+- **Prefetching two nodes ahead in memtable scans** made them slower in all three pairs of runs
+  (20-31 µs against 11-19 µs) and was dropped.
+
 Not tried: a custom `MemTableRep`, because RocksDB's iterator would still see every version; a
 B+ tree memtable, which should speed up scans of updated rows, where a profile shows mostly cache
 misses on skip list nodes and keys.

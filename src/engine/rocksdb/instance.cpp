@@ -61,6 +61,8 @@ rocksdb::BlockBasedTableOptions make_table_options(const SharedResources& resour
   options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   options.partition_filters = true;
   options.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
+  // Every read passes the level 0 files. Those up to 1.5 times `write_buffer_size` are pinned.
+  options.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
   return options;
 }
 
@@ -81,6 +83,7 @@ rocksdb::Options make_options(const SharedResources& resources) {
   options.max_background_jobs = 2;  // One compaction at a time.
   options.compaction_readahead_size = std::size_t{256} << 10;
   options.arena_block_size = 4096;  // The memtable stays empty.
+  options.write_buffer_size = std::size_t{16} << 20;
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   options.target_file_size_base = resources.options.sst_file_bytes;
@@ -105,7 +108,8 @@ Instance::Instance(SharedResources& resources, std::string directory, Mode mode)
       is_retired_(mode == Mode::kReadOnly),
       files_{.is_read_only = is_retired_},
       jobs_(resources,
-            rocksdb::NewCompositeEnv(make_file_system_adapter(resources.runtime, resources.file_system, files_)),
+            rocksdb::NewCompositeEnv(
+                make_file_system_adapter(resources.runtime, resources.file_system, files_)),
             [this] { handle_layout_change(); }),
       options_(make_options(resources)) {
   options_.env = &jobs_;
@@ -115,7 +119,9 @@ Instance::Instance(SharedResources& resources, std::string directory, Mode mode)
 Result<std::shared_ptr<Instance>> Instance::open(SharedResources& resources,
                                                  const std::string& directory, Mode mode) {
   auto instance = std::make_shared<Instance>(resources, directory, mode);
-  TDB_TRY(instance->run_checked([&] { return mode == Mode::kReadOnly ? instance->open_read_only() : instance->open_writable(); }));
+  TDB_TRY(instance->run_checked([&] {
+    return mode == Mode::kReadOnly ? instance->open_read_only() : instance->open_writable();
+  }));
   instance->handle_layout_change();
   instance->jobs_.start();
   return instance;
