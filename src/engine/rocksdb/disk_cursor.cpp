@@ -8,7 +8,7 @@ namespace {
 constexpr std::size_t kMinPageBytes = std::size_t{8} << 10;
 constexpr std::size_t kMaxPageBytes = std::size_t{256} << 10;
 // One scan adds at most this much to the range cache, so that it cannot flush the cache.
-constexpr std::size_t kMaxCachedBytesPerScan = std::size_t{2} << 20;
+constexpr std::size_t kMaxCachedBytesPerScan = std::size_t{16} << 20;
 constexpr std::string_view kLowestKey("\0", 1);  // Above kStateKey.
 
 }  // namespace

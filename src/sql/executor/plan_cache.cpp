@@ -5,8 +5,8 @@
 namespace tenantdb::sql {
 namespace {
 
-constexpr std::size_t kBytesPerPlan = 2048;
-constexpr std::size_t kBytesPerNode = 160;
+constexpr std::size_t kBytesPerPlan = 4096;
+constexpr std::size_t kBytesPerNode = 224;
 // One statement may not displace more than this fraction of the cache.
 constexpr std::size_t kMaxPlanFraction = 8;
 

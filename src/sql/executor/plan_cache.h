@@ -24,7 +24,7 @@ using PlanPtr = std::shared_ptr<const Plan>;
 class PlanCache {
  public:
   static constexpr std::size_t kMaxVariantCount = 8;
-  static constexpr std::size_t kDefaultCapacityBytes = std::size_t{2} << 20;
+  static constexpr std::size_t kDefaultCapacityBytes = std::size_t{4} << 20;
 
   using PlanList = absl::InlinedVector<PlanPtr, kMaxVariantCount>;
 
@@ -37,7 +37,8 @@ class PlanCache {
   // caller must still compare their table definitions.
   PlanList find_plans(const NormalizedStatement& statement, std::span<const Value> parameters,
                       const StatementContext& context);
-  void add_plan(const NormalizedStatement& statement, const StatementContext& context, PlanPtr plan);
+  void add_plan(const NormalizedStatement& statement, const StatementContext& context,
+                PlanPtr plan);
 
   std::size_t get_size_bytes() const { return size_bytes_; }
 
