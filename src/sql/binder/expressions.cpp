@@ -93,7 +93,11 @@ ExpressionPtr StatementBinder::bind_condition(const ast::Expression& expression,
     return bind_subquery(*subquery, scope, true);
   }
   const auto* call = expression.try_as<ast::Call>();
-  if (call == nullptr || (call->name != "and" && call->name != "or")) return bind(expression, scope);
+  if (call != nullptr && call->name == "isnull" && call->arguments.size() == 1) {
+    return bind_null_test(*call->arguments[0], scope, false);
+  }
+  if (call == nullptr || (call->name != "and" && call->name != "or"))
+    return bind(expression, scope);
   const auto depth = descend(1);
   ExpressionList operands;
   for (const ast::Expression* operand : call->arguments) {
@@ -143,7 +147,7 @@ ExpressionPtr StatementBinder::bind_special_call(const ast::Call& call, Scope& s
   }
   if (arguments.size() == 1) {
     if (name == "values") return bind_inserted_value(*arguments[0]);
-    if (name == "isnull") return bind_null_test(*arguments[0], scope, false);
+
     const auto* operand = arguments[0]->try_as<ast::Call>();
     if (name == "not" && operand != nullptr && operand->name == "isnull" &&
         operand->arguments.size() == 1) {
@@ -194,15 +198,19 @@ ExpressionPtr StatementBinder::bind_null_test(const ast::Expression& operand, Sc
   const auto* name = operand.try_as<ast::Column>();
   const TypeId type = value->type().id;
   if (is_negated || name == nullptr || (type != TypeId::kDate && type != TypeId::kDatetime) ||
-      (scope.clause != Clause::kWhere && scope.clause != Clause::kOn) || !scope.relation) {
+      (scope.clause != Clause::kWhere && scope.clause != Clause::kOn &&
+       scope.clause != Clause::kHaving) ||
+      !scope.relation) {
     return test;
   }
   // In a search condition, IS NULL also finds the zero date in a NOT NULL column.
   const NamedColumn* column = find_column(*name, *scope.relation, scope.clause);
-  if (column == nullptr || !column->origin ||
-      plan_.tables[column->origin->table].definition->columns[column->origin->column].type.is_nullable) {
-    return test;
-  }
+  if (column == nullptr) return test;
+  const Type& declared_type =
+      column->origin
+          ? plan_.tables[column->origin->table].definition->columns[column->origin->column].type
+          : value->type();
+  if (declared_type.is_nullable) return test;
   const ExpressionPtr zero = factory_.make_literal(Value::from_datetime(0), value->type());
   return factory_.make_call("or", {std::move(test), factory_.make_call("=", {value, zero})});
 }
@@ -212,8 +220,8 @@ ExpressionPtr StatementBinder::bind_row_comparison(const ast::Call& call, Scope&
   const std::string_view comparison = call.name == "in" ? "=" : call.name;
   if (arguments.size() == 2) {
     if (const ast::Query* query = find_scalar_query(*arguments[1])) {
-      return bind_subquery_comparison(Subquery::Kind::kRow, comparison, *arguments[0], *query, scope,
-                                      false);
+      return bind_subquery_comparison(Subquery::Kind::kRow, comparison, *arguments[0], *query,
+                                      scope, false);
     }
     if (const ast::Query* query = find_scalar_query(*arguments[0])) {
       return bind_subquery_comparison(Subquery::Kind::kRow, mirror_comparison(comparison),
@@ -244,13 +252,15 @@ ExpressionPtr StatementBinder::bind_match(const ast::Match& match, Scope& scope)
     origins.push_back(*column.origin);
   }
   const TableDefinition& definition = *plan_.tables[origins.front().table].definition;
-  const auto index = std::ranges::find_if(definition.indexes, [&](const IndexDefinition& candidate) {
-    return candidate.kind == IndexKind::kFulltext &&
-           std::ranges::is_permutation(candidate.parts, origins, {}, &KeyPart::column_index,
-                                       &ColumnOrigin::column);
-  });
+  const auto index =
+      std::ranges::find_if(definition.indexes, [&](const IndexDefinition& candidate) {
+        return candidate.kind == IndexKind::kFulltext &&
+               std::ranges::is_permutation(candidate.parts, origins, {}, &KeyPart::column_index,
+                                           &ColumnOrigin::column);
+      });
   if (index == definition.indexes.end()) {
-    throw_error(ErrorNumber::kNoFulltextIndex, "Can't find FULLTEXT index matching the column list");
+    throw_error(ErrorNumber::kNoFulltextIndex,
+                "Can't find FULLTEXT index matching the column list");
   }
   const ExpressionPtr pattern = bind(*match.pattern, scope);
   if (!list_slots(*pattern).empty()) {

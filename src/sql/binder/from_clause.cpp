@@ -110,7 +110,8 @@ Relation StatementBinder::bind_join(const ast::Join& syntax, const JoinContext& 
             .columns;
   } else if (syntax.condition != nullptr) {
     const ScopedValue relation(join.scope.relation, &result);
-    add_conditions(condition_nest, bind_clause(*syntax.condition, join.scope, Clause::kOn));
+    add_conditions(condition_nest, bind_clause(*syntax.condition, join.scope,
+                                               is_outer ? Clause::kOuterOn : Clause::kOn));
   }
   if (is_outer) join.nest.outer_joins.push_back(std::move(inner_nest));
   return result;

@@ -8,7 +8,8 @@ namespace tenantdb::sql {
 namespace {
 
 // Returns the operands of a node. `single` provides the storage for a lone one.
-ast::ExpressionList get_operands(const ast::Expression& expression, const ast::Expression*& single) {
+ast::ExpressionList get_operands(const ast::Expression& expression,
+                                 const ast::Expression*& single) {
   switch (expression.kind) {
     case ast::ExpressionKind::kCall:
       return expression.as<ast::Call>().arguments;
@@ -45,6 +46,7 @@ std::string_view get_clause_name(Clause clause) {
     case Clause::kSelect:
       return "SELECT";
     case Clause::kOn:
+    case Clause::kOuterOn:
       return "ON";
     case Clause::kWhere:
       return "WHERE";
@@ -96,11 +98,10 @@ bool is_same_syntax(const ast::Expression& left, const ast::Expression& right) {
     return left.text == right.text;
   }
   const auto& other = right.as<ast::Call>();
-  return call->name == other.name &&
-         std::ranges::equal(call->arguments, other.arguments,
-                            [](const auto* first, const auto* second) {
-                              return is_same_syntax(*first, *second);
-                            });
+  return call->name == other.name && std::ranges::equal(call->arguments, other.arguments,
+                                                        [](const auto* first, const auto* second) {
+                                                          return is_same_syntax(*first, *second);
+                                                        });
 }
 
 }  // namespace tenantdb::sql

@@ -53,6 +53,7 @@ Relation make_relation(const NamedTable& table);
 enum class Clause : std::uint8_t {
   kSelect,
   kOn,
+  kOuterOn,
   kWhere,
   kGroupBy,
   kHaving,

@@ -230,13 +230,13 @@ void TableEditor::rename_in_expressions() {
         column.default_expression = rename_columns(column.default_expression);
       }
     }
-    // A new JSON column that is NULL in every row satisfies its implicit check.
-    const bool is_null_json = !source && column.type.is_nullable &&
-                              column.default_kind == DefaultKind::kNone &&
-                              column.check_expression == make_json_check(column.name);
+    // As in MariaDB, the implicit check of a new JSON column does not apply to its implicit
+    // default.
+    const bool is_unfilled_json = !source && column.default_kind == DefaultKind::kNone &&
+                                  column.check_expression == make_json_check(column.name);
     draft_.has_new_expressions |=
         (!column.check_expression.empty() && column.check_expression != old_check &&
-         !is_null_json) ||
+         !is_unfilled_json) ||
         (column.is_generated() && column.generated_expression != old_generated);
   }
 }

@@ -24,12 +24,17 @@ class InsertRunner {
       is_counter_omitted_ = std::ranges::count(plan.columns, *column) == 0;
     }
     if (plan.row_count == 1 && !execution.plan().is_ignore) editor_.reject_nulls();
+    if (plan.row_count == 1) editor_.reject_failed_checks();
   }
 
   void run() {
-    // Reports columns without a default once, however many rows there are.
+    // Reports columns without a default once, however many rows there are. As in MariaDB, those
+    // that ON DUPLICATE KEY UPDATE assigns are exempt.
     for (const std::uint32_t column : plan_.omitted_columns) {
-      if (columns_[column].default_kind == DefaultKind::kNone) editor_.assign_default(column);
+      if (columns_[column].default_kind == DefaultKind::kNone &&
+          std::ranges::count(plan_.on_duplicate_key, column, &ColumnAssignment::column) == 0) {
+        editor_.assign_default(column);
+      }
     }
     if (plan_.query) {
       insert_query_rows();

@@ -107,9 +107,11 @@ bool RowEditor::complete_row() {
   for (const CheckRule& check : target_.checks) {
     const Value result = check.condition->evaluate(execution_);
     if (result.is_null() || to_boolean(result, check.condition->type(), execution_)) continue;
-    report({ErrorNumber::kConstraintFailed,
-            fmt::format("CONSTRAINT `{}` failed for `{}`.`{}`", check.name, table_.database_name,
-                        table_.definition->name)});
+    const SqlError error(ErrorNumber::kConstraintFailed,
+                         fmt::format("CONSTRAINT `{}` failed for `{}`.`{}`", check.name,
+                                     table_.database_name, table_.definition->name));
+    if (rejects_failed_checks_) throw SqlError(error);
+    report(error);
     return false;
   }
   return true;

@@ -30,6 +30,8 @@ class RowEditor {
   void begin_row(std::uint64_t row_number) { row_number_ = row_number; }
   // Makes NULL in a NOT NULL column an error in every mode, as in an INSERT of one row.
   void reject_nulls() { rejects_nulls_ = true; }
+  // In a single-row INSERT, IGNORE does not cover CHECK constraints.
+  void reject_failed_checks() { rejects_failed_checks_ = true; }
 
   // Sets each column to its constant default, or else to its implicit default.
   void reset_row();
@@ -70,6 +72,7 @@ class RowEditor {
   std::unique_ptr<ForeignKeyEnforcer> foreign_keys_;
   std::uint64_t row_number_ = 0;
   bool rejects_nulls_ = false;
+  bool rejects_failed_checks_ = false;
 };
 
 }  // namespace tenantdb::sql

@@ -81,7 +81,7 @@ Decimal Arguments::get_decimal(std::size_t index) const {
 }
 
 std::string_view Arguments::get_text(std::size_t index) const {
-  return to_text_in_charset(values[index], get_type(index), charset, context);
+  return coerce_text(values[index], get_type(index), charset, context);
 }
 
 std::string_view Arguments::get_bytes(std::size_t index) const {
@@ -105,6 +105,21 @@ bool Arguments::check_result_size(unsigned __int128 byte_count) const {
                            "truncated",
                            kMaxResultBytes));
   return false;
+}
+
+std::string_view coerce_text(Value value, const Type& from, Charset to,
+                             const ConversionContext& context) {
+  if (from.get_charset() <= to || from.coercibility != Coercibility::kLiteral) {
+    return to_text_in_charset(value, from, to, context);
+  }
+  const ConvertedText converted =
+      convert_charset(value.as_string(), from.get_charset(), to, *context.arena);
+  if (converted.error_offset) {
+    throw_error(ErrorNumber::kIllegalMixOfTwoCollations,
+                "Illegal mix of collations: '{}' has a character that {} lacks",
+                describe_value(value, from, context), get_charset_name(to));
+  }
+  return converted.text;
 }
 
 ExpressionPtr make_function(Type type, ExpressionList arguments, Implementation implementation,
@@ -201,7 +216,7 @@ Type get_binary_result(std::uint64_t length) {
 }
 
 NumericClass get_numeric_class(const Type& type) {
-  if (type.is_hex_literal) return NumericClass::kInteger;
+  if (type.is_hex_literal || type.has_members()) return NumericClass::kInteger;
   if (type.is_floating() || type.has_collation() || type.id == TypeId::kNull) {
     return NumericClass::kDouble;
   }

@@ -42,6 +42,11 @@ struct Arguments {
   bool check_result_size(unsigned __int128 byte_count) const;
 };
 
+// Converts an operand to the character set of an operation. Throws error 1267 rather than replace a
+// literal's character with '?', which would match other rows.
+std::string_view coerce_text(Value value, const Type& from, Charset to,
+                             const ConversionContext& context);
+
 using Implementation = std::function<Value(const Arguments&)>;
 
 struct FunctionOptions {

@@ -65,7 +65,7 @@ Value cast_to_temporal(const Arguments& arguments) {
 }
 
 Value cast_to_length(const Arguments& arguments, std::uint32_t length) {
-  const std::string_view text = arguments.get_text(0);
+  const std::string_view text = convert_argument(arguments).as_string();
   const std::string_view prefix = get_prefix(text, length, arguments.charset);
   const bool is_binary = arguments.charset == Charset::kBinary;
   if (prefix.size() < text.size()) {
@@ -92,6 +92,11 @@ ExpressionPtr make_string_cast(const ExpressionPtr& operand, const Type& target,
       std::uint64_t{source.get_display_length()} *
       (collation.charset == Charset::kBinary ? get_max_character_bytes(source.get_charset()) : 1);
   return make_function(make_string_type_for_length(collation, length), {operand}, convert_argument);
+}
+
+Value coerce_argument(const Arguments& arguments) {
+  return arguments.node.type().is_string() ? Value::from_string(arguments.get_text(0))
+                                           : convert_argument(arguments);
 }
 
 Value round_to_type(const Arguments& arguments) {
@@ -143,7 +148,7 @@ ExpressionPtr ExpressionFactory::make_conversion(ExpressionPtr operand, const Ty
       (target.id != TypeId::kDecimal || source.scale == target.scale);
   if (source.id == TypeId::kNull || has_same_values) return operand;
   Type type = target.with_nullable(target.is_temporal() && !source.is_temporal());
-  const auto implementation = target.id == TypeId::kDecimal ? round_to_type : convert_argument;
+  const auto implementation = target.id == TypeId::kDecimal ? round_to_type : coerce_argument;
   return make_function(std::move(type), {std::move(operand)}, implementation);
 }
 

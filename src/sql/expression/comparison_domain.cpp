@@ -71,9 +71,7 @@ Type get_string_domain(const ExpressionList& operands, std::string_view operatio
   if (is_equality && first.id == TypeId::kEnum && first.collation == &collation &&
       std::all_of(operands.begin() + 1, operands.end(),
                   [](const ExpressionPtr& operand) { return operand->is_statement_constant(); }) &&
-      std::ranges::none_of(*first.members, [&](const std::string& member) {
-        return collation.compare(member, "") == 0;
-      })) {
+      !find_member(first, "")) {
     return first;
   }
   return make_string_type(TypeId::kLongText, collation);
@@ -98,11 +96,7 @@ bool is_ordered_as_domain(const Type& type, const Type& domain) {
 
 Value find_ordinal(std::string_view text, const Type& domain) {
   if (domain.collation->compare(text, "") == 0) return Value::from_unsigned(0);
-  const std::vector<std::string>& members = *domain.members;
-  const auto member = std::ranges::find_if(members, [&](const std::string& candidate) {
-    return domain.collation->compare(candidate, text) == 0;
-  });
-  return Value::from_unsigned(member - members.begin() + 1);
+  return Value::from_unsigned(find_member(domain, text).value_or(domain.members->size()) + 1);
 }
 
 Value convert_to_year(Value value, const Type& type, const ConversionContext& context) {
@@ -115,18 +109,27 @@ Value convert_to_year(Value value, const Type& type, const ConversionContext& co
   return Value::from_decimal(number, *context.arena);
 }
 
+// Applications use bounds such as '2021-02-31'. Text that is no date compares as the zero date.
+Value convert_to_temporal(Value value, const Type& type, const Type& domain,
+                          ConversionContext context) {
+  context.sql_mode.flags |= SqlMode::kAllowInvalidDates;
+  const Value converted = convert_value(value, type, domain, context);
+  return converted.is_null() ? get_implicit_default(domain) : converted;
+}
+
 Value convert_operand_value(Value value, const Type& type, const Type& domain,
                             const ConversionContext& context) {
   if (domain.id == TypeId::kYear) return convert_to_year(value, type, context);
-  if (domain.id == TypeId::kEnum) {
-    return find_ordinal(to_text_in_charset(value, type, domain.get_charset(), context), domain);
+  if (domain.is_temporal()) return convert_to_temporal(value, type, domain, context);
+  if (domain.has_collation()) {
+    const std::string_view text = coerce_text(value, type, domain.get_charset(), context);
+    return domain.id == TypeId::kEnum ? find_ordinal(text, domain) : Value::from_string(text);
   }
   const Value converted = convert_value(value, type, domain, context);
   if (domain.id == TypeId::kDouble && domain.scale < kFloatingScale) {
     return Value::from_double(round_double(converted.as_double(), domain.scale, false));
   }
-  // An invalid date compares as the zero date.
-  return converted.is_null() ? get_implicit_default(domain) : converted;
+  return converted;
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ Expression::Expression(ExpressionKind kind, Type type, ExpressionList arguments,
       volatility_(volatility),
       type_(std::move(type)),
       arguments_(std::move(arguments)) {
+  type_.is_zerofill = type_.is_zerofill && kind == ExpressionKind::kColumn;
   for (const ExpressionPtr& argument : arguments_) {
     volatility_ = std::max(volatility_, argument->volatility_);
     depth_ = std::max<std::uint16_t>(depth_, argument->depth_ + 1);

@@ -37,14 +37,15 @@ ExpressionPtr build_unix_timestamp(const Call& call) {
     });
   }
   return convert_temporal_arguments(call, TypeId::kTimestamp)
-      .build(get_seconds_result(inspect_temporal_scale(call, 0, false)),
-             [](const Arguments& arguments) {
-               const std::int64_t utc = arguments.values[0].as_integer();
-               if (!check_complete_date(unpack_datetime(utc), arguments.context)) return Value();
-               const std::int64_t instant = to_unix_microseconds(utc);
-               return is_timestamp_range(instant) ? make_seconds_value(instant, arguments)
-                                                  : Value();
-             });
+      .build(
+          get_seconds_result(inspect_temporal_scale(call, 0, false)),
+          [is_timestamp = call.get_type(0).id == TypeId::kTimestamp](const Arguments& arguments) {
+            const std::int64_t utc = arguments.values[0].as_integer();
+            if (utc == 0 && is_timestamp) return make_seconds_value(0, arguments);
+            if (!check_complete_date(unpack_datetime(utc), arguments.context)) return Value();
+            const std::int64_t instant = to_unix_microseconds(utc);
+            return is_timestamp_range(instant) ? make_seconds_value(instant, arguments) : Value();
+          });
 }
 
 Value convert_from_unix_time(const Arguments& arguments) {

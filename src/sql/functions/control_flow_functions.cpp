@@ -95,9 +95,8 @@ Type get_extremum_type(const Call& call) {
     }
     return get_temporal_result(id, scale);
   }
-  if (!std::ranges::any_of(types, &Type::is_numeric)) {
-    unify_collations(types, call.name, true);
-  } else if (std::ranges::any_of(types, &Type::has_collation)) {
+  if (std::ranges::any_of(types, &Type::is_numeric) &&
+      std::ranges::any_of(types, &Type::has_collation)) {
     return get_double_result();
   }
   return unify_types(types, call.name);
@@ -107,7 +106,8 @@ ExpressionPtr build_extremum(const Call& call) {
   const Type type = get_extremum_type(call);
   ExpressionList operands;
   for (const ExpressionPtr& operand : call.arguments) {
-    operands.push_back(call.factory.make_conversion(operand, type));
+    operands.push_back(type.is_temporal() ? convert_to_domain(call.factory, operand, type)
+                                          : call.factory.make_conversion(operand, type));
   }
   const int direction = call.name == "greatest" ? 1 : -1;
   return make_function(type, std::move(operands), [direction](const Arguments& arguments) {

@@ -13,10 +13,18 @@ void add_warning(const Arguments& arguments, ErrorNumber number, std::string_vie
 }  // namespace
 
 Type get_json_result(const Call& call, TypeId id) {
-  const bool is_utf8mb4 = call.size() > 0 && call.get_type(0).get_charset() == Charset::kUtf8mb4;
-  Type type = make_string_type(
-      id, is_utf8mb4 ? *call.get_type(0).collation : get_default_collation(Charset::kUtf8mb4));
-  type.coercibility = is_utf8mb4 ? call.get_type(0).coercibility : Coercibility::kLiteral;
+  Type type = make_string_type(id, get_default_collation(Charset::kUtf8mb4));
+  type.coercibility = Coercibility::kLiteral;
+  for (const Type& source : call.get_types()) {
+    if (source.get_charset() == Charset::kBinary || source.coercibility >= type.coercibility)
+      continue;
+    type.coercibility = source.coercibility;
+    if (source.get_charset() == Charset::kUtf8mb4) {
+      type.collation = source.collation;
+    } else if (source.collation->is_case_sensitive()) {
+      type.collation = &get_bin_collation(Charset::kUtf8mb4);
+    }
+  }
   return type;
 }
 

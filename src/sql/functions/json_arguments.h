@@ -9,8 +9,7 @@ namespace tenantdb::sql {
 inline constexpr FunctionOptions kJsonOptions = {.accepts_null = true,
                                                  .charset = Charset::kUtf8mb4};
 
-// The type of a result that is a JSON document, or of one that is plain text taken from the first
-// argument. Both have the first argument's collation if that is a utf8mb4 string.
+// A document or plain text in utf8mb4, with the collation of the least coercible argument.
 Type get_json_result(const Call& call, TypeId id = TypeId::kJson);
 
 // Both return nothing for NULL, and warn about malformed text.

@@ -76,6 +76,23 @@ Value find_in_set(const Arguments& arguments, const Collation& collation) {
   return Value::from_integer(0);
 }
 
+// For a constant and a SET column, the result is the member's position in the definition.
+ExpressionPtr build_find_in_set(const Call& call) {
+  if (call.get_type(1).id != TypeId::kSet || !call.arguments[0]->is_statement_constant()) {
+    return build_collated<find_in_set>(call);
+  }
+  return call.build(
+      get_integer_result(),
+      [](const Arguments& arguments) {
+        const Type& type = arguments.get_type(1);
+        const std::optional<std::size_t> index = find_member(type, arguments.get_text(0));
+        const bool is_present = index && !arguments.get_text(0).ends_with(' ') &&
+                                (arguments.get_bits(1) >> *index & 1) != 0;
+        return Value::from_integer(is_present ? static_cast<std::int64_t>(*index) + 1 : 0);
+      },
+      {.charset = call.get_type(1).get_charset()});
+}
+
 Value replace_text(const Arguments& arguments) {
   const std::string_view text = arguments.get_text(0);
   const std::string_view needle = arguments.get_text(1);
@@ -128,7 +145,7 @@ constexpr FunctionDefinition kFunctions[] = {
     {"strcmp", 2, 2, build_collated<compare_strings>},
     {"locate,position", 2, 3, build_collated<locate_text>},
     {"instr", 2, 2, build_instr},
-    {"find_in_set", 2, 2, build_collated<find_in_set>},
+    {"find_in_set", 2, 2, build_find_in_set},
     {"replace", 3, 3, build_replace},
     {"substring_index", 3, 3, build_substring_index},
 };

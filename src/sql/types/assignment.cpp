@@ -171,6 +171,8 @@ class Assignment {
       for (char byte : to_text(value_, from_, context_)) {
         number = std::min(number << 8 | static_cast<std::uint8_t>(byte), maximum + 1);
       }
+    } else if (value_.kind() == ValueKind::kDecimal && value_.as_decimal().is_negative()) {
+      warn_out_of_range();
     } else {
       number = static_cast<std::uint64_t>(to_integer(value_, from_, context_));
     }
@@ -187,7 +189,8 @@ class Assignment {
     } else if (value_.kind() == ValueKind::kDouble) {
       year = round_to_integer(std::trunc(value_.as_double()));
     } else {
-      year = read_integer({kMinSigned, kMaxUnsigned});
+      year = read_integer({0, kMaxUnsigned});
+      if (year < 0) return Value::from_unsigned(0);
     }
     // The number 0 and the string '0000' are the zero year, but '0' and '00' are 2000.
     const bool is_short_zero = is_text() && value_.as_string().size() != 4 &&
@@ -263,13 +266,14 @@ class Assignment {
 
   // A double loses digits, without a warning, to fit in a short column.
   std::string_view format_double_to_fit() const {
-    std::string text;
-    for (int digit_count = from_.id == TypeId::kFloat ? FLT_DIG : 17; digit_count > 0;
-         --digit_count) {
-      text = format_double(value_.as_double(), digit_count);
-      if (text.size() <= to_.length) return context_.arena->copy(text);
-    }
-    return read_text();
+    const auto text = format_double_within(value_.as_double(),
+                                           from_.id == TypeId::kFloat ? FLT_DIG : 17, to_.length);
+    if (!text) return read_text();
+    // One digit and an exponent is too little to keep silently.
+    if (text->find('e') == 1 && parse_double(*text).number != value_.as_double() &&
+        to_.length == text->size())
+      warn_too_long();
+    return context_.arena->copy(*text);
   }
 
   std::string_view get_fitting_prefix(std::string_view text) const {
@@ -302,30 +306,24 @@ class Assignment {
     return Value::from_string(stored);
   }
 
-  std::optional<std::uint64_t> find_member_index(std::string_view name) const {
-    const std::vector<std::string>& members = *to_.members;
-    const auto member = std::ranges::find_if(members, [&](const std::string& candidate) {
-      return to_.collation->compare(candidate, name) == 0;
-    });
-    if (member == members.end()) return std::nullopt;
-    return member - members.begin();
-  }
-
   std::string_view read_member_text() const {
     const std::string_view text = to_text(value_, from_, context_);
-    return ascii::trim_padding(
-        convert_charset(text, from_.get_charset(), to_.get_charset(), *context_.arena).text);
+    return convert_charset(text, from_.get_charset(), to_.get_charset(), *context_.arena).text;
   }
 
   static std::optional<std::uint64_t> parse_unsigned(std::string_view text) {
+    text = ascii::skip_spaces(text);
+    const bool is_negative = ascii::consume(text, '-');
     std::uint64_t number = 0;
     const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-    return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+    if (error != std::errc() || end != text.end()) return std::nullopt;
+    return is_negative ? -number : number;
   }
 
   std::uint64_t read_member_number() const {
+    if (value_.is_integral()) return value_.as_unsigned();
     return static_cast<std::uint64_t>(
-        to_decimal(value_, from_, context_).to_integer(Rounding::kTowardZero));
+        round_to_integer(std::trunc(to_double(value_, from_, context_))));
   }
 
   Value convert_to_enum() const {
@@ -334,8 +332,8 @@ class Assignment {
     if (from_.is_numeric()) {
       ordinal = read_member_number();
     } else {
-      const std::string_view text = read_member_text();
-      const auto index = find_member_index(text);
+      const std::string_view text = ascii::trim_padding(read_member_text());
+      const auto index = find_member(to_, text);
       ordinal = index ? *index + 1 : parse_unsigned(text).value_or(0);
     }
     if (ordinal == 0 || ordinal > to_.members->size()) {
@@ -347,23 +345,23 @@ class Assignment {
 
   Value convert_to_set() const {
     const std::uint64_t all_members = ~0ULL >> (64 - to_.members->size());
-    if (from_.is_numeric()) {
-      const std::uint64_t mask = read_member_number();
+    const auto convert_mask = [&](std::uint64_t mask) {
       if (mask > all_members) warn_truncated();
       return Value::from_unsigned(mask & all_members);
-    }
+    };
+    if (from_.is_numeric()) return convert_mask(read_member_number());
     const std::string_view text = read_member_text();
     std::uint64_t mask = 0;
     bool has_unknown_member = false;
     for (std::size_t start = 0; !text.empty() && start <= text.size();) {
       const std::size_t end = std::min(text.find(',', start), text.size());
-      const auto index = find_member_index(text.substr(start, end - start));
+      const auto index = find_member(to_, text.substr(start, end - start));
       has_unknown_member = has_unknown_member || !index;
       if (index) mask |= 1ULL << *index;
       start = end + 1;
     }
     const auto number = mask == 0 ? parse_unsigned(text) : std::nullopt;
-    if (number && *number <= all_members) return Value::from_unsigned(*number);
+    if (number) return convert_mask(*number);
     if (has_unknown_member) warn_truncated();
     return Value::from_unsigned(mask);
   }

@@ -43,6 +43,10 @@ std::string format_positional(const DoubleDigits& number) {
   return text.append(position - text.size(), '0');
 }
 
+std::string format_scientific(const DoubleDigits& number) {
+  return fmt::format("{}e{}", format_positional({number.digits, 1}), number.point_position - 1);
+}
+
 }  // namespace
 
 Value round_to_scale(Value number, int scale, Arena& arena) {
@@ -103,8 +107,20 @@ std::string format_double(double number, int max_digit_count) {
       (parts.point_position <= DBL_DIG || digit_count > parts.point_position)) {
     return sign + format_positional(parts);
   }
-  return fmt::format("{}{}e{}", sign, format_positional({parts.digits, 1}),
-                     parts.point_position - 1);
+  return sign + format_scientific(parts);
+}
+
+std::optional<std::string> format_double_within(double number, int max_digit_count,
+                                                std::size_t width) {
+  const DoubleDigits exact = get_digits(number, max_digit_count);
+  const std::string sign = number < 0 ? "-" : "";
+  for (int digit_count = max_digit_count; digit_count > 0; --digit_count) {
+    std::string text = format_double(number, digit_count);
+    if (text.size() > width) text = sign + format_scientific(get_digits(number, digit_count));
+    if (text.size() <= width) return text;
+  }
+  if (exact.point_position > 0 || width == 0) return std::nullopt;
+  return "0";
 }
 
 std::string format_double_fixed(double number, int scale) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -75,6 +76,9 @@ ParsedDouble parse_double(std::string_view text);
 
 // Prints the shortest form that identifies `number`, or at most `max_digit_count` digits.
 std::string format_double(double number, int max_digit_count = 17);
+// The form with the most digits that has at most `width` characters, if there is one.
+std::optional<std::string> format_double_within(double number, int max_digit_count,
+                                                std::size_t width);
 std::string format_double_fixed(double number, int scale);
 
 }  // namespace tenantdb::sql

@@ -1,6 +1,7 @@
 #include "sql/types/type.h"
 
 #include <algorithm>
+#include <limits>
 #include <set>
 
 #include "sql/error.h"
@@ -116,9 +117,9 @@ std::uint16_t get_protocol_flags(const Type& type) {
   const bool is_binary =
       type.has_collation() ? type.collation->weights == nullptr : !type.is_numeric();
   return (type.is_nullable ? 0 : kNotNull) | (type.is_large_object() ? kBlob : 0) |
-         (type.is_unsigned ? kUnsigned : 0) | (type.is_zerofill ? kZerofill : 0) |
-         (is_binary ? kBinary : 0) | (type.id == TypeId::kEnum ? kEnum : 0) |
-         (type.id == TypeId::kSet ? kSet : 0);
+         (type.is_unsigned || type.id == TypeId::kTimestamp ? kUnsigned : 0) |
+         (type.is_zerofill ? kZerofill : 0) | (is_binary ? kBinary : 0) |
+         (type.id == TypeId::kEnum ? kEnum : 0) | (type.id == TypeId::kSet ? kSet : 0);
 }
 
 }  // namespace
@@ -147,6 +148,7 @@ int Type::get_precision() const {
     if (coercibility == Coercibility::kImplicit) return digit_count;
     return std::clamp(static_cast<int>(length) - !is_unsigned, 1, Decimal::kMaxPrecision);
   }
+  if (has_members()) return std::numeric_limits<std::uint64_t>::digits10;
   if (id == TypeId::kDate) return 8;
   if (is_temporal()) return (id == TypeId::kTime ? 7 : 14) + scale;
   return static_cast<int>(
@@ -296,6 +298,13 @@ std::string_view get_type_name(const Type& type) {
   const TypeTraits& traits = get_traits(type.id);
   const bool is_binary = type.get_charset() == Charset::kBinary && !traits.binary_name.empty();
   return is_binary ? traits.binary_name : traits.name;
+}
+
+std::optional<std::size_t> find_member(const Type& type, std::string_view name) {
+  for (std::size_t index = 0; index < type.members->size(); ++index) {
+    if (type.collation->compare((*type.members)[index], name) == 0) return index;
+  }
+  return std::nullopt;
 }
 
 Value get_implicit_default(const Type& type) {

@@ -124,6 +124,9 @@ bool have_same_definition(const Type& left, const Type& right);
 std::string format_type(const Type& type);
 std::string_view get_type_name(const Type& type);
 
+// The index of an ENUM's or SET's member.
+std::optional<std::size_t> find_member(const Type& type, std::string_view name);
+
 // The value that a NOT NULL column without a default takes: 0, '', the zero date, the first member.
 Value get_implicit_default(const Type& type);
 

@@ -1,0 +1,1 @@
+"""Compares tenantdb with MariaDB on generated statements; see docs/sql-functions.md."""

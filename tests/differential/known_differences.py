@@ -1,0 +1,76 @@
+"""Differences that are counted instead of reported. docs/sql-functions.md lists each of them."""
+
+import re
+from decimal import Decimal
+from typing import Optional
+
+from differential.outcome import Outcome, Row
+from differential.statement import Statement
+
+COLLATION_ERRORS = {1267, 1270, 1271}
+KEY_ERRORS = {1062, 1451, 1452}
+TRUNCATION_ERRORS = {1265, 1406}
+INCOMPLETE_DATE = re.compile(rb"0$|\d{4}-(00|\d\d-00|02-30)")
+DATE_FUNCTIONS = (
+    "DATE_FORMAT", "EXTRACT", "ADDTIME", "CONVERT_TZ", "TIMEDIFF", "GREATEST({T}", "LEAST({T}",
+)
+INTEGER_ARGUMENT_FUNCTIONS = ("DATE_SUB", "ELT", "MAKEDATE", "CHAR(", "SUBSTRING", "HEX({i}")
+
+
+def is_beyond_32_bits(value: Optional[bytes]) -> bool:
+    return bool(value and re.fullmatch(rb"-?\d+", value) and abs(int(value)) >= 2**31 - 1)
+
+
+def encode_twice(text: bytes) -> bytes:
+    return "".join(bytes([byte]).decode("cp1252", "ignore") or chr(byte) for byte in text).encode()
+
+
+def parse_numbers(outcome: Outcome) -> list[Optional[Decimal]]:
+    return [None if row[0] is None else Decimal(row[0].decode()) for row in outcome.rows]
+
+
+def explain_row(template: str, expected: Row, actual: Row) -> Optional[str]:
+    """Each row holds a function's result, then its operands."""
+    result, *operands = expected
+    if tuple(operands) != actual[1:]:
+        return None
+    if result and re.fullmatch(rb"-0(\.0*)?", result) and actual[0] == result[1:]:
+        return "negative zero"
+    if template.startswith("STR_TO_DATE") and (result, actual[0]) == (b"2020-02-30", None):
+        return "calendar arithmetic on an incomplete date"
+    if template.startswith(DATE_FUNCTIONS) and any(
+            INCOMPLETE_DATE.match(operand or b"") for operand in operands):
+        return "calendar arithmetic on an incomplete date"
+    if template.startswith(INTEGER_ARGUMENT_FUNCTIONS) and any(map(is_beyond_32_bits, operands)):
+        return "integer argument beyond 32 bits"
+    if actual[0] and result == encode_twice(actual[0]) != actual[0]:
+        return "text encoded twice"
+    if template.startswith("LOCATE") and operands[0] == b"" and not (operands[1] or b"").isascii():
+        return "LOCATE of an empty string"
+    if template.startswith("REPLACE") and operands[2] is None and actual[0] is None:
+        return "REPLACE with NULL"
+    if template.startswith("JSON_VALID") and (operands[0] or b"").endswith(b"."):
+        return "malformed JSON"
+    return None
+
+
+def explain_difference(statement: Statement, expected: Outcome, actual: Outcome) -> Optional[str]:
+    errors = {expected.error_number, actual.error_number}
+    if errors <= KEY_ERRORS or (statement.category == "alter" and errors <= TRUNCATION_ERRORS):
+        return "several errors apply"
+    if (errors == {None} and "ON DUPLICATE KEY" in statement.sql and statement.category == "insert"
+            and expected.affected_row_count == actual.affected_row_count + 1):
+        return "upsert that assigns NULL to NULL"
+    if not statement.checks and expected.error_number in COLLATION_ERRORS:
+        return "lossless mix of collations" if actual.error_number is None else None
+    if not statement.template:
+        return None
+    if errors != {None}:
+        return None
+    if expected.type_families != actual.type_families:
+        is_exact = {expected.type_families[0], actual.type_families[0]} == {"integer", "decimal"}
+        is_equal = is_exact and parse_numbers(expected) == parse_numbers(actual)
+        return "integer instead of DECIMAL" if is_equal else None
+    names = [explain_row(statement.template, left, right)
+             for left, right in zip(expected.rows, actual.rows) if left != right]
+    return names[0] if names and all(names) else None

@@ -1,0 +1,181 @@
+"""Runs the statements of one seed on both servers."""
+
+import re
+from collections import Counter
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from random import Random
+from typing import Iterator, Optional
+
+from differential.known_differences import explain_difference
+from differential.outcome import Outcome, find_difference, run_statement
+from differential.queries import QueryGenerator
+from differential.relations import RelationGenerator
+from differential.schema import Table, generate_collation, generate_table
+from differential.statement import SCAN_MARKER, Statement
+from differential.writes import WriteGenerator, check_definition
+from harness.sql import Connection, open_connection
+
+TABLE_COUNT = 3
+STATEMENTS_PER_SEED = 500
+TABLE_REFERENCE = re.compile(r"(FROM|JOIN) t\d( a\d+)?")
+WITHOUT_REWRITES = (
+    "SET STATEMENT join_cache_level = 0, optimizer_switch = 'semijoin=off,materialization=off,"
+    "derived_merge=off,derived_with_keys=off,subquery_cache=off,exists_to_in=off,"
+    "index_condition_pushdown=off,condition_pushdown_for_derived=off,table_elimination=off,"
+    "split_materialized=off' FOR "
+)
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    """A login on a loopback port that may create databases."""
+
+    port: int
+    user: str
+    password: str
+
+    def connect(self, database: Optional[str] = None) -> Connection:
+        return open_connection(self.port, self.user, self.password, database, conv={},
+                               use_unicode=False, charset="utf8mb4")
+
+
+@dataclass(frozen=True)
+class Mismatch:
+    statement: Statement
+    expected: Outcome
+    actual: Outcome
+    description: str
+
+
+@dataclass(frozen=True)
+class Difference:
+    seed: int
+    statement_index: int
+    category: str
+    sql: str
+    description: str  # MariaDB's side first.
+
+    def __str__(self) -> str:
+        location = f"seed {self.seed} statement {self.statement_index}"
+        return f"{location}: {self.sql}\n  {self.description}"
+
+
+@dataclass
+class Report:
+    statement_counts: Counter[str] = field(default_factory=Counter)  # By category.
+    error_count: int = 0  # Statements that MariaDB rejected.
+    row_count: int = 0
+    known_counts: Counter[str] = field(default_factory=Counter)  # By known difference.
+    differences: list[Difference] = field(default_factory=list)
+
+    def merge(self, other: "Report") -> None:
+        self.statement_counts += other.statement_counts
+        self.error_count += other.error_count
+        self.row_count += other.row_count
+        self.known_counts += other.known_counts
+        self.differences += other.differences
+
+
+def generate_statements(seed: int) -> Iterator[Statement]:
+    """Later statements depend on whether the caller has called each `on_success`."""
+    random = Random(seed)
+    collation = generate_collation(random)
+    tables: list[Table] = []
+    queries = QueryGenerator(random, tables)
+    writes = WriteGenerator(random, tables)
+    yield Statement("SET time_zone = '+00:00', timestamp = 1700000000.25", "session")
+    for number in range(TABLE_COUNT):
+        table, sql = generate_table(random, f"t{number}", collation)
+        tables.append(table)
+        yield Statement(sql, "create", checks=(check_definition(table),))
+        yield writes.generate_initial_rows(table)
+    relations = RelationGenerator(random)
+    yield from relations.generate_tables(collation)
+    generators = (queries.generate, writes.generate, relations.generate)
+    for generate in random.choices(generators, (15, 4, 1), k=STATEMENTS_PER_SEED):
+        yield generate()
+
+
+class SeedRunner:
+    def __init__(self, seed: int, oracle: Connection, subject: Connection) -> None:
+        self._seed = seed
+        self._oracle = oracle
+        self._subject = subject
+        self.report = Report()
+
+    def run(self) -> None:
+        """Stops at a difference in a write, after which the servers' states may differ."""
+        for index, statement in enumerate(generate_statements(self._seed)):
+            self.report.statement_counts[statement.category] += 1
+            for step in (statement, *statement.checks):
+                if mismatch := self._find_unexplained_mismatch(step):
+                    shown = statement if statement.checks else mismatch.statement
+                    self.report.differences.append(Difference(
+                        self._seed, index, shown.category, shown.sql, mismatch.description))
+                    if statement.checks:
+                        return
+
+    def _find_unexplained_mismatch(self, statement: Statement) -> Optional[Mismatch]:
+        mismatch = self._find_mismatch(statement)
+        if mismatch and statement.list_reductions:
+            mismatch = self._find_mismatch(*statement.list_reductions()) or mismatch
+        if mismatch and (explanation := self._explain(mismatch)):
+            self.report.known_counts[explanation] += 1
+            return None
+        return mismatch
+
+    def _find_mismatch(self, *statements: Statement) -> Optional[Mismatch]:
+        for statement in statements:
+            expected = run_statement(self._oracle,
+                                     statement.sql.replace(SCAN_MARKER, "OR RAND() < 0"))
+            actual = run_statement(self._subject, statement.sql)
+            self.report.error_count += expected.error_number is not None
+            self.report.row_count += len(expected.rows)
+            if statement.on_success and expected.error_number is None:
+                statement.on_success()
+            if description := find_difference(statement, expected, actual):
+                return Mismatch(statement, expected, actual, description)
+        return None
+
+    def _explain(self, mismatch: Mismatch) -> Optional[str]:
+        """MariaDB's answer can depend on its plan. One that it gives in another plan counts."""
+        statement = mismatch.statement
+        if statement.sql.startswith(("SELECT", "WITH")):
+            without_indexes = TABLE_REFERENCE.sub(r"\g<0> USE INDEX ()", statement.sql)
+            alternatives = {
+                "MariaDB agrees without rewrites": WITHOUT_REWRITES + statement.sql,
+                "MariaDB agrees without indexes": WITHOUT_REWRITES + without_indexes,
+                "MariaDB agrees on stored operands": statement.equivalent_sql,
+            }
+            for explanation, sql in alternatives.items():
+                if sql and not find_difference(statement, run_statement(self._oracle, sql),
+                                               mismatch.actual):
+                    return explanation
+        return explain_difference(statement, mismatch.expected, mismatch.actual)
+
+
+@contextmanager
+def open_databases(
+    oracle: Endpoint, subject: Endpoint, name: str
+) -> Iterator[tuple[Connection, Connection]]:
+    """Yields a connection to a new, empty database on each server."""
+    with oracle.connect() as oracle_connection, subject.connect() as subject_connection:
+        connections = (oracle_connection, subject_connection)
+        for connection in connections:
+            connection.query(f"DROP DATABASE IF EXISTS {name}")
+            connection.query(f"CREATE DATABASE {name}")
+            connection.select_db(name)
+        yield connections
+        for connection in connections:
+            connection.query(f"DROP DATABASE {name}")
+
+
+def run_seed(oracle: Endpoint, subject: Endpoint, seed: int) -> Report:
+    with open_databases(oracle, subject, f"differential_{seed}") as connections:
+        runner = SeedRunner(seed, *connections)
+        try:
+            runner.run()
+        except Exception as error:
+            raise RuntimeError(f"seed {seed} failed: {error}") from error
+    return runner.report

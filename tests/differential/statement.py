@@ -1,0 +1,28 @@
+"""A generated statement, with what is specified about its outcome."""
+
+from dataclasses import dataclass
+from typing import Callable, Optional
+
+# Stands after the filter of a write. MariaDB's indexes can match a constant that was rounded to the
+# column's type, and a write cannot be repeated, so there this becomes a term that forces a scan.
+SCAN_MARKER = "/* scan */"
+
+
+@dataclass(frozen=True)
+class Statement:
+    sql: str
+    category: str
+    is_ordered: bool = False
+    # The result may hold any one of several strings that the collation considers equal, and sums
+    # of doubles that were added in any order.
+    is_aggregated: bool = False
+    # The result has only table columns, so their lengths and flags are compared too.
+    has_exact_metadata: bool = False
+    # Queries that compare the state which the statement changed.
+    checks: tuple["Statement", ...] = ()
+    # Simpler statements; the first that also differs is reported instead.
+    list_reductions: Optional[Callable[[], list["Statement"]]] = None
+    # Of a reduced expression: its template, and a query that must give the same result.
+    template: str = ""
+    equivalent_sql: Optional[str] = None
+    on_success: Optional[Callable[[], None]] = None
