@@ -87,7 +87,7 @@ class RpcNode::Implementation {
         return stream;
       }
     }
-    auto connection = std::make_shared<RpcConnection>(runtime_, lane);
+    auto connection = std::make_shared<RpcConnection>(runtime_, lane, RpcConnection::Side::kDialer);
     auto stream = connection->open_stream(method);
     start_connection(key, std::move(connection));
     return stream;
@@ -97,7 +97,7 @@ class RpcNode::Implementation {
     const std::lock_guard guard(mutex_);
     for (std::size_t index = 0; index < count_connections(lane) && !is_stopped_; ++index) {
       if (const Key key{address, lane, index}; !connections_.contains(key)) {
-        start_connection(key, std::make_shared<RpcConnection>(runtime_, lane));
+        start_connection(key, std::make_shared<RpcConnection>(runtime_, lane, RpcConnection::Side::kDialer));
       }
     }
   }
@@ -161,7 +161,7 @@ class RpcNode::Implementation {
     }
     TaskGroup reader(runtime_);
     spawn_for_lane(reader, greeting, [&] {
-      std::make_shared<RpcConnection>(runtime_, greeting.lane)
+      std::make_shared<RpcConnection>(runtime_, greeting.lane, RpcConnection::Side::kAcceptor)
           ->serve_transport(transport, Duration::max(), [this](std::string method, auto stream) {
             tasks_.spawn(
                 "rpc handler",

@@ -28,7 +28,9 @@ std::int64_t get_message_cost(std::string_view message) {
 // Reads many small frames per system call, and large payloads straight into their destination.
 class BufferedReader {
  public:
-  explicit BufferedReader(Stream& transport) : transport_(transport) {}
+  // `on_read` gets the total number of bytes after each read.
+  BufferedReader(Stream& transport, absl::FunctionRef<void(std::uint64_t)> on_read)
+      : transport_(transport), on_read_(on_read) {}
 
   Result<void> read_into(std::span<char> destination) {
     while (true) {
@@ -42,23 +44,32 @@ class BufferedReader {
       if (destination.size() >= buffer_.size()) {
         TDB_ASSIGN(const std::size_t direct_count, transport_.read_some(destination, kNoDeadline));
         destination = destination.subspan(direct_count);
+        total_bytes_ += direct_count;
       } else {
         TDB_ASSIGN(const std::size_t buffered_count, transport_.read_some(buffer_, kNoDeadline));
         unread_ = {buffer_.data(), buffered_count};
+        total_bytes_ += buffered_count;
       }
+      on_read_(total_bytes_);
     }
   }
 
  private:
   Stream& transport_;
+  const absl::FunctionRef<void(std::uint64_t)> on_read_;
+  std::uint64_t total_bytes_ = 0;
   std::vector<char> buffer_ = std::vector<char>(kInputBufferBytes);
   std::string_view unread_;
 };
 
 }  // namespace
 
-RpcConnection::RpcConnection(Runtime& runtime, Lane lane)
-    : runtime_(runtime), window_bytes_(get_window_bytes(lane)) {}
+RpcConnection::RpcConnection(Runtime& runtime, Lane lane, Side side)
+    : runtime_(runtime), window_bytes_(get_window_bytes(lane)), sends_receipts_(lane == Lane::kBulk && side == Side::kAcceptor) {
+  if (lane == Lane::kBulk && side == Side::kDialer) {
+    delay_window_.emplace();
+  }
+}
 
 std::unique_ptr<RpcStream> RpcConnection::open_stream(std::string_view method) {
   const WakeBatch batch;
@@ -133,7 +144,7 @@ Result<void> RpcConnection::write_frames(Stream& transport, Duration idle_timeou
     batch.swap(output_);
     lock.unlock();
 
-    TDB_TRY(transport.write_all(batch, kNoDeadline));
+    TDB_TRY(delay_window_ ? write_paced(transport, batch) : transport.write_all(batch, kNoDeadline));
     batch.clear();
     if (!has_work || batch.capacity() > kMaxRetainedOutputBytes) {
       batch.shrink_to_fit();
@@ -141,9 +152,33 @@ Result<void> RpcConnection::write_frames(Stream& transport, Duration idle_timeou
   }
 }
 
+Result<void> RpcConnection::write_paced(Stream& transport, std::string_view data) {
+  while (!data.empty()) {
+    std::unique_lock lock(mutex_);
+    output_ready_.wait(lock, [&] { return delay_window_->get_allowance() > 0 || !failure_.ok(); });
+    TDB_TRY(failure_);
+    const std::string_view part = data.substr(0, delay_window_->get_allowance());
+    delay_window_->record_write(runtime_.now(), part.size());
+    lock.unlock();
+    TDB_TRY(transport.write_all(part, kNoDeadline));
+    data.remove_prefix(part.size());
+  }
+  return {};
+}
+
+void RpcConnection::send_receipt(std::uint64_t received_bytes) {
+  if (sends_receipts_) {
+    std::string payload;
+    append_fixed(payload, received_bytes);
+    const std::lock_guard guard(mutex_);
+    queue_frame(FrameType::kReceipt, 0, payload);
+  }
+}
+
 // Returns only with an error.
 Result<void> RpcConnection::read_frames(Stream& transport, OpenHandler on_open) {
-  BufferedReader reader(transport);
+  const auto on_read = [this](std::uint64_t total_bytes) { send_receipt(total_bytes); };
+  BufferedReader reader(transport, on_read);
   while (true) {
     std::array<char, kFrameHeaderBytes> header;
     TDB_TRY(reader.read_into(header));
@@ -171,12 +206,17 @@ Result<void> RpcConnection::handle_frame(FrameType type, std::uint64_t stream_id
     on_open(std::move(payload), std::move(stream));
     return {};
   }
+  ByteReader fields(payload);
+  if (type == FrameType::kReceipt && delay_window_) {
+    delay_window_->record_acknowledgement(runtime_.now(), fields.read_fixed<std::uint64_t>());
+    output_ready_.notify_one();
+    return {};
+  }
   const auto entry = streams_.find(stream_id);
   if (entry == streams_.end()) {
     return {};  // The frame crossed this side's close.
   }
   MessageStream& stream = *entry->second;
-  ByteReader fields(payload);
   switch (type) {
     case FrameType::kMessage:
       stream.received_.push_back(std::move(payload));
@@ -192,6 +232,7 @@ Result<void> RpcConnection::handle_frame(FrameType type, std::uint64_t stream_id
       return {};
     }
     case FrameType::kOpen:
+    case FrameType::kReceipt:
       break;
   }
   return make_error(ErrorCode::kCorruption, "unexpected frame: type={} stream={}",

@@ -7,9 +7,11 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/sync.h"
+#include "net/delay_window.h"
 #include "net/rpc.h"
 
 namespace tenantdb::net {
@@ -22,7 +24,9 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   class MessageStream;
   using OpenHandler = absl::FunctionRef<void(std::string method, std::unique_ptr<MessageStream>)>;
 
-  RpcConnection(Runtime& runtime, Lane lane);
+  enum class Side : std::uint8_t { kDialer, kAcceptor };
+
+  RpcConnection(Runtime& runtime, Lane lane, Side side);
 
   // Returns nullptr if the connection has failed.
   std::unique_ptr<RpcStream> open_stream(std::string_view method);
@@ -33,10 +37,12 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   void fail_connection(const Error& cause);
 
  private:
-  enum class FrameType : std::uint8_t { kOpen = 1, kMessage, kCredit, kClose };
+  enum class FrameType : std::uint8_t { kOpen = 1, kMessage, kCredit, kClose, kReceipt };
 
   Result<void> read_frames(Stream& transport, OpenHandler on_open);
   Result<void> write_frames(Stream& transport, Duration idle_timeout);
+  Result<void> write_paced(Stream& transport, std::string_view data);
+  void send_receipt(std::uint64_t received_bytes);
   Result<void> handle_frame(FrameType type, std::uint64_t stream_id, std::string payload,
                             OpenHandler on_open);
   // These require `mutex_`.
@@ -45,12 +51,15 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
 
   Runtime& runtime_;
   const std::int64_t window_bytes_;
+  const bool sends_receipts_;
   std::mutex mutex_;  // Guards the members below and the state of all streams.
   Result<void> failure_;
   absl::btree_map<std::uint64_t, MessageStream*> streams_;
   std::uint64_t last_stream_id_ = 0;
   std::string output_;
   ConditionVariable output_ready_;
+  // On the bulk lane, the dialer paces its writes by the acceptor's receipts.
+  std::optional<DelayWindow> delay_window_;
   Stream* transport_ = nullptr;
 };
 

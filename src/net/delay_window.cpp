@@ -1,0 +1,43 @@
+#include "net/delay_window.h"
+
+#include <algorithm>
+
+namespace tenantdb::net {
+namespace {
+
+constexpr Duration kTargetDelay = 20ms;
+constexpr std::uint64_t kMinWindowBytes = 16 << 10;
+constexpr std::uint64_t kMaxWindowBytes = 16 << 20;
+
+}  // namespace
+
+// Each write is at most a quarter of the window, which gives several samples per round trip.
+std::size_t DelayWindow::get_allowance() const {
+  return written_bytes_ - acknowledged_bytes_ < window_bytes_ ? window_bytes_ / 4 : 0;
+}
+
+void DelayWindow::record_write(TimePoint now, std::size_t byte_count) {
+  written_bytes_ += byte_count;
+  writes_.push_back({written_bytes_, now});
+}
+
+// Per round trip, the window halves above the target delay, doubles far below it, and otherwise
+// grows by a sixteenth.
+void DelayWindow::record_acknowledgement(TimePoint now, std::uint64_t received_bytes) {
+  for (; !writes_.empty() && writes_.front().end_offset <= received_bytes; writes_.pop_front()) {
+    const Write& write = writes_.front();
+    const bool is_window_used = written_bytes_ - acknowledged_bytes_ >= window_bytes_ / 2;
+    const std::uint64_t byte_count = write.end_offset - acknowledged_bytes_;
+    acknowledged_bytes_ = write.end_offset;
+    min_round_trip_ = std::min(min_round_trip_, now - write.time);
+    const Duration delay = now - write.time - min_round_trip_;
+    if (delay > kTargetDelay) {
+      window_bytes_ -= std::min(window_bytes_, byte_count / 2);
+    } else if (is_window_used) {
+      window_bytes_ += delay < kTargetDelay / 2 ? byte_count : byte_count / 16;
+    }
+    window_bytes_ = std::clamp(window_bytes_, kMinWindowBytes, kMaxWindowBytes);
+  }
+}
+
+}  // namespace tenantdb::net

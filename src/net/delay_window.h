@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+
+#include "base/time.h"
+
+namespace tenantdb::net {
+
+// Limits the unacknowledged bytes of a connection so that they queue on the path for about 20 ms.
+// TCP alone fills a slow link's whole queue, and heartbeats behind that queue would time out.
+class DelayWindow {
+ public:
+  // Returns how many bytes may be written now, which may be 0.
+  std::size_t get_allowance() const;
+  void record_write(TimePoint now, std::size_t byte_count);
+  // `received_bytes` is the total that the peer has read.
+  void record_acknowledgement(TimePoint now, std::uint64_t received_bytes);
+
+ private:
+  struct Write {
+    std::uint64_t end_offset;
+    TimePoint time;
+  };
+
+  std::deque<Write> writes_;  // Not yet fully acknowledged.
+  std::uint64_t written_bytes_ = 0;
+  std::uint64_t acknowledged_bytes_ = 0;  // The end of a write.
+  std::uint64_t window_bytes_ = 64 << 10;
+  Duration min_round_trip_ = Duration::max();
+};
+
+}  // namespace tenantdb::net
