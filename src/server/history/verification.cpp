@@ -81,7 +81,10 @@ class Verification {
     scanner.spawn_thread("verify", [&] { stored = copy_.account->verify_contents(); });
     const Result<void> replayed = replay_through(applied);
     scanner.join();
-    TDB_TRY(stored);
+    // Damage that one side finds quarantines the copy, which gives the other side a lesser error.
+    if (!replayed.has_error(ErrorCode::kCorruption)) {
+      TDB_TRY(stored);
+    }
     TDB_TRY(replayed);
     TDB_TRY(replay_through(stored->head.sequence));
     feed_.reset();
@@ -170,9 +173,10 @@ OperationResult verify_copy(const ServerParts& server, Request& request) {
   // A thread of its own keeps minutes of computation off the event loops that serve clients.
   OperationResult result = json::object();
   TaskGroup verifier(server.runtime);
-  verifier.spawn_thread("verify", [&, has_snapshot = get_flag(request.get_parameters(), "has_snapshot")] {
-    result = Verification(server, request, std::move(copy)).run(has_snapshot);
-  });
+  verifier.spawn_thread("verify",
+                        [&, has_snapshot = get_flag(request.get_parameters(), "has_snapshot")] {
+                          result = Verification(server, request, std::move(copy)).run(has_snapshot);
+                        });
   verifier.join();
   return result;
 }
