@@ -1,0 +1,66 @@
+# Query planner and executor
+
+## Problem
+
+Applications were tuned against MariaDB's optimizer, so a query that it answers from an index must
+not become a scan. Nobody runs `ANALYZE` on a million databases, and statistics that are stored would
+be written, logged and moved. One thread serves many tenants, so no query may hold it.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Execution model | Rows are pushed through nested calls, with operator state on the fiber's stack | Iterators: an object tree per execution. Vectors of rows: nothing to gain for queries that touch ten rows. |
+| Statistics | Exact row counts, range estimates from the engine, and 16 sampled keys per index; all in memory | Stored histograms |
+| Semi-joins | The subquery's values become index ranges, or each row probes the subquery until that has cost as much as materializing it | Pulling the subquery's tables into the join, which needs duplicate elimination in the join order search |
+| Conditions that chose an index | Tested again on each row, except whole-column equalities | Trusting every range: one wrong bound would be a wrong answer instead of a slow one |
+| Large sorts | The write set of a private transaction, which already spills sorted runs | A second external merge sort |
+
+These were compared on paper; only the chosen ones were built.
+
+## Measurements
+
+`bench/wordpress.py` runs the 111 distinct queries that WordPress sent, on 100,000 posts. Other jobs
+kept the machine busy, so single figures vary by up to a factor of two.
+
+| Version | Total, tenantdb / MariaDB | Worst query |
+|---|---|---|
+| With the first three changes below | 3.4 s / 7.1 s | 2.6 times MariaDB's time |
+| With index intersection and cheaper scans | 3.8 s / 7.5 s | 2.1 times (41 ms / 20 ms) |
+| With up to 16 MiB of a scan cached, instead of 2 MiB | 3.7 s / 7.7 s | 1.7 times (0.40 ms / 0.23 ms); that scan 1.4 times |
+
+Each change by itself, in one process, on a similar site:
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| `GROUP BY` of a primary key without aggregates keeps the index order | Newest posts outside a category | 100 ms (MariaDB 3.0 ms) | 0.044 ms |
+| Equalities that the key answers are not tested again | Count of 95,000 index entries, for the home page | 48 ms | 36 ms; within the noise, though comparisons had been a quarter of the profile |
+| Conditions tested on index entries; correlated results cached | | Not measured by themselves | |
+| Index intersection | Posts of the only author | 159 ms (MariaDB 62 ms) | 117 ms (MariaDB 77 ms), over the network |
+| Fields skipped in one loop; pages filled with one copy | Scan of 100,000 comments | 68, 62, 83 ms | 36, 50, 43 ms |
+| | Scan of 100,000 posts of 1.5 KB | 140, 130, 148 ms | 131, 98, 106 ms |
+| Entries prefetched four ahead | Scan of 100,000 comments | 52, 32, 52 ms | 23, 31, 38 ms |
+
+A scan of wide rows remains slower than InnoDB's, which took 31 to 46 ms for those posts. A quarter
+of our time copies rows out of RocksDB's blocks, and most of the rest is RocksDB's work per block.
+
+## Checking
+
+Random joins, outer joins, subqueries and groupings over random indexes were first compared with
+MariaDB 10.11. Seven of 56 generated databases showed a difference, in queries such as
+`WHERE c = 0.5` on an indexed integer column, for which MariaDB returned rows. With SQLite as the
+reference for the same generator, restricted to integers and a registered collation, 128,000
+statements showed none. `tests/integration/queries/` keeps written cases, which run against MariaDB.
+
+## Wrong guesses
+
+- A transaction's plain reads see its snapshot plus its own writes, and that seemed enough for
+  indexes too. It is not: if another transaction changed a row after the snapshot and this one then
+  writes it, the snapshot's index entry for the row survives, and a scan returns the row twice or
+  finds an entry without a row. InnoDB avoids this by checking each entry against the row's version.
+  Here the writer records such rows, at the cost of one snapshot read per written row, and only
+  then do readers correct their cursors (`executor/stale_entries.h`).
+- Savepoints looked right for undoing one row of `INSERT IGNORE` after a foreign key violation, but a
+  savepoint also moves the start of the statement, from which a move reruns it.
+- By cost alone, `UPDATE ... WHERE k = 5` on a table of five rows is a scan, which locks the whole
+  table. Locking reads now prefer any usable index.
