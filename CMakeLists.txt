@@ -12,7 +12,7 @@ include(cmake/modules.cmake)
 add_module(base PUBLIC fmt::fmt spdlog::spdlog absl::flat_hash_map absl::flat_hash_set absl::btree
   absl::inlined_vector absl::function_ref absl::any_invocable absl::cleanup absl::strings absl::time
   protobuf::libprotobuf Threads::Threads Boost::context PkgConfig::xxhash)
-add_module(net PUBLIC tenantdb_base OpenSSL::SSL Boost::json)
+add_module(net PUBLIC tenantdb_base OpenSSL::SSL Boost::json PkgConfig::nghttp2)
 add_module(wal PUBLIC tenantdb_base)
 add_module(changelog PUBLIC tenantdb_base PkgConfig::libzstd)
 add_module(engine PUBLIC tenantdb_base RocksDB::rocksdb-shared)

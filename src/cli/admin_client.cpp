@@ -39,11 +39,12 @@ Result<json::object> AdminClient::call(const AdminRequest& request) {
   return server::parse_object(is_streamed ? "{}" : body);
 }
 
-Result<unsigned> AdminClient::probe_target(const std::string& target) {
+bool AdminClient::probe_target(const std::string& target) {
   const TimePoint deadline = runtime_.now() + kResponseTimeout;
-  TDB_ASSIGN(const auto connection, net::HttpConnection::open(network_, address_, deadline));
-  TDB_ASSIGN(const auto response, connection->fetch_response({"GET", target}, deadline));
-  return response.status;
+  const auto connection = net::HttpConnection::open(network_, address_, deadline);
+  const Result<net::HttpResponse> response =
+      connection ? (*connection)->fetch_response({"GET", target}, deadline) : connection.error();
+  return response && response->status == net::kHttpOk;
 }
 
 Result<void> AdminClient::send_request(const AdminRequest& request) {

@@ -44,10 +44,11 @@ class AdminClient {
         address_(std::move(address)) {}
 
   Result<json::object> call(const AdminRequest& request);
-  // Returns the status of a GET request, over a connection of its own.
-  Result<unsigned> probe_target(const std::string& target);
+  bool is_ready() { return probe_target("/readyz"); }
 
  private:
+  // Whether a GET request succeeds, over a connection of its own.
+  bool probe_target(const std::string& target);
   Result<void> send_request(const AdminRequest& request);
   // Repeats `read` after each timeout, as long as the server is alive.
   template <typename T>

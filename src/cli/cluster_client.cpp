@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "cli/output.h"
+#include "cluster/etcd/directory.h"
 #include "cluster/placement.h"
 
 namespace tenantdb::cli {
@@ -34,6 +35,12 @@ TimePoint ClusterClient::make_deadline() const {
   return runtime_.now() + kDirectoryTimeout;
 }
 
+bool ClusterClient::can_read_from(const std::string& etcd_endpoint) const {
+  const auto directory =
+      cluster::etcd::make_directory(runtime_, access_->get_tls_network(), {{etcd_endpoint}});
+  return cluster::Registry(*directory).list_accounts("", 1, make_deadline()).ok();
+}
+
 Result<cluster::AccountRecord> ClusterClient::get_account(const std::string& name) const {
   return get_registry().get_account(name, make_deadline());
 }
@@ -55,7 +62,7 @@ Result<std::string> ClusterClient::choose_server(const std::string& requested_se
   while (const auto name = cluster::choose_server(servers, runtime_.get_wall_time(),
                                                   runtime_.generate_random())) {
     TDB_ASSIGN(AdminClient client, make_client(*name));
-    if (const auto status = client.probe_target("/readyz"); status && *status == net::kHttpOk) {
+    if (client.is_ready()) {
       return *name;
     }
     std::erase_if(servers, [&](const auto& server) { return server.identity.name == *name; });

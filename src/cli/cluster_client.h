@@ -33,6 +33,7 @@ class ClusterClient {
   cluster::Registry get_registry() const { return access_->get_registry(); }
   // For one request to the directory.
   TimePoint make_deadline() const;
+  bool can_read_from(const std::string& etcd_endpoint) const;
 
   Result<cluster::AccountRecord> get_account(const std::string& name) const;
   Result<cluster::ServerRecord> get_server(const std::string& name) const;

@@ -240,9 +240,9 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
   SSL_CTX_set_num_tickets(handle, 0);
   TDB_TRY(check_loaded(SSL_CTX_use_certificate_chain_file(handle, files.certificate.c_str()),
                        "certificate", files.certificate));
-  TDB_TRY(check_loaded(
-      SSL_CTX_use_PrivateKey_file(handle, files.private_key.c_str(), SSL_FILETYPE_PEM),
-      "private key", files.private_key));
+  TDB_TRY(
+      check_loaded(SSL_CTX_use_PrivateKey_file(handle, files.private_key.c_str(), SSL_FILETYPE_PEM),
+                   "private key", files.private_key));
   if (!files.authority.empty()) {
     TDB_TRY(check_loaded(SSL_CTX_load_verify_file(handle, files.authority.c_str()),
                          "certificate authority", files.authority));
@@ -251,7 +251,15 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
   return context;
 }
 
-TlsContext::~TlsContext() { SSL_CTX_free(context_); }
+void TlsContext::offer_protocol(std::string_view name) {
+  const std::string list = static_cast<char>(name.size()) + std::string(name);
+  SSL_CTX_set_alpn_protos(context_, reinterpret_cast<const unsigned char*>(list.data()),
+                          list.size());
+}
+
+TlsContext::~TlsContext() {
+  SSL_CTX_free(context_);
+}
 
 std::unique_ptr<Stream> accept_tls(const TlsContext& context, Stream& transport,
                                    std::string_view received) {

@@ -25,6 +25,9 @@ class TlsContext {
   TlsContext(const TlsContext&) = delete;
   ~TlsContext();
 
+  // Makes outgoing connections offer the application protocol `name` (ALPN).
+  void offer_protocol(std::string_view name);
+
   ssl_ctx_st* get_handle() const { return context_; }
 
  private:

@@ -1,6 +1,7 @@
 #include "server/cluster_access.h"
 
 #include "cluster/etcd/directory.h"
+#include "net/http/grpc_connection.h"
 #include "net/socket_network.h"
 
 namespace tenantdb::server {
@@ -29,6 +30,8 @@ Result<std::unique_ptr<ClusterAccess>> ClusterAccess::open(SystemRuntime& runtim
                                                            bool keep_warm) {
   TDB_TRY(check_access_settings(options));
   TDB_ASSIGN(auto tls_context, net::TlsContext::load(options.tls));
+  // The cluster's own listeners ignore the offer.
+  tls_context->offer_protocol(net::kHttp2Protocol);
   auto access = std::make_unique<ClusterAccess>();
   access->plain_network_ = net::make_socket_network(runtime);
   access->tls_network_ = net::make_tls_network(*access->plain_network_, std::move(tls_context));

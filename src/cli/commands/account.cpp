@@ -113,7 +113,8 @@ Result<std::vector<cluster::AccountRecord>> read_accounts(const ClusterClient& c
     return records;
   }
   for (std::optional start = options.start_after; start && records.size() <= limit;) {
-    TDB_ASSIGN(const auto page, registry.list_accounts(*start, kPageSize, cluster.make_deadline()));
+    TDB_ASSIGN(const auto page,
+               registry.list_accounts(*start, std::min(limit, kPageSize), cluster.make_deadline()));
     records.insert(records.end(), page.accounts.begin(), page.accounts.end());
     start = page.next_start_after;
   }

@@ -80,16 +80,11 @@ class Starter {
       const std::vector<Member> etcd_members = select_members(layout_.list_members(), true);
       const std::size_t running_count = std::ranges::count_if(etcd_members, is_running);
       return (is_running(member) && 2 * running_count <= etcd_members.size()) ||
-             does_answer(member, layout_.get_etcd_client_address(member.index), "/version");
+             cluster_.can_read_from(layout_.get_etcd_client_address(member.index));
     }
     server::Configuration configuration;
     TDB_TRY(server::bind_settings(configuration).load_file(member.get_configuration_path()));
-    return does_answer(member, configuration.admin_endpoint.listen, "/readyz");
-  }
-
-  bool does_answer(const Member& member, const std::string& address, const char* target) const {
-    const Result<unsigned> status = cluster_.make_client(member.name, address).probe_target(target);
-    return status && *status == net::kHttpOk;
+    return cluster_.make_client(member.name, configuration.admin_endpoint.listen).is_ready();
   }
 
   const Layout& layout_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/ids.h"
+
 namespace tenantdb::cluster::etcd {
 namespace {
 
@@ -14,12 +16,11 @@ constexpr Duration kAttemptTimeout = 8s;
 // The first attempt may fail only because its pooled connection was stale.
 constexpr std::size_t kFailedAttemptsPerMember = 2;
 constexpr std::size_t kMaxIdleConnections = 8;
-constexpr unsigned kHttpBadRequest = 400;
 
 }  // namespace
 
 struct Client::Call {
-  net::HttpRequest request;
+  Request request;
   TimePoint deadline;
 
   Mutex mutex;  // Guards the members below.
@@ -31,8 +32,11 @@ struct Client::Call {
   std::optional<std::string> response;
 };
 
-Client::Client(Runtime& runtime, net::Network& network, const std::vector<std::string>& endpoints)
-    : runtime_(runtime), network_(network), members_(endpoints.size()), attempts_(runtime) {
+Client::Client(Runtime& runtime, Connector connector, const std::vector<std::string>& endpoints)
+    : runtime_(runtime),
+      connector_(std::move(connector)),
+      members_(endpoints.size()),
+      attempts_(runtime) {
   TDB_CHECK(!endpoints.empty(), "no etcd endpoints");
   for (std::size_t index = 0; index < endpoints.size(); ++index) {
     members_[index].address = endpoints[index];
@@ -47,12 +51,12 @@ Client::~Client() {
 void Client::stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
-  for (net::HttpConnection* connection : busy_connections_) {
+  for (net::GrpcConnection* connection : busy_connections_) {
     connection->shut_down();
   }
 }
 
-Result<std::string> Client::post_request(const net::HttpRequest& request, Delivery delivery,
+Result<std::string> Client::send_request(const Request& request, Delivery delivery,
                                          TimePoint deadline) {
   const auto call = std::make_shared<Call>();
   call->request = request;
@@ -91,8 +95,8 @@ Result<std::string> Client::post_request(const net::HttpRequest& request, Delive
                     call->last_error ? call->last_error->message : "etcd did not answer in time");
 }
 
-Result<std::string> Client::post_to_member(std::size_t member_index,
-                                           const net::HttpRequest& request, TimePoint deadline) {
+Result<std::string> Client::send_to_member(std::size_t member_index, const Request& request,
+                                           TimePoint deadline) {
   return run_attempt(members_.at(member_index), request, deadline);
 }
 
@@ -118,27 +122,28 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, std::size_t member
       Placement::kControlLoop);
 }
 
-Result<std::string> Client::run_attempt(Member& member, const net::HttpRequest& request,
+Result<std::string> Client::run_attempt(Member& member, const Request& request,
                                         TimePoint deadline) {
   TDB_ASSIGN(auto connection, acquire_connection(member, deadline));
-  Result<net::HttpResponse> response = connection->fetch_response(request, deadline);
+  Result<net::GrpcResponse> response = connection->call(request.method, request.message, deadline);
   release_connection(member, std::move(connection));
   if (!response) {
     return make_error(ErrorCode::kOutcomeUnknown, "{}", response.error().message);
   }
-  if (response->status != net::kHttpOk) {
+  if (response->status != net::GrpcStatus::kOk) {
     // Other errors, such as a timeout or an exceeded quota, can follow an applied proposal.
-    return make_error(response->status == kHttpBadRequest ? ErrorCode::kInvalidArgument
-                                                          : ErrorCode::kOutcomeUnknown,
-                      "endpoint={} http_status={} response={}", member.address, response->status,
-                      response->body);
+    return make_error(response->status == net::GrpcStatus::kInvalidArgument
+                          ? ErrorCode::kInvalidArgument
+                          : ErrorCode::kOutcomeUnknown,
+                      "endpoint={} grpc_status={}: {}", member.address, to_number(response->status),
+                      response->message);
   }
-  return std::move(response->body);
+  return std::move(response->message);
 }
 
-Result<std::unique_ptr<net::HttpConnection>> Client::acquire_connection(Member& member,
+Result<std::unique_ptr<net::GrpcConnection>> Client::acquire_connection(Member& member,
                                                                         TimePoint deadline) {
-  std::unique_ptr<net::HttpConnection> connection;
+  std::unique_ptr<net::GrpcConnection> connection;
   std::unique_lock lock(mutex_);
   std::erase_if(member.idle_connections, [](const auto& idle) { return !idle->is_reusable(); });
   if (!member.idle_connections.empty()) {
@@ -147,8 +152,7 @@ Result<std::unique_ptr<net::HttpConnection>> Client::acquire_connection(Member& 
   } else if (!is_stopped_) {
     lock.unlock();
     TDB_ASSIGN(connection,
-               net::HttpConnection::open(network_, member.address,
-                                         std::min(deadline, runtime_.now() + kConnectTimeout)));
+               connector_(member.address, std::min(deadline, runtime_.now() + kConnectTimeout)));
     lock.lock();
   }
   if (is_stopped_) {
@@ -158,7 +162,7 @@ Result<std::unique_ptr<net::HttpConnection>> Client::acquire_connection(Member& 
   return connection;
 }
 
-void Client::release_connection(Member& member, std::unique_ptr<net::HttpConnection> connection) {
+void Client::release_connection(Member& member, std::unique_ptr<net::GrpcConnection> connection) {
   const std::lock_guard lock(mutex_);
   std::erase(busy_connections_, connection.get());
   if (connection->is_reusable() && member.idle_connections.size() < kMaxIdleConnections) {

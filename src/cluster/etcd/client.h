@@ -2,13 +2,14 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "base/sync.h"
 #include "base/task_group.h"
-#include "net/http/client.h"
+#include "net/http/grpc_connection.h"
 
 namespace tenantdb::cluster::etcd {
 
@@ -18,22 +19,29 @@ enum class Delivery : std::uint8_t {
   kAtMostOnceWrite  // Is not sent again once a member may have received it.
 };
 
-// Posts JSON requests to an etcd cluster over pooled connections. Thread-safe.
+struct Request {
+  const char* method = nullptr;
+  std::string message;
+};
+
+using Connector = std::function<Result<std::unique_ptr<net::GrpcConnection>>(
+    const std::string& address, TimePoint deadline)>;
+
+// Sends requests to an etcd cluster over pooled connections. Thread-safe.
 //
 // A member that is paused, or that forwarded a proposal to a leader that has died, stays silent for
 // seconds. So a request without a prompt answer is sent to the next member as well, and the first
 // answer wins. Later requests start with the member that gave it.
 class Client {
  public:
-  Client(Runtime& runtime, net::Network& network, const std::vector<std::string>& endpoints);
+  Client(Runtime& runtime, Connector connector, const std::vector<std::string>& endpoints);
   ~Client();
 
-  // Returns the body of a successful response. A write that may have reached a member fails with
+  // Returns the serialized response. A write that may have reached a member fails with
   // kOutcomeUnknown.
-  Result<std::string> post_request(const net::HttpRequest& request, Delivery delivery,
-                                   TimePoint deadline);
+  Result<std::string> send_request(const Request& request, Delivery delivery, TimePoint deadline);
   // As a read, but from one member only.
-  Result<std::string> post_to_member(std::size_t member_index, const net::HttpRequest& request,
+  Result<std::string> send_to_member(std::size_t member_index, const Request& request,
                                      TimePoint deadline);
   void prefer_member(std::size_t member_index) { preferred_index_ = member_index; }
   std::size_t get_member_count() const { return members_.size(); }
@@ -43,24 +51,23 @@ class Client {
  private:
   struct Member {
     std::string address;
-    std::vector<std::unique_ptr<net::HttpConnection>> idle_connections;  // Guarded by `mutex_`.
+    std::vector<std::unique_ptr<net::GrpcConnection>> idle_connections;  // Guarded by `mutex_`.
   };
   struct Call;
 
   void start_attempt(const std::shared_ptr<Call>& call, std::size_t member_index);
-  Result<std::unique_ptr<net::HttpConnection>> acquire_connection(Member& member,
+  Result<std::unique_ptr<net::GrpcConnection>> acquire_connection(Member& member,
                                                                   TimePoint deadline);
-  void release_connection(Member& member, std::unique_ptr<net::HttpConnection> connection);
+  void release_connection(Member& member, std::unique_ptr<net::GrpcConnection> connection);
   // Errors are kOutcomeUnknown if the member may have acted on the request.
-  Result<std::string> run_attempt(Member& member, const net::HttpRequest& request,
-                                  TimePoint deadline);
+  Result<std::string> run_attempt(Member& member, const Request& request, TimePoint deadline);
 
   Runtime& runtime_;
-  net::Network& network_;
+  const Connector connector_;
   std::vector<Member> members_;
   std::atomic<std::size_t> preferred_index_;
   Mutex mutex_;
-  std::vector<net::HttpConnection*> busy_connections_;  // Guarded by `mutex_`.
+  std::vector<net::GrpcConnection*> busy_connections_;  // Guarded by `mutex_`.
   bool is_stopped_ = false;                             // Guarded by `mutex_`.
   TaskGroup attempts_;
 };

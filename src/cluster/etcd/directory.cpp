@@ -1,7 +1,6 @@
 #include "cluster/etcd/directory.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <google/protobuf/util/json_util.h>
 
 #include "base/ids.h"
 #include "cluster/etcd/api.pb.h"
@@ -12,25 +11,14 @@ namespace {
 
 namespace protobuf = google::protobuf;
 
+constexpr const char* kRangeMethod = "/etcdserverpb.KV/Range";
+constexpr const char* kTransactionMethod = "/etcdserverpb.KV/Txn";
+constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
+
 constexpr Duration kWarmInterval = 15s;
 constexpr Duration kWarmTimeout = 2s;
 // Bounds the connections that a burst of logins opens. Writes never queue behind reads.
 constexpr std::size_t kMaxConcurrentReads = 32;
-
-net::HttpRequest encode_request(const char* path, const protobuf::Message& message) {
-  net::HttpRequest request{"POST", path};
-  protobuf::util::JsonPrintOptions options;
-  options.preserve_proto_field_names = true;
-  const auto status = protobuf::util::MessageToJsonString(message, &request.body, options);
-  TDB_CHECK(status.ok(), "{}", status.ToString());
-  return request;
-}
-
-bool decode_response(const std::string& body, protobuf::Message& message) {
-  protobuf::util::JsonParseOptions options;
-  options.ignore_unknown_fields = true;
-  return protobuf::util::JsonStringToMessage(body, &message, options).ok();
-}
 
 Error make_malformed_error(Delivery delivery) {
   return {delivery == Delivery::kRead ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown,
@@ -62,8 +50,7 @@ TxnRequest encode_transaction(const DirectoryTransaction& transaction) {
   for (const auto& condition : transaction.conditions) {
     Compare& compare = *request.add_compare();
     compare.set_key(condition.key);
-    compare.set_target("MOD");
-    compare.set_result("EQUAL");
+    compare.set_target(Compare::MOD);
     compare.set_mod_revision(to_number(condition.revision));
     request.add_failure()->mutable_request_range()->set_key(condition.key);
   }
@@ -82,7 +69,10 @@ TxnRequest encode_transaction(const DirectoryTransaction& transaction) {
 class EtcdDirectory final : public Directory {
  public:
   EtcdDirectory(Runtime& runtime, net::Network& network, const DirectoryOptions& options)
-      : runtime_(runtime), client_(runtime, network, options.endpoints), tasks_(runtime) {
+      : runtime_(runtime),
+        client_(runtime, std::bind_front(net::open_grpc_connection, std::ref(network)),
+                options.endpoints),
+        tasks_(runtime) {
     for (std::size_t index = 0; options.keep_warm && index < options.endpoints.size(); ++index) {
       tasks_.spawn(
           "etcd status", [this, index] { keep_member_warm(index); }, Placement::kControlLoop);
@@ -101,7 +91,7 @@ class EtcdDirectory final : public Directory {
       request.add_success()->mutable_request_range()->set_key(key);
     }
     TxnResponse response;
-    TDB_TRY(send_read("/v3/kv/txn", request, response, deadline));
+    TDB_TRY(send_read(kTransactionMethod, request, response, deadline));
     return collect_entries(request.success(), response, Delivery::kRead);
   }
 
@@ -116,7 +106,7 @@ class EtcdDirectory final : public Directory {
     request.set_range_end(end_key);
     request.set_limit(static_cast<std::int64_t>(limit));
     RangeResponse response;
-    TDB_TRY(send_read("/v3/kv/range", request, response, deadline));
+    TDB_TRY(send_read(kRangeMethod, request, response, deadline));
     DirectoryPage page{.has_more = response.more()};
     for (const KeyValue& entry : response.kvs()) {
       page.entries.push_back(convert_entry(entry));
@@ -130,7 +120,7 @@ class EtcdDirectory final : public Directory {
         transaction.conditions.empty() ? Delivery::kAtMostOnceWrite : Delivery::kRepeatedWrite;
     const TxnRequest request = encode_transaction(transaction);
     TxnResponse response;
-    TDB_TRY(send_request("/v3/kv/txn", request, response, delivery, deadline));
+    TDB_TRY(send_request(kTransactionMethod, request, response, delivery, deadline));
     DirectoryOutcome outcome{.applied = response.succeeded()};
     if (outcome.applied) {
       outcome.revision = Revision{response.header().revision()};
@@ -141,21 +131,21 @@ class EtcdDirectory final : public Directory {
   }
 
  private:
-  Result<void> send_read(const char* path, const protobuf::Message& request,
+  Result<void> send_read(const char* method, const protobuf::Message& request,
                          protobuf::Message& response, TimePoint deadline) {
     if (!read_permits_.acquire_until(deadline)) {
       return make_error(ErrorCode::kTimeout, "directory unavailable: {} reads are waiting for etcd",
                         kMaxConcurrentReads);
     }
     const absl::Cleanup release_permit = [this] { read_permits_.release(); };
-    return send_request(path, request, response, Delivery::kRead, deadline);
+    return send_request(method, request, response, Delivery::kRead, deadline);
   }
 
-  Result<void> send_request(const char* path, const protobuf::Message& request,
+  Result<void> send_request(const char* method, const protobuf::Message& request,
                             protobuf::Message& response, Delivery delivery, TimePoint deadline) {
     TDB_ASSIGN(const std::string body,
-               client_.post_request(encode_request(path, request), delivery, deadline));
-    if (!decode_response(body, response)) {
+               client_.send_request({method, request.SerializeAsString()}, delivery, deadline));
+    if (!response.ParseFromString(body)) {
       return make_malformed_error(delivery);
     }
     return {};
@@ -163,11 +153,10 @@ class EtcdDirectory final : public Directory {
 
   void keep_member_warm(std::size_t member_index) {
     do {
-      const Result<std::string> body = client_.post_to_member(
-          member_index, {"POST", "/v3/maintenance/status", "{}"}, runtime_.now() + kWarmTimeout);
+      const Result<std::string> body =
+          client_.send_to_member(member_index, {kStatusMethod}, runtime_.now() + kWarmTimeout);
       StatusResponse status;
-      if (body && decode_response(*body, status) &&
-          status.leader() == status.header().member_id()) {
+      if (body && status.ParseFromString(*body) && status.leader() == status.header().member_id()) {
         client_.prefer_member(member_index);
       }
     } while (!stopped_.wait_until(runtime_.now() + kWarmInterval));

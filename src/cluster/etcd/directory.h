@@ -17,7 +17,8 @@ struct DirectoryOptions {
   bool keep_warm = false;
 };
 
-// A Directory in etcd 3.4 or later. `network` provides mutual TLS, and must outlive the result.
+// A Directory in etcd 3.4 or later. `network` provides mutual TLS that offers
+// net::kHttp2Protocol, and must outlive the result.
 std::unique_ptr<Directory> make_directory(Runtime& runtime, net::Network& network,
                                           const DirectoryOptions& options);
 
