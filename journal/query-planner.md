@@ -25,7 +25,7 @@ kept the machine busy, so single figures vary by up to a factor of two.
 
 | Version | Total, tenantdb / MariaDB | Worst query |
 |---|---|---|
-| With the first three changes below | 3.4 s / 7.1 s | 2.6 times MariaDB's time |
+| With the first two changes below | 3.4 s / 7.1 s | 2.6 times MariaDB's time |
 | With index intersection and cheaper scans | 3.8 s / 7.5 s | 2.1 times (41 ms / 20 ms) |
 | With up to 16 MiB of a scan cached, instead of 2 MiB | 3.7 s / 7.7 s | 1.7 times (0.40 ms / 0.23 ms); that scan 1.4 times |
 
@@ -36,7 +36,7 @@ Each change by itself, in one process, on a similar site:
 | `GROUP BY` of a primary key without aggregates keeps the index order | Newest posts outside a category | 100 ms (MariaDB 3.0 ms) | 0.044 ms |
 | Equalities that the key answers are not tested again | Count of 95,000 index entries, for the home page | 48 ms | 36 ms; within the noise, though comparisons had been a quarter of the profile |
 | Conditions tested on index entries; correlated results cached | | Not measured by themselves | |
-| Index intersection | Posts of the only author | 159 ms (MariaDB 62 ms) | 117 ms (MariaDB 77 ms), over the network |
+| Index intersection, measured only together with the next two | Posts of the only author | 159 ms (MariaDB 62 ms) | 117 ms (MariaDB 77 ms), over the network |
 | Fields skipped in one loop; pages filled with one copy | Scan of 100,000 comments | 68, 62, 83 ms | 36, 50, 43 ms |
 | | Scan of 100,000 posts of 1.5 KB | 140, 130, 148 ms | 131, 98, 106 ms |
 | Entries prefetched four ahead | Scan of 100,000 comments | 52, 32, 52 ms | 23, 31, 38 ms |
@@ -50,7 +50,8 @@ Random joins, outer joins, subqueries and groupings over random indexes were fir
 MariaDB 10.11. Seven of 56 generated databases showed a difference, in queries such as
 `WHERE c = 0.5` on an indexed integer column, for which MariaDB returned rows. With SQLite as the
 reference for the same generator, restricted to integers and a registered collation, 128,000
-statements showed none. `tests/integration/queries/` keeps written cases, which run against MariaDB.
+statements showed none. That generator was not kept.
+`tests/integration/queries/` keeps written cases, which run against MariaDB.
 
 ## Wrong guesses
 

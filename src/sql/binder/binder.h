@@ -26,13 +26,14 @@ struct BindInput {
 void bind_statement(const ast::Statement& statement, const BindInput& input, Plan& plan);
 // The plan's body is a SelectPlan.
 void bind_query(const ast::Query& query, const BindInput& input, Plan& plan);
-ExpressionPtr bind_expression(const ast::Expression& expression, const BindInput& input, Plan& plan);
+ExpressionPtr bind_expression(const ast::Expression& expression, const BindInput& input,
+                              Plan& plan);
 // Binds the expressions of a table that need not be in the catalog, as Plan::tables[0].
 WriteTarget bind_write_target(const TableDefinitionPtr& definition, const BindInput& input,
                               Plan& plan);
 
 // Converts a literal or a parameter to the character set of the connection.
 std::string_view convert_client_text(std::string_view text, const StatementContext& context,
- Arena& arena);
+                                     Arena& arena);
 
 }  // namespace tenantdb::sql

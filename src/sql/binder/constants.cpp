@@ -60,7 +60,8 @@ Type make_variable_type(const Type& type) {
   if (type.is_floating()) return make_floating_type();
   if (type.id == TypeId::kDecimal) return make_decimal_type(Decimal::kMaxPrecision, type.scale);
   if (type.is_numeric()) return make_integer_type(TypeId::kBigInt, type.is_unsigned);
-  return make_string_type(TypeId::kLongText, type.collation ? *type.collation : get_bin_collation(Charset::kBinary));
+  return make_string_type(TypeId::kLongText,
+                          type.collation ? *type.collation : get_bin_collation(Charset::kBinary));
 }
 
 Charset get_charset(std::string_view name) {
@@ -122,9 +123,9 @@ ExpressionPtr StatementBinder::bind_string_literal(const ast::Literal& literal) 
     text = convert_client_text(text, context_, arena_);
   }
   Type type = make_literal_string_type(text, *collation);
-  type.is_hex_literal = literal.character_set.empty() &&
-                        (literal.type == ast::LiteralType::kHexNumber ||
-                         literal.type == ast::LiteralType::kBit);
+  type.is_hex_literal =
+      literal.character_set.empty() &&
+      (literal.type == ast::LiteralType::kHexNumber || literal.type == ast::LiteralType::kBit);
   return factory_.make_literal(Value::from_string(text), std::move(type));
 }
 
@@ -160,14 +161,17 @@ Type StatementBinder::make_general_type(Value value) const {
 ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& variable, Scope& scope) {
   plan_.is_cacheable = false;  // The variable's present type is part of the plan.
   if (variable.assigned_value != nullptr) {
-    return std::make_shared<UserVariableAssignmentNode>(variable.name, factory_.make_result(bind(*variable.assigned_value, scope)));
+    return std::make_shared<UserVariableAssignmentNode>(
+        variable.name, factory_.make_result(bind(*variable.assigned_value, scope)));
   }
   const Type type = context_.host.get_user_variable(variable.name).type;
   const bool may_change = input_.text.find(":=") != std::string_view::npos;
   // A variable that this statement is the first to assign is read as text.
   const bool is_text = type.is_temporal() || (type.id == TypeId::kNull && may_change);
-  return std::make_shared<UserVariableNode>(variable.name,
-      is_text ? make_string_type(TypeId::kLongText, *context_.typing.connection_collation) : make_variable_type(type),
+  return std::make_shared<UserVariableNode>(
+      variable.name,
+      is_text ? make_string_type(TypeId::kLongText, *context_.typing.connection_collation)
+              : make_variable_type(type),
       may_change ? Volatility::kPerCall : Volatility::kPerStatement);
 }
 

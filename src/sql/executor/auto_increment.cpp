@@ -44,8 +44,8 @@ std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
                 "Failed to read auto-increment value from storage engine");
   }
   if (next_ > static_cast<unsigned __int128>(maximum)) {
-    throw_error(ErrorNumber::kAutoIncrementOutOfRange, "Out of range value for column '{}' at row {}",
-                column_.name, row_number_);
+    throw_error(ErrorNumber::kAutoIncrementOutOfRange,
+                "Out of range value for column '{}' at row {}", column_.name, row_number_);
   }
   const auto generated = static_cast<std::uint64_t>(std::exchange(next_, next_ + increment_));
   value = column_.type.is_integer() ? make_integer_value(generated, column_.type.is_unsigned)
@@ -56,13 +56,13 @@ std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
 void AutoIncrement::reserve_values() {
   if (reservation_count_ == 0) first_reserving_row_ = row_number_;
   const std::uint64_t value_count =
-      row_count_ != 0
-          ? row_count_ - (row_number_ - first_reserving_row_)
-          : std::min(std::uint64_t{1} << std::min(reservation_count_, kMaxBatchShift), kMaxBatchSize);
+      row_count_ != 0 ? row_count_ - (row_number_ - first_reserving_row_)
+                      : std::min(std::uint64_t{1} << std::min(reservation_count_, kMaxBatchShift),
+                                 kMaxBatchSize);
   ++reservation_count_;
   TableWriter& writer = editor_.writer();
-  const std::uint64_t previous = get_or_throw(
-      writer.transaction().advance_counter(writer.table().get_row_space(), value_count * increment_));
+  const std::uint64_t previous = get_or_throw(writer.transaction().advance_counter(
+      writer.table().get_row_space(), value_count * increment_));
   next_ = get_successor(previous);
   reserved_end_ = next_ + static_cast<unsigned __int128>(value_count - 1) * increment_;
 }

@@ -106,7 +106,8 @@ class BlockRunner {
 
 bool needs_sort(const QueryBlock& block, const JoinOrder& order) {
   if (block.order_by.empty() || block.order_use == OrderUse::kGroupingAndSort) return false;
-  if (block.is_grouped && block.order_use != OrderUse::kSortBeforeGrouping) return !block.group_by.empty();
+  if (block.is_grouped && block.order_use != OrderUse::kSortBeforeGrouping)
+    return !block.group_by.empty();
   return block.join.desired_order.empty() || !order.has_desired_order;
 }
 

@@ -32,7 +32,8 @@ class OperatorMemory {
 
   Value* copy_row(std::span<const Value> row) {
     auto* copy = reinterpret_cast<Value*>(arena_.allocate(row.size_bytes()));
-    for (std::size_t index = 0; index < row.size(); ++index) copy[index] = row[index].copy_to(arena_);
+    for (std::size_t index = 0; index < row.size(); ++index)
+      copy[index] = row[index].copy_to(arena_);
     return copy;
   }
 
@@ -116,7 +117,7 @@ class KeyMap {
   // For what the mapped values refer to.
   OperatorMemory& memory() { return memory_; }
 
-  private:
+ private:
   struct Hash {
     std::size_t operator()(std::string_view key) const { return compute_hash64(key); }
   };

@@ -82,9 +82,10 @@ txn::ReadOptions Execution::get_read_options(std::uint32_t reference) const {
 void Execution::adjust_memory(std::ptrdiff_t byte_count) {
   memory_bytes_ += static_cast<std::uint64_t>(byte_count);
   if (byte_count > 0 && memory_bytes_ > statement_.max_memory_bytes) {
-    throw_error(ErrorNumber::kOutOfMemory,
-                "Out of memory: the statement needs more than {} bytes to sort, group or buffer rows",
-                statement_.max_memory_bytes);
+    throw_error(
+        ErrorNumber::kOutOfMemory,
+        "Out of memory: the statement needs more than {} bytes to sort, group or buffer rows",
+        statement_.max_memory_bytes);
   }
 }
 
@@ -133,7 +134,8 @@ double Execution::estimate_rows_per_key(const Source& source, const IndexOption&
   const Table& table = get_table(source.table);
   if (table.is_temporary()) return kAssumedRangeCount;
   try {
-    return get_rows_per_key(resolver_.get_cache(), table, index, part_count, get_table_statistics(source).key_count);
+    return get_rows_per_key(resolver_.get_cache(), table, index, part_count,
+                            get_table_statistics(source).key_count);
   } catch (const StorageError& error) {
     // A plain read finishes on its snapshot after a move, when no new transaction can sample.
     if (error.cause().code != ErrorCode::kNotOwner) throw;

@@ -47,15 +47,14 @@ class Execution final : public PlanContext {
     return *static_cast<State*>(states_[id]);
   }
 
-  
-
   // Accounts for buffered rows. Throws error 1037 beyond the statement's limit.
   void adjust_memory(std::ptrdiff_t byte_count);
   // The number of join steps that are active, each of which takes stack space.
   std::size_t& get_loop_depth() { return loop_depth_; }
 
   void compute_slots(std::span<const ComputedSlot> computed) {
-    for (const ComputedSlot& entry : computed) slots[entry.slot] = entry.expression->evaluate(*this);
+    for (const ComputedSlot& entry : computed)
+      slots[entry.slot] = entry.expression->evaluate(*this);
   }
 
   bool are_all_true(std::span<const Expression* const> filters) {
@@ -77,8 +76,8 @@ class Execution final : public PlanContext {
   std::optional<std::span<const Value>> find_subquery_values(const Subquery& subquery) override;
   const JoinOrder& get_estimated_order(const Join& join) override;
   bool locks_rows(const Source& source) const override {
- return get_read_options(source.table).lock != txn::LockMode::kNone;
- }
+    return get_read_options(source.table).lock != txn::LockMode::kNone;
+  }
   txn::SpaceStatistics get_table_statistics(const Source& source) override;
   double estimate_key_count(const Source& source, const IndexOption& index,
                             txn::KeyRange range) override;
@@ -87,8 +86,6 @@ class Execution final : public PlanContext {
   std::uint64_t get_memory_limit() const override { return statement_.max_memory_bytes; }
 
  private:
-  
-
   const Plan& plan_;
   std::span<const Table* const> tables_;
   const StatementContext& statement_;
@@ -99,7 +96,7 @@ class Execution final : public PlanContext {
   std::span<const JoinOrder*> orders_;  // By Join::state.
   txn::Transaction* transaction_ = nullptr;
   bool has_locking_reads_ = false;
-  
+
   std::size_t loop_depth_ = 0;
   std::uint64_t memory_bytes_ = 0;
 };

@@ -15,8 +15,7 @@ using ColumnList = std::vector<std::uint32_t>;
 
 bool has_changed(const ColumnList& columns, std::span<const Value> old_row,
                  std::span<const Value> new_row) {
-  return new_row.empty() ||
-         std::ranges::any_of(columns, [&](std::uint32_t column) {
+  return new_row.empty() || std::ranges::any_of(columns, [&](std::uint32_t column) {
            return !are_identical(old_row[column], new_row[column]);
          });
 }
@@ -63,9 +62,9 @@ std::string describe_constraint(const Table& child, const ForeignKeyDefinition& 
     parent_columns += separator + quote_identifier(foreign_key.parent_columns[index]);
   }
   return fmt::format("{}.{}, CONSTRAINT {} FOREIGN KEY ({}) REFERENCES {} ({})",
-                     quote_identifier(child.database_name), quote_identifier(child.definition->name),
-                     quote_identifier(foreign_key.name), child_columns,
-                     quote_identifier(foreign_key.parent_table), parent_columns);
+                     quote_identifier(child.database_name),
+                     quote_identifier(child.definition->name), quote_identifier(foreign_key.name),
+                     child_columns, quote_identifier(foreign_key.parent_table), parent_columns);
 }
 
 [[noreturn]] void throw_row_is_referenced(const Table& child,
@@ -94,7 +93,8 @@ struct ForeignKeyEnforcer::Link {
     std::string key;
     for (std::size_t position = 0; position < own_columns.size(); ++position) {
       const KeyPart& part = definition.indexes[*other_index].parts[position];
-      append_key_part(key, row[own_columns[position]], definition.columns[part.column_index].type, part);
+      append_key_part(key, row[own_columns[position]], definition.columns[part.column_index].type,
+                      part);
     }
     return key;
   }
@@ -116,9 +116,12 @@ void ForeignKeyEnforcer::enforce(std::span<const Value> old_row, std::span<const
   if (new_row.empty()) return;
   // As in InnoDB, a row with a new primary key is checked like a new row.
   const TableDefinition& definition = *table_.definition;
-  const bool is_new = old_row.empty() || (definition.has_primary_key() && TableWriter::has_changed(definition.indexes.front(), old_row, new_row));
+  const bool is_new =
+      old_row.empty() || (definition.has_primary_key() &&
+                          TableWriter::has_changed(definition.indexes.front(), old_row, new_row));
   for (const ForeignKeyDefinition& foreign_key : definition.foreign_keys) {
-    if (&foreign_key != cascading_key_ && (is_new || has_changed(foreign_key.column_indexes, old_row, new_row))) {
+    if (&foreign_key != cascading_key_ &&
+        (is_new || has_changed(foreign_key.column_indexes, old_row, new_row))) {
       check_parent(get_parent_link(foreign_key, nullptr), new_row);
     }
   }
@@ -143,8 +146,8 @@ const Table* ForeignKeyEnforcer::open_table(std::string_view database, std::stri
   }
 }
 
-ForeignKeyEnforcer::Link& ForeignKeyEnforcer::get_parent_link(const ForeignKeyDefinition& foreign_key,
-                                                              const Table* known_parent) {
+ForeignKeyEnforcer::Link& ForeignKeyEnforcer::get_parent_link(
+    const ForeignKeyDefinition& foreign_key, const Table* known_parent) {
   for (const std::unique_ptr<Link>& link : parent_links_) {
     if (link->foreign_key == &foreign_key) return *link;
   }
@@ -176,7 +179,8 @@ void ForeignKeyEnforcer::check_parent(Link& link, std::span<const Value> row) {
     } else {
       const std::string end = txn::get_prefix_end(key);
       if (get_or_throw(
-              transaction.open_cursor(space, {key, end}, txn::Direction::kForward, kSharedRead)->next())) {
+              transaction.open_cursor(space, {key, end}, txn::Direction::kForward, kSharedRead)
+                  ->next())) {
         return;
       }
     }
@@ -208,7 +212,8 @@ void ForeignKeyEnforcer::open_child_links() {
 
 void ForeignKeyEnforcer::enforce_on_children(Link& link, std::span<const Value> old_row,
                                              std::span<const Value> new_row) {
-  if (has_null(link.own_columns, old_row) || !has_changed(link.own_columns, old_row, new_row)) return;
+  if (has_null(link.own_columns, old_row) || !has_changed(link.own_columns, old_row, new_row))
+    return;
   const Table& child = *link.other;
   const ReferentialAction action =
       new_row.empty() ? link.foreign_key->on_delete : link.foreign_key->on_update;
@@ -216,7 +221,8 @@ void ForeignKeyEnforcer::enforce_on_children(Link& link, std::span<const Value> 
   const bool is_restricted = action == ReferentialAction::kRestrict ||
                              action == ReferentialAction::kNoAction ||
                              (!new_row.empty() && child.get_row_space() == table_.get_row_space());
-  const bool is_row_space = child.definition->indexes[*link.other_index].kind == IndexKind::kPrimary;
+  const bool is_row_space =
+      child.definition->indexes[*link.other_index].kind == IndexKind::kPrimary;
   const std::string key = link.make_key_prefix(old_row);
   const std::string end = txn::get_prefix_end(key);
   const auto cursor = execution_.get_transaction(child).open_cursor(
@@ -229,8 +235,8 @@ void ForeignKeyEnforcer::enforce_on_children(Link& link, std::span<const Value> 
   }
 }
 
-void ForeignKeyEnforcer::change_child(Link& link, std::string_view row_key, ReferentialAction action,
-                                      std::span<const Value> new_row) {
+void ForeignKeyEnforcer::change_child(Link& link, std::string_view row_key,
+                                      ReferentialAction action, std::span<const Value> new_row) {
   const Table& child = *link.other;
   const std::vector<ColumnDefinition>& columns = child.definition->columns;
   if (!link.writer) {

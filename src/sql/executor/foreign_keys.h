@@ -35,11 +35,13 @@ class ForeignKeyEnforcer {
  private:
   struct Link;
 
-  const Table* open_table(std::string_view database, std::string_view name, txn::SpaceLockMode mode);
+  const Table* open_table(std::string_view database, std::string_view name,
+                          txn::SpaceLockMode mode);
   Link& get_parent_link(const ForeignKeyDefinition& foreign_key, const Table* known_parent);
   void check_parent(Link& link, std::span<const Value> row);
   void open_child_links();
-  void enforce_on_children(Link& link, std::span<const Value> old_row, std::span<const Value> new_row);
+  void enforce_on_children(Link& link, std::span<const Value> old_row,
+                           std::span<const Value> new_row);
   void change_child(Link& link, std::string_view row_key, ReferentialAction action,
                     std::span<const Value> new_row);
 

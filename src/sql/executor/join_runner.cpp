@@ -41,9 +41,10 @@ std::vector<VirtualTableFilter> list_filters(const Source& source, Execution& ex
     if (leaf.kind != Predicate::Kind::kEqual || !leaf.is_constant) continue;
     const Value value = leaf.operand->evaluate(execution);
     if (value.kind() != ValueKind::kString) continue;
-    filters.push_back({leaf.column, convert_charset(value.as_string(), leaf.operand->type().get_charset(),
-                                                    Charset::kUtf8mb4, *execution.arena)
-                                        .text});
+    filters.push_back(
+        {leaf.column, convert_charset(value.as_string(), leaf.operand->type().get_charset(),
+                                      Charset::kUtf8mb4, *execution.arena)
+                          .text});
   }
   return filters;
 }
@@ -80,8 +81,6 @@ class JoinRunner {
   }
 
  private:
-  
-
   // Continues with the row that `step` has produced. Like run_step, returns false to end the join.
   bool finish_step(std::size_t step) {
     if (!execution_.are_all_true(steps_[step].filters)) return true;
@@ -121,7 +120,8 @@ class JoinRunner {
       return consume();
     };
     if (source.kind == Source::Kind::kWorkingTable) {
-      return replay_rows(get_working_table(source.working_table, execution_), execution_, consume_row);
+      return replay_rows(get_working_table(source.working_table, execution_), execution_,
+                         consume_row);
     }
     // A derived table that may be read only once needs no copy.
     const bool is_read_once = step == 1 || !steps_[step].hash_keys.empty();
@@ -164,7 +164,9 @@ class JoinRunner {
     state.hash_table = std::make_unique<KeyMap<HashChain>>(execution_);
     OperatorMemory& memory = state.hash_table->memory();
     read_source(step, [&] {
-      if (!execution_.are_all_true(steps_[step].build_filters) || !make_hash_key(step, &HashKey::build)) return true;
+      if (!execution_.are_all_true(steps_[step].build_filters) ||
+          !make_hash_key(step, &HashKey::build))
+        return true;
       auto* link = memory.arena().create<HashChain::Link>(
           HashChain::Link{memory.save_slots(steps_[step].source->used_slots), nullptr});
       HashChain& chain = state.hash_table->insert(state.hash_key).mapped;

@@ -25,8 +25,8 @@ class ModifyRunner {
     const bool reports_matches = !plan_.is_delete && execution_.statement().reports_found_rows;
     result.affected_rows = reports_matches ? matched_count_ : changed_count_;
     if (plan_.is_delete) return;
- result.insert_id = execution_.assigned_insert_id.value_or(0);
-   fmt::format_to(std::back_inserter(result.info), "Rows matched: {}  Changed: {}  Warnings: {}",
+    result.insert_id = execution_.assigned_insert_id.value_or(0);
+    fmt::format_to(std::back_inserter(result.info), "Rows matched: {}  Changed: {}  Warnings: {}",
                    matched_count_, changed_count_, execution_.diagnostics->count());
   }
 
@@ -41,7 +41,8 @@ class ModifyRunner {
     return std::ranges::any_of(path.index->parts, [&](const KeyPart& part) {
       const ColumnDefinition& column = definition.columns[part.column_index];
       return column.is_generated() || column.updates_to_current_timestamp ||
-             std::ranges::count(entry.assignments, part.column_index, &ColumnAssignment::column) != 0;
+             std::ranges::count(entry.assignments, part.column_index, &ColumnAssignment::column) !=
+                 0;
     });
   }
 
@@ -83,7 +84,8 @@ class ModifyRunner {
     while (pending.size() < plan_.targets.size()) pending.emplace_back(execution_);
     run_block(*plan_.block, execution_, [&](std::span<const Value> found) {
       for (std::size_t target = 0; target < pending.size(); ++target) {
-        const std::span<const Value> row = found.first(1 + plan_.targets[target].assignments.size());
+        const std::span<const Value> row =
+            found.first(1 + plan_.targets[target].assignments.size());
         found = found.subspan(row.size());
         if (!row[0].is_null() && pending[target].row_keys.insert(row[0].as_string()).is_new) {
           pending[target].rows.append(row);
@@ -100,8 +102,8 @@ class ModifyRunner {
     }
   }
 
-  bool modify_row_by_key(const ModifyPlan::Target& entry, RowEditor& editor, std::string_view row_key,
-                         std::span<const Value> new_values) {
+  bool modify_row_by_key(const ModifyPlan::Target& entry, RowEditor& editor,
+                         std::string_view row_key, std::span<const Value> new_values) {
     if (const auto row = editor.read_row(row_key)) modify_row(entry, editor, *row, new_values);
     return true;
   }

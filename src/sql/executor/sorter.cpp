@@ -22,16 +22,19 @@ void Sorter::add_row() {
   key_.clear();
   append_sort_keys(key_, keys_, execution_);
   if (!cutoff_key_.empty() && key_ >= cutoff_key_) return;
-  entries_.push_back({memory_->arena().copy(key_), memory_->save_slots(saved_slots_), row_count_++});
+  entries_.push_back(
+      {memory_->arena().copy(key_), memory_->save_slots(saved_slots_), row_count_++});
   memory_->update_charge(entries_.capacity() * sizeof(Entry));
-  if (entries_.size() > kDiscardBatchSize && (entries_.size() - kDiscardBatchSize) / 2 >= row_limit_) {
+  if (entries_.size() > kDiscardBatchSize &&
+      (entries_.size() - kDiscardBatchSize) / 2 >= row_limit_) {
     discard_excess_rows();
   }
   if (memory_->arena().allocated_bytes() > execution_.get_memory_limit() / 4) spill_rows();
 }
 
 void Sorter::spill_rows() {
-  if (!spilled_rows_) spilled_rows_ = std::make_unique<SpilledRows>(execution_, saved_slots_.size());
+  if (!spilled_rows_)
+    spilled_rows_ = std::make_unique<SpilledRows>(execution_, saved_slots_.size());
   for (const Entry& entry : entries_) {
     spilled_rows_->add_row(entry.key, entry.arrival, {entry.values, saved_slots_.size()});
   }
@@ -39,7 +42,6 @@ void Sorter::spill_rows() {
   cutoff_key_ = {};
   memory_->arena().reset();
 }
-
 
 bool Sorter::precedes(const Entry& left, const Entry& right) {
   execution_.poll();

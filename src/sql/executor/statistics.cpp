@@ -2,7 +2,6 @@
 
 #include <absl/hash/hash.h>
 
-
 #include <bit>
 #include <cstdlib>
 
@@ -52,7 +51,8 @@ class KeySampler {
     std::string buffer;
     txn::Transaction::OptionalValue stored = entry;
     if (!index_.is_row_space) {
-      stored = get_or_throw(transaction_.get(table_.get_row_space(), get_entry_row_key(entry), buffer));
+      stored =
+          get_or_throw(transaction_.get(table_.get_row_space(), get_entry_row_key(entry), buffer));
     }
     if (!stored) return false;
     Arena arena;
@@ -64,7 +64,8 @@ class KeySampler {
     bool has_null = false;
     for (const KeyPart& part : parts_) {
       has_null |= row[part.column_index].is_null();
-      append_key_part(prefix, row[part.column_index], definition.columns[part.column_index].type, part);
+      append_key_part(prefix, row[part.column_index], definition.columns[part.column_index].type,
+                      part);
     }
     const std::string end = txn::get_prefix_end(prefix);
     if (!has_null) {
@@ -97,7 +98,8 @@ double get_range_size(const StatementContext& statement, txn::Transaction& trans
     return entry.key_count;
   }
   const std::uint64_t key_count = get_or_throw(transaction.estimate_key_count(space, range));
-  if (key_count >= kMinRememberedRangeSize) entry = {hash, statement.start_time, static_cast<double>(key_count)};
+  if (key_count >= kMinRememberedRangeSize)
+    entry = {hash, statement.start_time, static_cast<double>(key_count)};
   return static_cast<double>(key_count);
 }
 
@@ -107,7 +109,8 @@ double get_rows_per_key(CatalogCache& cache, const Table& table, const IndexOpti
   txn::append_engine_key(key, get_index_space(table, index));
   key.push_back(static_cast<char>(part_count));
   key.push_back(static_cast<char>(std::bit_width(row_count)));
-  // The cache samples in a transaction of its own, so the statement's snapshot does not start early.
+  // The cache samples in a transaction of its own, so the statement's snapshot does not start
+  // early.
   return *cache.find_entry<double>(key, [&](txn::Transaction& transaction) {
     return std::make_shared<const double>(
         KeySampler(transaction, table, index, part_count).estimate_rows_per_key());

@@ -38,13 +38,13 @@ class TableWriter {
   // Locks and decodes a row, whose memory is from the row arena. Nullopt if it does not exist.
   std::optional<StoredRow> read_row(std::string_view row_key, const RowDecoder& decoder);
 
-  static bool has_changed(const IndexDefinition& index, std::span<const Value> old_row, std::span<const Value> row);
+  static bool has_changed(const IndexDefinition& index, std::span<const Value> old_row,
+                          std::span<const Value> row);
   SqlError make_duplicate_error(const Conflict& conflict, std::span<const Value> row) const;
   const Table& table() const { return table_; }
   txn::Transaction& transaction() { return transaction_; }
 
  private:
-  
   void write_row(std::string_view row_key, txn::Transaction::OptionalValue before,
                  txn::Transaction::OptionalValue after);
   bool is_row_key_taken();

@@ -57,7 +57,8 @@ class PlanContext : public EvaluationContext {
 class SlotNode final : public Expression {
  public:
   SlotNode(Slot slot, Type type)
-      : Expression(ExpressionKind::kColumn, std::move(type), {}, Volatility::kPerRow), slot_(slot) {}
+      : Expression(ExpressionKind::kColumn, std::move(type), {}, Volatility::kPerRow),
+        slot_(slot) {}
 
   Value evaluate(EvaluationContext& context) const override { return context.slots[slot_]; }
   Slot slot() const { return slot_; }
