@@ -1,10 +1,9 @@
 #include "base/blocking_pool.h"
 
-#include <pthread.h>
-
 #include <exception>
 #include <thread>
 
+#include "base/thread_setup.h"
 #include "base/wake_batch.h"
 
 namespace tenantdb {
@@ -57,7 +56,7 @@ void BlockingPool::execute(absl::FunctionRef<void()> function) {
 }
 
 void BlockingPool::run_worker() {
-  pthread_setname_np(pthread_self(), "blocking");
+  set_up_thread("blocking", ThreadKind::kBackground);
   while (Job* job = wait_for_job()) {
     try {
       job->function();

@@ -1,7 +1,6 @@
 #include "base/event_loop.h"
 
 #include <absl/time/time.h>
-#include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -11,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/fiber.h"
+#include "base/thread_setup.h"
 #include "base/wake_batch.h"
 
 namespace tenantdb {
@@ -95,7 +95,7 @@ EventLoop::EventLoop(std::size_t index, const char* thread_name)
   // Each write to an edge-triggered eventfd is an event, so the counter is never read.
   add_to_epoll(epoll_.get(), wake_event_.get(), EPOLLIN, nullptr);
   thread_ = std::thread([this, thread_name] {
-    pthread_setname_np(pthread_self(), thread_name);
+    set_up_thread(thread_name, ThreadKind::kInteractive);
     run_loop();
   });
 }

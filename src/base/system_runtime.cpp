@@ -1,6 +1,5 @@
 #include "base/system_runtime.h"
 
-#include <pthread.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
@@ -12,6 +11,7 @@
 #include "base/event_loop.h"
 #include "base/fiber.h"
 #include "base/log.h"
+#include "base/thread_setup.h"
 
 namespace tenantdb {
 namespace {
@@ -73,8 +73,7 @@ void SystemRuntime::spawn(Placement placement, const char* name, TaskFunction fu
     return;
   }
   std::thread([name, function = std::move(function)]() mutable {
-    constexpr std::size_t kMaxThreadNameLength = 15;
-    pthread_setname_np(pthread_self(), std::string(name).substr(0, kMaxThreadNameLength).c_str());
+    set_up_thread(name, ThreadKind::kInteractive);
     function();
   }).detach();
 }

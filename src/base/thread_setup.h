@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tenantdb {
+
+enum class ThreadKind : std::uint8_t {
+  kInteractive,  // Runs in short bursts that a client waits for.
+  kBackground,   // May compute for long.
+};
+
+// Names the calling thread, and lets interactive threads preempt background ones when they wake.
+void set_up_thread(const char* name, ThreadKind kind);
+
+}  // namespace tenantdb
