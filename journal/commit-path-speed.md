@@ -27,6 +27,10 @@ accounts do not fit in any cache.
 | Memtable keys linked in batches of 32, with interleaved prefetching and word-wise comparison | Hot, thousand commits/s | 62, 63, 62 | 99, 103, 97 |
 | | Replay, thousand commits/s | 147, 107, 137 | 184, 261, 225 |
 | | Standard, CPU µs/commit | 30.2, 33.4, 30.4 | 26.4, 25.5, 25.7 |
+| A standby replays up to 40 ms or 32 KiB together | Through SQL at 67,000 commits/s: cores that the standby's loops use | 1.04, 0.99, 1.10 | 0.88, 0.86, 0.86 |
+| | Through SQL at 20,000/s: p99 ms | 2.8, 4.2, 3.2 | 3.8, 3.5, 3.7 |
+| Long redo on its own thread, and no checkpoint for 2 s after a start | `bench/run restart`, busy machine: slowest client, s | 2.0, 2.5, 3.5 | 1.6 (one run) |
+| | The same on an idle machine | 1.13, 1.15, 1.36 | 1.19, 1.12, 1.19 |
 | WAL read-ahead, a hash table of copies, and no second copy of records in recovery | WAL scan, MB/s | 336, 203, 298 | 570, 612, 766 |
 
 **Flat combining.** The sequencer was a mutex around a critical section of a few microseconds. Under

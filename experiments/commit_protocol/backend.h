@@ -54,6 +54,8 @@ class Backend {
 
   // Increments the row's counter and updates its index entry, durably. Thread-safe.
   virtual void increment_row(RowId id) = 0;
+  // Inserts `value` in an account of its own, durably. Returns false if the backend cannot.
+  virtual bool insert_blob(std::string_view /*value*/) { return false; }
   virtual std::uint64_t get_sync_count() = 0;
   // Replays the history so far on a second store, and returns the commits per second.
   virtual std::optional<double> measure_replay() { return std::nullopt; }

@@ -25,8 +25,13 @@ struct Settings {
   std::size_t client_count = 512;
   double seconds = 5;
   double rate = 0;
+  std::size_t blob_client_count = 0;
   int checkpoint_seconds = 30;
 };
+
+Duration to_duration(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
 
 double get_cpu_seconds() {
   rusage usage{};
@@ -61,9 +66,6 @@ class Traffic {
 
 // Returns the latencies, sorted. With a rate, each starts at the commit's scheduled time.
 std::vector<Duration> run_clients(Runtime& runtime, Backend& backend, const Settings& settings) {
-  const auto to_duration = [](double seconds) {
-    return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
-  };
   const Traffic traffic(settings.dataset);
   const TimePoint end_time = runtime.now() + to_duration(settings.seconds);
   std::vector<std::vector<Duration>> latencies(settings.client_count);
@@ -91,6 +93,23 @@ std::vector<Duration> run_clients(Runtime& runtime, Backend& backend, const Sett
   return merged;
 }
 
+// An abusive neighbour: inserts incompressible blobs until `end_time`, as fast as it is allowed to.
+void run_blob_clients(Runtime& runtime, Backend& backend, std::size_t client_count,
+                      TimePoint end_time) {
+  constexpr std::size_t kBlobBytes = 200'000;
+  std::string blob;
+  while (blob.size() < kBlobBytes) {
+    append_fixed(blob, runtime.generate_random());
+  }
+  std::atomic<std::uint64_t> blob_count = 0;
+  run_in_parallel(runtime, client_count, client_count, [&](std::size_t) {
+    while (runtime.now() < end_time && backend.insert_blob(blob)) {
+      ++blob_count;
+    }
+  });
+  fmt::print("blob_megabytes={} ", blob_count * kBlobBytes / 1'000'000);
+}
+
 void run_experiment(const Settings& settings) {
   SystemRuntime runtime;
   const std::unique_ptr<Backend> backend =
@@ -103,7 +122,15 @@ void run_experiment(const Settings& settings) {
 
   const double start_cpu_seconds = get_cpu_seconds();
   const std::uint64_t start_sync_count = backend->get_sync_count();
+  TaskGroup neighbour(runtime);
+  if (settings.blob_client_count > 0) {
+    neighbour.spawn("blobs", [&] {
+      run_blob_clients(runtime, *backend, settings.blob_client_count,
+                       runtime.now() + to_duration(settings.seconds));
+    });
+  }
   const std::vector<Duration> latencies = run_clients(runtime, *backend, settings);
+  neighbour.join();
   const auto commit_count = static_cast<double>(latencies.size());
   const auto get_percentile = [&](double fraction) {
     return to_milliseconds(latencies.at(static_cast<std::size_t>(fraction * (commit_count - 1))));
@@ -150,6 +177,7 @@ int main(int argc, char** argv) {
   app.add_option("--seconds", settings.seconds)->check(CLI::PositiveNumber);
   app.add_option("--rate", settings.rate, "Commits per second, open loop; 0 for a closed loop");
   app.add_option("--checkpoint-seconds", settings.checkpoint_seconds, "For the store");
+  app.add_option("--blob-clients", settings.blob_client_count, "For the store: an abusive tenant");
   CLI11_PARSE(app, argc, argv);
 
   tenantdb::experiment::run_experiment(settings);

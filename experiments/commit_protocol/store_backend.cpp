@@ -1,5 +1,6 @@
 // The production commit path, below SQL.
 
+#include <atomic>
 #include <vector>
 
 #include "backend.h"
@@ -11,6 +12,7 @@ namespace {
 
 constexpr SpaceId kRowSpace{1};
 constexpr SpaceId kIndexSpace{2};
+constexpr SpaceId kBlobSpace{3};
 constexpr std::size_t kShippedBatchBytes = std::size_t{256} << 10;
 
 txn::CopyKey get_copy_key(std::uint32_t account) {
@@ -24,7 +26,7 @@ class StoreBackend final : public Backend {
         dataset_(dataset),
         checkpoint_interval_(checkpoint_interval),
         store_(open_store("owner")) {
-    for (std::uint32_t account = 0; account < dataset.account_count; ++account) {
+    for (std::uint32_t account = 0; account <= dataset.account_count; ++account) {
       store_->create_copy(get_copy_key(account), {}).value();
     }
     serve_accounts();
@@ -48,6 +50,16 @@ class StoreBackend final : public Backend {
     }
     transaction->put(index, encode_index_key(counter + 1, id.row), std::nullopt, "").value();
     transaction->commit().value();
+  }
+
+  bool insert_blob(std::string_view value) override {
+    const auto manager = accounts_.back()->get_transactions().value();
+    const auto transaction = manager->begin({.is_single_statement = true});
+    transaction->begin_statement({}).value();
+    const std::string key = std::to_string(++blob_count_);
+    transaction->put({DatabaseId{1}, kBlobSpace}, key, std::nullopt, value).value();
+    transaction->commit().value();
+    return true;
   }
 
   std::uint64_t get_sync_count() override { return store_->get_statistics().wal_sync_count; }
@@ -108,7 +120,8 @@ class StoreBackend final : public Backend {
   const Dataset dataset_;
   const Duration checkpoint_interval_;
   std::unique_ptr<txn::Store> store_;
-  std::vector<std::shared_ptr<txn::Account>> accounts_;
+  std::vector<std::shared_ptr<txn::Account>> accounts_;  // The last one takes the blobs.
+  std::atomic<std::uint64_t> blob_count_ = 0;
 };
 
 }  // namespace
