@@ -187,6 +187,7 @@ enum class ErrorNumber : std::uint16_t {
   kRecursionLimitReached = 1931,
   kIsView = 1965,
   kStatementTimeout = 1969,
+  kSubqueryNotAllowed = 1970,
   kCannotConvertCharacter = 1977,
   kWrongCommonTableColumnCount = 4002,
   kTooManyCommonTables = 4003,

@@ -19,6 +19,7 @@ UNSUPPORTED_STATEMENTS = [
     "CREATE TABLE x (a INT INVISIBLE, b INT)",
     "CREATE TABLE x (a INT) WITH SYSTEM VERSIONING",
     "CREATE VIEW x AS SELECT a FROM t WITH CHECK OPTION",
+    "CREATE TABLE x (a CHAR(1) CHARSET cp1251)",
     "GRANT SELECT ON t TO x",
     "FLUSH TABLES WITH READ LOCK",
     "SET sql_safe_updates = 1",
@@ -178,6 +179,24 @@ def test_large_alteration_is_atomic(account: Account) -> None:
         query_rows(connection, "CREATE UNIQUE INDEX i ON t (id)")
         assert query_rows(connection, "SELECT id, n FROM t WHERE k = 0") == [(0, 1), (1999, 2000)]
     assert sum(len(line["changes"]) for line in account.read_change_log(tenant.database)) == 2000
+    account.verify()
+
+
+def test_move_restarts_an_alteration(account: Account) -> None:
+    tenant = Tenant.create_in_account(account)
+    create_large_table(tenant)
+    data_bytes = get_data_bytes(account)
+    # The reader keeps the alteration from finishing.
+    with tenant.connect() as reader, ThreadPoolExecutor() as pool:
+        query_rows(reader, "BEGIN")
+        query_rows(reader, "SELECT COUNT(*) FROM t")
+        alteration = pool.submit(tenant.execute, "ALTER TABLE t MODIFY k CHAR(9)")
+        wait_until(lambda: get_data_bytes(account) > 1.5 * data_bytes, "rows are copied")
+        tenant.move()
+        query_rows(reader, "COMMIT")
+        alteration.result()
+    assert tenant.execute("SELECT COUNT(*), MAX(k) FROM t") == [(2000, "999")]
+    assert get_data_bytes(account) < 1.1 * data_bytes
     account.verify()
 
 

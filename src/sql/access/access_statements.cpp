@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t kMaxLoginNameBytes = 80;
 constexpr std::size_t kMaxHostBytes = 60;
 constexpr std::size_t kMaxPatternBytes = 256;
-constexpr std::size_t kMaxHostsPerName = 64;
+constexpr std::size_t kMaxLoginCount = 1000;
 constexpr std::size_t kMaxGrantsPerLogin = 4096;
 
 ast::UserName resolve_user(SessionContext& context, const ast::UserName& user) {
@@ -88,8 +88,11 @@ class LoginChange {
     validate_user(user);
     std::vector<Login>& logins = load_logins(user.name);
     // A second host for the main login's name could lock it out.
-    if (logins.size() == kMaxHostsPerName || (!logins.empty() && logins.front().is_main)) {
+    if (!logins.empty() && logins.front().is_main) {
       throw_failure(user);
+    }
+    if (store_.list_logins().size() + created_count_++ >= kMaxLoginCount) {
+      throw_failure(user, fmt::format(": an account can have {} logins", kMaxLoginCount));
     }
     const Result<void> claim = context_.get_host().claim_login_name(user.name);
     if (claim.has_error(ErrorCode::kAlreadyExists)) {
@@ -168,6 +171,7 @@ class LoginChange {
   std::string_view operation_;
   txn::Transaction& transaction_;
   LoginStore store_;
+  std::size_t created_count_ = 0;
   std::map<std::string, std::vector<Login>> logins_by_name_;
 };
 

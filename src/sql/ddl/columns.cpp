@@ -138,6 +138,16 @@ bool is_current_timestamp(const ast::Expression& expression, const Type& type) {
          digits->value >= std::to_string(type.scale) && digits->value <= "6";
 }
 
+bool is_deterministic(const ast::Call& call) {
+  constexpr std::string_view kNames =
+      " connection_id curdate current_date current_time current_timestamp current_user curtime"
+      " database found_rows get_lock is_free_lock is_used_lock last_insert_id localtime"
+      " localtimestamp now rand release_all_locks release_lock row_count schema session_user sleep"
+      " sysdate system_user user utc_date utc_time utc_timestamp uuid uuid_short version ";
+  return kNames.find(fmt::format(" {} ", call.name)) == std::string_view::npos &&
+         (call.name != "unix_timestamp" || !call.arguments.empty());
+}
+
 bool is_signed_literal(const ast::Expression& expression) {
   const auto* call = expression.try_as<ast::Call>();
   const ast::Expression& operand =
@@ -201,11 +211,23 @@ std::string make_json_check(std::string_view column_name) {
   return fmt::format("json_valid({})", quote_identifier(column_name));
 }
 
-std::string print_table_expression(SessionContext& context, const ast::Expression& expression) {
-  return print_expression(expression, {.literal_charset = context.get_variables().client_charset,
-                                       .map_column = [](const ast::Column& column) {
-                                         return std::string(column.name);
-                                       }});
+std::string print_table_expression(SessionContext& context, const ast::Expression& expression,
+                                   bool must_be_deterministic) {
+  const auto validate_node = [must_be_deterministic](const ast::Expression& node) {
+    const auto* call = node.try_as<ast::Call>();
+    if (call == nullptr) {
+      throw_error(ErrorNumber::kSubqueryNotAllowed,
+                  "A table's definition cannot contain a subquery");
+    }
+    if (must_be_deterministic && !is_deterministic(*call)) {
+      throw_error(ErrorNumber::kExpressionNotAllowed,
+                  "Function or expression '{}' cannot be used in a table's definition", node.text);
+    }
+  };
+  return print_expression(
+      expression, {.literal_charset = context.get_variables().client_charset,
+                   .map_column = [](const ast::Column& column) { return std::string(column.name); },
+                   .inspect = validate_node});
 }
 
 void set_default(SessionContext& context, ColumnDefinition& column, const ast::Expression* value) {
@@ -219,7 +241,7 @@ void set_default(SessionContext& context, ColumnDefinition& column, const ast::E
     column.default_kind = DefaultKind::kCurrentTimestamp;
   } else if (!is_signed_literal(*value)) {
     column.default_kind = DefaultKind::kExpression;
-    column.default_expression = print_table_expression(context, *value);
+    column.default_expression = print_table_expression(context, *value, false);
   } else if (const TypedValue constant = context.evaluate(*value); !constant.value.is_null()) {
     column.default_kind = DefaultKind::kValue;
     assign_default(context, column, constant);

@@ -21,7 +21,8 @@ void convert_column(SessionContext& context, ColumnDefinition& column, const Col
 
 std::string make_json_check(std::string_view column_name);
 // The text to store for a default, a check or a generated column.
-std::string print_table_expression(SessionContext& context, const ast::Expression& expression);
+std::string print_table_expression(SessionContext& context, const ast::Expression& expression,
+                                   bool must_be_deterministic = true);
 
 // Whether every stored value and key of `old_type` is valid, and means the same, in `new_type`.
 bool is_widening(const Type& old_type, const Type& new_type);

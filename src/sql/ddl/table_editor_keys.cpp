@@ -53,16 +53,23 @@ void validate_prefix(const ast::KeyPart& part, const Type& type) {
 
 }  // namespace
 
-// A dropped column leaves its indexes, unless that would make a unique one stricter.
+// A dropped column leaves its indexes, unless that would make a unique one stricter. A column that
+// is added under its name takes its position in them.
 void TableEditor::remap_keys() {
   for (IndexDefinition& index : definition_.indexes) {
     std::vector<KeyPart> parts;
     std::string_view dropped_name;
     for (const KeyPart& part : index.parts) {
-      if (const std::optional<std::uint32_t> column = find_current_column(part.column_index)) {
+      const std::string& name = original_.columns[part.column_index].name;
+      std::optional<std::uint32_t> column = find_current_column(part.column_index);
+      if (const auto namesake = definition_.find_column(name);
+          !column && namesake && !draft_.source_columns[*namesake]) {
+        column = namesake;
+      }
+      if (column) {
         parts.push_back({*column, part.prefix_length, part.is_descending});
       } else {
-        dropped_name = original_.columns[part.column_index].name;
+        dropped_name = name;
       }
     }
     if (index.is_unique() && !parts.empty() && !dropped_name.empty()) {

@@ -2,10 +2,14 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "sql/ddl/names.h"
 #include "sql/ddl/schema_change.h"
+#include "sql/functions/aggregate.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
+#include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -23,6 +27,12 @@ QueryDescription describe_query(SessionContext& context, const ast::Query& query
   const absl::Cleanup remove_observer = [&context] { context.set_table_observer(nullptr); };
   description.columns = context.get_executor().describe(query, context.make_statement_context());
   return description;
+}
+
+const ast::Query& make_view_query(const QualifiedName& view, Arena& arena) {
+  return parse_query(arena.copy(fmt::format("SELECT * FROM {}.{}", quote_identifier(view.database),
+                                            quote_identifier(view.name))),
+                     arena);
 }
 
 void validate_view_tables(SessionContext& context, const QualifiedName& view,
@@ -138,10 +148,48 @@ void create_view(SessionContext& context, const ast::CreateView& statement) {
   change.commit();
 }
 
+// A query of information_schema may be running, so this needs an executor of its own.
+Table refresh_view_columns(SessionContext& context, const Table& view) {
+  Arena arena;
+  TableDefinition definition = *view.definition;
+  try {
+    const std::vector<ResultColumn> columns = Executor().describe(
+        make_view_query(get_qualified_name(view), arena), context.make_statement_context());
+    for (std::size_t index = 0; index < std::min(columns.size(), definition.columns.size());
+         ++index) {
+      definition.columns[index].type = columns[index].type;
+    }
+  } catch (const StorageError&) {
+    throw;
+  } catch (const SqlError&) {
+    return view;
+  }
+  Table refreshed = view;
+  refreshed.definition = std::make_shared<const TableDefinition>(std::move(definition));
+  return refreshed;
+}
+
+bool is_view_updatable(const ViewDefinition& view) {
+  Arena arena;
+  const auto* select = parse_query(view.query_text, arena).try_as<ast::Select>();
+  if (select == nullptr || select->from == nullptr || select->is_distinct ||
+      !select->group_by.empty() || select->having != nullptr ||
+      select->limit.row_count != nullptr) {
+    return false;
+  }
+  bool is_aggregated = false;
+  const auto inspect = [&is_aggregated](const ast::Expression& node) {
+    const auto* call = node.try_as<ast::Call>();
+    is_aggregated |= call != nullptr && (call->window != nullptr || is_aggregate_name(call->name));
+  };
+  for (const ast::SelectItem& item : select->items) {
+    print_expression(*item.expression, {.inspect = inspect});
+  }
+  return !is_aggregated;
+}
+
 std::vector<QualifiedName> list_view_tables(SessionContext& context, const QualifiedName& view) {
-  const std::string text = fmt::format("SELECT 1 FROM {}.{}", quote_identifier(view.database),
-                                       quote_identifier(view.name));
-  return describe_query(context, parse_query(text, context.get_arena())).tables;
+  return describe_query(context, make_view_query(view, context.get_arena())).tables;
 }
 
 }  // namespace tenantdb::sql

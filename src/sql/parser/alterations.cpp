@@ -157,6 +157,7 @@ ast::Statement& parse_alter_table(TokenStream& tokens, bool is_ignore) {
   alter.is_ignore = is_ignore;
   alter.if_exists = accept_if_exists(tokens);
   alter.name = tokens.read_table_name();
+  tokens.reject_any({"WAIT", "NOWAIT"}, "DDL with ");
   TableChanges changes;
   if (!tokens.is_at_end()) {
     do {

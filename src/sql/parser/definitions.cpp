@@ -199,6 +199,7 @@ ast::Statement& parse_truncate(TokenStream& tokens) {
   auto& truncate = tokens.create<ast::TruncateTable>();
   tokens.accept("TABLE");
   truncate.name = tokens.read_table_name();
+  tokens.reject_any({"WAIT", "NOWAIT"}, "DDL with ");
   return truncate;
 }
 

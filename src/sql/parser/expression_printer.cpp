@@ -77,6 +77,9 @@ void TreePrinter::write_expression(const ast::Expression& expression, Precedence
 
 void TreePrinter::write_node(const ast::Expression& expression) {
   using Kind = ast::ExpressionKind;
+  if (options_.inspect && (expression.kind == Kind::kCall || expression.kind == Kind::kSubquery)) {
+    options_.inspect(expression);
+  }
   switch (expression.kind) {
     case Kind::kLiteral:
       return write_literal(expression.as<ast::Literal>());

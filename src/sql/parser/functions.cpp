@@ -323,6 +323,17 @@ ast::FrameBound parse_frame_bound(TokenStream& tokens) {
 }  // namespace
 
 const Expression* parse_interval_unit(TokenStream& tokens) {
+  constexpr std::string_view kOdbcPrefix = "SQL_TSI_";
+  Token unprefixed = tokens.get_token();
+  if (Token{TokenType::kWord, false, 0, unprefixed.text.substr(0, kOdbcPrefix.size())}.matches(
+          kOdbcPrefix)) {
+    const char* const start = tokens.get_position();
+    unprefixed.text.remove_prefix(kOdbcPrefix.size());
+    if (const std::string_view* unit = find_keyword(unprefixed, kIntervalUnits)) {
+      tokens.advance();
+      return make_literal(tokens, start, ast::LiteralType::kKeyword, *unit);
+    }
+  }
   return parse_keyword(tokens, kIntervalUnits);
 }
 

@@ -280,6 +280,9 @@ const Expression* parse_primary(TokenStream& tokens) {
   if (tokens.accept("@@")) {
     return parse_system_variable(tokens, start);
   }
+  if (tokens.is_at("{")) {
+    throw_not_supported("ODBC escapes");
+  }
   if (tokens.accept("CASE")) {
     return parse_case(tokens, start);
   }

@@ -23,6 +23,8 @@ struct PrintOptions {
   std::string_view default_database;
   // If set, returns the name to write for each column, which is then written unqualified.
   std::function<std::string(const ast::Column&)> map_column;
+  // If set, is called with each call and each subquery.
+  std::function<void(const ast::Expression&)> inspect;
   // If set, returns the columns to write for a star in a query's own select lists.
   std::function<std::vector<ast::Column>(const ast::Select&, const ast::Star&)> expand_star;
 };

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <string>
 
+#include "base/task.h"
 #include "sql/error.h"
 #include "sql/parser/parser.h"
 
@@ -13,6 +14,7 @@ namespace tenantdb::sql::grammar {
 namespace {
 
 constexpr std::size_t kErrorContextBytes = 80;
+constexpr std::uint32_t kTokensPerYield = 2048;
 
 [[noreturn]] void throw_nesting_error() {
   throw_error(ErrorNumber::kNestingTooDeep, "The statement is nested more than {} levels deep",
@@ -40,6 +42,9 @@ Token TokenStream::peek_token(std::size_t distance) const {
 void TokenStream::advance() {
   consumed_end_ = token_.text.data() + token_.text.size();
   token_ = lexer_.read_token();
+  if (++token_count_ % kTokensPerYield == 0) {
+    yield_if_due();
+  }
 }
 
 bool TokenStream::is_followed_by(std::initializer_list<std::string_view> spellings) const {

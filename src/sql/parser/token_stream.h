@@ -145,6 +145,7 @@ class TokenStream {
   Lexer lexer_;
   Token token_;
   const char* consumed_end_;
+  std::uint32_t token_count_ = 0;
   std::uint32_t parameter_count_ = 0;
   std::uint16_t depth_ = 0;
   std::uint16_t height_ = 0;

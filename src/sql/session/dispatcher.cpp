@@ -240,6 +240,7 @@ void Dispatcher::prepare_named(const ast::Prepare& statement) {
                 "A session can have {} named prepared statements", kMaxNamedStatementCount);
   }
   PreparedStatement prepared = prepare_source(*statement.source);
+  context_.require_settings_space(prepared.text.size());
   context_.change_settings().prepared_statements.emplace(name, std::move(prepared));
   result_.info = "Statement prepared";
 }

@@ -11,7 +11,7 @@
 namespace tenantdb::sql {
 namespace {
 
-constexpr std::size_t kMaxMessageBytes = 511;
+constexpr std::size_t kMaxMessageLength = 511;
 
 // Notices whether a statement has sent a row, after which it cannot run again.
 class TrackingSink final : public ResultSink {
@@ -228,7 +228,7 @@ class LocalSession final : public Session {
       error = {ErrorNumber::kStatementTimeout,
                "Query execution was interrupted (max_statement_time exceeded)"};
     }
-    error_message_ = error.message().substr(0, kMaxMessageBytes);
+    error_message_ = get_prefix(error.message(), kMaxMessageLength, Charset::kUtf8mb4);
     context_.get_diagnostics().add(Severity::kError, error.number(), error_message_);
     context_.get_progress().counts.affected_rows = -1;
     reply_ = {.outcome = Outcome::kFailed,

@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::size_t kMaxUserVariableCount = 10'000;
 constexpr std::size_t kMaxUserVariableNameBytes = 256;
+constexpr std::size_t kMaxSettingsBytes = std::size_t{32} << 20;
+constexpr std::size_t kSmallValueBytes = 512;
 constexpr std::size_t kMaxLockNameBytes = 192;
 constexpr Duration kInterruptCheckInterval = 20ms;
 constexpr double kMaxWaitSeconds = 365.0 * 86'400;
@@ -81,7 +83,7 @@ void SessionContext::start_statement() {
   if (catalog_ == nullptr || !catalog_->is_current()) [[unlikely]] {
     load_catalog();
   }
-  arena_.set_byte_limit(std::max<std::size_t>(get_memory_limit(), Arena::kDefaultByteLimit));
+  arena_.set_byte_limit(get_memory_limit());
   apply_limits();
 }
 
@@ -223,6 +225,24 @@ TypedValue SessionContext::evaluate(const ast::Expression& expression,
   return result;
 }
 
+// Small values are bounded by their number, which spares most assignments the sum.
+void SessionContext::require_settings_space(std::size_t byte_count) const {
+  if (byte_count <= kSmallValueBytes) {
+    return;
+  }
+  for (const auto& entry : settings_.user_variables) {
+    byte_count += entry.second.value.get().get_external_bytes().size();
+  }
+  for (const auto& entry : settings_.prepared_statements) {
+    byte_count += entry.second.text.size();
+  }
+  if (byte_count > kMaxSettingsBytes) {
+    throw_error(ErrorNumber::kUserLimitReached,
+                "A session's user variables and named prepared statements can hold {} bytes",
+                kMaxSettingsBytes);
+  }
+}
+
 TypedValue SessionContext::get_user_variable(std::string_view name) {
   const auto entry = settings_.user_variables.find(to_lower_case(name));
   if (entry == settings_.user_variables.end()) {
@@ -232,6 +252,7 @@ TypedValue SessionContext::get_user_variable(std::string_view name) {
 }
 
 void SessionContext::set_user_variable(std::string_view name, Value value, const Type& type) {
+  require_settings_space(value.get_external_bytes().size());
   UserVariable variable{OwnedValue(value), widen_variable_type(value, type)};
   if (!value.is_null() && (type.is_temporal() || type.has_members())) {
     variable.value.assign(Value::from_string(to_text(value, type, make_conversion_context())));

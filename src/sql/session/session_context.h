@@ -110,6 +110,9 @@ class SessionContext final : public StatementHost, public SessionAccess {
   void set_statement_table(StatementTable table) { statement_table_ = table; }
   void set_table_observer(TableObserver observer) { table_observer_ = std::move(observer); }
 
+  // Throws unless user variables and named statements have room for `byte_count` more bytes.
+  void require_settings_space(std::size_t byte_count) const;
+
   // Access control. After the login has been dropped, each check fails with error 1045.
 
   const Login& get_login();

@@ -255,6 +255,7 @@ constexpr NamedValue kHints[] = {
     {"join_buffer_size", "262144"},
     {"low_priority_updates", "OFF"},
     {"max_heap_table_size", "16777216"},
+    {"max_join_size", "18446744073709551615"},
     {"max_sort_length", "1024"},
     {"net_read_timeout", "30"},
     {"net_write_timeout", "60"},
@@ -274,12 +275,17 @@ constexpr NamedValue kHints[] = {
 };
 
 constexpr NamedValue kFixedDefaults[] = {
-    {"check_constraint_checks", "ON"}, {"completion_type", "NO_CHAIN"},
-    {"default_week_format", "0"},      {"explicit_defaults_for_timestamp", "ON"},
-    {"lc_messages", "en_US"},          {"lc_time_names", "en_US"},
-    {"max_error_count", "64"},         {"max_join_size", "18446744073709551615"},
-    {"old_mode", "UTF8_IS_UTF8MB3"},   {"profiling", "OFF"},
-    {"sql_auto_is_null", "OFF"},       {"sql_log_bin", "ON"},
+    {"check_constraint_checks", "ON"},
+    {"completion_type", "NO_CHAIN"},
+    {"default_week_format", "0"},
+    {"explicit_defaults_for_timestamp", "ON"},
+    {"lc_messages", "en_US"},
+    {"lc_time_names", "en_US"},
+    {"max_error_count", "64"},
+    {"old_mode", "UTF8_IS_UTF8MB3"},
+    {"profiling", "OFF"},
+    {"sql_auto_is_null", "OFF"},
+    {"sql_log_bin", "ON"},
     {"sql_safe_updates", "OFF"},
 };
 

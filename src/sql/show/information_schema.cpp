@@ -5,6 +5,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/session/session_context.h"
 #include "sql/show/information_rows.h"
+#include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -194,6 +195,7 @@ std::vector<TablePtr> list_current_tables(SessionContext& context, std::string_v
 void scan_information_table(SessionContext& context, const Table& table,
                             std::span<const VirtualTableFilter> filters, RowConsumer consume) {
   const InformationTable& source = kInformationTables[get_table_index(table.definition->name)];
+  get_or_throw(context.get_transactions().check_ownership());
   const RowOutput output{context, consume};
   if (source.add_rows != nullptr) {
     source.add_rows(output);

@@ -9,6 +9,7 @@
 #include "sql/ddl/schema_change.h"
 #include "sql/show/information_rows.h"
 #include "sql/show/show_create.h"
+#include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -351,6 +352,8 @@ ExecutionResult run_show(SessionContext& context, const ast::Show& statement,
                          std::span<const Value> parameters, ResultSink& sink) {
   if (statement.type != Form::kWarnings && statement.type != Form::kErrors) {
     context.note_table_use();
+    // The catalog cache can answer without a transaction, and so without a check of the lease.
+    get_or_throw(context.get_transactions().check_ownership());
   }
   return ShowRunner(context, statement)
       .compute_result()

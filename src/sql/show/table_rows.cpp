@@ -5,6 +5,7 @@
 
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/indexes.h"
+#include "sql/ddl/views.h"
 #include "sql/show/information_rows.h"
 #include "sql/show/show_create.h"
 
@@ -222,13 +223,16 @@ void add_view_rows(const RowOutput& output, const Table& table) {
   const bool shows_text =
       (output.context.get_login().get_privileges(table.database_name) & kShowViewPrivilege) != 0;
   output.add_row({kCatalog, table.database_name, table.definition->name,
-                  shows_text ? view.query_text : "", "NONE", "NO",
+                  shows_text ? view.query_text : "", "NONE", is_view_updatable(view) ? "YES" : "NO",
                   get_definer_name(output.context, view),
                   view.has_invoker_rights ? "INVOKER" : "DEFINER", "utf8mb4", "utf8mb4_general_ci",
                   "UNDEFINED"});
 }
 
-void add_column_rows(const RowOutput& output, const Table& table) {
+void add_column_rows(const RowOutput& output, const Table& stored_table) {
+  const Table table = stored_table.definition->kind == TableKind::kView
+                          ? refresh_view_columns(output.context, stored_table)
+                          : stored_table;
   const TableDefinition& definition = *table.definition;
   const std::string privileges = format_column_privileges(output.context, table);
   for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {

@@ -36,3 +36,7 @@ DROP VIEW t;
 DROP VIEW v;
 SELECT * FROM r;
 DROP VIEW IF EXISTS v, r;
+ALTER TABLE u MODIFY b CHAR(3);
+SELECT table_name, column_name, column_type FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'j';
+CREATE VIEW plain AS SELECT b FROM u;
+SELECT table_name, is_updatable FROM information_schema.views WHERE table_schema = DATABASE() AND table_name IN ('g', 'plain', 'w');

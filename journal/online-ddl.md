@@ -1,0 +1,62 @@
+# Online DDL
+
+## Problem
+
+Customers run `ALTER TABLE` on live sites, usually from a plugin's upgrade script. The statement must be
+atomic with the change log and use bounded memory. It also runs inside an account whose commits are one
+ordered stream, which the standby and any move follow.
+
+## What needs no copy
+
+A row stores its fields by a number that a column keeps for life, and values and keys do not depend on
+a type's width. So adding, dropping, reordering and widening columns changes only the catalog. Adding a
+column to a 1 GB table took 2 to 4 ms in each of four runs.
+
+That exposed a fault in the change log. A row was decoded with the definition that had written it, so a
+row deleted after an `ALTER` showed the table's old name and its dropped columns. Each definition now
+records the sequence after which it applies, and the decoder selects by the commit's sequence.
+
+## Copies: one commit or many
+
+The table has 1,000,000 rows of 1 KB. During each statement, three sessions ran one statement every
+10 ms: a read of the table, a write to it, and a write to another table of the account. Figures are
+single runs with one copy, on a shared 32-core machine at a load average of 23 to 37, so the durations
+are rough. The stalls differ by far more than the noise.
+
+| | Time | Slowest read | Slowest write elsewhere | Peak memory |
+|---|---|---|---|---|
+| Copy, one spilled commit | 44.8 s | 23.69 s | 18.89 s | 806 MiB |
+| Copy, commits of 1 MiB | 30.9 s | < 0.01 s | 0.05 s | 1,085 MiB |
+| New index, one spilled commit | 5.5 s | 1.37 s | 0.90 s | 721 MiB |
+| New index, commits of 1 MiB | 10.5 s | 0.01 s | 0.02 s | 1,079 MiB |
+
+The first version (commit `12c5582`) followed the starting design: write everything into one
+transaction that spills to disk. It is atomic for free, and the expectation was that only the table's
+writers would wait. That was wrong. Commits apply in order, so the whole account waited while 1 GB went
+through the WAL, and readers waited too, because the catalog changes in that same commit.
+
+Now the new spaces are filled in small commits. They are invisible because no definition names them,
+and the last commit only swaps the definition. The price:
+
+- An index build takes twice as long, probably because each batch waits for its own sync. That was not
+  profiled. Bounded stalls for the rest of the account are worth more.
+- A crash leaves spaces that nothing names. They are listed in the catalog by the commit that creates
+  them, which also makes their identifiers durable, and the table's next DDL statement drops them. A
+  statement that a move interrupts runs again, and so cleans up after itself.
+- Each batch reserved `AUTO_INCREMENT` values in doubling blocks, so a new counter column had gaps: row
+  2,000 got 3,743. Copies now take one value at a time.
+
+## Is the memory bounded?
+
+Peak memory first seemed to grow with the table: with the block and row caches cut to 48 MiB, an index
+build peaked at 252 MiB for 100 MB of rows and at 889 MiB for 1 GB. With jemalloc told to return freed
+pages at once, the 1 GB figures were 125 MiB for the import, 389 MiB for the index and 330 MiB for the
+copy. Most of the growth was therefore the allocator's delay. The rest fits the 256 MiB range cache, which was
+left at its default.
+
+## Not built: writes during a copy
+
+The table's own writers still wait for the whole statement, as with MariaDB's `ALGORITHM=COPY`, and
+`LOCK=NONE` is refused. Letting them continue means copying from a snapshot, then applying the table's
+change records to the new spaces until the remainder is small, and locking only for that. The batches
+and the pending spaces are the first half of that design.

@@ -1,0 +1,62 @@
+"""Limits of a session, and what it is told when its state is lost."""
+
+from concurrent.futures import ThreadPoolExecutor
+from typing import Callable
+
+from harness import Account, Cluster
+from harness.polling import wait_until
+from harness.sql import get_error_number, query_rows, query_value
+from harness.tenant import Tenant
+
+
+def test_statement_timeout_covers_lock_waits(tenant: Tenant) -> None:
+    tenant.execute("CREATE TABLE t (a INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+    with tenant.connect(autocommit=False) as holder, tenant.connect() as connection:
+        query_rows(holder, "DELETE FROM t")
+        assert get_error_number(
+            connection, "SET STATEMENT max_statement_time = 0.05 FOR DELETE FROM t") == 1969
+
+
+def test_user_variables_are_bounded(account: Account) -> None:
+    with account.connect() as connection:
+        errors = [
+            get_error_number(connection, f"SET @v{index} = REPEAT('x', 10000000)")
+            for index in range(4)
+        ]
+        assert errors == [None, None, None, 1226]
+        query_rows(connection, "SET @v0 = NULL")
+        query_rows(connection, "SET @v3 = @v1")
+
+
+def test_interrupted_statement_assigns_its_variables_once(account: Account) -> None:
+    tenant = Tenant.create_in_account(account)
+    tenant.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT)", "INSERT t VALUES (1, 0), (2, 0)")
+    with tenant.connect(autocommit=False) as holder, tenant.connect() as connection:
+        query_rows(holder, "SELECT * FROM t WHERE id = 2 FOR UPDATE")
+        query_rows(connection, "SET @n = 0")
+        with ThreadPoolExecutor() as pool:
+            update = pool.submit(query_rows, connection, "UPDATE t SET n = (@n := @n + 1)")
+            wait_until(
+                lambda: tenant.execute("SHOW STATUS LIKE 'Innodb_row_lock_waits'")[0][1] != "0",
+                "the update waits")
+            tenant.move()
+            holder.commit()
+            update.result()
+        assert query_rows(connection, "SELECT n, @n FROM t") == [(1, 2), (2, 2)]
+
+
+def test_failover_reports_lost_locks_once(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(server_count=2, gateway_count=1)
+    account = cluster.create_account(server="s0")
+    account.execute("CREATE DATABASE d")
+    wait_until(lambda: account.get_status()["standby"] == "s1", "the standby has joined")
+    with account.connect("d", "g0") as locker, account.connect("d", "g0") as former_locker:
+        query_rows(locker, "SET @a = GET_LOCK('name', 0)")
+        query_rows(locker, "CREATE TEMPORARY TABLE m (a INT)")
+        query_rows(former_locker, "DO GET_LOCK('other', 0), RELEASE_LOCK('other')")
+        cluster.get_server("s0").kill()
+        wait_until(lambda: account.get_owner() == "s1", "s1 has taken over")
+        assert query_value(former_locker, "SELECT IS_FREE_LOCK('name')") == 1
+        assert get_error_number(locker, "SELECT @a") == 1213
+        assert query_value(locker, "SELECT @a") == 1
+        assert get_error_number(locker, "SELECT * FROM m") == 1146
