@@ -333,6 +333,7 @@ class LayeredEngine final : public Engine {
         return {};
       }
       instance_->retire();
+      TDB_TRY(instance_->get_damage());
     }
     return resources_.runtime.run_blocking([&]() -> Result<void> {
       TDB_ASSIGN(instance_, Instance::open(resources_, directory_, Instance::Mode::kWritable));

@@ -192,6 +192,8 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
       return drain_machine(machine);
     case Fault::kDiskReplacement:
       return replace_disk(machine);
+    case Fault::kBitFlip:
+      return damage_file(machine);
   }
 }
 
@@ -254,7 +256,33 @@ void FaultInjector::replace_disk(Machine& machine) {
   machine.replace_disk(std::move(disk));
 }
 
+void FaultInjector::damage_file(Machine& machine) {
+  if (!has_damaged_file_ && machine.get_disk().flip_bit(".sst")) {
+    TDB_PROBE("fault.bit_flip");
+    log_info("bit flipped: machine={}", machine.get_name());
+    has_damaged_file_ = true;
+  }
+}
+
+// As an operator's periodic `verify`, which finds damage that no read has reached.
+void FaultInjector::verify_all_copies() {
+  std::ignore = world_.wait_until_settled(10s);
+  for (Machine& machine : world_.machines) {
+    machine.call("verify", [](Server& server) {
+      for (const auto& copy : server.store->list_copies()) {
+        std::ignore = copy->verify_contents();
+      }
+    });
+  }
+  // A quarantine does not survive a restart, so the repair has to finish before the next one.
+  world_.root.sleep_for(1s);
+  std::ignore = world_.wait_until_settled(10s);
+}
+
 void FaultInjector::undo_faults() {
+  if (has_damaged_file_) {
+    verify_all_copies();
+  }
   // A copy that an I/O error has quarantined may stay so until its server restarts.
   const bool needs_restart = world_.scenario.has_fault(Fault::kDiskErrors);
   for (Machine& machine : world_.machines) {

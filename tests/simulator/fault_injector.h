@@ -38,12 +38,15 @@ class FaultInjector {
   void cut_all_power();
   void partition_machine(Machine& machine);
   void replace_disk(Machine& machine);
+  void damage_file(Machine& machine);
+  void verify_all_copies();
   void undo_faults();
 
   World& world_;
   Random& random_;
   Clients& clients_;
   std::map<std::string, std::unique_ptr<Disk>> old_images_;  // By machine name.
+  bool has_damaged_file_ = false;
   TaskGroup tasks_;
 };
 

@@ -39,6 +39,7 @@ class Machine {
   Disk& get_disk() { return *disk_; }
   bool is_running() const { return server_ != nullptr; }
   bool is_ready() const { return is_ready_; }
+  bool has_running_calls() const { return is_running() && call_count_ > 0; }
 
   // Runs `function` as a task of the server. Returns false if the server is not ready or dies.
   bool call(const char* name, const std::function<void(Server&)>& function);

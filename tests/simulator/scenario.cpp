@@ -18,7 +18,7 @@ constexpr std::array kFaultNames = {"crash",
                                     "connection_reset",
                                     "directory_faults",
                                     "drain",
-                                    "disk_replacement"};
+                                    "disk_replacement", "bit_flip"};
 
 std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
   if (scenario.server_count > 1 && !scenario.has_isolated_faults && random.draw_chance(0.1)) {
@@ -26,6 +26,9 @@ std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
   }
   if (scenario.has_isolated_faults) {
     return {Fault::kCrash, Fault::kPause, Fault::kPartition};
+  }
+  if (scenario.cluster.copy_count == 2 && random.draw_chance(0.05)) {
+    return {Fault::kBitFlip};
   }
   const Fault last = scenario.server_count == 1         ? Fault::kSlowDisk
                      : scenario.cluster.copy_count == 1 ? Fault::kDrain

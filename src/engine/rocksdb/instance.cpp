@@ -30,13 +30,11 @@ class NullLogger final : public rocksdb::Logger {
 // Replaces RocksDB's automatic error recovery, which would retry a failed sync.
 class ErrorListener final : public rocksdb::EventListener {
  public:
-  ErrorListener(const std::string& directory, FileAccessState& files)
-      : directory_(directory), files_(files) {}
+  explicit ErrorListener(std::function<void(const rocksdb::Status&)> on_error)
+      : on_error_(std::move(on_error)) {}
 
   void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
-    TDB_PROBE("engine.background_error");
-    log_warning("compaction failed: directory={} cause={}", directory_, status->ToString());
-    files_.is_read_only = true;
+    on_error_(*status);
   }
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status,
                             bool* auto_recovery) override {
@@ -44,8 +42,7 @@ class ErrorListener final : public rocksdb::EventListener {
   }
 
  private:
-  const std::string& directory_;
-  FileAccessState& files_;
+  const std::function<void(const rocksdb::Status&)> on_error_;
 };
 
 rocksdb::BlockBasedTableOptions make_table_options(const SharedResources& resources) {
@@ -113,7 +110,22 @@ Instance::Instance(SharedResources& resources, std::string directory, Mode mode)
             [this] { handle_layout_change(); }),
       options_(make_options(resources)) {
   options_.env = &jobs_;
-  options_.listeners.push_back(std::make_shared<ErrorListener>(directory_, files_));
+  options_.listeners.push_back(std::make_shared<ErrorListener>([this](const rocksdb::Status& status) { handle_background_error(status); }));
+}
+
+void Instance::handle_background_error(const rocksdb::Status& status) {
+  TDB_PROBE("engine.background_error");
+  log_warning("compaction failed: directory={} cause={}", directory_, status.ToString());
+  // After an I/O error, RocksDB may take a file that it could not write for a damaged one.
+  if (!files_.is_read_only.exchange(true) && status.IsCorruption()) {
+    const std::lock_guard guard(lock_);
+    damage_ = check(status);
+  }
+}
+
+Result<void> Instance::get_damage() {
+  const std::lock_guard guard(lock_);
+  return damage_;
 }
 
 Result<std::shared_ptr<Instance>> Instance::open(SharedResources& resources,
@@ -277,7 +289,7 @@ Result<void> Instance::link_live_files(const std::string& output_directory,
 
 std::unique_ptr<CachedIterator> Instance::acquire_iterator(const void* reader,
                                                            const rocksdb::Snapshot* snapshot) {
-  std::unique_lock lock(pool_lock_);
+  std::unique_lock lock(lock_);
   for (auto& idle : idle_iterators_) {
     if (idle->reader == reader) {
       std::unique_ptr<CachedIterator> reused = std::exchange(idle, nullptr);
@@ -304,7 +316,7 @@ std::unique_ptr<CachedIterator> Instance::acquire_iterator(const void* reader,
 }
 
 void Instance::release_iterator(std::unique_ptr<CachedIterator> iterator) {
-  const std::lock_guard guard(pool_lock_);
+  const std::lock_guard guard(lock_);
   if (iterator->layout_number == layout_number_ && idle_iterators_.size() < kMaxIdleIterators) {
     idle_iterators_.push_back(std::move(iterator));
   }
@@ -312,7 +324,7 @@ void Instance::release_iterator(std::unique_ptr<CachedIterator> iterator) {
 
 void Instance::invalidate_iterators() {
   std::vector<std::unique_ptr<CachedIterator>> stale_iterators;  // Destroyed outside the lock.
-  const std::lock_guard guard(pool_lock_);
+  const std::lock_guard guard(lock_);
   ++layout_number_;
   stale_iterators.swap(idle_iterators_);
 }

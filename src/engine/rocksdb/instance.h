@@ -57,6 +57,8 @@ class Instance {
   void retire();
   // False once it is retired, or after any error.
   bool is_writable() const { return !files_.is_read_only; }
+  // kCorruption if a compaction has found a damaged file.
+  Result<void> get_damage();
 
   // Adds the files atomically and durably. After an error they may or may not have been added.
   // Blocks.
@@ -91,6 +93,7 @@ class Instance {
   Result<void> link_live_files(const std::string& output_directory,
                                std::vector<SnapshotFile>& files);
   void handle_layout_change();
+  void handle_background_error(const rocksdb::Status& status);
 
   SharedResources& resources_;
   const std::string directory_;
@@ -101,9 +104,10 @@ class Instance {
   rocksdb::Options options_;
   std::unique_ptr<rocksdb::DB> db_;
 
-  SpinLock pool_lock_;
-  std::uint64_t layout_number_ = 0;                               // Guarded by `pool_lock_`.
-  std::vector<std::unique_ptr<CachedIterator>> idle_iterators_;  // Guarded by `pool_lock_`.
+  SpinLock lock_;
+  Result<void> damage_;  // Guarded by `lock_`.
+  std::uint64_t layout_number_ = 0;                               // Guarded by `lock_`.
+  std::vector<std::unique_ptr<CachedIterator>> idle_iterators_;  // Guarded by `lock_`.
 };
 
 }  // namespace tenantdb::engine

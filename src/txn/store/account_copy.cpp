@@ -173,7 +173,7 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::create_sequencer(
   }
   TDB_TRY(redone);
   return Sequencer::create(
-      {context_, log_, applier_, policy_, order_mutex_, std::move(storage), term});
+      {context_, log_, applier_, storage_manager_, policy_, order_mutex_, std::move(storage), term});
 }
 
 bool AccountCopy::publish_sequencer(const std::shared_ptr<const Term>& term,

@@ -47,6 +47,7 @@ Sequencer::Sequencer(Dependencies dependencies)
     : context_(dependencies.context),
       log_(dependencies.log),
       applier_(dependencies.applier),
+      storage_manager_(dependencies.storage_manager),
       policy_(dependencies.policy),
       order_mutex_(dependencies.order_mutex),
       storage_(std::move(dependencies.storage)),
@@ -232,6 +233,10 @@ void Sequencer::abort_commits() {
 
 Result<void> Sequencer::wait_until_applied(Sequence sequence) {
   return log_.wait_for_commit(sequence, *term_);
+}
+
+void Sequencer::report_corruption(const Error& error) {
+  std::ignore = storage_manager_.report_corruption(Result<void>(error));
 }
 
 SpaceStatistics Sequencer::get_space_statistics(Space space) {

@@ -25,6 +25,7 @@ class Sequencer final : public CommitPipeline {
     StoreContext& context;
     AccountLog& log;
     CommitApplier& applier;
+    StorageManager& storage_manager;
     OwnerPolicy& policy;
     Mutex& order_mutex;  // Held by whoever changes the end of `log`.
     std::shared_ptr<AccountStorage> storage;
@@ -45,6 +46,7 @@ class Sequencer final : public CommitPipeline {
   std::uint64_t get_stored_counter(Space space) override;
   Result<void> visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
                              absl::FunctionRef<void(std::string_view)> visit_drop) override;
+  void report_corruption(const Error& error) override;
 
  private:
   struct QueuedCommit;
@@ -65,6 +67,7 @@ class Sequencer final : public CommitPipeline {
   StoreContext& context_;
   AccountLog& log_;
   CommitApplier& applier_;
+  StorageManager& storage_manager_;
   OwnerPolicy& policy_;
   Mutex& order_mutex_;
   const std::shared_ptr<AccountStorage> storage_;

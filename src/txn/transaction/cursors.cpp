@@ -51,7 +51,7 @@ class SnapshotCursor final : public SpaceCursor {
     if (source_ == nullptr) [[unlikely]] {
       TDB_TRY(open_snapshot());
     }
-    Result<bool> has_key = source_->next();
+    Result<bool> has_key = transaction_.check_read(source_->next());
     if (has_key.ok() && *has_key) {
       expose_source_entry();
     }
@@ -83,7 +83,7 @@ class LockingCursor final : public SpaceCursor {
         latest_ = transaction_.get_latest();
         open_source(latest_.create_cursor(engine::ScanKind::kInteractive));
       }
-      TDB_ASSIGN(const bool has_key, source_->next());
+      TDB_ASSIGN(const bool has_key, transaction_.check_read(source_->next()));
       const KeyRange passed = get_passed_range(has_key);
       if (has_key) {
         expose_source_entry();

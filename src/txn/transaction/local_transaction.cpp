@@ -200,7 +200,7 @@ Result<Transaction::OptionalValue> LocalTransaction::get(Space space, std::strin
     return get_locked(space, key, buffer, options);
   }
   TDB_ASSIGN(const ReadView* view, prepare_read_view(space));
-  return view->get(engine_key, buffer);
+  return check_read(view->get(engine_key, buffer));
 }
 
 // Requires: `engine_key_` is that of `key`.
@@ -214,7 +214,7 @@ Result<Transaction::OptionalValue> LocalTransaction::get_locked(Space space, std
     return std::nullopt;
   }
   const engine::Snapshot latest = get_latest();
-  TDB_ASSIGN(const engine::Snapshot::Lookup lookup, latest.get(engine_key_, buffer));
+  TDB_ASSIGN(const engine::Snapshot::Lookup lookup, check_read(latest.get(engine_key_, buffer)));
   add_dependency(lookup.sequence);
   if (lookup.value && lookup.value->data() != buffer.data()) {
     buffer.assign(*lookup.value);  // It points into `latest`.
@@ -253,7 +253,7 @@ Result<std::uint64_t> LocalTransaction::estimate_key_count(Space space, KeyRange
       make_overlay_cursor(get_writes(), snapshot.create_cursor(engine::ScanKind::kInteractive));
   cursor->reset(part.view(), Direction::kForward);
   for (std::uint64_t count = 0; count <= kMaxExactKeyCount; ++count) {
-    TDB_ASSIGN(const bool has_key, cursor->next());
+    TDB_ASSIGN(const bool has_key, check_read(cursor->next()));
     if (!has_key) {
       return count;
     }

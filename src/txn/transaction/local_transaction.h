@@ -87,6 +87,14 @@ class LocalTransaction final : public Transaction {
   Result<const ReadView*> prepare_read_view(Space space);
   Result<LockOutcome> lock_scan_step(Space space, KeyRange passed,
                                      std::optional<std::string_view> key, ReadOptions options);
+  // Returns `result`, after reporting it if it shows that the engine's files are damaged.
+  template <typename T>
+  Result<T> check_read(Result<T> result) {
+    if (result.has_error(ErrorCode::kCorruption)) [[unlikely]] {
+      shared_.pipeline.report_corruption(result.error());
+    }
+    return result;
+  }
   // Notes that the current statement has read what commit `sequence` wrote.
   void add_dependency(Sequence sequence) { dependency_ = std::max(dependency_, sequence); }
 

@@ -28,6 +28,15 @@ void set_entry(Inode::Entries& entries, const Disk::EntryChange& change) {
   }
 }
 
+void collect_files(const Inode& directory, std::string_view suffix, std::vector<Inode*>& files) {
+  for (const auto& [name, child] : directory.entries) {
+    collect_files(*child, suffix, files);
+    if (name.ends_with(suffix) && !child->durable_contents.empty()) {
+      files.push_back(child.get());
+    }
+  }
+}
+
 }  // namespace
 
 Disk::Disk(Scheduler& scheduler, const DiskOptions& options)
@@ -44,6 +53,19 @@ void Disk::limit_free_bytes(std::optional<std::uint64_t> byte_count) {
   foreign_bytes_ = 0;
   const std::uint64_t free_bytes = get_space().available_bytes;
   foreign_bytes_ = free_bytes - std::min(free_bytes, byte_count.value_or(free_bytes));
+}
+
+bool Disk::flip_bit(std::string_view suffix) {
+  std::vector<Inode*> files;
+  collect_files(*root_, suffix, files);
+  if (files.empty()) {
+    return false;
+  }
+  Random& random = scheduler_.get_random();
+  Inode& file = *random.pick(files);
+  const std::size_t offset = random.draw_below(file.durable_contents.size()) / 2;
+  file.contents[offset] = file.durable_contents[offset] ^= static_cast<char>(1 << random.draw_below(8));
+  return true;
 }
 
 Result<void> Disk::begin_read(std::string_view path) {

@@ -49,6 +49,13 @@ void Clients::start(TimePoint end) {
   }
 }
 
+void Clients::join() {
+  tasks_.join();
+  while (std::ranges::any_of(world_.machines, &Machine::has_running_calls)) {
+    world_.root.sleep_for(10ms);
+  }
+}
+
 void Clients::probe_writes(SimulatedAccount& account, TimePoint end) {
   TimePoint last_success = world_.root.now();
   TaskGroup probes(world_.root);
@@ -110,7 +117,8 @@ void Clients::check_outcome(const Result<void>& status, Duration stall) const {
   if (!status.ok()) {
     log_debug("transaction failed: {}", status.error().message);
   }
-  TDB_CHECK(!status.has_error(ErrorCode::kCorruption) && !status.has_error(ErrorCode::kInternal),
+  const bool may_see_damage = world_.scenario.has_fault(Fault::kBitFlip);
+  TDB_CHECK((may_see_damage || !status.has_error(ErrorCode::kCorruption)) && !status.has_error(ErrorCode::kInternal),
             "client saw damage: {}", status.error().message);
   if (world_.scenario.faults.empty()) {
     TDB_CHECK(status.ok() || status.has_error(ErrorCode::kDeadlock),
@@ -139,7 +147,7 @@ void Clients::read_change_log(Server& server) {
   }
   for (std::uint64_t count = 0; reader.ok() && count < kMaxRecordsPerRead; ++count) {
     const auto record = (*reader)->read_next();
-    TDB_CHECK(!record.has_error(ErrorCode::kCorruption), "{}", record.error().message);
+    TDB_CHECK(!record.has_error(ErrorCode::kCorruption) || copy->get_quarantine_reason(), "{}", record.error().message);
     if (!record.ok()) {
       return;
     }

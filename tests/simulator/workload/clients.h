@@ -15,8 +15,8 @@ class Clients {
   void start(TimePoint end);
   // Starts Scenario::burst_size commits at once, unless the run has had its bursts.
   void start_burst();
-  // Waits for all sessions.
-  void join() { tasks_.join(); }
+  // Waits for all sessions, also those that go on after their gateway has died.
+  void join();
 
  private:
   void start_session(SimulatedAccount& account, Program program);

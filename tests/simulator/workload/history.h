@@ -16,6 +16,7 @@ namespace tenantdb::simulator {
 
 using Value = std::optional<std::string>;
 using Contents = std::map<std::string, std::string>;  // By engine key.
+using Reads = std::map<std::string, Value>;  // By engine key.
 // Orders the events of one History in real time.
 using Tick = std::uint64_t;
 
@@ -48,7 +49,7 @@ struct CommitAttempt {
 // Values that were read together from one state. Each is nullopt only before its key's first write,
 // and no key has the same value twice.
 struct Observation {
-  std::map<std::string, Value> values;
+  Reads values;
   std::string process;
   Tick start = 0;
   Tick end = 0;

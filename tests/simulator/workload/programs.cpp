@@ -40,9 +40,9 @@ Result<Value> read_value(txn::Transaction& transaction, Space space, std::string
 }
 
 Result<Contents> read_space(txn::Transaction& transaction, Space space,
-                            txn::Direction direction = txn::Direction::kForward) {
+                            txn::Direction direction = txn::Direction::kForward, txn::ReadOptions options = {}) {
   Contents contents;
-  const auto cursor = transaction.open_cursor(space, {}, direction);
+  const auto cursor = transaction.open_cursor(space, {}, direction, options);
   while (true) {
     TDB_ASSIGN(const bool has_key, cursor->next());
     if (!has_key) {
@@ -60,7 +60,7 @@ Result<Value> write_value(StatementContext& context, Space space, std::string_vi
       context.changes.writes.try_emplace(make_engine_key(space, key), Write{before, before});
   TDB_CHECK(before == entry->second.after, "transaction does not see its own write: key={}", key);
   if (is_first && space.id == kHotSpace) {
-    context.locking_reads.emplace_back(entry->first, before);
+    context.locking_reads.push_back({{entry->first, before}});
   }
   TDB_TRY(context.transaction.write(space, key, before, after));
   entry->second.after = after;
@@ -97,6 +97,18 @@ Statement make_insert(Random& random, DatabaseId database, const std::string& va
   };
 }
 
+// The hot keys of `space` that the transaction has not written, with their values in `contents`.
+Reads select_committed_reads(const StatementContext& context, Space space, const Contents& contents) {
+  Reads reads;
+  for (int index = 0; index < kHotKeyCount; ++index) {
+    const std::string key = make_engine_key(space, std::to_string(index));
+    if (!context.changes.writes.contains(key)) {
+      reads[key] = contents.contains(key) ? Value(contents.at(key)) : Value();
+    }
+  }
+  return reads;
+}
+
 Statement make_snapshot_read(Random& random) {
   return [space = Space{draw_database(random), kHotSpace},
           method = random.draw_below(3)](StatementContext& context) -> Result<void> {
@@ -104,16 +116,26 @@ Statement make_snapshot_read(Random& random) {
     if (method < 2) {
       TDB_ASSIGN(scanned, read_space(context.transaction, space, static_cast<txn::Direction>(method)));
     }
-    for (int index = 0; index < kHotKeyCount; ++index) {
-      const std::string key = make_engine_key(space, std::to_string(index));
-      Value value = scanned.contains(key) ? Value(scanned[key]) : Value();
-      if (method == 2) {
-        TDB_ASSIGN(value, read_value(context.transaction, space, std::to_string(index), {}));
-      }
-      if (!context.changes.writes.contains(key)) {
-        context.snapshot_reads[key] = value;
+    for (int index = 0; method == 2 && index < kHotKeyCount; ++index) {
+      const std::string key = std::to_string(index);
+      TDB_ASSIGN(const Value value, read_value(context.transaction, space, key, {}));
+      if (value) {
+        scanned[make_engine_key(space, key)] = *value;
       }
     }
+    context.snapshot_reads = select_committed_reads(context, space, scanned);
+    return {};
+  };
+}
+
+// Absent keys count as read, so a phantom shows as a violation.
+Statement make_locking_scan(Random& random) {
+  return [space = Space{draw_database(random), kHotSpace},
+          direction = static_cast<txn::Direction>(random.draw_below(2))](
+             StatementContext& context) -> Result<void> {
+    TDB_ASSIGN(Contents scanned,
+               read_space(context.transaction, space, direction, {txn::LockMode::kShared}));
+    context.locking_reads.push_back(select_committed_reads(context, space, scanned));
     return {};
   };
 }
@@ -151,7 +173,7 @@ Statement make_ddl(Random& random, const std::string& value, std::size_t row_cou
 Statement draw_small_statement(Random& random, const std::string& tag) {
   const double choice = random.draw_fraction();
   if (choice < 0.2) {
-    return make_snapshot_read(random);
+    return choice < 0.05 ? make_locking_scan(random) : make_snapshot_read(random);
   }
   return choice < 0.6 ? make_hot_update(random, tag)
                       : make_insert(random, draw_database(random), draw_value(random, tag, 2000), 1);
@@ -169,6 +191,10 @@ Program draw_program(Random& random, const std::string& tag) {
     program.statements = {choice < 0.005
                               ? make_ddl(random, value, row_count)
                               : make_insert(random, draw_database(random), value, row_count)};
+    if (random.draw_chance(0.3)) {
+      program.statements.push_back(make_snapshot_read(random));  // Open, and too large to carry.
+      program.think_time = random.draw_duration(1ms, 100ms);
+    }
   } else {
     const bool is_read_only = choice < 0.25;
     for (std::size_t count = random.draw_between(1, 3); count > 0; --count) {

@@ -17,8 +17,8 @@ inline constexpr std::uint32_t kDatabaseCount = 3;
 struct StatementContext {
   txn::Transaction& transaction;
   Changes changes;  // Of the transaction so far.
-  std::map<std::string, Value> snapshot_reads;
-  std::vector<std::pair<std::string, Value>> locking_reads;
+  Reads snapshot_reads;
+  std::vector<Reads> locking_reads;  // Each element is from one state.
 };
 
 // A statement may run several times, on different servers.

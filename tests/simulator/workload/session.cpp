@@ -120,8 +120,8 @@ class Session : public std::enable_shared_from_this<Session> {
     const Tick end = history_.advance_clock();
     log_debug("statement ended: account={} index={} start_tick={} end_tick={}", account_.name,
               next_statement_, start, end);
-    for (const auto& read : context.locking_reads) {
-      history_.observations.push_back({{read}, process, start, end});
+    for (const Reads& reads : context.locking_reads) {
+      history_.observations.push_back({reads, process, start, end});
     }
     if (snapshot_ == nullptr && !context.snapshot_reads.empty()) {
       snapshot_ = &history_.observations.emplace_back(Observation{{}, process, start, end});
