@@ -42,12 +42,15 @@ void Wal::append(std::string_view prefix, std::string_view body, DurabilityListe
   append_fixed<EntrySize>(open_batch_.entries, prefix.size() + body.size());
   open_batch_.entries.append(prefix).append(body);
   if (listener != nullptr) {
+    std::size_t batch_bytes = body.size();
     if (std::exchange(listener->batch_number_, open_batch_number_) == open_batch_number_) {
+      batch_bytes += listener->batch_bytes_.load(std::memory_order_relaxed);
       open_batch_.notifications[listener->notification_index_].token = token;
     } else {
       listener->notification_index_ = open_batch_.notifications.size();
       open_batch_.notifications.push_back({listener, token});
     }
+    listener->batch_bytes_.store(batch_bytes, std::memory_order_relaxed);
   }
   idle_writer_.wake_one();
 }
@@ -65,11 +68,15 @@ Result<void> Wal::sync() {
   return {};
 }
 
-Result<void> Wal::limit_queue(std::size_t byte_count) {
-  if (const std::lock_guard guard(lock_); open_batch_.entries.size() <= byte_count) {
-    return {};
+void Wal::limit_share(const DurabilityListener& listener, std::size_t byte_count) {
+  if (listener.batch_bytes_.load(std::memory_order_relaxed) < byte_count) {
+    return;
   }
-  return sync();
+  const std::lock_guard guard(lock_);
+  while (listener.batch_number_ == open_batch_number_ && listener.batch_bytes_ >= byte_count &&
+         !is_stopping_) {
+    share_waiters_.wait(lock_, kNoDeadline);
+  }
 }
 
 void Wal::release_before(Lsn lsn) {
@@ -100,6 +107,7 @@ void Wal::run_writer() {
     }
     std::swap(batch_, open_batch_);
     const std::uint64_t batch_number = open_batch_number_++;
+    share_waiters_.wake_all();
     lock.unlock();
 
     if (const Result<void> result = write_entries(batch_.entries); !result.ok()) {
@@ -115,6 +123,7 @@ void Wal::run_writer() {
   }
   is_stopping_ = true;
   has_writer_ended_ = true;
+  share_waiters_.wake_all();
   sync_waiters_.wake_all();
 }
 

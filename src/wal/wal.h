@@ -35,9 +35,10 @@ class DurabilityListener {
 
  private:
   friend class Wal;
-  // Where its pending notification is. Guarded by Wal::lock_.
+  // Its part of the last batch that it appended to. Guarded by Wal::lock_.
   std::uint64_t batch_number_ = 0;
   std::size_t notification_index_ = 0;
+  std::atomic<std::size_t> batch_bytes_ = 0;  // Also read without the lock.
 };
 
 struct WalStatistics {
@@ -61,9 +62,9 @@ class Wal {
               DurabilityListener* listener = nullptr, std::uint64_t token = 0);
   // Returns once all earlier entries are durable and their listeners have been called.
   Result<void> sync();
-  // As sync(), but only if more than `byte_count` bytes are queued. Bulk writers call it so that
-  // the groups, and with them everyone's commit latency, stay small.
-  Result<void> limit_queue(std::size_t byte_count);
+  // Suspends while `listener` has `byte_count` bytes or more in the batch that is being collected.
+  // It limits one writer's share of a group, and so its effect on everyone's commit latency.
+  void limit_share(const DurabilityListener& listener, std::size_t byte_count);
 
   // An entry boundary; every entry before it is durable.
   Lsn get_durable_lsn() const { return durable_lsn_.load(std::memory_order_acquire); }
@@ -113,6 +114,7 @@ class Wal {
   bool has_writer_ended_ = false;
   WaitQueue idle_writer_;
   WaitQueue sync_waiters_;
+  WaitQueue share_waiters_;
   WalStatistics statistics_;
 
   TaskGroup tasks_;

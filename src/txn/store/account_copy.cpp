@@ -10,8 +10,8 @@ namespace {
 
 // How long a new owner's first statements wait for redo and for commits in doubt.
 constexpr Duration kRedoTimeout = 30s;
-// Replicas wait for the WAL while more than this is queued there.
-constexpr std::size_t kReplicaWalQueueBytes = std::size_t{2} << 20;
+// Above an owner's share, so that a standby does not hold up its link.
+constexpr std::size_t kReplicaWalShareBytes = std::size_t{512} << 10;
 
 Result<void> check_records(std::string_view records) {
   while (!records.empty()) {
@@ -258,7 +258,7 @@ Result<void> AccountCopy::append_records(std::string_view records) {
   // A replica may use part of the disk's margin, so that it outlasts this server's own writers.
   TDB_TRY(context_.disk_budget.check_write(records.size(), true));
   TDB_TRY(context_.wait_for_wal_capacity(records.size()));
-  TDB_TRY(context_.wal.limit_queue(kReplicaWalQueueBytes));
+  log_.limit_wal_share(kReplicaWalShareBytes);
   TDB_TRY(applier_.limit_queue());
 
   const std::lock_guard guard(order_mutex_);

@@ -69,6 +69,8 @@ class AccountLog final : private wal::DurabilityListener {
 
   // Adds checked records that lead to `new_end`, as the owner in `term`, or else as a replica.
   Result<void> append(std::string records, const LogEnd& new_end, const Term* term);
+  // Suspends while this copy has `byte_count` bytes or more in the WAL's next group.
+  void limit_wal_share(std::size_t byte_count) { context_.wal.limit_share(*this, byte_count); }
   void discard_incomplete_commit();
   // Suspends until the removal is durable.
   Result<void> discard_after(Head head);

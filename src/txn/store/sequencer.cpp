@@ -11,15 +11,25 @@ namespace {
 using changelog::Mutation;
 using changelog::RecordHeader;
 
-// A large commit adds its next part to the WAL only when less than this is queued there.
-constexpr std::size_t kPacedWalQueueBytes = std::size_t{512} << 10;
+// An account with this much in the WAL's next group waits for the group after it.
+constexpr std::size_t kWalShareBytes = std::size_t{128} << 10;
 // A bulk commit is written to a backlog file, the change logs and the engine.
 constexpr std::uint64_t kBulkAmplification = 3;
 
 }  // namespace
 
 struct Sequencer::QueuedCommit {
-  bool is_slow() const { return has_drops || records.size() > kPacedWalQueueBytes; }
+  // How many of `commits` become one WAL entry. A commit with a drop, or a large one, goes alone.
+  static std::size_t get_run_length(std::span<QueuedCommit* const> commits) {
+    std::size_t length = 0;
+    for (std::size_t byte_count = 0; length < commits.size(); ++length) {
+      byte_count += commits[length]->records.size();
+      if (commits[length]->has_drops || byte_count > kWalShareBytes) {
+        break;
+      }
+    }
+    return std::max<std::size_t>(length, 1);
+  }
 
   const CommitRequest& request;
   bool has_drops = false;
@@ -54,7 +64,8 @@ Sequencer::Sequencer(Dependencies dependencies)
       term_(std::move(dependencies.term)),
       end_(storage_->get_end()) {}
 
-Result<void> Sequencer::admit_commit(std::uint64_t byte_count, std::uint64_t max_commits_per_second) {
+Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
+                                     std::uint64_t max_commits_per_second) {
   policy_.limit_commit_rate(max_commits_per_second, *term_);
   policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, *term_);
   TDB_TRY(context_.wait_for_wal_capacity(byte_count));
@@ -82,9 +93,7 @@ Result<Sequence> Sequencer::sequence_in_memory(const CommitRequest& request,
   combiner_.submit(commit, [this](std::span<QueuedCommit* const> commits) {
     const std::lock_guard guard(order_mutex_);
     while (!commits.empty()) {
-      // A commit that has to wait for something goes alone.
-      const auto first_slow = std::ranges::find_if(commits, &QueuedCommit::is_slow);
-      const auto run = commits.first(std::max<std::size_t>(first_slow - commits.begin(), 1));
+      const auto run = commits.first(QueuedCommit::get_run_length(commits));
       if (const Result<void> result = sequence_run(run); !result.ok()) {
         abort_commits();
         std::ranges::for_each(run, [&](QueuedCommit* failed) { failed->status = result; });
@@ -97,6 +106,7 @@ Result<Sequence> Sequencer::sequence_in_memory(const CommitRequest& request,
 }
 
 Result<void> Sequencer::sequence_run(std::span<QueuedCommit* const> commits) {
+  log_.limit_wal_share(kWalShareBytes);
   TDB_TRY(begin_commits(commits.front()->has_drops));
   const LogEnd previous_end = end_;
   std::string records;
@@ -114,9 +124,8 @@ Result<void> Sequencer::sequence_run(std::span<QueuedCommit* const> commits) {
     }
   }
   storage_->stage(records);
-  return commits.size() == 1 && records.size() > kPacedWalQueueBytes
-             ? append_paced(records, previous_end)
-             : append_parts(std::move(records));
+  return records.size() > changelog::kPartBytes ? append_paced(records, previous_end)
+                                                : append_parts(std::move(records));
 }
 
 // The parts stream through the WAL and overflow to a backlog file. The engine cannot stage such a
@@ -133,7 +142,7 @@ Result<Sequence> Sequencer::sequence_bulk(const CommitRequest& request,
       build_parts(request, summary, record, [&](const UnsealedPart& part) -> Result<void> {
         TDB_TRY(log_.spill_queue());
         TDB_TRY(context_.wait_for_wal_capacity(record.size()));
-        TDB_TRY(limit_wal_queue());
+        log_.limit_wal_share(kWalShareBytes);
         seal_part(request, part, record);
         reservation->release(record.size());
         return append_parts(std::exchange(record, {}));
@@ -207,16 +216,8 @@ Result<void> Sequencer::append_paced(std::string_view records, LogEnd end) {
   while (!records.empty()) {
     const changelog::Record record = changelog::take_record(records);
     end.advance(record.header, ErrorCode::kInternal).value();
-    TDB_TRY(limit_wal_queue());
+    log_.limit_wal_share(kWalShareBytes);
     TDB_TRY(log_.append(std::string(record.bytes), end, term_.get()));
-  }
-  return {};
-}
-
-Result<void> Sequencer::limit_wal_queue() {
-  if (const Result<void> result = context_.wal.limit_queue(kPacedWalQueueBytes); !result.ok()) {
-    log_.end_term();
-    return Error{ErrorCode::kNotOwner, result.error().message};
   }
   return {};
 }

@@ -39,7 +39,8 @@ class Sequencer final : public CommitPipeline {
   TransactionManager& get_transactions() { return *transactions_; }
 
   Result<void> check_ownership() override { return policy_.check_lease(*term_); }
-  Result<void> admit_commit(std::uint64_t byte_count, std::uint64_t max_commits_per_second) override;
+  Result<void> admit_commit(std::uint64_t byte_count,
+                            std::uint64_t max_commits_per_second) override;
   Result<Sequence> sequence_commit(const CommitRequest& request) override;
   Result<void> wait_until_applied(Sequence sequence) override;
   SpaceStatistics get_space_statistics(Space space) override;
@@ -61,7 +62,6 @@ class Sequencer final : public CommitPipeline {
   void seal_part(const CommitRequest& request, const UnsealedPart& part, std::span<char> record);
   Result<void> append_parts(std::string records);
   Result<void> append_paced(std::string_view records, LogEnd end);
-  Result<void> limit_wal_queue();
   void abort_commits();
 
   StoreContext& context_;
