@@ -18,7 +18,7 @@ SHOP_STATEMENTS = [
     "INSERT INTO customer SELECT n, CONCAT('c', n), n % 7 FROM number WHERE n < 1000",
     "CREATE TABLE sale (id INT PRIMARY KEY, customer_id INT, state INT, day INT, note TEXT,"
     " KEY (customer_id), KEY state_day (state, day))",
-    "INSERT INTO sale SELECT n, n % 1000, n > 9990, n DIV 10, 'x' FROM number",
+    "INSERT INTO sale SELECT n, n % 1000, n > 9990, n DIV 10, REPEAT('x', 4000) FROM number",
 ]
 
 
@@ -38,23 +38,30 @@ def explain(connection: Connection, query: str) -> list[tuple[Any, ...]]:
 @pytest.mark.parametrize("query, expected", [
     ("SELECT * FROM sale WHERE id = 5 AND state = 0", [("sale", "const", "PRIMARY")]),
     ("SELECT note FROM sale WHERE state = 1", [("sale", "ref", "state_day")]),
-    ("SELECT note FROM sale WHERE state = 0", [("sale", "ALL", None)]),
+    ("SELECT region FROM customer WHERE email > 'a'", [("customer", "ALL", None)]),
     ("SELECT note FROM sale WHERE state = 0 ORDER BY day DESC LIMIT 5",
      [("sale", "ref", "state_day")]),
     ("SELECT note FROM sale WHERE state = 1 OR customer_id = 3",
      [("sale", "index_merge", "state_day,customer_id")]),
-    ("SELECT note FROM sale WHERE customer_id < 100 AND state = 0 AND day < 150",
-     [("sale", "index_merge", "state_day,customer_id")]),
+    
     ("SELECT note FROM sale LEFT JOIN customer c ON c.id = customer_id WHERE email = 'c1'",
      [("c", "const", "email"), ("sale", "ref", "customer_id")]),
     ("SELECT 1 FROM customer a JOIN customer b ON a.region = b.region + 1",
      [("a", "ALL", None), ("b", "hash_ALL", None)]),
     ("SELECT note FROM sale WHERE customer_id IN (SELECT id FROM customer WHERE email = 'c1')",
      [("sale", "range", "customer_id"), ("customer", "const", "email")]),
+    ("SELECT * FROM (SELECT customer_id, COUNT(*) FROM sale GROUP BY 1) d WHERE customer_id = 5",
+     [("<derived>d", "ALL", None), ("sale", "ref", "customer_id")]),
     ("SELECT * FROM (SELECT id, note FROM sale) d WHERE id = 5", [("sale", "const", "PRIMARY")]),
 ])
 def test_access_paths(shop: Connection, query: str, expected: list[tuple[Any, ...]]) -> None:
     assert explain(shop, query) == expected
+
+
+def test_intersection_of_indexes(shop: Connection) -> None:
+    query = "SELECT COUNT(*) FROM sale WHERE customer_id < 200 AND state = 0 AND day < 200"
+    assert explain(shop, query)[0][1] == "index_merge"
+    assert query_value(shop, query) == 400
 
 
 def test_cached_plan_follows_database_definition_and_literals(account: Account) -> None:

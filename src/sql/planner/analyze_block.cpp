@@ -4,6 +4,7 @@
 
 #include "sql/planner/analyzer.h"
 #include "sql/planner/nodes.h"
+#include "sql/planner/pushdown.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -185,6 +186,7 @@ void analyze_block(QueryBlock& block, const ExpressionFactory& factory, StateId&
 
   choose_desired_order(block);
   analyze_join(block.join, result_slots, factory);
+  push_down_conditions(block.join, factory, state_count);
   add_extremum_joins(block, result_slots, factory, state_count);
 }
 

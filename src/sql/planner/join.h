@@ -113,7 +113,7 @@ struct Source {
   std::uint32_t table = 0;  // An index into Plan::tables.
   const TableDefinition* definition = nullptr;
   IndexHints hints;
-  std::shared_ptr<const Query> query;  // Of kDerived.
+  std::shared_ptr<Query> query;  // Of kDerived.
   StateId working_table = 0;
   SlotList outer_slots;  // Those of enclosing queries that its rows depend on.
   Slot first_slot = 0;
@@ -143,7 +143,8 @@ struct Source {
 struct JoinCondition {
   ExpressionPtr expression;
   SourceSet sources = 0;
-  bool is_correlated = false;  // It reads an outer query's row, or is volatile.
+  bool is_correlated = false;   // It reads an outer query's row, or is volatile.
+  bool is_pushed_down = false;  // A derived table's query has a copy of it.
 };
 
 // Sources that are inner-joined under some conditions. Each nest within it is the inner side of a

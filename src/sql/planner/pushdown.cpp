@@ -1,0 +1,114 @@
+#include "sql/planner/pushdown.h"
+
+#include <algorithm>
+
+#include "sql/planner/analyzer.h"
+#include "sql/planner/predicates.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// A comparison of one of a derived table's columns with constants.
+struct ColumnCondition {
+  std::string_view operator_name;
+  std::size_t column = 0;
+  ExpressionList arguments;  // The column comes first.
+};
+
+std::string_view get_operator_name(ExpressionKind kind) {
+  switch (kind) {
+    case ExpressionKind::kEqual:
+      return "=";
+    case ExpressionKind::kLess:
+      return "<";
+    case ExpressionKind::kLessOrEqual:
+      return "<=";
+    case ExpressionKind::kGreater:
+      return ">";
+    case ExpressionKind::kGreaterOrEqual:
+      return ">=";
+    case ExpressionKind::kBetween:
+      return "between";
+    case ExpressionKind::kIn:
+      return "in";
+    default:
+      return {};
+  }
+}
+
+std::optional<ColumnCondition> match_condition(const Expression& condition, const Source& source) {
+  const std::string_view name = get_operator_name(condition.kind());
+  if (name.empty()) return std::nullopt;
+  const ExpressionList& arguments = condition.arguments();
+  const std::optional<Slot> slot = get_slot(*arguments.front());
+  // The constants of these types have been converted in a way that cannot be repeated.
+  const Type& type = arguments.front()->type();
+  if (!slot || !source.has_slot(*slot) || type.has_members() || type.id == TypeId::kYear ||
+      !std::all_of(arguments.begin() + 1, arguments.end(), [](const ExpressionPtr& argument) {
+        return argument->is_statement_constant();
+      })) {
+    return std::nullopt;
+  }
+  return ColumnCondition{name, *slot - source.first_slot, arguments};
+}
+
+// Whether filtering the join's rows by `output` removes only whole rows of the block's result.
+bool can_filter_before(const QueryBlock& block, const Expression& output) {
+  const std::optional<Slot> slot = get_slot(output);
+  if (!slot || block.limit || block.is_volatile || !block.windows.empty() ||
+      !block.rollup_slots.empty() || find_dependencies(output, block.join).sources == 0) {
+    return false;
+  }
+  return !block.is_grouped || std::ranges::any_of(block.group_by, [&](const SortKey& key) {
+    return get_slot(*key.expression) == slot;
+  });
+}
+
+void push_into_query(Query& query, const std::vector<ColumnCondition>& conditions,
+                     const ExpressionFactory& factory, StateId& state_count) {
+  if (query.kind == Query::Kind::kSetOperation) {
+    push_into_query(*static_cast<SetOperation&>(query).left, conditions, factory, state_count);
+    push_into_query(*static_cast<SetOperation&>(query).right, conditions, factory, state_count);
+  }
+  if (query.kind != Query::Kind::kBlock) return;
+  auto& block = static_cast<QueryBlock&>(query);
+  const std::size_t previous_count = block.join.nest.conditions.size();
+  for (ColumnCondition condition : conditions) {
+    const ExpressionPtr& output = block.outputs[condition.column];
+    if (!can_filter_before(block, *output) ||
+        !have_same_definition(output->type(), condition.arguments.front()->type())) {
+      continue;
+    }
+    condition.arguments.front() = output;
+    add_conditions(block.join.nest,
+                   factory.make_call(condition.operator_name, condition.arguments));
+  }
+  if (block.join.nest.conditions.size() != previous_count)
+    analyze_block(block, factory, state_count);
+}
+
+void push_nest_conditions(Join& join, JoinNest& nest, const ExpressionFactory& factory,
+                          StateId& state_count) {
+  for (const std::uint32_t index : nest.sources) {
+    const Source& source = join.sources[index];
+    if (!source.query) continue;
+    std::vector<ColumnCondition> conditions;
+    for (JoinCondition& condition : nest.conditions) {
+      if (condition.is_pushed_down) continue;
+      if (auto match = match_condition(*condition.expression, source)) {
+        condition.is_pushed_down = true;
+        conditions.push_back(std::move(*match));
+      }
+    }
+    push_into_query(*source.query, conditions, factory, state_count);
+  }
+  for (JoinNest& inner : nest.outer_joins) push_nest_conditions(join, inner, factory, state_count);
+}
+
+}  // namespace
+
+void push_down_conditions(Join& join, const ExpressionFactory& factory, StateId& state_count) {
+  push_nest_conditions(join, join.nest, factory, state_count);
+}
+
+}  // namespace tenantdb::sql

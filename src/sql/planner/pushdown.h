@@ -1,0 +1,12 @@
+#pragma once
+
+#include "sql/expression/factory.h"
+#include "sql/planner/join.h"
+
+namespace tenantdb::sql {
+
+// Copies comparisons of a derived table's columns with constants into the derived table's query,
+// where they can reach an index, and analyzes that query again.
+void push_down_conditions(Join& join, const ExpressionFactory& factory, StateId& state_count);
+
+}  // namespace tenantdb::sql
