@@ -12,7 +12,7 @@ from typing import Any, Callable
 from driver.cpus import get_cpu_seconds, use_cpus
 from driver.options import STANDARD_RATE, Figures, Options, Results
 from driver.systems import System, TenantDb, TunedMariaDb
-from harness.load import PASSWORD, make_group
+from harness.load import PASSWORD, Group, make_group
 from harness.sql import open_connection, query_rows, query_value
 
 # Prepares a system's data and returns the function that measures one run.
@@ -20,6 +20,12 @@ Preparation = Callable[[Options, System], Callable[[], Figures]]
 
 SETTLE_SECONDS = 3
 SYSBENCH_TABLE_COUNT = 8
+STANDARD_LOADS: dict[str, dict[str, Any]] = {
+    "latency": {"rate": STANDARD_RATE},
+    "pages": {"workload": "page", "connection_count": 64},
+    "autocommit": {},
+    "transactions": {"workload": "transaction"},
+}
 
 
 def compare_systems(prepare: Preparation, options: Options) -> Results:
@@ -42,26 +48,44 @@ def compare_systems(prepare: Preparation, options: Options) -> Results:
     return results
 
 
-def prepare_load(options: Options, system: System, **fields: Any) -> Callable[[], Figures]:
+def make_load_group(options: Options, system: System, **fields: Any) -> Group:
     """`fields` override those of the standard server."""
     for key in fields.keys() & {"account_count", "connection_count", "rate"}:
         fields[key] = options.scale_count(fields[key])
     if options.connection_count:
         fields["connection_count"] = options.connection_count
-    group = options.make_standard_group(system.port, **fields)
+    return options.make_standard_group(system.port, **fields)
+
+
+def measure_load(options: Options, system: System, group: Group) -> Figures:
+    start_cpu_seconds = get_cpu_seconds(system.get_pid())
+    report = options.run_load(group, warmup=1, seed=random.getrandbits(63))["groups"]["shop"]
+    cpu_seconds = get_cpu_seconds(system.get_pid()) - start_cpu_seconds
+    rate = report["operations_per_second"]
+    return {
+        "operations_per_second": rate,
+        **{f"{key}_ms": report["latency_ms"][key] for key in ("p50", "p99", "p999", "max")},
+        # Includes the two scans that check the data.
+        "server_cpu_us": 1e6 * cpu_seconds / (rate * (options.seconds + 1)),
+    }
+
+
+def prepare_load(options: Options, system: System, **fields: Any) -> Callable[[], Figures]:
+    group = make_load_group(options, system, **fields)
     options.prepare_groups(system, group)
+    return partial(measure_load, options, system, group)
+
+
+def prepare_standard_loads(options: Options, system: System) -> Callable[[], Figures]:
+    """Runs all of STANDARD_LOADS on one dataset, which takes MariaDB long to create."""
+    options.prepare_groups(system, make_load_group(options, system))
 
     def measure() -> Figures:
-        start_cpu_seconds = get_cpu_seconds(system.get_pid())
-        report = options.run_load(group, warmup=1, seed=random.getrandbits(63))["groups"]["shop"]
-        cpu_seconds = get_cpu_seconds(system.get_pid()) - start_cpu_seconds
-        rate = report["operations_per_second"]
-        return {
-            "operations_per_second": rate,
-            **{f"{key}_ms": report["latency_ms"][key] for key in ("p50", "p99", "p999", "max")},
-            # Includes the two scans that check the data.
-            "server_cpu_us": 1e6 * cpu_seconds / (rate * (options.seconds + 1)),
-        }
+        figures = {}
+        for name, fields in STANDARD_LOADS.items():
+            run = measure_load(options, system, make_load_group(options, system, **fields))
+            figures |= {f"{name}.{key}": run[key] for key in ("operations_per_second", "p99_ms")}
+        return figures
 
     return measure
 
@@ -96,10 +120,8 @@ def prepare_sysbench(options: Options, system: System, test: str) -> Callable[[]
 
 
 PREPARATIONS: dict[str, Preparation] = {
-    "autocommit": prepare_load,
-    "transactions": partial(prepare_load, workload="transaction"),
-    "latency": partial(prepare_load, rate=STANDARD_RATE),
-    "pages": partial(prepare_load, workload="page", connection_count=64),
+    **{name: partial(prepare_load, **fields) for name, fields in STANDARD_LOADS.items()},
+    "standard": prepare_standard_loads,
     "small-accounts": partial(
         prepare_load, account_count=2500, database_count=1, connection_count=4096
     ),
