@@ -117,7 +117,7 @@ std::optional<std::string> Move::find_failure(const ReplicaTracker& destination)
 
 TimePoint Move::await_switch(const ReplicaTracker& destination) {
   const OutgoingFeed* const feed = destination.get_following_feed();
-  const TimePoint deadline = fence_->start_time + context_.get_options().switch_timeout;
+  const TimePoint deadline = get_switch_deadline();
   if (record_.is_uncertain()) {
     return kNoDeadline;
   }
@@ -149,7 +149,8 @@ TimePoint Move::probe_destination(OutgoingFeed& feed, const FeedStatus& feed_sta
   probed_feed_.reset();
   if (feed_status.refusal) {
     // A destination that is still replaying a backlog is making progress.
-    const bool is_replaying = feed_status.applied > std::exchange(probed_applied_, feed_status.applied);
+    const bool is_replaying =
+        feed_status.applied > std::exchange(probed_applied_, feed_status.applied);
     if (is_replaying && feed_status.refusal->code == ErrorCode::kTimeout) {
       passed_probe_time_ = now;
     }
@@ -169,7 +170,7 @@ TimePoint Move::probe_destination(OutgoingFeed& feed, const FeedStatus& feed_sta
     return next_probe_time_;
   }
   delay_reason_.clear();
-  return fence_->start_time + context_.get_options().switch_timeout;
+  return get_switch_deadline();
 }
 
 Result<void> Move::fence_account(OutgoingFeed& feed) {
@@ -233,7 +234,8 @@ void Move::publish_status(const ReplicaTracker& destination) {
     if (status_.copied_bytes > 0 && status_.total_bytes > status_.copied_bytes) {
       status_.estimated_remaining = std::chrono::duration_cast<Duration>(
           (context_.now() - *copy_start_time_) *
-          (static_cast<double>(status_.total_bytes) / static_cast<double>(status_.copied_bytes) - 1));
+          (static_cast<double>(status_.total_bytes) / static_cast<double>(status_.copied_bytes) -
+           1));
     }
   }
   context_.moves.update_move(status_);

@@ -23,6 +23,10 @@ class Move {
   MoveId get_id() const { return status_.id; }
   const std::string& get_destination() const { return status_.destination; }
   bool is_fenced() const { return fence_.has_value(); }
+  // Requires: is_fenced().
+  TimePoint get_switch_deadline() const {
+    return fence_->start_time + context_.get_options().switch_timeout;
+  }
 
   // Lifts the fence if the record proves that the destination can no longer switch. Requires: this
   // server is the record's owner.

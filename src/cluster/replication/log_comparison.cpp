@@ -12,10 +12,16 @@ AttachAction choose_standby_action(const LogComparison& comparison) {
   if (comparison.owner_has_head) {
     return AttachAction::kContinue;
   }
-  const bool is_standby_better = replica.is_current || replica.contains_base ||
-                                 replica.committed.sequence > comparison.owner_sequence;
-  return !comparison.is_owner_current && is_standby_better ? AttachAction::kYield
-                                                           : AttachAction::kRejectCopy;
+  if (comparison.is_owner_current) {
+    return AttachAction::kRejectCopy;
+  }
+  // Committed records are final. Between two tails in doubt, the later epoch was written by an
+  // owner that held all that the earlier one committed.
+  const bool has_better_log = comparison.owner_has_committed
+                                  ? replica.tail_epoch >= comparison.owner_epoch
+                                  : replica.committed.sequence > comparison.owner_committed;
+  return replica.is_current || replica.contains_base || has_better_log ? AttachAction::kYield
+                                                                       : AttachAction::kSupersede;
 }
 
 AttachAction choose_candidate_action(const LogComparison& comparison) {

@@ -19,13 +19,15 @@ struct ReplicaLog {
   bool contains_base = false;
   // It has held every committed record since it last followed an owner, without a restart.
   bool is_current = false;
+  Epoch tail_epoch{};  // Of its last record, if that is in doubt.
 };
 
 struct LogComparison {
   ReplicaLog replica;
   bool is_standby = false;
   bool is_owner_current = false;
-  Sequence owner_sequence{};
+  Sequence owner_committed{};
+  Epoch owner_epoch{};               // Of its last record. Needed only if it lacks `replica.head`.
   bool owner_has_head = false;       // The owner's log contains `replica.head`.
   bool owner_has_committed = false;  // The owner's log contains `replica.committed`.
   bool has_snapshot = false;         // The owner still has the snapshot that it began to send.
@@ -38,6 +40,7 @@ enum class AttachAction : std::uint8_t {
   kCreateCopy,
   kResumeSnapshot,
   kRejectCopy,  // The copy cannot be continued.
+  kSupersede,   // As kRejectCopy, and the restarted owner holds every committed record.
   kYield,       // The standby holds commits that the restarted owner lacks, and takes over.
 };
 

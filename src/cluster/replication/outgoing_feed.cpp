@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "cluster/ownership.h"
 #include "cluster/peer_protocol.h"
+#include "cluster/replication/log_inspection.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -11,15 +12,6 @@ namespace {
 constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 10;
 // About half a second of replay.
 constexpr std::uint64_t kMaxBacklogCommits = 100'000;
-
-Result<bool> contains_head(txn::Account& account, const changelog::Head& head) {
-  const Result<changelog::Head> own_head = account.find_head(head.sequence);
-  if (own_head.has_error(ErrorCode::kNotFound)) {
-    return false;
-  }
-  TDB_TRY(own_head);
-  return *own_head == head;
-}
 
 }  // namespace
 
@@ -57,7 +49,7 @@ void OutgoingFeed::close() {
   link_->send_message(get_id(), std::move(message));
 }
 
-void OutgoingFeed::fail(Error error, bool must_yield) {
+void OutgoingFeed::fail(Error error) {
   {
     const std::lock_guard guard(lock_);
     if (status_.phase == FeedPhase::kFailed) {
@@ -65,7 +57,6 @@ void OutgoingFeed::fail(Error error, bool must_yield) {
     }
     status_.phase = FeedPhase::kFailed;
     status_.error = std::move(error);
-    status_.must_yield = must_yield;
     is_following_ = false;
   }
   streams_.cancel();
@@ -266,17 +257,24 @@ void OutgoingFeed::report_replica(Sequence durable, Sequence applied) {
 Result<void> OutgoingFeed::catch_up_replica(const wire::Welcome& welcome) {
   const std::lock_guard guard(parameters_.progress->mutex);
   TDB_TRY(streams_.sleep_for(Duration::zero()));
-  TDB_ASSIGN(const LogComparison comparison, compare_logs(welcome));
+  TDB_ASSIGN(LogComparison comparison, compare_logs(account_, welcome));
+  comparison.is_standby =
+      get_role(parameters_.record, parameters_.replica.server) == CopyRole::kStandby;
+  comparison.is_owner_current = parameters_.is_owner_current;
+  comparison.has_snapshot = parameters_.progress->transfer.has_value();
   const ReplicaLog& replica = comparison.replica;
   const AttachAction action = choose_attach_action(comparison);
-  if (action == AttachAction::kRejectCopy || action == AttachAction::kYield) {
-    fail(make_error(ErrorCode::kFailedPrecondition,
-                    "the replica's log cannot be continued: server={} copy_state={} "
-                    "replica_sequence={} owner_sequence={}",
-                    parameters_.replica.server, welcome.state(), to_number(replica.head.sequence),
-                    to_number(comparison.owner_sequence)),
-         action == AttachAction::kYield);
-    return {};
+  {
+    const std::lock_guard status_guard(lock_);
+    status_.action = action;
+  }
+  if (action == AttachAction::kRejectCopy || action == AttachAction::kSupersede ||
+      action == AttachAction::kYield) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the replica's log cannot be continued: server={} copy_state={} "
+                      "replica_sequence={} owner_sequence={}",
+                      parameters_.replica.server, welcome.state(), to_number(replica.head.sequence),
+                      to_number(account_.get_progress().sequenced.sequence));
   }
   Sequence start = replica.head.sequence;
   if (action == AttachAction::kDiscardAfterBase) {
@@ -289,28 +287,6 @@ Result<void> OutgoingFeed::catch_up_replica(const wire::Welcome& welcome) {
   TDB_ASSIGN(auto records, catch_up.run(action, start));
   start_following(std::move(records));
   return {};
-}
-
-Result<LogComparison> OutgoingFeed::compare_logs(const wire::Welcome& welcome) const {
-  LogComparison comparison{
-      .replica = {.state = static_cast<CopyState>(welcome.state()),
-                  .head = from_wire(welcome.head()),
-                  .committed = from_wire(welcome.committed()),
-                  .contains_base = welcome.contains_base(),
-                  .is_current = welcome.is_current()},
-      .is_standby = get_role(parameters_.record, parameters_.replica.server) == CopyRole::kStandby,
-      .is_owner_current = parameters_.is_owner_current,
-      .owner_sequence = account_.get_progress().sequenced.sequence,
-      .has_snapshot = parameters_.progress->transfer.has_value()};
-  if (comparison.replica.state == CopyState::kMissing) {
-    return comparison;
-  }
-  TDB_ASSIGN(comparison.owner_has_head, contains_head(account_, comparison.replica.head));
-  if (!comparison.owner_has_head) {
-    TDB_ASSIGN(comparison.owner_has_committed,
-               contains_head(account_, comparison.replica.committed));
-  }
-  return comparison;
 }
 
 void OutgoingFeed::start_following(std::unique_ptr<txn::CommitStream> records) {

@@ -14,10 +14,10 @@ namespace tenantdb::cluster {
 
 struct FeedStatus {
   FeedPhase phase = FeedPhase::kAttaching;
-  std::string detail;          // In kQueued, what it waits for.
-  std::optional<Error> error;  // In kFailed.
-  bool must_yield = false;     // In kFailed: see AttachAction::kYield.
-  Sequence durable{};          // On the replica, from kCatchingUp on.
+  std::string detail;                  // In kQueued, what it waits for.
+  std::optional<Error> error;          // In kFailed.
+  std::optional<AttachAction> action;  // Once the logs have been compared.
+  Sequence durable{};                  // On the replica, from kCatchingUp on.
   Sequence applied{};
   Duration round_trip{};
   bool is_peer_draining = false;
@@ -75,11 +75,10 @@ class OutgoingFeed final : public OutgoingEndpoint,
   void report_replica(Sequence durable, Sequence applied) override;
 
   Result<void> catch_up_replica(const wire::Welcome& welcome);
-  Result<LogComparison> compare_logs(const wire::Welcome& welcome) const;
   void start_following(std::unique_ptr<txn::CommitStream> records);
   // Whether the replica has left a commit unacknowledged for too long. Requires: `lock_` is held.
   bool check_stall(Sequence sequenced, TimePoint now);
-  void fail(Error error, bool must_yield = false);
+  void fail(Error error);
 
   ReplicationContext& context_;
   const Parameters parameters_;

@@ -11,6 +11,7 @@ namespace {
 
 // How often a retired copy asks whether the account has all its copies again.
 constexpr Duration kCleanupInterval = 2s;
+constexpr Duration kCommitPollInterval = 1ms;
 
 }  // namespace
 
@@ -101,6 +102,10 @@ TimePoint AccountController::step() {
 }
 
 TimePoint AccountController::reconcile() {
+  if (owner_ && get_role() != CopyRole::kOwner && owner_->is_finishing_commits()) {
+    TDB_PROBE("cluster.switch_learned_early");
+    return context_.now() + kCommitPollInterval;
+  }
   if (const std::optional<TimePoint> retry_time = release_roles()) {
     return *retry_time;
   }

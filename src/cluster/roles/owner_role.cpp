@@ -119,8 +119,8 @@ TimePoint OwnerRole::update_replicas() {
     }
     next_time = std::min(next_time, tracker.update(*record_, is_current_));
     rate_limit = std::max(rate_limit, tracker.get_throttle().get_rate_limit());
-    const FeedPhase phase = tracker.get_status().phase;
-    if (!is_current_ && (phase == FeedPhase::kCatchingUp || phase == FeedPhase::kFollowing)) {
+    const std::optional<AttachAction> action = tracker.get_status().action;
+    if (!is_current_ && (action == AttachAction::kContinue || action == AttachAction::kSupersede)) {
       is_current_ = true;
       tracker.restart_timeout();
     }
@@ -345,9 +345,15 @@ void OwnerRole::acknowledge_switch(const std::string& new_owner, Sequence durabl
   }
 }
 
+bool OwnerRole::is_finishing_commits() const {
+  const txn::Progress progress = account_->get_progress();
+  return move_ && move_->is_fenced() && context_.now() < move_->get_switch_deadline() &&
+         progress.committed < progress.sequenced.sequence;
+}
+
 bool OwnerRole::must_yield() const {
   const ReplicaTracker* standby = find_tracker(record_->standby);
-  return !is_current_ && standby != nullptr && standby->get_status().must_yield;
+  return !is_current_ && standby != nullptr && standby->get_status().action == AttachAction::kYield;
 }
 
 bool OwnerRole::is_placement_settled() const {

@@ -46,6 +46,9 @@ class OwnerRole {
   // Call it with the new owner's durable sequence when that server announces the switch. The
   // commits that are still waiting for the former standby then complete.
   void acknowledge_switch(const std::string& new_owner, Sequence durable);
+  // Whether commits from before a fence are about to complete. Ending the role now would leave
+  // their outcome unknown to their clients.
+  bool is_finishing_commits() const;
   // Records a move to `destination`, unless there is one to that server already.
   Result<void> start_move(const std::string& destination);
   // Makes the move table reflect the record.

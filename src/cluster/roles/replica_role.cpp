@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "cluster/ownership.h"
 #include "cluster/peer_protocol.h"
+#include "cluster/replication/log_inspection.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -81,36 +82,13 @@ void ReplicaRole::attach_feed(std::shared_ptr<IncomingFeed> feed, const wire::At
   poll_interval_ = kMinPollInterval;
   poll_time_ = context_.now();
   feed_ = std::move(feed);
-  feed_->accept(account_, describe_log(from_wire(attach.base())));
-}
-
-wire::Welcome ReplicaRole::describe_log(const changelog::Head& base) const {
-  wire::Welcome welcome;
-  if (!account_) {
-    welcome.set_state(to_number(CopyState::kMissing));
-    return welcome;
+  Result<wire::Welcome> welcome = describe_log(account_.get(), from_wire(attach.base()));
+  if (!welcome.ok()) {
+    feed_->reject(welcome.error());
+    return;
   }
-  const txn::Progress progress = account_->get_progress();
-  const auto find_head = [&](Sequence sequence) {
-    const Result<changelog::Head> head = sequence == progress.sequenced.sequence
-                                             ? progress.sequenced
-                                             : account_->find_head(sequence);
-    return head.ok() ? *head : changelog::Head{sequence, 0};
-  };
-  CopyState state =
-      account_->is_awaiting_snapshot() ? CopyState::kAwaitingSnapshot : CopyState::kPresent;
-  if (account_->get_quarantine_reason()) {
-    state = CopyState::kDamaged;
-  }
-  welcome.set_state(to_number(state));
-  *welcome.mutable_head() = to_wire(progress.sequenced);
-  *welcome.mutable_committed() = to_wire(find_head(progress.committed));
-  welcome.set_durable(to_number(progress.durable));
-  welcome.set_contains_base(base.sequence >= progress.committed &&
-                            base.sequence <= progress.sequenced.sequence &&
-                            find_head(base.sequence) == base);
-  welcome.set_is_current(is_current());
-  return welcome;
+  welcome->set_is_current(is_current());
+  feed_->accept(account_, std::move(*welcome));
 }
 
 void ReplicaRole::close_feed() {

@@ -51,7 +51,6 @@ class ReplicaRole {
   bool is_current() const;
   // Whether the record is the result of the accepted fence.
   bool has_switched() const;
-  wire::Welcome describe_log(const changelog::Head& base) const;
   Result<void> take_over();
 
   NodeContext& context_;

@@ -81,15 +81,26 @@ TEST(OwnerPolicyTest, CandidateIsPublishedOnlyAfterCommitsHaveWaitedForIt) {
 }
 
 TEST(LogComparisonTest, StandbyNeverDiscardsRecords) {
-  LogComparison comparison{
-      .replica = {.state = CopyState::kPresent}, .is_standby = true, .owner_has_committed = true};
-  EXPECT_EQ(choose_attach_action(comparison), AttachAction::kRejectCopy);
-  comparison.replica.contains_base = true;
-  EXPECT_EQ(choose_attach_action(comparison), AttachAction::kYield);
-  comparison.is_owner_current = true;
+  LogComparison comparison{.replica = {.state = CopyState::kPresent, .contains_base = true},
+                           .is_standby = true,
+                           .is_owner_current = true,
+                           .owner_has_committed = true};
   EXPECT_EQ(choose_attach_action(comparison), AttachAction::kRejectCopy);
   comparison.owner_has_head = true;
   EXPECT_EQ(choose_attach_action(comparison), AttachAction::kContinue);
+}
+
+TEST(LogComparisonTest, BetweenRestartedCopiesCommittedRecordsWinAndThenTheLaterEpoch) {
+  LogComparison comparison{
+      .replica = {.state = CopyState::kPresent, .committed = {Sequence{7}}, .tail_epoch = Epoch{2}},
+      .is_standby = true,
+      .owner_committed = Sequence{6},
+      .owner_epoch = Epoch{3}};
+  EXPECT_EQ(choose_attach_action(comparison), AttachAction::kYield);
+  comparison.owner_has_committed = true;
+  EXPECT_EQ(choose_attach_action(comparison), AttachAction::kSupersede);
+  comparison.replica.tail_epoch = Epoch{4};
+  EXPECT_EQ(choose_attach_action(comparison), AttachAction::kYield);
 }
 
 TEST(LogComparisonTest, CandidateKeepsTheLongestPrefixKnownToMatch) {

@@ -1,0 +1,87 @@
+#include "cluster/replication/log_inspection.h"
+
+#include "cluster/peer_protocol.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+Result<bool> contains_head(txn::Account& account, const changelog::Head& head) {
+  const Result<changelog::Head> own_head = account.find_head(head.sequence);
+  if (own_head.has_error(ErrorCode::kNotFound)) {
+    return false;
+  }
+  TDB_TRY(own_head);
+  return *own_head == head;
+}
+
+// Returns epoch 0 for sequence 0.
+Result<Epoch> read_epoch(txn::Account& account, Sequence sequence) {
+  if (sequence == Sequence{}) {
+    return Epoch{};
+  }
+  TDB_ASSIGN(const auto stream,
+             account.open_stream(Sequence{to_number(sequence) - 1}, txn::StreamEnd::kSequenced));
+  std::string bytes;
+  TDB_TRY(stream->read_records(bytes, 1));
+  std::string_view input = bytes;
+  TDB_ASSIGN(const changelog::Record record, changelog::parse_record(input));
+  return record.header.epoch;
+}
+
+Result<void> describe_records(txn::Account& account, const changelog::Head& base,
+                              wire::Welcome& welcome) {
+  const txn::Progress progress = account.get_progress();
+  *welcome.mutable_head() = *welcome.mutable_committed() = to_wire(progress.sequenced);
+  welcome.set_durable(to_number(progress.durable));
+  if (progress.committed < progress.sequenced.sequence) {
+    TDB_ASSIGN(const changelog::Head committed, account.find_head(progress.committed));
+    TDB_ASSIGN(const Epoch tail_epoch, read_epoch(account, progress.sequenced.sequence));
+    *welcome.mutable_committed() = to_wire(committed);
+    welcome.set_tail_epoch(to_number(tail_epoch));
+  }
+  if (base.sequence >= progress.committed) {
+    TDB_ASSIGN(const bool contains_base, contains_head(account, base));
+    welcome.set_contains_base(contains_base);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<wire::Welcome> describe_log(txn::Account* account, const changelog::Head& base) {
+  wire::Welcome welcome;
+  CopyState state = CopyState::kMissing;
+  if (account != nullptr && account->get_quarantine_reason()) {
+    state = CopyState::kDamaged;
+  } else if (account != nullptr) {
+    state = account->is_awaiting_snapshot() ? CopyState::kAwaitingSnapshot : CopyState::kPresent;
+    TDB_TRY(describe_records(*account, base, welcome));
+  }
+  welcome.set_state(to_number(state));
+  return welcome;
+}
+
+Result<LogComparison> compare_logs(txn::Account& account, const wire::Welcome& welcome) {
+  const txn::Progress progress = account.get_progress();
+  LogComparison comparison{.replica = {.state = static_cast<CopyState>(welcome.state()),
+                                       .head = from_wire(welcome.head()),
+                                       .committed = from_wire(welcome.committed()),
+                                       .contains_base = welcome.contains_base(),
+                                       .is_current = welcome.is_current(),
+                                       .tail_epoch = Epoch{welcome.tail_epoch()}},
+                           .owner_committed = progress.committed};
+  const ReplicaLog& replica = comparison.replica;
+  if (replica.state == CopyState::kMissing || replica.state == CopyState::kDamaged) {
+    return comparison;
+  }
+  TDB_ASSIGN(comparison.owner_has_head, contains_head(account, replica.head));
+  if (!comparison.owner_has_head) {
+    TDB_ASSIGN(comparison.owner_has_committed, contains_head(account, replica.committed));
+  }
+  if (comparison.owner_has_committed && progress.sequenced != replica.committed) {
+    TDB_ASSIGN(comparison.owner_epoch, read_epoch(account, progress.sequenced.sequence));
+  }
+  return comparison;
+}
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/result.h"
+#include "cluster/peer.pb.h"
+#include "cluster/replication/log_comparison.h"
+#include "txn/account.h"
+
+// Gathers the inputs of choose_attach_action() from the two copies.
+namespace tenantdb::cluster {
+
+// On the replica. `account` is nullptr without a copy; `base` is that of the owner's Attach. It
+// reads only the records in doubt, so an idle account stays closed.
+Result<wire::Welcome> describe_log(txn::Account* account, const changelog::Head& base);
+
+// On the owner. Sets the members of LogComparison that describe the two logs.
+Result<LogComparison> compare_logs(txn::Account& account, const wire::Welcome& welcome);
+
+}  // namespace tenantdb::cluster
