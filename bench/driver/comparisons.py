@@ -81,7 +81,7 @@ def prepare_standard_loads(options: Options, system: System) -> Callable[[], Fig
     options.prepare_groups(system, make_load_group(options, system))
 
     def measure() -> Figures:
-        figures = {}
+        figures: Figures = {}
         for name, fields in STANDARD_LOADS.items():
             run = measure_load(options, system, make_load_group(options, system, **fields))
             figures |= {f"{name}.{key}": run[key] for key in ("operations_per_second", "p99_ms")}
