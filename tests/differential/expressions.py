@@ -95,6 +95,8 @@ class ExpressionGenerator:
     def _generate_operand(self, name: str, depth: int, result_kind: Kind) -> Expression:
         if name == "p":
             return self.generate_predicate(depth, min(depth, 1))
+        if name == "l":
+            return self._generate_leaf(Kind.TEXT, is_typed=False)
         if name == "v":
             return self.generate(result_kind, depth, is_typed=True)
         kind = self._random.choice(OPERAND_KINDS[name.lower()])

@@ -2,8 +2,8 @@
 
 A placeholder stands for an operand: {i} integer, {d} decimal, {f} double, {n} any number,
 {x} exact number, {s} text, {b} bytes, {t} date or datetime, {h} time, {j} JSON, {p} predicate.
-{t} and {h} may be strings; {T} and {H} have a temporal type. {v} has the kind of the result. Other
-placeholders name a list in CONSTANTS.
+{t} and {h} may be strings; {T} and {H} have a temporal type. {v} has the kind of the result, and
+{l} is a text column or literal. Other placeholders name a list in CONSTANTS.
 """
 
 from differential.data import Kind
@@ -73,7 +73,7 @@ TEMPLATES = {
     ),
     Kind.DOUBLE: (
         "({f} + {n})", "({n} - {f})", "({f} * {n})", "({n} / {f})", "({f} % {n})", "(- {f})",
-        "({s} + {n})", "({s} * 1)", "ABS({f})", "FLOOR({f})", "CEIL({f})", "ROUND({f})",
+        "({l} + {n})", "(CONCAT({s}) * 1)", "ABS({f})", "FLOOR({f})", "CEIL({f})", "ROUND({f})",
         "ROUND({f}, {digits})", "TRUNCATE({f}, {digits})", "SQRT({n})", "POW({n}, {small})",
         "EXP({small})", "LN({n})", "LOG10({n})", "LOG({n}, {n})", "SIN({n})", "ATAN({n}, {n})",
         "RADIANS({n})", "GREATEST({f}, {n})", "COALESCE({x}, {f})", "CAST({n} AS DOUBLE)",
@@ -135,7 +135,8 @@ PREDICATES = (
     "({s} {not}BETWEEN {s} AND {s})", "({T} {not}BETWEEN {t} AND {t})",
     "({i} {not}IN ({i}, {i}, {i}))", "({i} {not}IN (1, 2, 3, 5, 8, 13, 21, 34, {small}, {x}))",
     "({s} {not}IN ({s}, {s}))", "({T} {not}IN ({t}, {t}))", "({s} {not}LIKE {like})",
-    "({i} IS {not}NULL)", "({s} IS {not}NULL)", "({T} IS {not}NULL)", "({n} IS {not}TRUE)",
+    "({i} IS {not}NULL)", "({s} IS {not}NULL)", "(COALESCE({T}) IS {not}NULL)",
+    "({n} IS {not}TRUE)",
     # Without COALESCE, MariaDB turns an outer join into an inner join because of a row comparison.
     "COALESCE(({i}, {s}) {comparison} ({i}, {s}))",
     "COALESCE(({i}, {i}) {not}IN (({i}, {i}), (1, 2)))",
@@ -144,6 +145,7 @@ CONVERTING_PREDICATES = (
     "({n} {comparison} {s})", "({s} {comparison} {n})", "({i} {not}IN ({s}, {s}))",
     "({i} {not}IN ({i}, {s}))", "({i} {not}LIKE {like})", "({T} {not}LIKE '2020%')",
     "({s} {not}LIKE {s})", "({s} {not}REGEXP {regexp})", "(BINARY {s} {comparison} {s})",
-    "({s} IS {not}FALSE)",
+    "({s} IS {not}FALSE)", "(JSON_EXTRACT({j}, {member_path}) {comparison} {x})",
+    "(JSON_EXTRACT({j}, {member_path}) = 'abc')",
 )
 CONNECTIVES = ("({p} AND {p})", "({p} AND {p})", "({p} OR {p})", "({p} XOR {p})", "(NOT {p})")

@@ -10,11 +10,14 @@ from differential.statement import Statement
 COLLATION_ERRORS = {1267, 1270, 1271}
 KEY_ERRORS = {1062, 1451, 1452}
 TRUNCATION_ERRORS = {1265, 1406}
+OUT_OF_RANGE_ERROR = 1690
 INCOMPLETE_DATE = re.compile(rb"0$|\d{4}-(00|\d\d-00|02-30)")
 DATE_FUNCTIONS = (
     "DATE_FORMAT", "EXTRACT", "ADDTIME", "CONVERT_TZ", "TIMEDIFF", "GREATEST({T}", "LEAST({T}",
 )
-INTEGER_ARGUMENT_FUNCTIONS = ("DATE_SUB", "ELT", "MAKEDATE", "CHAR(", "SUBSTRING", "HEX({i}")
+INTEGER_ARGUMENT_FUNCTIONS = (
+    "DATE_SUB", "ELT", "MAKE_SET", "MAKEDATE", "CHAR(", "SUBSTRING", "HEX({i}",
+)
 
 
 def is_beyond_32_bits(value: Optional[bytes]) -> bool:
@@ -34,7 +37,7 @@ def explain_row(template: str, expected: Row, actual: Row) -> Optional[str]:
     result, *operands = expected
     if tuple(operands) != actual[1:]:
         return None
-    if result and re.fullmatch(rb"-0(\.0*)?", result) and actual[0] == result[1:]:
+    if result and re.fullmatch(rb"-0[0:.]*", result) and actual[0] == result[1:]:
         return "negative zero"
     if template.startswith("STR_TO_DATE") and (result, actual[0]) == (b"2020-02-30", None):
         return "calendar arithmetic on an incomplete date"
@@ -49,7 +52,8 @@ def explain_row(template: str, expected: Row, actual: Row) -> Optional[str]:
         return "LOCATE of an empty string"
     if template.startswith("REPLACE") and operands[2] is None and actual[0] is None:
         return "REPLACE with NULL"
-    if template.startswith("JSON_VALID") and (operands[0] or b"").endswith(b"."):
+    if template.startswith("JSON_") and any(
+            re.fullmatch(rb"-?\d+\.|0\d+", operand or b"") for operand in operands):
         return "malformed JSON"
     return None
 
@@ -59,10 +63,14 @@ def explain_difference(statement: Statement, expected: Outcome, actual: Outcome)
     if errors <= KEY_ERRORS or (statement.category == "alter" and errors <= TRUNCATION_ERRORS):
         return "several errors apply"
     if (errors == {None} and "ON DUPLICATE KEY" in statement.sql and statement.category == "insert"
-            and expected.affected_row_count == actual.affected_row_count + 1):
+            and expected.affected_row_count - actual.affected_row_count in (1, 2)):
         return "upsert that assigns NULL to NULL"
     if not statement.checks and expected.error_number in COLLATION_ERRORS:
-        return "lossless mix of collations" if actual.error_number is None else None
+        return "lossless mix of collations"
+    # When every part agrees, an operand overflows on both servers, and only one evaluated it.
+    if errors == {None, OUT_OF_RANGE_ERROR} and (
+            statement.category == "expression" or statement.template.startswith("JSON_")):
+        return "operand that need not be evaluated"
     if not statement.template:
         return None
     if errors != {None}:

@@ -72,6 +72,8 @@ class QueryGenerator:
             kind = reference.type.kind
             if reference.type.is_bit_or_year:
                 return self._random.choice(("0", "1", "7", "'3'", "255", "2007"))
+            if reference.type.has_prefix("SET"):  # MariaDB's index finds no '' for ' '.
+                return generate_literal(self._random, kind).replace("' '", "''")
             if kind not in NUMERIC_KINDS or self._random.random() < 0.7:
                 return generate_literal(self._random, kind)
             literal = generate_literal(self._random, self._random.choice(NUMERIC_KINDS))
@@ -145,7 +147,9 @@ class QueryGenerator:
             condition = self._generate_equality(references, joined)
             references = references + joined
             if self._random.random() < 0.3:
-                condition += f" AND {self.generate_filter(references, 0)}"
+                # Whether IS NULL finds a zero date here depends on MariaDB's plan.
+                extra = self.generate_filter(references, 0).replace("IS NULL", "<=> NULL")
+                condition += f" AND {extra}"
             sql += f" {self._random.choice(JOINS)} {source} ON {condition}"
         if self._random.random() < 0.8:
             sql += f" WHERE {self.generate_filter(references, 2)}"

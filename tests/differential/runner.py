@@ -18,7 +18,7 @@ from harness.sql import Connection, open_connection
 
 TABLE_COUNT = 3
 STATEMENTS_PER_SEED = 500
-TABLE_REFERENCE = re.compile(r"(FROM|JOIN) t\d( a\d+)?")
+TABLE_REFERENCE = re.compile(r"(FROM|JOIN) \(?t\d( a\d+)?")
 WITHOUT_REWRITES = (
     "SET STATEMENT join_cache_level = 0, optimizer_switch = 'semijoin=off,materialization=off,"
     "derived_merge=off,derived_with_keys=off,subquery_cache=off,exists_to_in=off,"

@@ -32,6 +32,7 @@ CASES = {
         SELECT 7/2, 5.5%2, 0.1+0.2=0.3, 18446744073709551615, ~0, 1/3*3, -7%2; SELECT 1/0
         SELECT 9223372036854775807+1; SELECT CAST(0 AS UNSIGNED) - 1; SELECT 'abc'=0, '1'=1, '2'>10
         SELECT CAST(1.5 AS SIGNED), ROUND(2.5e0), ROUND(1234, -2), COALESCE(1, 2.50)
+        SELECT IF(1, 1, ~0 + 1), CASE WHEN 1 THEN 1 ELSE ~0 + 1 END, COALESCE(1, ~0 + 1)
         SELECT 1 UNION SELECT '1'; CREATE TABLE t (i BIGINT, d DECIMAL(20,2), f FLOAT, s TEXT)
         INSERT INTO t VALUES (9223372036854775807, 1.005, 0.1, '10'), (1, 2, 0.2, '9')
         SELECT SUM(i), AVG(i), MIN(d), SUM(f = 0.1), SUM(s > 9) FROM t
@@ -41,6 +42,7 @@ CASES = {
         INSERT INTO t (d) VALUES ('2021-02-30'); SET time_zone = '+02:00'
         INSERT INTO t VALUES ('0000-00-00', '2020-01-01 02:00'); SET time_zone = '+00:00'
         SELECT d, d = '2020-01-02', DATE(d), s FROM t; SELECT d FROM t WHERE d IS NULL
+        SELECT d FROM t WHERE d BETWEEN '2020-01-01' AND '2020-02-31'
         SELECT '2021-01-31' + INTERVAL 1 MONTH, CAST('2020-01-02' AS DATE), FROM_UNIXTIME('86400')
         SET sql_mode = 'TRADITIONAL'; INSERT INTO t (d) VALUES ('0000-00-00')
         INSERT INTO t (d) VALUES ('2020-00-01'); SET sql_mode = 'ALLOW_INVALID_DATES'
@@ -58,6 +60,10 @@ CASES = {
         REPLACE INTO t (id, s) VALUES (2, 'abc'); INSERT INTO t (s) VALUES ('abd'); BEGIN
         INSERT INTO t (id) VALUES (0); ROLLBACK; BEGIN; INSERT INTO t (id) VALUES (0)
         CREATE INDEX a ON t (a); ROLLBACK; SELECT * FROM t; SELECT (SELECT id FROM t)""",
+    "bad operands in strict writes": """
+        CREATE TABLE t (id INT PRIMARY KEY, n INT, j JSON); INSERT INTO t VALUES (1, 0, '{}')
+        UPDATE t SET n = 1 WHERE n = 'abc'; UPDATE t SET j = JSON_SET('x', '$.a', 1)
+        UPDATE t SET n = n / 0; SELECT * FROM t""",
     "keys": """
         CREATE TABLE t (k VARCHAR(5) PRIMARY KEY, p VARCHAR(5), FOREIGN KEY (p) REFERENCES t (k))
         INSERT INTO t VALUES (NULL, NULL); INSERT INTO t VALUES ('b', 'a'), ('a', NULL)
@@ -81,3 +87,11 @@ def test_case(oracle: Endpoint, subject: Endpoint, name: str) -> None:
             if difference or warnings[0] != warnings[1]:
                 differences.append(f"{sql.strip()}: {difference or warnings}")
         assert differences == []
+
+
+def test_bad_key_constant_does_not_fail_a_write(oracle: Endpoint, subject: Endpoint) -> None:
+    with open_databases(oracle, subject, "cases") as connections:
+        for connection in connections:
+            connection.query("CREATE TABLE t (id INT PRIMARY KEY, n INT)")
+            connection.query("INSERT INTO t VALUES (1, 0), (2, 0)")
+            assert connection.query("UPDATE t SET n = 1 WHERE id = ''") == 0

@@ -136,14 +136,16 @@ class WriteGenerator:
         alterations: list[tuple[str, Optional[Callable[[], None]]]] = [
             (f"ADD {added.get_definition()} AFTER {old.name}",
              lambda: table.columns.insert(position + 1, added)),
-            (f"CHANGE {old.name} {changed.get_definition()}",
-             lambda: table.columns.__setitem__(position, changed)),
             (f"ALTER {old.name} SET DEFAULT {generate_default(self._random, old.type)}", None),
             (f"ADD KEY {index_name} ({generate_index_columns(self._random, table)})", None),
             (f"ADD UNIQUE KEY u ({generate_index_columns(self._random, table)})", None),
             (f"DROP KEY {index_name}", None),
             ("DROP KEY u", None),
         ]
+        # MariaDB may keep rows that violate a changed JSON column's check, or a new (M,D).
+        if old.type.kind is not Kind.JSON and not changed.type.has_prefix("FLOAT(", "DOUBLE("):
+            alterations.append((f"CHANGE {old.name} {changed.get_definition()}",
+                                lambda: table.columns.__setitem__(position, changed)))
         if len(table.columns) > 3:
             alterations.append((f"DROP {old.name}", lambda: table.columns.remove(old)))
         alteration, on_success = self._random.choice(alterations)

@@ -9,23 +9,9 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/scope.h"
 #include "sql/planner/nodes.h"
+#include "sql/scoped_value.h"
 
 namespace tenantdb::sql {
-
-// Sets a variable until the end of the enclosing block.
-template <typename T>
-class ScopedValue {
- public:
-  ScopedValue(T& variable, std::type_identity_t<T> value)
-      : variable_(variable), previous_(std::exchange(variable, std::move(value))) {}
-  ScopedValue(const ScopedValue&) = delete;
-  ScopedValue& operator=(const ScopedValue&) = delete;
-  ~ScopedValue() { variable_ = std::move(previous_); }
-
- private:
-  T& variable_;
-  T previous_;
-};
 
 // The state of a recursive common table expression while its definition is bound.
 struct Recursion {

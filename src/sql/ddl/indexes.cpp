@@ -51,6 +51,10 @@ void validate_key_length(SessionContext& context, const TableDefinition& definit
   std::uint64_t key_bytes = 0;
   for (KeyPart& part : index.parts) {
     const ColumnDefinition& column = definition.columns[part.column_index];
+    if (index.kind == IndexKind::kPlain && column.type.id == TypeId::kTinyText &&
+        part.prefix_length == 0) {
+      part.prefix_length = column.type.get_display_length();
+    }
     key_bytes += normalize_prefix(column.type, part);
     if (index.kind == IndexKind::kPrimary && column.type.is_large_object() &&
         part.prefix_length == 0) {

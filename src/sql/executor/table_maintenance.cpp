@@ -83,7 +83,8 @@ class RowCopier {
         target.type.id != TypeId::kTimestamp) {
       execution_.warn(ErrorNumber::kDataTruncated,
                       fmt::format("Data truncated for column '{}'", target.name));
-      editor_.row()[column] = get_implicit_default(target.type);
+      editor_.row()[column] = target.type.id == TypeId::kEnum ? Value::from_unsigned(0)
+                                                              : get_implicit_default(target.type);
     } else if (!value.is_null() && have_same_definition(source_type, target.type)) {
       editor_.row()[column] = value;
     } else {

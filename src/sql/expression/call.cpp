@@ -44,10 +44,22 @@ class CachedExpression final : public Expression {
       : Expression(ExpressionKind::kOther, operand->type(), {operand}) {}
 
   Value evaluate(EvaluationContext& context) const override {
-    auto& cached = get_state<std::optional<Value>>(*this, context);
-    if (!cached) cached = arguments()[0]->evaluate(context).copy_to(*context.statement_arena);
-    return *cached;
+    State& state = get_state<State>(*this, context);
+    // A warning that was tolerated for an index lookup is an error once a row is tested.
+    if (!state.value || (state.has_warned && context.are_warnings_errors)) {
+      const std::uint64_t condition_count = context.diagnostics->count();
+      state.value = arguments()[0]->evaluate(context).copy_to(*context.statement_arena);
+      state.has_warned =
+          !context.are_warnings_errors && context.diagnostics->count() != condition_count;
+    }
+    return *state.value;
   }
+
+ private:
+  struct State {
+    std::optional<Value> value;
+    bool has_warned = false;
+  };
 };
 
 Type finish_numeric_result(Type type) {

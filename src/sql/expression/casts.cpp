@@ -107,8 +107,6 @@ Value round_to_type(const Arguments& arguments) {
 }  // namespace
 
 ExpressionPtr ExpressionFactory::make_cast(ExpressionPtr operand, Type target) const {
-  if (target.id == TypeId::kJson)
-    return make_call("json_extract", {std::move(operand), make_literal(Value::from_string("$"))});
   if (target.is_string()) {
     return make_string_cast(operand, target,
                             target.collation ? *target.collation : *options_.connection_collation);

@@ -157,9 +157,7 @@ Type get_comparison_domain(const ExpressionList& operands, std::string_view oper
 ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr operand,
                                 const Type& domain) {
   operand = factory.make_result(std::move(operand));
-  if (operand->type().is_extracted_json && domain.is_string()) {
-    operand = factory.make_call("json_unquote", {operand});
-  }
+
   if (operand->type().id != TypeId::kNull && !is_ordered_as_domain(operand->type(), domain)) {
     const Type type = domain.id == TypeId::kYear ? get_decimal_result(4, 0) : domain;
     operand =

@@ -181,7 +181,13 @@ ExpressionPtr build_comparison(const Call& call) {
   const ComparisonOperator& comparison = get_comparison(call.name);
   const Type domain = get_comparison_domain(call.arguments, call.name,
                                             comparison.accepts_less == comparison.accepts_greater);
-  return std::make_shared<ComparisonExpression>(comparison, convert_arguments(call, domain),
+  // Unlike IN, BETWEEN and LIKE, these operators see the string inside a JSON_EXTRACT result.
+  Call unquoted = call;
+  for (ExpressionPtr& operand : unquoted.arguments) {
+    if (operand->type().is_extracted_json && domain.is_string())
+      operand = call.factory.make_call("json_unquote", {operand});
+  }
+  return std::make_shared<ComparisonExpression>(comparison, convert_arguments(unquoted, domain),
                                                 domain.collation);
 }
 
@@ -199,12 +205,9 @@ ExpressionPtr build_in(const Call& call) {
 
 ExpressionPtr build_like(const Call& call) {
   const Collation& collation = call.get_comparison_collation(0, 2);
-  Call text_call = call;
-  for (ExpressionPtr& operand : text_call.arguments) {
-    if (operand->type().is_extracted_json) operand = call.factory.make_call("concat", {operand});
-  }
+
   return std::make_shared<LikeExpression>(
-      convert_arguments(text_call, make_string_type(TypeId::kLongText, collation)), collation);
+      convert_arguments(call, make_string_type(TypeId::kLongText, collation)), collation);
 }
 
 constexpr FunctionDefinition kOperators[] = {

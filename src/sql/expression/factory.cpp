@@ -24,6 +24,22 @@ class LiteralExpression final : public Expression {
   Value value_;
 };
 
+// Built-in functions of MariaDB or MySQL that are error 1235, where an unknown name is 1305.
+constexpr std::string_view kUnsupportedFunctions =
+    " add_months any_value benchmark bin_to_uuid chr compress crc32c decode des_decrypt des_encrypt"
+    " encode encrypt extractvalue is_ipv4_compat is_ipv4_mapped json_detailed json_normalize"
+    " json_pretty lastval load_file name_const natural_sort_key nextval old_password point setval"
+    " sformat sys_guid to_char uncompress uncompressed_length updatexml uuid_short uuid_to_bin"
+    " weight_string ";
+
+[[noreturn]] void throw_unknown_function(const std::string& name) {
+  if (name.starts_with("st_") || name.starts_with("column_") ||
+      kUnsupportedFunctions.find(" " + name + " ") != std::string_view::npos) {
+    throw_not_supported("function " + name);
+  }
+  throw_error(ErrorNumber::kRoutineOrSavepointMissing, "FUNCTION {} does not exist", name);
+}
+
 using FunctionIndex = absl::flat_hash_map<std::string, const FunctionDefinition*>;
 
 FunctionIndex build_function_index() {
@@ -70,9 +86,7 @@ ExpressionPtr ExpressionFactory::make_temporal_literal(TypeId id, std::string_vi
 ExpressionPtr ExpressionFactory::make_call(std::string_view name, ExpressionList arguments) const {
   static const FunctionIndex index = build_function_index();
   const auto entry = index.find(ascii::to_lower(name));
-  if (entry == index.end()) {
-    throw_error(ErrorNumber::kRoutineOrSavepointMissing, "FUNCTION {} does not exist", name);
-  }
+  if (entry == index.end()) throw_unknown_function(ascii::to_lower(name));
   const FunctionDefinition& definition = *entry->second;
   if (arguments.size() < definition.min_argument_count ||
       arguments.size() > definition.max_argument_count) {

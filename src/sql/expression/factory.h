@@ -49,7 +49,7 @@ class ExpressionFactory {
                           ExpressionPtr otherwise) const;
 
   // CAST and CONVERT. `target` is kBigInt, kDecimal, kFloat, kDouble, kDate, kTime, kDatetime,
-  // kJson, kChar for CHAR(n) and BINARY(n), or kVarchar for those without a length and for
+  // kChar for CHAR(n) and BINARY(n), or kVarchar for those without a length and for
   // CONVERT(... USING ...). A null collation means the connection's.
   ExpressionPtr make_cast(ExpressionPtr operand, Type target) const;
   ExpressionPtr make_collate(ExpressionPtr operand, const Collation& collation) const;

@@ -99,7 +99,10 @@ Type get_extremum_type(const Call& call) {
       std::ranges::any_of(types, &Type::has_collation)) {
     return get_double_result();
   }
-  return unify_types(types, call.name);
+  const Type unified = unify_types(types, call.name);
+  const bool widens =
+      unified.id == TypeId::kFloat && !std::ranges::all_of(types, &Type::is_floating);
+  return widens ? get_double_result(unified.scale) : unified;
 }
 
 ExpressionPtr build_extremum(const Call& call) {

@@ -17,7 +17,7 @@ Value report_overflow(const ConversionContext& context) {
 
 std::optional<CivilTime> add_microseconds(const CivilTime& time, __int128 amount) {
   const __int128 sum = to_day_microseconds(time) + amount;
-  if (sum < 0 || sum > kMaxSigned) return std::nullopt;
+  if (sum < get_day_number(1, 1, 1) * kMicrosecondsPerDay || sum > kMaxSigned) return std::nullopt;
   return from_day_microseconds(static_cast<std::int64_t>(sum));
 }
 
@@ -159,8 +159,7 @@ ExpressionPtr build_from_days(const Call& call) {
       make_nullable(get_temporal_result(TypeId::kDate)), [](const Arguments& arguments) {
         const std::int64_t day_number = arguments.get_integer(0);
         const auto date = add_microseconds({}, __int128{day_number} * kMicrosecondsPerDay);
-        if (date && date->year > 0) return Value::from_datetime(pack_datetime(*date));
-        return Value::from_datetime(0);
+        return Value::from_datetime(date ? pack_datetime(*date) : 0);
       });
 }
 

@@ -116,6 +116,7 @@ std::optional<std::string> format_time(const CivilTime& time, std::string_view f
 }
 
 ExpressionPtr build_format(const Call& call) {
+  if (call.size() > 2) throw_not_supported("DATE_FORMAT with a locale");
   const bool is_date = call.name == "date_format";
   const std::uint64_t length = std::uint64_t{call.get_type(1).get_display_length()} * 10;
   return convert_temporal_arguments(call, is_date ? TypeId::kDatetime : TypeId::kTime)
@@ -359,7 +360,7 @@ ExpressionPtr build_standard_format(const Call& call) {
 
 constexpr FunctionDefinition kFunctions[] = {
     {"get_format", 2, 2, build_standard_format},
-    {"date_format,time_format", 2, 2, build_format},
+    {"date_format,time_format", 2, 3, build_format},
     {"str_to_date", 2, 2, build_parse},
 };
 

@@ -276,7 +276,11 @@ void append_as_json(std::string& output, Value value, const Type& type,
     output += value.as_integer() != 0 ? "true" : "false";
   } else if (type.id == TypeId::kBit) {
     output += std::to_string(value.as_unsigned());
-  } else if (type.id == TypeId::kJson || type.is_numeric()) {
+  } else if (type.is_numeric()) {
+    Type plain_type = type;
+    plain_type.is_zerofill = false;
+    output += to_text(value, plain_type, context);
+  } else if (type.id == TypeId::kJson) {
     output += to_text_in_charset(value, type, Charset::kUtf8mb4, context);
   } else {
     append_json_string(output, to_text_in_charset(value, type, Charset::kUtf8mb4, context));

@@ -3,11 +3,9 @@
 namespace tenantdb::sql {
 namespace {
 
-// As in MariaDB, strict mode does not make these errors.
 void add_warning(const Arguments& arguments, ErrorNumber number, std::string_view problem,
                  std::size_t index) {
-  arguments.context.diagnostics->add(Severity::kWarning, number,
-                                     fmt::format("{} in argument {}", problem, index + 1));
+  arguments.context.warn(number, fmt::format("{} in argument {}", problem, index + 1));
 }
 
 }  // namespace

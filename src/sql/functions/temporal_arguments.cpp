@@ -31,7 +31,8 @@ int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_tim
   if (constant && !constant->is_null()) {
     const auto parsed =
         prefers_time ? parse_time(constant->as_string()) : parse_datetime(constant->as_string());
-    if (parsed) return parsed->scale;
+    if (parsed && parsed->time.day <= get_days_in_month(parsed->time.year, parsed->time.month))
+      return parsed->scale;
   }
   return std::min(get_numeric_scale(type), kMaxFractionDigits);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/scoped_value.h"
 #include "sql/types/encoding.h"
 
 namespace tenantdb::sql {
@@ -32,6 +33,13 @@ std::optional<Interval> intersect(const Interval& left, const Interval& right) {
 
 const Type& get_part_type(const Source& source, const KeyPart& part) {
   return source.definition->columns[part.column_index].type;
+}
+
+// As in MariaDB, a bad constant in an index condition, such as id = '', does not fail a write.
+Value evaluate_operand(const Predicate& leaf, PlanContext& context) {
+  if (leaf.operand == nullptr) return {};
+  const ScopedValue tolerates_warnings(context.are_warnings_errors, false);
+  return leaf.operand->evaluate(context);
 }
 
 // Appends the key of the column values that equal `operand`. False if there can be none.
@@ -136,8 +144,7 @@ class RangeBuilder {
       boxes[boxes.size() - width_ + part_index] = *interval;
     };
     if (leaf.kind != Predicate::Kind::kInSubquery) {
-      append(make_interval(leaf.kind, leaf.operand ? leaf.operand->evaluate(context_) : Value(),
-                           part));
+      append(make_interval(leaf.kind, evaluate_operand(leaf, context_), part));
       return true;
     }
     const auto values = context_.find_subquery_values(*leaf.subquery);
@@ -254,7 +261,7 @@ bool build_lookup_key(const Source& source, const IndexOption& index,
   for (std::size_t position = 0; position < equalities.size(); ++position) {
     const Predicate& equality = *equalities[position];
     const KeyPart& part = index.parts[position];
-    const Value operand = equality.operand ? equality.operand->evaluate(context) : Value();
+    const Value operand = evaluate_operand(equality, context);
     if (!append_equal_key(key, operand, equality.kind == Predicate::Kind::kNullSafeEqual,
                           get_part_type(source, part), part, *context.arena)) {
       return false;

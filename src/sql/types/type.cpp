@@ -222,10 +222,11 @@ Type make_string_type_for_length(const Collation& collation, std::uint64_t chara
 Type get_literal_type(Value value, const Collation& collation) {
   Type type;
   if (value.is_integral()) {
-    // The width does not depend on the value, so that a cached plan fits every literal.
-    const bool fits_int = value.as_wide_integer() == static_cast<std::int32_t>(value.as_integer());
-    type = make_integer_type(fits_int ? TypeId::kInt : TypeId::kBigInt,
-                             value.kind() == ValueKind::kUnsigned);
+    const bool is_unsigned = value.kind() == ValueKind::kUnsigned;
+    const auto digit_count =
+        static_cast<std::uint32_t>(fmt::formatted_size("{}", value.as_wide_integer()));
+    type = make_integer_type(digit_count < 10 ? TypeId::kInt : TypeId::kBigInt, is_unsigned,
+                             digit_count + !is_unsigned);
   } else if (value.kind() == ValueKind::kDecimal) {
     const Decimal number = value.as_decimal();
     const int scale = std::min(number.scale(), Decimal::kMaxScale);

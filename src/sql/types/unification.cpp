@@ -65,18 +65,14 @@ auto get_maximum(std::span<const Type> types, Projection projection) {
 
 Type unify_exact_numbers(std::span<const Type> types) {
   const bool is_unsigned = std::ranges::all_of(types, &Type::is_unsigned);
-  TypeId id = TypeId::kTinyInt;
-  for (const Type& type : types) {
-    TypeId required_id = type.id == TypeId::kYear ? TypeId::kSmallInt : type.id;
-    if (type.id == TypeId::kBit) required_id = TypeId::kBigInt;
-    // A signed type holds the values of the next smaller unsigned type. DECIMAL follows BIGINT.
-    if (type.is_unsigned && !is_unsigned && required_id != TypeId::kDecimal) {
-      required_id = static_cast<TypeId>(static_cast<int>(required_id) + 1);
-    }
-    id = std::max(id, required_id);
-  }
+  const bool has_mixed_signs = !is_unsigned && std::ranges::any_of(types, &Type::is_unsigned);
+  const TypeId id = get_maximum(types, [](const Type& type) {
+    return type.id == TypeId::kYear  ? TypeId::kSmallInt
+           : type.id == TypeId::kBit ? TypeId::kBigInt
+                                     : type.id;
+  });
   const int integer_digit_count = get_maximum(types, count_integer_digits);
-  if (id == TypeId::kDecimal) {
+  if (id == TypeId::kDecimal || has_mixed_signs) {
     return make_computed_decimal_type(integer_digit_count, get_maximum(types, &Type::scale),
                                       is_unsigned);
   }
@@ -134,6 +130,7 @@ Type unify_non_null_types(std::span<const Type> types, std::string_view operatio
     return unify_strings(types, operation);
   }
   result.coercibility = Coercibility::kNumeric;
+  result.is_boolean = std::ranges::all_of(types, &Type::is_boolean);
   return result;
 }
 
