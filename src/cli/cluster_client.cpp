@@ -89,7 +89,7 @@ Result<json::object> ClusterClient::call_server(const std::string& server_name,
 
 Result<OwnerResponse> ClusterClient::call_owner(const std::string& account_name,
                                                 AdminRequest request) const {
-  request.parameters["account"] = account_name;
+  request.parameters.emplace("account", account_name);
   const TimePoint deadline = runtime_.now() + kOwnerTimeout;
   while (true) {
     TDB_ASSIGN(cluster::AccountRecord record, get_account(account_name));

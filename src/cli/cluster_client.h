@@ -45,8 +45,8 @@ class ClusterClient {
   Result<AdminClient> make_client(const std::string& server_name) const;
   Result<json::object> call_server(const std::string& server_name,
                                    const AdminRequest& request) const;
-  // Adds the parameter "account", and follows the account through moves and failovers for a bounded
-  // time. Requires: the request is safe to repeat.
+  // Adds the parameter "account" if it is missing, and follows the account through moves and
+  // failovers for a bounded time. Requires: the request is safe to repeat.
   Result<OwnerResponse> call_owner(const std::string& account_name, AdminRequest request) const;
   // Calls all `servers` in parallel, and returns their results in order.
   std::vector<Result<json::object>> call_servers(const std::vector<cluster::ServerRecord>& servers,

@@ -48,10 +48,12 @@ Result<void> download_snapshot(const ClusterClient& cluster, const std::string& 
   TDB_TRY(cluster.call_owner(
       account_name, {.operation = "snapshot/create",
                      .on_start = [&] { offset = 0; },
-                     .on_output = [&](std::string_view part) {
-                       progress.update(offset, estimated_bytes, server::format_byte_count(offset));
-                       return file->write_at(std::exchange(offset, offset + part.size()), part);
-                     }}));
+                     .on_output =
+                         [&](std::string_view part) {
+                           progress.update(offset, estimated_bytes,
+                                           server::format_byte_count(offset));
+                           return file->write_at(std::exchange(offset, offset + part.size()), part);
+                         }}));
   TDB_TRY(file->truncate(offset));
   return file->sync();
 }
@@ -113,6 +115,18 @@ Result<std::optional<cluster::AccountRecord>> find_source(const ClusterClient& c
   return std::nullopt;
 }
 
+// Runs where the source's change logs are. An attempt that follows a successful one is refused.
+Result<json::object> send_restore(const ClusterClient& cluster,
+                                  const std::optional<cluster::AccountRecord>& source,
+                                  const AdminRequest& request) {
+  if (source) {
+    TDB_ASSIGN(OwnerResponse response, cluster.call_owner(source->name, request));
+    return std::move(response.body);
+  }
+  TDB_ASSIGN(const std::string server, cluster.choose_server(""));
+  return cluster.call_server(server, request);
+}
+
 Result<void> run_restore(Context& context, const RestoreOptions& options) {
   TDB_TRY(cluster::validate_name("account", options.name));
   if (options.time) {
@@ -129,7 +143,6 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
     return make_error(ErrorCode::kAlreadyExists, "account exists: name={}", options.name);
   }
   TDB_ASSIGN(const auto source, find_source(*cluster, options, snapshot));
-  TDB_ASSIGN(const std::string server, cluster->choose_server(source ? source->owner.server : ""));
   const json::object parameters = {
       {"account", options.name},
       {"source", snapshot.file ? snapshot.manifest.account_name : options.source_name},
@@ -139,9 +152,10 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
       {"to_time", encode_optional(options.time)},
       {"password", encode_optional(options.password)}};
   TDB_ASSIGN(json::object result,
-             cluster->call_server(server, {"account/restore", parameters, snapshot.file.get()}));
-  result.insert({{"name", options.name}, {"server", server}});
-  print_contents(context, result, fmt::format("Restored {} on {}", options.name, server));
+             send_restore(*cluster, source, {"account/restore", parameters, snapshot.file.get()}));
+  result["name"] = options.name;
+  print_contents(context, result,
+                 fmt::format("Restored {} on {}", options.name, get_text(result, "server")));
   return {};
 }
 
@@ -164,7 +178,8 @@ void add_backup_commands(Command root) {
       .add_parameter("--from-account", options.source_name,
                      "Use no snapshot: replay this account's history, if all of it is retained")
       .exclude_option("--snapshot");
-  restore.add_parameter("--to-sequence", options.sequence, "The last commit; by default the newest");
+  restore.add_parameter("--to-sequence", options.sequence,
+                        "The last commit; by default the newest");
   restore
       .add_parameter("--to-time", options.time,
                      "Include the commits up to this time, such as 2031-05-04T14:02:00Z")

@@ -91,7 +91,8 @@ class Restore {
     }
     TDB_ASSIGN(const engine::Snapshot snapshot, account.get_snapshot());
     TDB_ASSIGN(json::array databases, describe_databases(contents, snapshot));
-    result_ = {{"sequence", to_number(contents.head.sequence)},
+    result_ = {{"server", server_.name},
+               {"sequence", to_number(contents.head.sequence)},
                {"time", format_time(contents.time)},
                {"databases", std::move(databases)}};
     return {};
