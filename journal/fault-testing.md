@@ -1,0 +1,38 @@
+# Black-box fault testing
+
+[The method](../docs/fault-testing.md) is in the manual. This entry has the runs and what they found.
+
+## Partitions on one machine
+
+One-way loss needs real packet drops: a TCP proxy can only stall or close. A network namespace per
+process would need other addresses and certificates than `cluster up` creates. So each process runs
+under its own group ID in one private namespace, and nftables matches the sender by that ID.
+
+## Faults of the test itself
+
+- `ss -p` sometimes listed no socket while other processes were exiting, which gave an empty rule.
+- The launcher locks the pid file before it writes it, and a kill during recovery read it empty.
+- The first script that restarted machines after a power loss took a zombie for a running server and
+  skipped the restart. That run counts only the 32 losses that were followed by a start.
+
+## Findings
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Writes stalled for the whole fault, 3.0–3.2 s, in 6 of 14 runs of a server that could send but not receive | It removed its standby in etcd and never heard the reply | It reads the directory before a removal |
+| One pause of a server stalled writes for 3.0 s, in 1 of 74 | Not found: the logs were deleted by mistake. It predates the fix above. | |
+| With 50 moves, snapshots on disk reached 27 MB under a budget of 16 MiB | The first guess was the size estimate, which assumed that unflushed data compresses by half. Correcting it did not help (35 MB). Released snapshots were removed later, in the background. | A new snapshot first waits for those removals |
+| A move over a 12 Mbit/s link never finished: after two minutes it had 11 of 17 MiB and retained 371 MiB | The copy filled the link's queue, heartbeats timed out, and the transfer restarted | The bulk lane keeps its queueing delay near 20 ms |
+
+## Slow destinations
+
+Separate virtual machines, one copy. The tenant has 256 connections in an open loop, and 20
+neighbouring accounts commit 2,000 times a second. One run each.
+
+| Tenant | Destination | Move | Tenant's rate during it | Its longest wait | Neighbours' p99, during / outside |
+|---|---|---|---|---|---|
+| 3,000 transactions/s | Link of 12 Mbit/s | 57 s, 79 MB, pause 174 ms | 1,430/s | 0.93 s | 5.8 / 4.5 ms |
+| 30,000 autocommit writes/s | Disk of 8 MiB/s | 26 s, 99 MB, pause 16 ms | 7,470/s | 1.54 s | 7.9 / 5.3 ms |
+
+No client saw an error, and the neighbours kept their rate. The tenant's longest waits are much
+longer than the pauses; their cause was not traced.
