@@ -80,3 +80,13 @@ def test_read_committed_scan_locks_only_matching_rows(tenant: Tenant) -> None:
         first.commit()
         second.commit()
     assert tenant.execute("SELECT v FROM t ORDER BY id") == [(11,), (12,)]
+
+
+def test_ignored_duplicates_do_not_block_each_other(tenant: Tenant) -> None:
+    tenant.execute("CREATE TABLE tag (id INT PRIMARY KEY)", "INSERT INTO tag VALUES (1), (2)")
+    with tenant.connect(autocommit=False) as first, tenant.connect(autocommit=False) as second:
+        query_rows(first, "INSERT IGNORE INTO tag VALUES (1), (2), (3)")
+        query_rows(second, "INSERT IGNORE INTO tag VALUES (2), (1), (4)")
+        first.commit()
+        second.commit()
+    assert tenant.execute("SELECT COUNT(*) FROM tag") == [(4,)]

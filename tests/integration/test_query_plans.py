@@ -43,7 +43,6 @@ def explain(connection: Connection, query: str) -> list[tuple[Any, ...]]:
      [("sale", "ref", "state_day")]),
     ("SELECT note FROM sale WHERE state = 1 OR customer_id = 3",
      [("sale", "index_merge", "state_day,customer_id")]),
-    
     ("SELECT note FROM sale LEFT JOIN customer c ON c.id = customer_id WHERE email = 'c1'",
      [("c", "const", "email"), ("sale", "ref", "customer_id")]),
     ("SELECT 1 FROM customer a JOIN customer b ON a.region = b.region + 1",

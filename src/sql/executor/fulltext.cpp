@@ -52,62 +52,72 @@ class Searcher {
         rest_(pattern) {}
 
   // Evaluates the terms up to the end of the pattern or of the current parentheses.
-  std::optional<Relevances> search_group(std::size_t depth) {
+  Relevances search_group(std::size_t depth) {
     if (depth > kMaxGroupDepth) throw_syntax_error();
     std::optional<Relevances> required;
-    std::optional<Relevances> optional;
+    Relevances optional;
     Relevances excluded;
-    while (!rest_.empty() && !(is_boolean_mode_ && rest_.front() == ')')) {
+    while (skip_separators() && !(is_boolean_mode_ && rest_.front() == ')')) {
       const char modifier = read_modifier();
-      std::optional<Relevances> term = search_term(depth);
-      if (!term) continue;
+      Relevances term = search_term(depth);
+      const double bonus = modifier == '>' ? 1 : modifier == '<' || modifier == '~' ? -1 : 0;
+      for (auto& entry : term) entry.second += bonus;
       if (modifier == '-') {
-        add_all(excluded, *term);
+        add_all(excluded, term);
+      } else if (modifier == '~') {
+        add_to_present(optional, term, false);
       } else if (modifier != '+') {
-        add_all(optional ? *optional : optional.emplace(), *term);
+        add_all(optional, term);
       } else if (required) {
-        add_to_present(*required, *term, true);
+        add_to_present(*required, term, true);
       } else {
         required = std::move(term);
       }
     }
     if (ascii::consume(rest_, ')') != (depth > 0)) throw_syntax_error();
-    if (required && optional) add_to_present(*required, *optional, false);
-    std::optional<Relevances> result = std::move(required ? required : optional);
-    if (result) {
-      for (const auto& entry : excluded) result->erase(entry.first);
-    }
-    return result;
+    if (required) add_to_present(*required, optional, false);
+    Relevances& result = required ? *required : optional;
+    for (const auto& entry : excluded) result.erase(entry.first);
+    return std::move(result);
   }
 
  private:
-  char read_modifier() {
-    const char first = rest_.front();
-    if (!is_boolean_mode_) return ' ';
-    if (first == '~' || first == '<' || first == '>' || first == '@') {
-      throw_not_supported(fmt::format("the full-text operator {}", first));
-    }
-    if (first != '+' && first != '-') return ' ';
-    rest_ = ascii::skip_spaces(rest_.substr(1));
-    if (rest_.empty() || rest_.front() == '+' || rest_.front() == '-') throw_syntax_error();
-    return first;
+  bool starts_with_any(std::string_view operators) const {
+    return is_boolean_mode_ && operators.find(rest_.front()) != std::string_view::npos;
   }
 
-  // Returns nullopt for a separator and for a word that is not indexed.
-  std::optional<Relevances> search_term(std::size_t depth) {
+  // Moves to the next word, phrase or operator. Returns false at the end of the pattern.
+  bool skip_separators() {
+    while (!rest_.empty() && measure_word(rest_, type_.get_charset()) == 0 &&
+           !starts_with_any("+-<>~@()") &&
+           !(rest_.front() == '"' && rest_.find('"', 1) != std::string_view::npos)) {
+      rest_.remove_prefix(decode_character(rest_, type_.get_charset()).length);
+    }
+    return !rest_.empty();
+  }
+
+  char read_modifier() {
+    if (starts_with_any("@")) throw_not_supported("the full-text proximity operator");
+    if (!starts_with_any("+-<>~")) return ' ';
+    const char modifier = std::exchange(rest_, rest_.substr(1)).front();
+    if (!skip_separators() || starts_with_any("+-<>~@)")) throw_syntax_error();
+    return modifier;
+  }
+
+  // A word that is not indexed finds no row, even where it is required.
+  Relevances search_term(std::size_t depth) {
     if (is_boolean_mode_ && ascii::consume(rest_, '(')) return search_group(depth + 1);
-    if (const std::size_t end = rest_.find('"', 1); rest_.front() == '"' && end != rest_.npos) {
+    if (rest_.front() == '"') {
+      const std::size_t end = rest_.find('"', 1);
       return search_phrase(std::exchange(rest_, rest_.substr(end + 1)).substr(1, end - 1));
     }
-    const std::size_t length = measure_word(rest_, type_.get_charset());
-    const std::string_view word = rest_.substr(0, length);
-    rest_.remove_prefix(length > 0 ? length : decode_character(rest_, type_.get_charset()).length);
-    const bool is_prefix = length > 0 && is_boolean_mode_ && ascii::consume(rest_, '*');
-    if (!is_prefix && !is_indexed_word(word, type_.get_charset())) return std::nullopt;
-    return search_word(word, is_prefix);
+    const std::string_view word = rest_.substr(0, measure_word(rest_, type_.get_charset()));
+    rest_.remove_prefix(word.size());
+    return search_word(word, is_boolean_mode_ && ascii::consume(rest_, '*'));
   }
 
   Relevances search_word(std::string_view word, bool is_prefix) {
+    execution_.poll();
     std::string prefix;
     if (is_prefix) {
       append_key_prefix(prefix, word, type_);
@@ -139,7 +149,7 @@ class Searcher {
     return words;
   }
 
-  std::optional<Relevances> search_phrase(std::string_view phrase) {
+  Relevances search_phrase(std::string_view phrase) {
     const std::vector<std::string_view> words = list_words(phrase);
     std::optional<Relevances> result;
     for (const std::string_view word : words) {
@@ -153,7 +163,7 @@ class Searcher {
     if (result && words.size() > 1) {
       absl::erase_if(*result, [&](const auto& entry) { return !has_phrase(entry.first, words); });
     }
-    return result;
+    return std::move(result).value_or(Relevances());
   }
 
   bool has_phrase(std::string_view row_key, const std::vector<std::string_view>& phrase) {
@@ -193,8 +203,7 @@ FulltextResult::FulltextResult(const FulltextSearch& search, Execution& executio
     : memory_(execution) {
   const Value pattern = search.pattern->evaluate(execution);
   if (pattern.is_null()) return;
-  relevances_ =
-      Searcher(search, execution, pattern.as_string()).search_group(0).value_or(Relevances());
+  relevances_ = Searcher(search, execution, pattern.as_string()).search_group(0);
   memory_.update_charge(relevances_.size() * kBytesPerMatch);
 }
 

@@ -23,6 +23,8 @@ class InsertRunner {
       auto_increment_.emplace(editor_, *column, plan.row_count, execution);
       is_counter_omitted_ = std::ranges::count(plan.columns, *column) == 0;
     }
+    if (execution.plan().is_ignore && plan.on_duplicate_key.empty())
+      editor_.writer().share_duplicate_locks();
     if (plan.row_count == 1 && !execution.plan().is_ignore) editor_.reject_nulls();
     if (plan.row_count == 1) editor_.reject_failed_checks();
   }

@@ -140,9 +140,20 @@ void TableWriter::write_row(std::string_view row_key, txn::Transaction::Optional
 }
 
 bool TableWriter::is_row_key_taken() {
-  return get_or_throw(
-             transaction_.get(table_.get_row_space(), row_key_, read_buffer_, kExclusiveRead))
-      .has_value();
+  return lock_unique_key(table_.get_row_space(), row_key_).has_value();
+}
+
+txn::Transaction::OptionalValue TableWriter::lock_unique_key(txn::Space space,
+                                                             std::string_view key) {
+  // IGNORE expects duplicates and leaves them as they are, so, as in InnoDB, two transactions may
+  // hit the same one. Sharing the lock of an absent key would deadlock two inserts of it instead.
+  if (shares_duplicate_locks_ &&
+      get_or_throw(transaction_.estimate_key_count(space, {key, txn::get_prefix_end(key)})) != 0) {
+    const auto value =
+        read_into_buffer(transaction_, space, key, read_buffer_, {.lock = txn::LockMode::kShared});
+    if (value) return value;
+  }
+  return read_into_buffer(transaction_, space, key, read_buffer_, kExclusiveRead);
 }
 
 std::optional<TableWriter::Conflict> TableWriter::find_index_conflict(
@@ -151,8 +162,7 @@ std::optional<TableWriter::Conflict> TableWriter::find_index_conflict(
   if (!definition.is_unique()) return std::nullopt;
   entry_key_.clear();
   if (!append_index_key(entry_key_, definition_, definition, row)) return std::nullopt;
-  const auto entry = read_into_buffer(transaction_, table_.get_index_space(index), entry_key_,
-                                      read_buffer_, kExclusiveRead);
+  const auto entry = lock_unique_key(table_.get_index_space(index), entry_key_);
   if (!entry || get_entry_row_key(*entry) == own_row_key) return std::nullopt;
   return Conflict{index, get_entry_row_key(*entry)};
 }

@@ -28,6 +28,9 @@ class TableWriter {
 
   TableWriter(const Table& table, Execution& execution);
 
+  // Declares that the caller will not change a row with which a write conflicts.
+  void share_duplicate_locks() { shares_duplicate_locks_ = !table_.is_temporary(); }
+
   std::optional<Conflict> insert_row(std::span<const Value> row);
   std::optional<Conflict> update_row(const StoredRow& old_row, std::span<const Value> row);
   void delete_row(const StoredRow& row);
@@ -48,6 +51,7 @@ class TableWriter {
   void write_row(std::string_view row_key, txn::Transaction::OptionalValue before,
                  txn::Transaction::OptionalValue after);
   bool is_row_key_taken();
+  txn::Transaction::OptionalValue lock_unique_key(txn::Space space, std::string_view key);
   std::optional<Conflict> find_index_conflict(std::uint32_t index, std::span<const Value> row,
                                               std::string_view own_row_key);
   void put_entries(std::uint32_t index, std::string_view row_key, std::span<const Value> row);
@@ -63,6 +67,7 @@ class TableWriter {
   std::string& entry_key_;
   std::string& entry_value_;
   std::string& read_buffer_;
+  bool shares_duplicate_locks_ = false;
 };
 
 }  // namespace tenantdb::sql

@@ -10,6 +10,9 @@ SELECT id FROM article WHERE MATCH (title, body) AGAINST ('+database +(guide pas
 SELECT id FROM article WHERE MATCH (title, body) AGAINST ('serv* pasta' IN BOOLEAN MODE);
 SELECT id FROM article WHERE MATCH (title, body) AGAINST ('"database server"' IN BOOLEAN MODE);
 SELECT id FROM article WHERE MATCH (title, body) AGAINST ('-database' IN BOOLEAN MODE);
+SELECT id FROM article WHERE MATCH (title, body) AGAINST ('+database +the' IN BOOLEAN MODE);
+SELECT id, ROUND(MATCH (title, body) AGAINST ('database ~secure >pasta <culture' IN BOOLEAN MODE), 3) FROM article;
+SELECT id FROM article WHERE MATCH (title, body) AGAINST ('(database +' IN BOOLEAN MODE);
 SELECT id FROM article WHERE NOT MATCH (title, body) AGAINST ('database') OR id = 1;
 SELECT id FROM article WHERE MATCH (body) AGAINST ('database');
 SELECT id FROM article WHERE MATCH (title) AGAINST (body);
