@@ -17,7 +17,7 @@ METHODS = {
 }
 
 
-def open_prepared(path, preparation, flags):
+def open_prepared(path: str, preparation: str, flags: int) -> int:
     with open(path, "wb") as file:
         if preparation == "allocated":
             os.posix_fallocate(file.fileno(), 0, FILE_BYTES)
@@ -28,14 +28,14 @@ def open_prepared(path, preparation, flags):
     return os.open(path, os.O_WRONLY | flags)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory")
     parser.add_argument("--group-bytes", type=int, default=4096)
     arguments = parser.parse_args()
     group = mmap.mmap(-1, arguments.group_bytes)  # Page-aligned, as O_DIRECT requires.
     group.write(os.urandom(arguments.group_bytes))
-    latencies = {name: [] for name in METHODS}
+    latencies: dict[str, list[float]] = {name: [] for name in METHODS}
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         descriptors = {name: open_prepared(f"{directory}/{name}", *METHODS[name])
                        for name in METHODS}
