@@ -71,6 +71,10 @@ Two smaller experiments, on a machine with a load average of 20-35, alternating 
 - **Prefetching two nodes ahead in memtable scans** made them slower in all three pairs of runs
   (20-31 µs against 11-19 µs) and was dropped.
 
+Every auto-increment insert first looks up a key that cannot exist, which was 11% of the server's CPU
+time in a bulk load. A lookup that misses now caches the end of its table as a page, and later ones
+stop there: 0.4-0.6 µs, against 0.9-1.1 µs for RocksDB alone with two files.
+
 Not tried: a custom `MemTableRep`, because RocksDB's iterator would still see every version; a
 B+ tree memtable, which should speed up scans of updated rows, where a profile shows mostly cache
 misses on skip list nodes and keys.

@@ -19,13 +19,14 @@ namespace tenantdb::engine {
 namespace {
 
 constexpr std::uint64_t kRowCount = 500'000;
+constexpr std::size_t kPrefixBytes = 8;
 constexpr std::size_t kRowBytes = 192;
 constexpr std::size_t kOperationCount = 200'000;
 constexpr std::size_t kScanCount = 20'000;
 constexpr std::uint64_t kScanRows = 100;
 
 std::string make_key(std::uint64_t row) {
-  std::string key(8, '\1');
+  std::string key(kPrefixBytes, '\1');
   append_big_endian(key, row);
   return key;
 }
@@ -53,7 +54,7 @@ class EngineSubject final : public Subject {
   }
   void flush() override { engine_->flush(engine_->get_published_sequence(), "").value(); }
   std::size_t read_row(std::string_view key) override {
-    return engine_->get_snapshot().get(key, buffer_)->value->size();
+    return engine_->get_snapshot().get(key, buffer_, kPrefixBytes)->value.value_or("").size();
   }
   std::size_t scan_rows(KeyRange range) override {
     std::size_t byte_count = 0;
@@ -94,8 +95,7 @@ class RocksDbSubject final : public Subject {
   }
   void flush() override { check_status(db_->Flush({})); }
   std::size_t read_row(std::string_view key) override {
-    check_status(db_->Get({}, key, &buffer_));
-    return buffer_.size();
+    return db_->Get({}, key, &buffer_).ok() ? buffer_.size() : 0;
   }
   std::size_t scan_rows(KeyRange range) override {
     const rocksdb::Slice upper_bound = range.upper;
@@ -132,16 +132,19 @@ class Benchmark {
   void run() {
     measure("insert", kRowCount, [&](std::size_t row) { write_row(row); });
     measure("flush of the inserts", 1, [&](std::size_t) { subject_.flush(); });
-    for (std::uint64_t row = 0; row < kRowCount; row += kScanRows) {
-      subject_.scan_rows({make_key(row), make_key(row + kScanRows)});
-    }
-    // Only the row cache is still cold. The stride visits each row once.
+    // Both warm the caches. The stride visits each row once.
     measure("first read of each row", kRowCount,
             [&](std::size_t index) { subject_.read_row(make_key(index * 7919 % kRowCount)); });
+    measure("first scan of each row", kRowCount / kScanRows, [&](std::size_t index) {
+      subject_.scan_rows({make_key(index * kScanRows), make_key((index + 1) * kScanRows)});
+    });
     measure_reads("flushed");
     measure("update, skewed", kOperationCount, [&](auto index) { write_row(skewed_rows_[index]); });
     measure_reads("updated");
     measure("flush of the updates", 1, [&](std::size_t) { subject_.flush(); });
+    measure("read beyond the last row", kOperationCount, [&](std::size_t index) {
+      TDB_CHECK(subject_.read_row(make_key(kRowCount + index)) == 0, "index={}", index);
+    });
   }
 
  private:

@@ -9,6 +9,13 @@ namespace {
 constexpr std::size_t kEvictionDivisor = 256;
 constexpr std::size_t kPagesFreedAtOnce = 32;
 
+std::shared_ptr<const Page> mark_referenced(std::shared_ptr<const Page> page) {
+  if (!page->is_referenced.load(std::memory_order_relaxed)) {
+    page->is_referenced.store(true, std::memory_order_relaxed);
+  }
+  return page;
+}
+
 }  // namespace
 
 void Page::append_entry(std::string_view key, std::string_view value) {
@@ -16,6 +23,11 @@ void Page::append_entry(std::string_view key, std::string_view value) {
                      static_cast<std::uint32_t>(key.size()),
                      static_cast<std::uint32_t>(value.size())});
   bytes.append(key).append(value);
+}
+
+std::vector<Page::Entry>::const_iterator Page::find_entry(std::string_view key) const {
+  return std::partition_point(entries.begin(), entries.end(),
+                              [&](const Entry& entry) { return get_key(entry) < key; });
 }
 
 std::size_t Page::get_memory_bytes() const {
@@ -56,16 +68,21 @@ std::shared_ptr<const Page> RangeCache::Index::find(KeyRange range, Direction di
   if (next != pages_.begin()) {
     const std::shared_ptr<const Page>& page = std::prev(next)->second;
     if (is_forward ? range.lower < page->range.upper : range.upper <= page->range.upper) {
-      if (!page->is_referenced.load(std::memory_order_relaxed)) {
-        page->is_referenced.store(true, std::memory_order_relaxed);
-      }
-      return page;
+      return mark_referenced(page);
     }
     range.lower = std::max<std::string_view>(range.lower, page->range.upper);
   }
   gap.lower = range.lower;
   gap.upper = next == pages_.end() ? range.upper : std::min(range.upper, next->first);
   return nullptr;
+}
+
+std::shared_ptr<const Page> RangeCache::Index::find_covering_page(std::string_view key) const {
+  const std::shared_lock lock(mutex_);
+  const auto next = pages_.upper_bound(key);
+  return next != pages_.begin() && key < std::prev(next)->second->range.upper
+             ? mark_referenced(std::prev(next)->second)
+             : nullptr;
 }
 
 void RangeCache::Index::insert(std::shared_ptr<const Page> page) {

@@ -33,6 +33,8 @@ struct Page {
   std::string_view get_value(const Entry& entry) const {
     return {bytes.data() + entry.offset + entry.key_size, entry.value_size};
   }
+  // The first entry at or after `key`.
+  std::vector<Entry>::const_iterator find_entry(std::string_view key) const;
   std::size_t get_memory_bytes() const;
 
   OwnedKeyRange range;
@@ -54,6 +56,7 @@ class RangeCache {
     // Returns the page in which a scan of `range` starts. If there is none, it returns null and
     // sets `gap` to the start of `range`, up to the next page. Requires: an upper bound.
     std::shared_ptr<const Page> find(KeyRange range, Direction direction, OwnedKeyRange& gap) const;
+    std::shared_ptr<const Page> find_covering_page(std::string_view key) const;
     // Does nothing if another page overlaps it.
     void insert(std::shared_ptr<const Page> page);
 

@@ -140,16 +140,40 @@ class MergingCursor final : public Cursor {
   std::uint64_t step_count_ = 0;
 };
 
+// Answers from the range cache if a page covers `key`. Otherwise, if the key is absent, it has the
+// end of the table cached.
+Result<bool> get_from_table(const DiskSnapshot& disk, std::string_view key,
+                            std::size_t table_prefix_size, std::string& buffer) {
+  if (const std::shared_ptr<const Page> page = disk.get_pages().find_covering_page(key)) {
+    const auto entry = page->find_entry(key);
+    const bool exists = entry != page->entries.end() && page->get_key(*entry) == key;
+    buffer.assign(exists ? page->get_value(*entry) : std::string_view());
+    return exists;
+  }
+  TDB_ASSIGN(const bool exists, disk.get(key, buffer));
+  if (!exists) {
+    const std::string table_end = get_prefix_end(key.substr(0, table_prefix_size));
+    DiskCursor cursor(&disk, ScanKind::kInteractive);
+    cursor.reset({key, table_end}, Direction::kReverse);
+    TDB_TRY(cursor.advance());
+  }
+  return exists;
+}
+
 // `is_cacheable` is false if the running flush may write `key`.
 Result<Snapshot::Lookup> get_from_disk(const Generation& generation, HashedKey key,
-                                       bool is_cacheable, std::string& buffer) {
+                                       std::size_t table_prefix_size, bool is_cacheable,
+                                       std::string& buffer) {
   const Generation::Layers& layers = generation.layers;
   RowCache& cache = generation.resources.row_cache;
   if (layers.disk == nullptr) {
     return Snapshot::Lookup{};
   }
   if (!cache.find(layers.cache_owner, key, layers.disk_sequence, buffer)) {
-    TDB_ASSIGN(const bool exists, layers.disk->get(key.bytes, buffer));
+    TDB_ASSIGN(const bool exists,
+               table_prefix_size == 0
+                   ? layers.disk->get(key.bytes, buffer)
+                   : get_from_table(*layers.disk, key.bytes, table_prefix_size, buffer));
     if (!exists) {
       return Snapshot::Lookup{};
     }
@@ -169,7 +193,7 @@ std::size_t Snapshot::get_memtable_bytes() const {
   return generation_->layers.get_memtable_bytes();
 }
 
-Result<Snapshot::Lookup> Snapshot::get(std::string_view key, std::string& buffer) const {
+Result<Snapshot::Lookup> Snapshot::get(std::string_view key, std::string& buffer, std::size_t table_prefix_size) const {
   const HashedKey hashed_key = hash_key(key, generation_->resources.hash_seed);
   bool is_in_memory = false;
   for (const MemoryLayer& layer : get_memory_layers(*generation_, sequence_)) {
@@ -187,7 +211,7 @@ Result<Snapshot::Lookup> Snapshot::get(std::string_view key, std::string& buffer
     }
     is_in_memory |= node != nullptr;
   }
-  return get_from_disk(*generation_, hashed_key, !is_in_memory, buffer);
+  return get_from_disk(*generation_, hashed_key, table_prefix_size, !is_in_memory, buffer);
 }
 
 std::unique_ptr<Cursor> Snapshot::create_cursor(ScanKind kind) const {

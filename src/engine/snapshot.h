@@ -66,8 +66,11 @@ class Snapshot {
   Sequence get_flushed_sequence() const;
   std::size_t get_memtable_bytes() const;
 
-  // Suspends while it reads from disk.
-  Result<Lookup> get(std::string_view key, std::string& buffer) const;
+  // Suspends while it reads from disk. A `table_prefix_size` other than 0 says that the keys with
+  // the same prefix of that size form a table, which overlaps no erased range. Lookups beyond the
+  // table's last key, as before each auto-increment insert, then do not reach RocksDB.
+  Result<Lookup> get(std::string_view key, std::string& buffer,
+                     std::size_t table_prefix_size = 0) const;
   // Call reset() on the result before next().
   std::unique_ptr<Cursor> create_cursor(ScanKind kind) const;
   std::unique_ptr<Cursor> open_cursor(KeyRange range, Direction direction = Direction::kForward,

@@ -53,18 +53,13 @@ Result<std::shared_ptr<const Page>> DiskCursor::load_page() {
 }
 
 void DiskCursor::enter_page(std::shared_ptr<const Page> page) {
-  const auto find_entry = [&](std::string_view key) {
-    return std::partition_point(
-        page->entries.begin(), page->entries.end(),
-        [&](const Page::Entry& entry) { return page->get_key(entry) < key; });
-  };
   const KeyRange covered = page->range.view();
   const bool covers_start = covered.lower <= unread_range_.lower;
   const bool covers_end = covered.upper.empty() ||
                           (!unread_range_.upper.empty() && unread_range_.upper <= covered.upper);
   unread_entries_ = {
-      covered.lower < unread_range_.lower ? find_entry(unread_range_.lower) : page->entries.begin(),
-      covers_end && covered.upper != unread_range_.upper ? find_entry(unread_range_.upper)
+      covered.lower < unread_range_.lower ? page->find_entry(unread_range_.lower) : page->entries.begin(),
+      covers_end && covered.upper != unread_range_.upper ? page->find_entry(unread_range_.upper)
                                                          : page->entries.end()};
   if (direction_ == Direction::kForward) {
     has_unread_range_ = !covers_end;

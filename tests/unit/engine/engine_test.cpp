@@ -33,9 +33,9 @@ Contents read_contents(const Snapshot& snapshot) {
   return {entries.begin(), entries.end()};
 }
 
-std::optional<std::string> read_value(const Snapshot& snapshot, std::string_view key) {
+std::optional<std::string> read_value(const Snapshot& snapshot, std::string_view key, std::size_t table_prefix_size = 0) {
   std::string buffer;
-  const auto value = snapshot.get(key, buffer)->value;
+  const auto value = snapshot.get(key, buffer, table_prefix_size)->value;
   return value ? std::optional<std::string>(*value) : std::nullopt;
 }
 
@@ -224,7 +224,7 @@ class EngineModelTest : public EngineTest, public testing::WithParamInterface<in
     for (int count = 0; count < 20; ++count) {
       const std::string key = draw_key();
       const auto entry = view.expected.find(key);
-      ASSERT_EQ(read_value(view.snapshot, key),
+      ASSERT_EQ(read_value(view.snapshot, key, count % 2 == 0 ? 0 : key.find('/') + 1),
                 entry == view.expected.end() ? std::nullopt : std::optional(entry->second));
     }
     const std::string lower = draw_key();
