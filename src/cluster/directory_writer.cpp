@@ -20,7 +20,7 @@ DirectoryWriter::DirectoryWriter(Runtime& runtime, Directory& directory, std::st
       directory_(directory),
       server_(std::move(server)),
       timeout_(timeout),
-      reads_(kMaxDirectoryOperations, kMaxRunningBatches,
+      reads_(kMaxDirectoryOperations - 1, kMaxRunningBatches,
              [this](const auto& entries) { return read_entries(entries); }),
       writes_(kMaxDirectoryOperations / kMaxWritesPerAccount, kMaxRunningBatches,
               [this](const auto& writes) { return write_accounts(writes); }) {}
@@ -80,7 +80,16 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
   for (const DirectoryEntry* entry : entries) {
     keys.push_back(entry->key);
   }
+  keys.push_back(make_server_key(server_));
+  const Revision expected_revision = registration_revision_;
   TDB_ASSIGN(auto current_entries, directory_.get_entries(keys, runtime_.now() + timeout_));
+  if (current_entries.back().revision < expected_revision) {
+    TDB_PROBE("cluster.directory_rolled_back");
+    return make_error(ErrorCode::kUnavailable,
+                      "the directory is older than this server: server={} revision={} expected={}",
+                      server_, to_number(current_entries.back().revision),
+                      to_number(expected_revision));
+  }
   for (std::size_t index = 0; index < entries.size(); ++index) {
     *entries[index] = std::move(current_entries[index]);
   }
@@ -124,6 +133,12 @@ Result<void> DirectoryWriter::attempt_writes(const std::vector<AccountWrite*>& w
       write.outcome = std::move(result);
     } else if (outcome.current_entries[index].revision != write.before.revision) {
       TDB_PROBE("cluster.record_conflict");
+      if (outcome.current_entries[index].revision < write.before.revision) {
+        // The account was dropped, or the directory was restored, which fails this read.
+        if (const auto check = read_entry(make_server_key(server_)); !check.ok()) {
+          return Error{ErrorCode::kOutcomeUnknown, check.error().message};
+        }
+      }
       if (auto record = decode_optional_account(outcome.current_entries[index]); record.ok()) {
         write.outcome = AccountOutcome{.record = std::move(*record)};
       } else {

@@ -28,6 +28,12 @@ class DirectoryWriter {
   // Replaces the incarnation key. Call it before any write.
   Result<void> begin_incarnation();
 
+  // Call it with the revision of each write of the server's registration. Only this server writes
+  // that key, so finding it at a lower revision means that the directory was restored from a
+  // backup. Reads then fail with kUnavailable, since a record that is missing or old would delete a
+  // copy.
+  void set_registration_revision(Revision revision) { registration_revision_ = revision; }
+
   // The errors of these are those of Directory. The process fails if a later one has registered.
   Result<DirectoryOutcome> commit(DirectoryTransaction transaction);
   Result<DirectoryEntry> read_entry(const std::string& key);
@@ -52,6 +58,7 @@ class DirectoryWriter {
   const std::string server_;
   const Duration timeout_;
   std::atomic<Revision> incarnation_ = kAbsent;
+  std::atomic<Revision> registration_revision_ = kAbsent;
   Batcher<DirectoryEntry> reads_;
   Batcher<AccountWrite> writes_;
 };

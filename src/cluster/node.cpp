@@ -92,7 +92,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       options(options),
       registry(directory),
       writer(runtime, directory, identity.name, options.directory_timeout),
-      registration(runtime, writer, store, identity),
+      registration(runtime, file_system, writer, store, identity),
       peers(runtime, directory, identity, options),
       routes(runtime, directory, rpc, identity.name),
       route_publisher(runtime, rpc, routes.get_addresses()),
@@ -190,18 +190,21 @@ void Node::Implementation::wake_controllers() {
 void Node::Implementation::run_housekeeping() {
   while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
     ServerLoad load;
+    Revision placement_revision = kAbsent;
     for (const auto& controller : controllers.list_controllers()) {
       controller->tick(runtime.now());
       const CopyStatus status = controller->get_state().status;
       load.owner_count += status.role == CopyRole::kOwner ? 1 : 0;
       load.standby_count += status.role == CopyRole::kStandby ? 1 : 0;
       load.commits_per_second += status.commits_per_second;
+      placement_revision = std::max(placement_revision, status.record.revision);
       yield_if_due();
     }
     moves.remove_expired_moves();
     transfers.sample_wal_latency();
-    if (const Result<void> result = registration.report_load(load); !result.ok()) {
-      log_debug("could not update the registration: {}", result.error().message);
+    if (const Result<void> result = registration.report_load(load, placement_revision);
+        !result.ok() && !is_retryable(result.error().code)) {
+      log_error("could not update the registration: {}", result.error().message);
     }
   }
 }
@@ -292,13 +295,21 @@ Node::Node(Runtime& runtime, FileSystem& file_system, Directory& directory, net:
     : implementation_(std::make_unique<Implementation>(runtime, file_system, directory, rpc, store,
                                                        std::move(identity), options)) {}
 
-Node::~Node() { stop(); }
+Node::~Node() {
+  stop();
+}
 
-Result<void> Node::start(TimePoint deadline) { return implementation_->start(deadline); }
+Result<void> Node::start(TimePoint deadline) {
+  return implementation_->start(deadline);
+}
 
-void Node::stop() { implementation_->stop(); }
+void Node::stop() {
+  implementation_->stop();
+}
 
-Router& Node::get_router() { return implementation_->routes; }
+Router& Node::get_router() {
+  return implementation_->routes;
+}
 
 Result<AccountRecord> Node::create_account(const std::string& name,
                                            const AccountInitializer& initialize, TimePoint deadline,
@@ -351,10 +362,11 @@ Result<MoveStatus> Node::start_move(const std::string& account_name, const std::
                         .destination = destination,
                         .phase = MovePhase::kCompleted};
     }
-    return make_error(state.status.role == CopyRole::kOwner ? ErrorCode::kFailedPrecondition
-                                                            : ErrorCode::kNotOwner,
-                      "the server does not serve the account, or is moving it: account={} server={}",
-                      account_name, destination);
+    return make_error(
+        state.status.role == CopyRole::kOwner ? ErrorCode::kFailedPrecondition
+                                              : ErrorCode::kNotOwner,
+        "the server does not serve the account, or is moving it: account={} server={}",
+        account_name, destination);
   }
   TDB_ASSIGN(const ServerRecord server, node.retry_until(deadline, [&] {
     return node.registry.get_server(destination,
@@ -407,7 +419,8 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
   Implementation& node = *implementation_;
   TDB_ASSIGN(const auto controller, node.controllers.find_controller(name, ErrorCode::kNotFound));
   TDB_TRY(node.retry_until(deadline, [&] { return controller->recover_account(); }));
-  return controller->wait_for_state([](const State& state) { return state.status.serving; }, deadline)
+  return controller
+      ->wait_for_state([](const State& state) { return state.status.serving; }, deadline)
       .status.record;
 }
 

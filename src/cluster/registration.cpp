@@ -1,5 +1,7 @@
 #include "cluster/registration.h"
 
+#include <absl/strings/numbers.h>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/placement.h"
@@ -13,12 +15,14 @@ constexpr Duration kWatermarkInterval = 5s;
 
 }  // namespace
 
-Registration::Registration(Runtime& runtime, DirectoryWriter& directory, txn::Store& store,
-                           ServerIdentity identity)
+Registration::Registration(Runtime& runtime, FileSystem& file_system, DirectoryWriter& directory,
+                           txn::Store& store, ServerIdentity identity)
     : runtime_(runtime),
+      file_system_(file_system),
       directory_(directory),
       store_(store),
       key_(make_server_key(identity.name)),
+      revision_path_(identity.data_directory + "/directory_revision"),
       record_{.identity = std::move(identity)} {}
 
 Result<ServerRecord> Registration::register_server() {
@@ -37,6 +41,9 @@ Result<ServerRecord> Registration::register_server() {
                       record_.identity.data_directory, copy_count, record_.identity.name,
                       entry.revision != kAbsent);
   }
+  if (is_same_disk) {
+    TDB_TRY(check_directory_age(entry.revision));
+  }
   TDB_TRY(directory_.begin_incarnation());
   ServerRecord record = record_;
   record.draining = previous.draining;
@@ -51,6 +58,34 @@ Result<ServerRecord> Registration::register_server() {
   revision_ = entry.revision;
   TDB_TRY(write_record(std::move(record)));
   return record_;
+}
+
+Result<void> Registration::check_directory_age(Revision current_revision) {
+  const Result<std::string> text =
+      runtime_.run_blocking([&] { return read_file(file_system_, revision_path_); });
+  if (text.has_error(ErrorCode::kNotFound)) {
+    return {};
+  }
+  TDB_TRY(text);
+  std::int64_t saved_revision = 0;
+  if (!absl::SimpleAtoi(*text, &saved_revision)) {
+    return make_error(ErrorCode::kCorruption, "expected a number: path={}", revision_path_);
+  }
+  if (current_revision < Revision{saved_revision}) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the directory was restored from a backup, and starting would delete the "
+                      "copies placed here since: revision={} expected={} path={}",
+                      to_number(current_revision), saved_revision, revision_path_);
+  }
+  return {};
+}
+
+Result<void> Registration::save_revision() {
+  TDB_TRY(runtime_.run_blocking([&] {
+    return replace_file(file_system_, revision_path_, fmt::format("{}\n", to_number(revision_)));
+  }));
+  saved_revision_ = revision_;
+  return {};
 }
 
 Result<void> Registration::clear_rollback() {
@@ -69,10 +104,10 @@ Result<void> Registration::set_draining(bool draining) {
   return result.has_error(ErrorCode::kAborted) ? write_record(std::move(record)) : result;
 }
 
-Result<void> Registration::report_load(const ServerLoad& load) {
+Result<void> Registration::report_load(const ServerLoad& load, Revision placement_revision) {
   const std::lock_guard guard(mutex_);
-  const bool has_changed = store_.get_durable_lsn() != record_.wal_watermark ||
-                           load.owner_count != record_.load.owner_count ||
+  const bool has_new_placement = placement_revision > saved_revision_;
+  const bool has_changed = has_new_placement || store_.get_durable_lsn() != record_.wal_watermark ||
                            load.commits_per_second != record_.load.commits_per_second;
   if (runtime_.now() - write_time_ <
       (has_changed ? kWatermarkInterval : kMaxRegistrationInterval)) {
@@ -80,7 +115,9 @@ Result<void> Registration::report_load(const ServerLoad& load) {
   }
   ServerRecord record = record_;
   record.load = load;
-  return write_record(std::move(record));
+  TDB_TRY(write_record(std::move(record)));
+  // Only a backup from before a change of placement can do harm, so a steady server syncs nothing.
+  return has_new_placement ? save_revision() : Result<void>();
 }
 
 Result<void> Registration::write_record(ServerRecord record) {
@@ -93,10 +130,15 @@ Result<void> Registration::write_record(ServerRecord record) {
              directory_.commit(
                  {.conditions = {{key_, revision_}}, .writes = {{key_, encode_record(record)}}}));
   if (!outcome.applied) {
+    if (outcome.current_entries.front().revision < revision_) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the directory was restored from a backup: key={}", key_);
+    }
     revision_ = outcome.current_entries.front().revision;
     return make_error(ErrorCode::kAborted, "the registration changed concurrently: key={}", key_);
   }
   revision_ = outcome.revision;
+  directory_.set_registration_revision(revision_);
   record_ = std::move(record);
   write_time_ = runtime_.now();
   return {};

@@ -150,6 +150,34 @@ def test_commits_continue_without_etcd(make_cluster: MakeCluster) -> None:
     assert count_items(account, "s0") == 20
 
 
+def test_directory_restored_from_a_backup_deletes_nothing(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=2)
+    etcd, server = cluster.etcd_members[0], cluster.get_server("s0")
+    etcd.kill()
+    shutil.copytree(etcd.directory / "data", etcd.directory / "backup")
+    etcd.start()
+    account = create_shop(cluster)
+    insert_item(account, "s0")
+    for member in cluster.servers:
+        wait_until((member.data_directory / "directory_revision").exists, "the revision is saved")
+
+    etcd.kill()
+    (etcd.directory / "data").rename(etcd.directory / "current")
+    (etcd.directory / "backup").rename(etcd.directory / "data")
+    etcd.start()
+    server.kill()
+    with pytest.raises(CommandError, match="restored from a backup"):
+        server.start()
+    wait_until(lambda: "restored from a backup" in cluster.get_server("s1").read_log())
+
+    cluster.stop(force=True)
+    shutil.rmtree(etcd.directory / "data")
+    (etcd.directory / "current").rename(etcd.directory / "data")
+    cluster.start()
+    assert count_items(account, "s0") == 1
+    assert wait_for_standby(account)
+
+
 def test_operator_recovers_from_the_remaining_copy(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(server_count=2)
     account = create_shop(cluster)

@@ -15,6 +15,7 @@ namespace tenantdb::txn {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 100ms;
+constexpr Duration kRemovalPause = 10ms;
 constexpr int kIdleChecksPerTimeout = 8;
 
 Result<void> check_options(const StoreOptions& options) {
@@ -254,7 +255,10 @@ class LocalStore final : public Store {
     repeat("remove-files", kMaintenanceInterval, Placement::kAnyLoop, [this] {
       copies_.release_deleted(scratch_);
       if (scratch_.has_queued_removals()) {
-        runtime_.run_blocking([this] { scratch_.remove_queued(); });
+        runtime_.run_blocking([this] {
+          scratch_.remove_queued_gradually(
+              [this] { stop_requested_.wait_until(runtime_.now() + kRemovalPause); });
+        });
       }
     });
     repeat("close-idle",
