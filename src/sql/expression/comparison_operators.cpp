@@ -149,7 +149,8 @@ class LikeExpression final : public Expression {
     const Value pattern = arguments()[1]->evaluate(context);
     if (pattern.is_null()) return {};
     return Value::from_boolean(
-        collation_.matches_like(text.as_string(), pattern.as_string(), escape));
+        collation_.matches_like(text.as_string(), pattern.as_string(), escape,
+                                [&] { context.session->check_interrupt(); }));
   }
 
  private:

@@ -230,7 +230,7 @@ void append_json(std::string& output, const JsonNode& node, bool is_compact) {
   output += node.kind == JsonKind::kArray ? ']' : '}';
 }
 
-bool are_json_equal(const JsonNode& left, const JsonNode& right) {
+bool are_json_equal(const JsonNode& left, const JsonNode& right, SessionAccess& session) {
   if (left.kind != right.kind || left.count_children() != right.count_children()) return false;
   if (left.kind == JsonKind::kNumber) {
     return parse_double(left.text).number == parse_double(right.text).number;
@@ -239,10 +239,11 @@ bool are_json_equal(const JsonNode& left, const JsonNode& right) {
   JsonNode right_copy = right;
   const JsonNode* element = right.first_child;
   for (const JsonNode* child = left.first_child; child != nullptr; child = child->next_sibling) {
+    session.check_interrupt();
     const JsonNode* partner = left.kind == JsonKind::kArray
                                   ? std::exchange(element, element->next_sibling)
                                   : right_copy.find_member(unquote_json_string(child->key));
-    if (partner == nullptr || !are_json_equal(*child, *partner)) return false;
+    if (partner == nullptr || !are_json_equal(*child, *partner, session)) return false;
   }
   return true;
 }

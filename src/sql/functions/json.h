@@ -6,8 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/types/arena.h"
-#include "sql/types/conversion.h"
+#include "sql/expression/context.h"
 
 // JSON documents in UTF-8. MariaDB keeps each scalar as it was written (2.0, "\u00e9") and keeps
 // duplicate keys, which a general JSON library does not.
@@ -34,7 +33,7 @@ struct JsonNode {
 JsonNode* parse_json(std::string_view text, Arena& arena);
 void append_json(std::string& output, const JsonNode& node, bool is_compact = false);
 // Compares numbers by value and objects regardless of member order.
-bool are_json_equal(const JsonNode& left, const JsonNode& right);
+bool are_json_equal(const JsonNode& left, const JsonNode& right, SessionAccess& session);
 
 void append_json_string(std::string& output, std::string_view text);
 // Requires: `quoted` is a valid JSON string.

@@ -124,11 +124,12 @@ bool has_child(const JsonNode& node, Predicate predicate) {
 }
 
 bool contains_node(JsonNode& target, const JsonNode& candidate, SessionAccess& session) {
-  if (!target.is_container()) return are_json_equal(target, candidate);
+  if (!target.is_container()) return are_json_equal(target, candidate, session);
   session.check_interrupt();
   if (target.kind == JsonKind::kObject) {
     return candidate.kind == JsonKind::kObject &&
            !has_child(candidate, [&](const JsonNode& member) {
+             session.check_interrupt();
              JsonNode* partner = target.find_member(unquote_json_string(member.key));
              return partner == nullptr || !contains_node(*partner, member, session);
            });
@@ -152,7 +153,9 @@ Value test_containment(const Arguments& arguments) {
 Value test_equality(const Arguments& arguments) {
   const JsonNode* left = read_document(arguments, 0);
   const JsonNode* right = read_document(arguments, 1);
-  return left && right ? Value::from_boolean(are_json_equal(*left, *right)) : Value();
+  return left && right
+             ? Value::from_boolean(are_json_equal(*left, *right, *arguments.context.session))
+             : Value();
 }
 
 Value test_overlap(const Arguments& arguments) {
@@ -166,7 +169,7 @@ Value test_overlap(const Arguments& arguments) {
   return Value::from_boolean(has_child(get_elements(left), [&](const JsonNode& first) {
     arguments.context.session->check_interrupt();
     return has_child(get_elements(right), [&](const JsonNode& second) {
-      return first.key == second.key && are_json_equal(first, second);
+      return first.key == second.key && are_json_equal(first, second, *arguments.context.session);
     });
   }));
 }
@@ -201,6 +204,7 @@ Value test_contained_paths(const Arguments& arguments) {
 
 // Collects the paths of the scalars below `scopes` that match a LIKE pattern.
 struct StringSearch {
+  SessionAccess& session;
   const Collation& collation;
   std::string_view pattern;
   char32_t escape;
@@ -214,7 +218,8 @@ struct StringSearch {
     if (match_count == max_match_count || paths.size() > kMaxResultBytes) return;
     const std::string_view text =
         node.kind == JsonKind::kString ? node.text.substr(1, node.text.size() - 2) : node.text;
-    if (is_in_scope && !node.is_container() && collation.matches_like(text, pattern, escape)) {
+    if (is_in_scope && !node.is_container() &&
+        collation.matches_like(text, pattern, escape, [&] { session.check_interrupt(); })) {
       paths += fmt::format("{}\"{}\"", match_count++ > 0 ? ", " : "", path);
     }
     std::size_t index = 0;
@@ -236,6 +241,7 @@ Value search_strings(const Arguments& arguments) {
   const bool has_escape =
       arguments.size() > 3 && !arguments.is_null(3) && !arguments.get_text(3).empty();
   StringSearch search{
+      *arguments.context.session,
       *arguments.node.type().collation,
       arguments.get_text(2),
       has_escape ? decode_character(arguments.get_text(3), arguments.charset).code_point : '\\',

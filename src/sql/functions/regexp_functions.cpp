@@ -1,6 +1,8 @@
 #define PCRE2_CODE_UNIT_WIDTH 8
 #include <pcre2.h>
 
+#include <algorithm>
+#include <exception>
 #include <memory>
 
 #include "sql/expression/expression_states.h"
@@ -10,9 +12,33 @@
 namespace tenantdb::sql {
 namespace {
 
-// A match cannot be interrupted, so these bound how long and how much it takes from other tenants.
 constexpr std::uint32_t kMatchLimit = 10'000'000;
 constexpr std::uint32_t kHeapLimitKibibytes = 64 * 1024;
+
+// Gives a long match the chance to yield and to be cancelled. The match limit does not bound its
+// time, because it applies to each start position anew.
+struct MatchMonitor {
+  static constexpr std::size_t kStepsPerCheck = 1 << 14;
+
+  SessionAccess* session = nullptr;
+  std::size_t position = 0;
+  std::size_t step_count = 0;
+  std::exception_ptr interruption;  // Exceptions must not pass through PCRE.
+
+  static int handle_callout(pcre2_callout_block* callout, void* data) {
+    MatchMonitor& monitor = *static_cast<MatchMonitor*>(data);
+    const std::size_t previous = std::exchange(monitor.position, callout->current_position);
+    monitor.step_count += 1 + monitor.position - std::min(previous, monitor.position);
+    if (monitor.step_count < kStepsPerCheck) return 0;
+    monitor.step_count = 0;
+    try {
+      monitor.session->check_interrupt();
+    } catch (...) {
+      monitor.interruption = std::current_exception();
+    }
+    return monitor.interruption ? PCRE2_ERROR_CALLOUT : 0;
+  }
+};
 
 template <typename T>
 using PcrePointer = std::unique_ptr<T, void (*)(T*)>;
@@ -34,7 +60,8 @@ class Regexp {
     if (code_ && pattern == pattern_) return;
     const std::uint32_t options =
         (collation.charset == Charset::kBinary ? 0 : PCRE2_UTF | PCRE2_UCP) |
-        (collation.is_case_sensitive() ? 0 : PCRE2_CASELESS) | PCRE2_NEVER_BACKSLASH_C;
+        (collation.is_case_sensitive() ? 0 : PCRE2_CASELESS) | PCRE2_NEVER_BACKSLASH_C |
+        PCRE2_AUTO_CALLOUT;
     int error = 0;
     PCRE2_SIZE error_offset = 0;
     code_.reset(pcre2_compile(get_code_units(pattern), pattern.size(), options, &error,
@@ -50,10 +77,13 @@ class Regexp {
   }
 
   // Searches from `offset`; `text` is validated when that is 0.
-  bool search(std::string_view text, std::size_t offset, const ConversionContext& context) {
+  bool search(std::string_view text, std::size_t offset, const EvaluationContext& context) {
     text_ = text;
+    MatchMonitor monitor{context.session};
+    pcre2_set_callout(limits_.get(), MatchMonitor::handle_callout, &monitor);
     group_count_ = pcre2_match(code_.get(), get_code_units(text), text.size(), offset,
                                offset > 0 ? PCRE2_NO_UTF_CHECK : 0, match_.get(), limits_.get());
+    if (monitor.interruption) std::rethrow_exception(monitor.interruption);
     if (group_count_ < PCRE2_ERROR_NOMATCH) {
       context.warn(ErrorNumber::kRegexpError,
                    fmt::format("Regex error '{}'", get_error_message(group_count_)));

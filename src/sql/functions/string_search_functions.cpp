@@ -39,7 +39,8 @@ bool are_equal_without_padding(std::string_view left, std::string_view right, Co
 
 // As in MariaDB, a match has as many bytes as the needle.
 Value locate_text(const Arguments& arguments, const Collation& collation) {
-  constexpr std::int64_t kInterruptInterval = 1024;
+  constexpr std::size_t kBytesPerCheck = 1 << 16;
+  std::size_t compared_bytes = 0;
   const std::string_view needle = arguments.get_text(0);
   std::string_view text = arguments.get_text(1);
   std::int64_t position = arguments.size() > 2 ? arguments.get_integer(2) : 1;
@@ -52,7 +53,10 @@ Value locate_text(const Arguments& arguments, const Collation& collation) {
       return Value::from_integer(position);
     }
     text.remove_prefix(decode_character(text, collation.charset).length);
-    if (position % kInterruptInterval == 0) arguments.context.session->check_interrupt();
+    if ((compared_bytes += needle.size()) >= kBytesPerCheck) {
+      compared_bytes = 0;
+      arguments.context.session->check_interrupt();
+    }
   }
   return Value::from_integer(0);
 }

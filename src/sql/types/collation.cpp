@@ -236,12 +236,14 @@ void Collation::append_key_prefix(std::string& key, std::string_view prefix) con
   }
 }
 
-bool Collation::matches_like(std::string_view text, std::string_view pattern,
-                             char32_t escape) const {
+bool Collation::matches_like(std::string_view text, std::string_view pattern, char32_t escape,
+                             absl::FunctionRef<void()> check_interrupt) const {
+  constexpr std::uint64_t kStepsPerCheck = 1 << 14;
   // Only the last '%' needs backtracking: these are the positions at which to retry it.
   std::optional<std::string_view> retry_pattern;
   std::string_view retry_text;
-  while (!text.empty()) {
+  for (std::uint64_t step = 1; !text.empty(); ++step) {
+    if (step % kStepsPerCheck == 0) check_interrupt();
     if (!pattern.empty()) {
       const LikeToken token = read_like_token(pattern, charset, escape);
       pattern.remove_prefix(token.length);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <span>
 #include <string>
@@ -29,7 +31,10 @@ struct Collation {
   // Appends bytes that begin the key of every string that starts with `prefix`.
   void append_key_prefix(std::string& key, std::string_view prefix) const;
   // Evaluates `text` LIKE `pattern` ESCAPE `escape`.
-  bool matches_like(std::string_view text, std::string_view pattern, char32_t escape = '\\') const;
+  // The time can be quadratic, so `check_interrupt` is called now and then; it may throw.
+  bool matches_like(
+      std::string_view text, std::string_view pattern, char32_t escape = '\\',
+      absl::FunctionRef<void()> check_interrupt = [] {}) const;
 };
 
 std::span<const Collation> list_collations();
