@@ -28,6 +28,12 @@ def check_definition(table: Table) -> Statement:
     return Statement(f"SHOW CREATE TABLE {table.name}", "definition")
 
 
+def is_unchecked_by_mariadb(old: Column, changed: Column) -> bool:
+    """Whether MariaDB may change the column in place, without converting its values."""
+    return (old.type.kind is Kind.JSON or changed.type.has_prefix("FLOAT(", "DOUBLE(")
+            or (old.type.has_prefix("ENUM") and old.type == changed.type))
+
+
 class WriteGenerator:
     def __init__(self, random: Random, tables: list[Table]) -> None:
         self._random = random
@@ -142,8 +148,7 @@ class WriteGenerator:
             (f"DROP KEY {index_name}", None),
             ("DROP KEY u", None),
         ]
-        # MariaDB may keep rows that violate a changed JSON column's check, or a new (M,D).
-        if old.type.kind is not Kind.JSON and not changed.type.has_prefix("FLOAT(", "DOUBLE("):
+        if not is_unchecked_by_mariadb(old, changed):
             alterations.append((f"CHANGE {old.name} {changed.get_definition()}",
                                 lambda: table.columns.__setitem__(position, changed)))
         if len(table.columns) > 3:
