@@ -55,6 +55,30 @@ Three runs on an otherwise idle machine, after these changes:
 | The same with a checkpoint every 4 s | 2.00, 1.83, 1.88 |
 | Restart from saturation until all 250 accounts serve, s | 0.65, 0.51, 0.70 |
 
+## Beside an abusive tenant
+
+With `--rate 20000 --blob-clients 32`, one account inserts 200 kB of random bytes per commit as fast
+as it can: 130–195 MB/s, which the WAL, the change log, flushes and compaction each write again. The
+figures are the other accounts' p99 in ms on an idle machine. Without that tenant it is 1.2 to 2.0.
+
+| Change | Before | After |
+|---|---|---|
+| An account with 128 KiB in the WAL's next group waits for the one after (8 s runs) | 31, 46, 52 | 10.6, 13.9, 12.6 |
+| Large files are truncated 1 MiB at a time when they are removed (6 s runs) | 7.0, 9.0, 15.1 | 4.4, 4.4, 5.4 |
+| Write-back of change logs and SSTs every 256 KiB instead of 1 MiB | 4.4, 4.4, 5.4 | 4.2, 4.1, 4.8 |
+
+The first version limited only commits above 512 KiB, so 32 smaller ones made a group of 6 MB.
+
+The second finding was a surprise: on a file system mounted with `discard`, one `unlink` of 64 MiB
+held a concurrent sync up for 13–22 ms. Compaction, retention and the clean-up after a move all
+remove such files. `remove_path` now frees the blocks in steps, if a write lease shows that no other
+descriptor has the file open.
+
+The third change was not kept. Its gain is within the range, and it slowed the writer in two of three
+runs. The result is still about 2.3 times the p99 with checkpoints and without the tenant, so the
+target of 2 is missed while a tenant saturates the disk. The next step would be a limit on each
+account's background I/O.
+
 ## What did not help
 
 | Attempt | Result |

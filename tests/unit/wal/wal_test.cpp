@@ -15,6 +15,12 @@ using testing::HasSubstr;
 
 constexpr std::uint64_t kSegmentBytes = 8 * kBlockBytes;
 
+struct TokenRecorder : DurabilityListener {
+  void on_durable(std::uint64_t token) override { tokens.push_back(token); }
+
+  std::vector<std::uint64_t> tokens{0};
+};
+
 class WalTest : public testing::Test {
  protected:
   WalTest() { reopen_wal().value(); }
@@ -66,17 +72,26 @@ TEST_F(WalTest, RecoversEntriesAcrossSegmentsAndIncarnations) {
 }
 
 TEST_F(WalTest, NotifiesAListenerOfItsLastToken) {
-  struct Listener : DurabilityListener {
-    void on_durable(std::uint64_t token) override { tokens.push_back(token); }
-    std::vector<std::uint64_t> tokens;
-  } listener;
+  TokenRecorder listener;
   for (std::uint64_t token = 1; token <= 1000; ++token) {
     wal_->append("prefix", "body", &listener, token);
   }
   wal_->sync().value();
   EXPECT_TRUE(std::ranges::is_sorted(listener.tokens));
   EXPECT_EQ(listener.tokens.back(), 1000);
-  EXPECT_LE(listener.tokens.size(), wal_->get_statistics().sync_count);
+  EXPECT_LE(listener.tokens.size() - 1, wal_->get_statistics().sync_count);
+}
+
+TEST_F(WalTest, LimitsAListenersShareOfABatch) {
+  TokenRecorder listener;
+  for (std::uint64_t token = 1; token <= 100; ++token) {
+    wal_->limit_share(listener, 8);
+    wal_->append({}, "body", &listener, token);
+  }
+  wal_->sync().value();
+  for (std::size_t index = 1; index < listener.tokens.size(); ++index) {
+    EXPECT_LE(listener.tokens[index] - listener.tokens[index - 1], 2);
+  }
 }
 
 TEST_F(WalTest, DiscardsATornLastGroupForGood) {
