@@ -54,9 +54,29 @@ pages at once, the 1 GB figures were 125 MiB for the import, 389 MiB for the ind
 copy. Most of the growth was therefore the allocator's delay. The rest fits the 256 MiB range cache, which was
 left at its default.
 
-## Not built: writes during a copy
+## Writers during an index build
 
-The table's own writers still wait for the whole statement, as with MariaDB's `ALGORITHM=COPY`, and
-`LOCK=NONE` is refused. Letting them continue means copying from a snapshot, then applying the table's
-change records to the new spaces until the remainder is small, and locking only for that. The batches
-and the pending spaces are the first half of that design.
+With batches, the table's own writers still waited 10.5 s for an index. Three designs were considered,
+and only the last was built:
+
+- Publish a write-only index that statements maintain while it is filled. Every write path would have
+  to tolerate missing entries, and a crash would leave a half-built index in the catalog.
+- Replay the change log. SQL has no access to it, and it trails the commits that hold no lock any more.
+- Let commits report their changes of one space to a watcher in memory. A crash or a move loses the
+  watcher together with the statement, so nothing needs recovery. Other commits pay one atomic load.
+
+Each batch reads the next rows from a snapshot, and replays the reported changes on the rows already
+read. Replay is idempotent, because the snapshot may contain them. The slowest write to the table fell
+from 10.51 s to 0.03 s, and the build took 8.7 s (load average 55). With replay removed from all batches
+but the last ones, `test_index_is_built_beside_writers` fails, as it should.
+
+A table's locks used to be taken space first, so that a session under `LOCK TABLES` could always get the
+name. An online build holds the name while writers run, which reverses the order. A trial with
+`LOCK TABLES … WRITE` and `ALTER` beside a build ended in a deadlock, so the build also holds the table's
+metadata lock, and `LOCK TABLES` waits for it.
+
+## Not built
+
+Unique indexes and copies still make the table's writers wait, as MariaDB's `ALGORITHM=COPY` does. Rows
+from different snapshots can show a duplicate that never existed, so both would need to defer conflicts
+until the end.

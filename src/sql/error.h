@@ -173,6 +173,7 @@ enum class ErrorNumber : std::uint16_t {
   kValueOutOfRange = 1690,
   kTruncateReferencedTable = 1701,
   kReadOnlyTransaction = 1792,
+  kOnlineLogTooBig = 1799,
   kDuplicateConstraintName = 1826,
   kForeignKeyColumnDrop = 1828,
   kReferencedColumnDrop = 1829,

@@ -16,6 +16,8 @@
 
 namespace tenantdb::txn {
 
+class SpaceWatcher;
+
 using engine::Direction;
 using engine::get_prefix_end;
 using engine::KeyRange;
@@ -162,6 +164,8 @@ class Transaction {
   virtual std::unique_ptr<Cursor> open_cursor(Space space, KeyRange range,
                                               Direction direction = Direction::kForward,
                                               ReadOptions options = {}) = 0;
+  // Reports commits to `watcher` until its other owners drop it, or the account moves.
+  virtual void add_watcher(const std::shared_ptr<SpaceWatcher>& watcher) = 0;
   // Of the newest commit that a locking read would see.
   virtual Sequence get_latest_sequence() const = 0;
   // As of the newest commit, without this transaction's writes. Exact.

@@ -1,8 +1,11 @@
 """DDL beside other sessions, in the change log, and during moves."""
 
+import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from typing import Callable
+from typing import Callable, Optional
+
+import pytest
 
 from harness import Account, Cluster
 from harness.polling import wait_until
@@ -32,7 +35,7 @@ def test_unsupported_features_are_refused(account: Account) -> None:
         query_rows(connection, "CREATE TABLE t (a INT)")
         for statement in UNSUPPORTED_STATEMENTS:
             assert get_error_number(connection, statement) == 1235, statement
-        assert get_error_number(connection, "ALTER TABLE t ADD KEY (a), LOCK=NONE") == 1846
+        assert get_error_number(connection, "ALTER TABLE t ADD UNIQUE (a), LOCK=NONE") == 1846
 
 
 def test_ddl_waits_for_open_transactions(tenant: Tenant) -> None:
@@ -219,4 +222,59 @@ def test_crash_during_an_alteration_keeps_the_table(make_cluster: Callable[..., 
     assert tenant.execute("SHOW CREATE TABLE t") == definition
     tenant.execute("ALTER TABLE t COMMENT 'drops the copied rows'")
     assert get_data_bytes(account) < 1.1 * data_bytes
+    account.verify()
+
+
+def test_index_is_built_beside_writers(account: Account) -> None:
+    tenant = Tenant.create_in_account(account)
+    create_large_table(tenant)
+    is_done = threading.Event()
+
+    def change_rows(seed: int) -> None:
+        generator = random.Random(seed)
+        with tenant.connect() as connection:
+            query_rows(connection, "SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED")
+            while not is_done.is_set():
+                row_id = generator.randrange(seed, 2100, WRITER_COUNT)
+                value = generator.randrange(3)
+                query_rows(connection, generator.choice([
+                    f"UPDATE t SET k = {value} WHERE id = {row_id}",
+                    f"REPLACE t VALUES ({row_id}, {value}, REPEAT('word{value} ', 600))",
+                    f"INSERT IGNORE t VALUES ({row_id}, {value}, REPEAT('x', 4000))",
+                    f"DELETE FROM t WHERE id = {row_id}",
+                ]))
+
+    with ThreadPoolExecutor(WRITER_COUNT) as pool:
+        writers = [pool.submit(change_rows, seed) for seed in range(WRITER_COUNT)]
+        try:
+            for _ in range(10):
+                tenant.execute("ALTER TABLE t ADD KEY a (k), ADD FULLTEXT b (padding), LOCK=NONE")
+                assert tenant.execute("CHECK TABLE t")[0][3] == "OK"
+                tenant.execute("ALTER TABLE t DROP KEY a, DROP KEY b")
+        finally:
+            is_done.set()
+    for writer in writers:
+        writer.result()
+    account.verify()
+
+
+@pytest.mark.parametrize("lock, row_count, expected_error", [
+    ("NONE", 10, None), ("NONE", 40, 1799), ("DEFAULT", 40, None)])
+def test_index_build_includes_a_transaction_that_was_open(
+    account: Account, lock: str, row_count: int, expected_error: Optional[int]
+) -> None:
+    """40 rows of 1 MB are more than a build keeps for replay."""
+    tenant = Tenant.create_in_account(account)
+    create_large_table(tenant)
+    tenant.execute("ALTER TABLE t MODIFY padding MEDIUMTEXT")
+    data_bytes = get_data_bytes(account)
+    with tenant.connect(autocommit=False) as writer, tenant.connect() as connection:
+        query_rows(writer, f"UPDATE t SET k = -1, padding = REPEAT('y', 1e6) LIMIT {row_count}")
+        with ThreadPoolExecutor() as pool:
+            statement = f"CREATE INDEX i ON t (k) LOCK={lock}"
+            build = pool.submit(get_error_number, connection, statement)
+            wait_until(lambda: get_data_bytes(account) > data_bytes + 10_000, "entries are added")
+            writer.commit()
+            assert build.result() == expected_error
+    assert tenant.execute("SELECT COUNT(*) FROM t WHERE k = -1") == [(row_count,)]
     account.verify()

@@ -5,6 +5,7 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/index_build.h"
 #include "sql/ddl/names.h"
 #include "sql/ddl/space_builder.h"
 #include "sql/ddl/statements.h"
@@ -45,6 +46,9 @@ class TableAlteration {
       } else {
         update_indexes(builder);
       }
+      if (draft_.added_foreign_key_count != 0) {
+        change_.exclude_writers(*old_table_);
+      }
       validate_foreign_key_rows(change_, table_, draft_.added_foreign_key_count);
       change_.exclude_readers(*old_table_);
     } catch (const SqlError&) {
@@ -74,7 +78,7 @@ class TableAlteration {
                                         kCreatePrivilege | kInsertPrivilege);
     }
     const Database database = change_.get_database(name.database);
-    if (table_.is_temporary() ? change_.find_temporary_table(name) : change_.lock_table(name)) {
+    if (table_.is_temporary() ? change_.find_temporary_table(name) : change_.lock_name(name)) {
       throw_error(ErrorNumber::kTableExists, "Table '{}' already exists", name.name);
     }
     table_.database_name = database.name;
@@ -173,9 +177,9 @@ class TableAlteration {
     }
   }
 
-  // Reading every row keeps writers waiting, which the statement may have ruled out.
-  void require_row_access_allowed() const {
-    if (statement_.requires_instant || statement_.requires_no_lock) {
+  // The statement may have ruled out reading every row, or keeping writers waiting meanwhile.
+  void require_row_access_allowed(bool excludes_writers) const {
+    if (statement_.requires_instant || (statement_.requires_no_lock && excludes_writers)) {
       throw_error(ErrorNumber::kAlterNotSupported,
                   "{} is not supported. Reason: the change reads every row. Try LOCK=SHARED",
                   statement_.requires_instant ? "ALGORITHM=INSTANT" : "LOCK=NONE");
@@ -183,7 +187,8 @@ class TableAlteration {
   }
 
   std::uint64_t copy_table(SpaceBuilder& builder) {
-    require_row_access_allowed();
+    require_row_access_allowed(true);
+    change_.exclude_writers(*old_table_);
     assign_spaces(table_, builder.create_spaces(count_spaces(*table_.definition)));
     if (!lowers_counter() && old_definition_.find_auto_increment_column()) {
       raise_counter(get_old_counter());
@@ -214,16 +219,15 @@ class TableAlteration {
     if (new_indexes.empty()) {
       return;
     }
-    require_row_access_allowed();
-    const std::vector<SpaceId> spaces = builder.create_spaces(new_indexes.size());
-    for (std::size_t position = 0; position < spaces.size(); ++position) {
-      table_.index_spaces[new_indexes[position]] = spaces[position];
-    }
-    for (const std::uint32_t index : new_indexes) {
-      builder.fill_spaces([&](TableScan& scan) {
-        context_.get_executor().build_index(table_, index, scan, context_.make_statement_context());
-      });
-    }
+    const bool excludes_writers = draft_.added_foreign_key_count != 0 ||
+                                  std::ranges::any_of(new_indexes, [&indexes](std::uint32_t index) {
+                                    return indexes[index].is_unique();
+                                  });
+    require_row_access_allowed(excludes_writers);
+    build_indexes(change_, builder, table_, new_indexes,
+                  excludes_writers || statement_.requires_lock ? WriterPolicy::kExclude
+                  : statement_.requires_no_lock                ? WriterPolicy::kAdmit
+                                                               : WriterPolicy::kAdmitIfPossible);
   }
 
   void raise_counter(std::uint64_t last_value) {
@@ -263,7 +267,7 @@ void rename_view(SchemaChange& change, const Table& old_view, const QualifiedNam
   validate_name(name.name, "table", ErrorNumber::kWrongTableName);
   change.get_context().require_table_privileges(name.database, name.name,
                                                 kCreatePrivilege | kDropPrivilege);
-  if (change.lock_table(name) != nullptr) {
+  if (change.lock_name(name) != nullptr) {
     throw_error(ErrorNumber::kTableExists, "Table '{}' already exists", name.name);
   }
   TableDefinition definition = *old_view.definition;

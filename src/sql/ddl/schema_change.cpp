@@ -80,18 +80,24 @@ TablePtr SchemaChange::find_temporary_table(const QualifiedName& name) const {
   return match != temporary_tables_.end() ? *match : nullptr;
 }
 
-// The space comes first, because a session under LOCK TABLES holds it and may need the name.
-TablePtr SchemaChange::lock_table(const QualifiedName& name) {
-  txn::Transaction& transaction = get_transaction();
-  const auto exclude_writers = [&transaction](const Table* table) {
-    if (is_base_table(table)) {
-      get_or_throw(transaction.lock_space(table->get_row_space(), txn::SpaceLockMode::kUpdate));
-    }
-  };
-  exclude_writers(context_.get_catalog().find_table(name.database, name.name));
+// A session under LOCK TABLES may need the name, so its end is awaited first, holding nothing.
+TablePtr SchemaChange::lock_name(const QualifiedName& name) {
+  get_transaction();
+  if (const Table* cached = context_.get_catalog().find_table(name.database, name.name);
+      is_base_table(cached)) {
+    context_.get_transactions().run_batch([cached](txn::Transaction& transaction) {
+      get_or_throw(transaction.lock_space(cached->get_row_space(), txn::SpaceLockMode::kMetadata));
+    });
+  }
   const std::optional<Database> database = find_database(name.database);
-  TablePtr table = database ? get_store().find_table(*database, name.name) : nullptr;
-  exclude_writers(table.get());
+  return database ? get_store().find_table(*database, name.name) : nullptr;
+}
+
+TablePtr SchemaChange::lock_table(const QualifiedName& name) {
+  TablePtr table = lock_name(name);
+  if (table != nullptr) {
+    exclude_writers(*table);
+  }
   return table;
 }
 
@@ -105,7 +111,7 @@ TablePtr SchemaChange::lock_target(const QualifiedName& name) {
   if (!is_writable) {
     throw_table_lock_error(name.name, is_locked);
   }
-  return lock_table(name);
+  return lock_name(name);
 }
 
 TablePtr SchemaChange::get_target(const QualifiedName& name, Privileges privileges,
@@ -155,6 +161,12 @@ void SchemaChange::drop_spaces(const Table& table, const Table* successor) {
   }
   for (const SpaceId space : spaces) {
     get_or_throw(get_transaction(table).drop_space({table.database, space}));
+  }
+}
+
+void SchemaChange::exclude_writers(const Table& table) {
+  if (is_base_table(&table) && !table.is_temporary()) {
+    get_or_throw(get_transaction().lock_space(table.get_row_space(), txn::SpaceLockMode::kUpdate));
   }
 }
 

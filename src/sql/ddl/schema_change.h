@@ -13,8 +13,8 @@ namespace tenantdb::sql {
 // The catalog as one DDL statement sees and changes it. Nothing is visible, in the catalog or in
 // the session, before commit(). Methods throw SqlError.
 //
-// A table that will change is first locked against writers, while plain reads go on. Its readers
-// are awaited only when its entry is replaced, after any rows have been copied.
+// A table is locked in steps, each as late as possible: its name, against other DDL; against
+// writers, while its rows are copied; and against readers, when its entry is replaced.
 class SchemaChange {
  public:
   SchemaChange(SessionContext& context, const ast::Statement& statement);
@@ -31,9 +31,11 @@ class SchemaChange {
   Database get_database(std::string_view name);
 
   TablePtr find_temporary_table(const QualifiedName& name) const;
-  // Locks the name, and the table against writers. Returns null if there is no table or view.
+  // Returns null if there is no table or view.
+  TablePtr lock_name(const QualifiedName& name);
+  // As lock_name(), and excludes writers.
   TablePtr lock_table(const QualifiedName& name);
-  // As lock_table(), for a table that the statement names, which LOCK TABLES must cover.
+  // As lock_name(), for a table that the statement names, which LOCK TABLES must cover.
   TablePtr lock_target(const QualifiedName& name);
   // Returns the temporary table of that name, or else checks `privileges` and locks the target.
   // With `if_exists`, a missing table gives a note and null.
@@ -45,7 +47,8 @@ class SchemaChange {
   void allocate_spaces(Table& table);
   // Also drops its pending spaces (space_builder.h). Keeps those that `successor` uses.
   void drop_spaces(const Table& table, const Table* successor = nullptr);
-  // Waits for the table's readers, and keeps new ones waiting.
+  // Both wait for those that use the table, and keep new ones waiting. Readers include writers.
+  void exclude_writers(const Table& table);
   void exclude_readers(const Table& table);
 
   // Requires: the version has been raised, and a temporary table's predecessor has been erased.

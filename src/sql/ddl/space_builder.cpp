@@ -5,9 +5,6 @@
 namespace tenantdb::sql {
 namespace {
 
-// Of the source's rows.
-constexpr std::uint64_t kBatchBytes = 1 << 20;
-
 // Drops the spaces that an earlier statement has left, and records `spaces` instead.
 void replace_pending_spaces(txn::Transaction& transaction, const Table& table,
                             const std::vector<SpaceId>& spaces) {
@@ -30,6 +27,7 @@ SpaceBuilder::SpaceBuilder(SchemaChange& change, const Table& source, const Tabl
                       kBatchBytes) {}
 
 std::vector<SpaceId> SpaceBuilder::create_spaces(std::size_t count) {
+  spaces_.clear();
   const auto create = [this, count](txn::Transaction& transaction) {
     while (spaces_.size() < count) {
       spaces_.push_back(get_or_throw(transaction.create_space(target_.database)).id);
@@ -46,6 +44,18 @@ std::vector<SpaceId> SpaceBuilder::create_spaces(std::size_t count) {
   return spaces_;
 }
 
+// Locks on whole spaces make locks on their keys unnecessary.
+void SpaceBuilder::run_batch(absl::FunctionRef<void(txn::Transaction&)> function) {
+  change_.get_context().check_interrupt();
+  transactions_.run_batch([&](txn::Transaction& transaction) {
+    for (const SpaceId space : spaces_) {
+      get_or_throw(
+          transaction.lock_space({target_.database, space}, txn::SpaceLockMode::kExclusive));
+    }
+    function(transaction);
+  });
+}
+
 void SpaceBuilder::fill_spaces(absl::FunctionRef<void(TableScan&)> process_rows) {
   TableScan scan;
   if (!is_batched_) {
@@ -53,14 +63,8 @@ void SpaceBuilder::fill_spaces(absl::FunctionRef<void(TableScan&)> process_rows)
   }
   scan.max_bytes = kBatchBytes;
   while (!scan.is_complete) {
-    change_.get_context().check_interrupt();
-    transactions_.run_batch([&](txn::Transaction& transaction) {
-      // These make locks on single keys unnecessary.
+    run_batch([&](txn::Transaction& transaction) {
       get_or_throw(transaction.lock_space(source_.get_row_space(), txn::SpaceLockMode::kShared));
-      for (const SpaceId space : spaces_) {
-        get_or_throw(
-            transaction.lock_space({target_.database, space}, txn::SpaceLockMode::kExclusive));
-      }
       process_rows(scan);
     });
   }

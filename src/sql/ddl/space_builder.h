@@ -16,12 +16,19 @@ namespace tenantdb::sql {
 // and if the statement is cut short the table's next DDL statement drops them.
 class SpaceBuilder {
  public:
-  // Requires: `change` has locked `source` against writers.
+  // Of the source's rows.
+  static constexpr std::uint64_t kBatchBytes = 1 << 20;
+
+  // Requires: `change` has locked the name of `source`.
   SpaceBuilder(SchemaChange& change, const Table& source, const Table& target);
 
-  // Requires: called once, before fill_spaces().
+  bool is_batched() const { return is_batched_; }
+  // Replaces those of an earlier call, which requires is_batched().
   std::vector<SpaceId> create_spaces(std::size_t count);
-  // Calls `process_rows` until it has completed the scan of the source.
+  // Commits what `function` writes to the spaces. Afterwards every commit that was sequenced before
+  // the call is visible. Requires: is_batched().
+  void run_batch(absl::FunctionRef<void(txn::Transaction&)> function);
+  // Calls `process_rows` until it has completed the scan. Requires: writers are excluded.
   void fill_spaces(absl::FunctionRef<void(TableScan&)> process_rows);
   // Drops the spaces after a failure, if that is possible.
   void discard_spaces();

@@ -30,6 +30,7 @@ struct ExecutionResult {
 struct TableScan {
   // A call returns after the row that takes it past this many bytes.
   std::uint64_t max_bytes = std::numeric_limits<std::uint64_t>::max();
+  bool reads_snapshot = false;  // Otherwise the table must be locked against writers.
   std::string next_key;
   std::uint64_t row_count = 0;
   bool is_complete = false;

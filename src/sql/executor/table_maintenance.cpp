@@ -8,7 +8,7 @@ namespace {
 
 using RowVisitor = absl::FunctionRef<void(std::string_view row_key, std::span<const Value> row)>;
 
-// Reads the newest rows. The caller's lock on the table makes locks on them unnecessary.
+// The caller's lock on the table makes locks on the newest rows unnecessary.
 void scan_table(const Table& table, TableScan& scan, Execution& execution, RowVisitor visit) {
   const std::size_t column_count = table.definition->columns.size();
   const auto decoder =
@@ -16,7 +16,7 @@ void scan_table(const Table& table, TableScan& scan, Execution& execution, RowVi
   std::vector<Value> row(column_count);
   const auto cursor = execution.get_transaction(table).open_cursor(
       table.get_row_space(), {scan.next_key, {}}, txn::Direction::kForward,
-      {.lock = txn::LockMode::kShared});
+      {.lock = scan.reads_snapshot ? txn::LockMode::kNone : txn::LockMode::kShared});
   for (std::uint64_t byte_count = 0; get_or_throw(cursor->next()); ++scan.row_count) {
     if (byte_count >= scan.max_bytes) {
       scan.next_key = cursor->key();

@@ -102,6 +102,7 @@ bool try_parse_execution_option(TokenStream& tokens, ast::AlterTable& alter) {
   if (tokens.accept("LOCK")) {
     tokens.accept("=");
     alter.requires_no_lock = tokens.is_at("NONE");
+    alter.requires_lock = tokens.is_at_any({"SHARED", "EXCLUSIVE"});
     tokens.expect_any({"DEFAULT", "NONE", "SHARED", "EXCLUSIVE"});
     return true;
   }

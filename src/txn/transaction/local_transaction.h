@@ -56,6 +56,9 @@ class LocalTransaction final : public Transaction {
                             ReadOptions options) override;
   std::unique_ptr<Cursor> open_cursor(Space space, KeyRange range, Direction direction,
                                       ReadOptions options) override;
+  void add_watcher(const std::shared_ptr<SpaceWatcher>& watcher) override {
+    shared_.watchers.add_watcher(watcher);
+  }
   Sequence get_latest_sequence() const override { return get_latest().get_sequence(); }
   SpaceStatistics get_space_statistics(Space space) override;
   Result<std::uint64_t> estimate_key_count(Space space, KeyRange range) override;
@@ -128,6 +131,7 @@ class LocalTransaction final : public Transaction {
   Result<bool> has_changes(const Effects& effects) const;
   Result<void> commit_changes(const CommitLimits& limits);
   Result<Sequence> sequence_commit(const Effects& effects, std::uint64_t max_data_bytes);
+  void notify_watchers(const Effects& effects);
   void stop_being_carried();
   void release_resources();
 

@@ -70,6 +70,7 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits) {
   }
   TDB_TRY(shared_.pipeline.admit_commit(writes_.get_mark(), limits.max_commits_per_second));
   TDB_ASSIGN(const Sequence sequence, sequence_commit(effects, limits.max_data_bytes));
+  notify_watchers(effects);
   // Locking reads see a staged commit, so the next writer of a hot row need not wait for the sync.
   if (!writes_.is_spilled() && !changes_catalog_) {
     release_resources();
@@ -82,7 +83,8 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits) {
   return {};
 }
 
-Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects, std::uint64_t max_data_bytes) {
+Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
+                                                   std::uint64_t max_data_bytes) {
   absl::InlinedVector<CounterValue, 4> counters;
   for (const Space space : changed_counters_) {
     if (!effects.is_dropped(space)) {
@@ -106,7 +108,19 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects, std::
                                            .counters = counters,
                                            .annotations = effects.annotations,
                                            .on_sequenced = on_sequenced,
-.max_data_bytes = max_data_bytes});
+                                           .max_data_bytes = max_data_bytes});
+}
+
+void LocalTransaction::notify_watchers(const Effects& effects) {
+  for (const std::shared_ptr<SpaceWatcher>& watcher : shared_.watchers.list_watchers()) {
+    const auto add_change = [&watcher](const KeyChange& change) -> Result<void> {
+      watcher->add_change(change);
+      return {};
+    };
+    if (!visit_changes(effects, add_change)) {
+      watcher->mark_incomplete();
+    }
+  }
 }
 
 void LocalTransaction::stop_being_carried() {

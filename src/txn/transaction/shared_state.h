@@ -12,6 +12,7 @@
 #include "txn/transaction/counters.h"
 #include "txn/transaction/gate.h"
 #include "txn/transaction/lock_table.h"
+#include "txn/transaction/watcher_list.h"
 #include "txn/transaction/write_set.h"
 
 namespace tenantdb::txn {
@@ -34,6 +35,7 @@ struct SharedState {
   CommitPipeline& pipeline;
   const WriteSetEnvironment write_sets;
   CatalogVersions catalog_versions;
+  WatcherList watchers;
   std::atomic<Sequence> budgeted_flush{};  // See enforce_snapshot_budget().
   Gate gate;
   alignas(64) std::atomic<std::uint64_t> open_count = 0;

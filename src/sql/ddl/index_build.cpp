@@ -1,0 +1,143 @@
+// An index is built beside writers as follows. Each batch reads the next rows from a snapshot, and
+// then replays the commits since the previous batch on the rows that have been read. A commit on a
+// later row is skipped, because the next snapshot contains it. The snapshot may already contain a
+// replayed commit, so replay removes and adds entries whether or not they exist.
+
+#include "sql/ddl/index_build.h"
+
+#include "sql/catalog/row_codec.h"
+#include "sql/storage_error.h"
+#include "txn/space_watcher.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr std::size_t kMaxWaitingChangeBytes = std::size_t{32} << 20;
+
+class IndexBuild {
+ public:
+  IndexBuild(SchemaChange& change, SpaceBuilder& builder, Table& table,
+             std::span<const std::uint32_t> indexes)
+      : change_(change),
+        context_(change.get_context()),
+        builder_(builder),
+        table_(table),
+        indexes_(indexes) {}
+
+  void run_without_writers() {
+    change_.exclude_writers(table_);
+    create_spaces();
+    builder_.fill_spaces([this](TableScan& scan) { add_rows(scan); });
+  }
+
+  // Returns false if changes were lost. The commit of create_spaces() makes every commit that the
+  // watcher has missed visible to the first snapshot.
+  bool run_with_writers() {
+    const auto watcher =
+        std::make_shared<txn::SpaceWatcher>(table_.get_row_space(), kMaxWaitingChangeBytes);
+    // A session that took LOCK TABLES WRITE meanwhile could deadlock on the table's name.
+    get_or_throw(change_.get_transaction().lock_space(table_.get_row_space(),
+                                                      txn::SpaceLockMode::kMetadata));
+    change_.get_transaction().add_watcher(watcher);
+    create_spaces();
+    TableScan scan{.max_bytes = SpaceBuilder::kBatchBytes, .reads_snapshot = true};
+    while (!scan.is_complete) {
+      if (!run_batch(*watcher, scan)) {
+        return false;
+      }
+    }
+    change_.exclude_readers(table_);
+    return run_batch(*watcher, scan);
+  }
+
+ private:
+  void create_spaces() {
+    const std::vector<SpaceId> spaces = builder_.create_spaces(indexes_.size());
+    for (std::size_t position = 0; position < spaces.size(); ++position) {
+      table_.index_spaces[indexes_[position]] = spaces[position];
+    }
+  }
+
+  void add_rows(TableScan& scan) {
+    const TableScan start = scan;
+    for (const std::uint32_t index : indexes_) {
+      scan = start;
+      context_.get_executor().build_index(table_, index, scan, context_.make_statement_context());
+    }
+  }
+
+  bool run_batch(txn::SpaceWatcher& watcher, TableScan& scan) {
+    const auto changes = watcher.take_changes();
+    if (!changes) {
+      return false;
+    }
+    builder_.run_batch([&](txn::Transaction& transaction) {
+      if (!scan.is_complete) {
+        add_rows(scan);
+      }
+      for (const txn::SpaceWatcher::Change& change : *changes) {
+        if (scan.is_complete || change.key < scan.next_key) {
+          context_.check_interrupt();
+          set_entries(transaction, change.key, change.before, false);
+          set_entries(transaction, change.key, change.after, true);
+        }
+      }
+    });
+    return true;
+  }
+
+  void set_entries(txn::Transaction& transaction, std::string_view row_key,
+                   const std::optional<std::string>& row_bytes, bool are_present) {
+    if (!row_bytes) {
+      return;
+    }
+    const TableDefinition& definition = *table_.definition;
+    std::vector<Value> row(definition.columns.size());
+    Arena arena;
+    decode_row(*row_bytes, definition, row, arena);
+    std::string key_buffer;
+    std::string value_buffer;
+    std::string read_buffer;
+    for (const std::uint32_t index : indexes_) {
+      const txn::Space space = table_.get_index_space(index);
+      const auto set_entry = [&](std::string_view key, std::string_view value) {
+        const auto before = get_or_throw(
+            transaction.get(space, key, read_buffer, {.lock = txn::LockMode::kExclusive}));
+        const txn::Transaction::OptionalValue after =
+            are_present ? std::optional(value) : std::nullopt;
+        if (before != after) {
+          get_or_throw(transaction.write(space, key, before, after));
+        }
+      };
+      visit_index_entries(definition, definition.indexes[index], row, row_key, key_buffer,
+                          value_buffer, set_entry);
+    }
+  }
+
+  SchemaChange& change_;
+  SessionContext& context_;
+  SpaceBuilder& builder_;
+  Table& table_;
+  const std::span<const std::uint32_t> indexes_;
+};
+
+}  // namespace
+
+void build_indexes(SchemaChange& change, SpaceBuilder& builder, Table& table,
+                   std::span<const std::uint32_t> indexes, WriterPolicy policy) {
+  IndexBuild build(change, builder, table, indexes);
+  if (policy != WriterPolicy::kExclude && builder.is_batched()) {
+    if (build.run_with_writers()) {
+      return;
+    }
+    if (policy == WriterPolicy::kAdmit) {
+      throw_error(
+          ErrorNumber::kOnlineLogTooBig,
+          "Creating the index with LOCK=NONE required more than {} bytes of modification log",
+          kMaxWaitingChangeBytes);
+    }
+  }
+  build.run_without_writers();
+}
+
+}  // namespace tenantdb::sql
