@@ -11,7 +11,6 @@ import os
 import random
 import re
 import statistics
-import sys
 import tempfile
 import threading
 import time
@@ -31,6 +30,7 @@ Server = dict[str, Any]  # An element of the servers in `status --json`.
 Metrics = dict[str, dict[str, float]]  # By address.
 THREADS_PER_PROCESS = 16
 VERIFIED_ACCOUNT_COUNT = 20
+MOVE_TIMEOUT_MS = 20_000
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -50,6 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--connections", type=int, default=500, help="client connections in all")
     add("--moves", type=int, default=8, help="moves that run at all times")
     add("--seconds", type=float, default=20, help="duration of the load; 0 only creates the data")
+    add("--reuse", action="store_true", help="use the accounts that an earlier run created")
     return parser.parse_args()
 
 
@@ -106,7 +107,9 @@ class Movers:
     def __init__(self, api: AdminApi, servers: list[Server], names: list[str], count: int) -> None:
         self._api = api
         self._addresses = {server["name"]: server["admin_address"] for server in servers}
-        self._owners = {name: servers[i % len(servers)]["name"] for i, name in enumerate(names)}
+        accounts = api.run_command("account", "list")["accounts"]
+        self._owners = {account["name"]: account["server"] for account in accounts}
+        self.account_count = len(accounts)
         self._stopped = threading.Event()
         self.completed: list[Any] = []
         self.failures: list[str] = []
@@ -141,7 +144,7 @@ class Movers:
         )
         while not move["has_ended"]:
             # A move to a server that has just died would wait for a minute.
-            is_stuck = self._stopped.is_set() and move["detail"]
+            is_stuck = move["duration_ms"] > MOVE_TIMEOUT_MS
             move = self._api.call_operation(
                 address, "move/cancel" if is_stuck else "move/wait", account=name
             )
@@ -186,8 +189,8 @@ def measure_load(
     admin_addresses = [server["admin_address"] for server in servers]
     names = list_account_names(group)
     before = read_metrics(api, admin_addresses + api.etcd_addresses)
-    start_time = time.monotonic()
     with closing(Movers(api, servers, names, arguments.moves)) as movers:
+        start_time = time.monotonic()
         clients = run_load(group, duration=arguments.seconds)["groups"][group["name"]]
     duration = time.monotonic() - start_time
     after = read_metrics(api, admin_addresses + api.etcd_addresses)
@@ -196,8 +199,10 @@ def measure_load(
     sample = names[:1] + random.sample(names, min(len(names), VERIFIED_ACCOUNT_COUNT))
     map_in_threads(lambda name: api.run_command("verify", name), sample)
     return {
+        "server_count": len(servers),
+        "account_count": movers.account_count,
         "commits_per_second": round(clients["operations_per_second"]),
-        "commit_ms": {name: clients["latency_ms"][name] for name in ("p50", "p99", "max")},
+        "commit_ms": {key: round(clients["latency_ms"][key], 2) for key in ("p50", "p99", "max")},
         "client_errors": clients["errors"],
         "move_count": len(movers.completed),
         "moves_per_hour": round(3600 * len(movers.completed) / duration),
@@ -214,6 +219,18 @@ def measure_load(
     }
 
 
+def create_data(
+    api: AdminApi, servers: list[Server], group: Group, arguments: argparse.Namespace
+) -> Any:
+    start_time = time.monotonic()
+    idle_names = [f"{arguments.name}-idle{index}" for index in range(arguments.idle_accounts)]
+    spread_accounts(api, servers, idle_names, arguments.databases)
+    if arguments.accounts:
+        spread_accounts(api, servers, list_account_names(group), 0)
+        create_dataset(group)
+    return {"creation_seconds": round(time.monotonic() - start_time, 1)}
+
+
 def run_benchmark(api: AdminApi, arguments: argparse.Namespace) -> Any:
     servers = [
         server for server in api.run_command("status")["servers"] if server["state"] == "ready"
@@ -223,18 +240,7 @@ def run_benchmark(api: AdminApi, arguments: argparse.Namespace) -> Any:
         row_count=20, rate=arguments.rate, connection_count=arguments.connections,
         addresses=arguments.addresses or [server["sql_address"] for server in servers],
     )
-    start_time = time.monotonic()
-    idle_names = [f"{arguments.name}-idle{index}" for index in range(arguments.idle_accounts)]
-    spread_accounts(api, servers, idle_names, arguments.databases)
-    if arguments.accounts:
-        spread_accounts(api, servers, list_account_names(group), 0)
-        create_dataset(group)
-    report = {
-        "server_count": len(servers),
-        "database_count": (arguments.accounts + arguments.idle_accounts) * arguments.databases,
-        "creation_seconds": round(time.monotonic() - start_time, 1),
-    }
-    print(f"Created the data: {report}", file=sys.stderr, flush=True)
+    report = {} if arguments.reuse else create_data(api, servers, group, arguments)
     return report | (measure_load(api, servers, group, arguments) if arguments.seconds else {})
 
 

@@ -3,8 +3,9 @@ include(GNUInstallDirs)
 
 set(configuration ${CMAKE_CURRENT_BINARY_DIR}/tenantdb.toml)
 set(completion ${CMAKE_CURRENT_BINARY_DIR}/tenantdb.bash)
-# The binary prints both files, so they cannot disagree with it.
+# The binary prints both files, so they cannot disagree with it. Earlier ones may belong to root.
 install(CODE "
+  file(REMOVE \"${configuration}\" \"${completion}\")
   execute_process(COMMAND \"$<TARGET_FILE:tenantdb>\" default-config
     OUTPUT_FILE \"${configuration}\" COMMAND_ERROR_IS_FATAL ANY)
   execute_process(COMMAND \"$<TARGET_FILE:tenantdb>\" completion

@@ -10,6 +10,7 @@ namespace {
 
 // The delay grows by a quarter with each resend, so that an overloaded etcd receives few of them.
 constexpr Duration kFirstResendDelay = 100ms;
+// A handshake outlives its request: abandoning it would make an overloaded etcd start it again.
 constexpr Duration kConnectTimeout = 2s;
 // Just above etcd's own request timeout.
 constexpr Duration kAttemptTimeout = 8s;
@@ -124,7 +125,11 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, std::size_t member
 
 Result<std::string> Client::run_attempt(Member& member, const Request& request,
                                         TimePoint deadline) {
-  TDB_ASSIGN(auto connection, acquire_connection(member, deadline));
+  TDB_ASSIGN(auto connection, acquire_connection(member));
+  if (runtime_.now() >= deadline) {
+    release_connection(member, std::move(connection));
+    return make_error(ErrorCode::kTimeout, "timed out while connecting: endpoint={}", member.address);
+  }
   Result<net::GrpcResponse> response = connection->call(request.method, request.message, deadline);
   release_connection(member, std::move(connection));
   if (!response) {
@@ -141,8 +146,7 @@ Result<std::string> Client::run_attempt(Member& member, const Request& request,
   return std::move(response->message);
 }
 
-Result<std::unique_ptr<net::GrpcConnection>> Client::acquire_connection(Member& member,
-                                                                        TimePoint deadline) {
+Result<std::unique_ptr<net::GrpcConnection>> Client::acquire_connection(Member& member) {
   std::unique_ptr<net::GrpcConnection> connection;
   std::unique_lock lock(mutex_);
   std::erase_if(member.idle_connections, [](const auto& idle) { return !idle->is_reusable(); });
@@ -152,7 +156,7 @@ Result<std::unique_ptr<net::GrpcConnection>> Client::acquire_connection(Member& 
   } else if (!is_stopped_) {
     lock.unlock();
     TDB_ASSIGN(connection,
-               connector_(member.address, std::min(deadline, runtime_.now() + kConnectTimeout)));
+               connector_(member.address, runtime_.now() + kConnectTimeout));
     lock.lock();
   }
   if (is_stopped_) {

@@ -56,8 +56,7 @@ class Client {
   struct Call;
 
   void start_attempt(const std::shared_ptr<Call>& call, std::size_t member_index);
-  Result<std::unique_ptr<net::GrpcConnection>> acquire_connection(Member& member,
-                                                                  TimePoint deadline);
+  Result<std::unique_ptr<net::GrpcConnection>> acquire_connection(Member& member);
   void release_connection(Member& member, std::unique_ptr<net::GrpcConnection> connection);
   // Errors are kOutcomeUnknown if the member may have acted on the request.
   Result<std::string> run_attempt(Member& member, const Request& request, TimePoint deadline);
