@@ -119,6 +119,7 @@ void EventLoop::spawn_fiber(TaskFunction function) {
 }
 
 void EventLoop::watch_descriptor(int descriptor, ReadinessObserver& observer) {
+  watch_count_.fetch_add(1, std::memory_order_release);
   add_to_epoll(epoll_.get(), descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP, &observer);
 }
 
@@ -200,6 +201,7 @@ void EventLoop::poll_descriptors() {
   const int event_count =
       epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_argument, nullptr);
   TDB_CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2: {}", std::strerror(errno));
+  watch_count_.load(std::memory_order_acquire);
   for (int index = 0; index < event_count; ++index) {
     if (auto* observer = static_cast<ReadinessObserver*>(events[index].data.ptr)) {
       observer->handle_events(events[index].events);

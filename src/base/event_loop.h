@@ -71,6 +71,9 @@ class EventLoop {
   bool is_sleeping_ = false;
   bool is_stopping_ = false;
 
+  // Orders an observer's construction before its events, which ThreadSanitizer cannot infer from
+  // epoll_pwait2().
+  std::atomic<std::uint32_t> watch_count_ = 0;
   std::thread thread_;
 };
 

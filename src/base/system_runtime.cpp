@@ -45,6 +45,7 @@ SystemRuntime::SystemRuntime(std::size_t loop_count)
 
 SystemRuntime::~SystemRuntime() {
   tasks_.wait_until_zero();
+  blocking_pool_.reset();  // A worker may still be signalling a loop.
   is_stopping_.set();
   stack_trimmer_.join();
 }

@@ -66,7 +66,7 @@ struct CopyOptions {
 class DiskReservation {
  public:
   virtual ~DiskReservation() = default;
-  // Gives up part of the reservation, as the holder writes its files.
+  // Gives up part of the reservation, as the holder writes its files. Thread-safe.
   virtual void release(std::uint64_t byte_count) = 0;
 };
 

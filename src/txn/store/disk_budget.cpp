@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "base/sync.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -21,8 +22,10 @@ class DiskBudget::Reservation final : public DiskReservation {
   ~Reservation() override { budget_.reserved_bytes_ -= byte_count_; }
 
   void release(std::uint64_t byte_count) override {
+    std::unique_lock lock(lock_);
     byte_count = std::min(byte_count, byte_count_);
     byte_count_ -= byte_count;
+    lock.unlock();
     // The holder has used this space, which the last measurement does not show yet.
     budget_.available_bytes_ -= static_cast<std::int64_t>(byte_count);
     budget_.reserved_bytes_ -= byte_count;
@@ -30,7 +33,8 @@ class DiskBudget::Reservation final : public DiskReservation {
 
  private:
   DiskBudget& budget_;
-  std::uint64_t byte_count_;
+  SpinLock lock_;
+  std::uint64_t byte_count_;  // Guarded by `lock_`.
 };
 
 void DiskBudget::update_space(DiskSpace space, Lsn lsn) {
