@@ -74,11 +74,10 @@ NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const Join
     throw_error(ErrorNumber::kViewRecursion, "`{}`.`{}` contains view recursion", database,
                 reference.name);
   }
-  const std::string& default_database = definition.view.default_database;
   const ScopedValue text(
       text_,
       {.is_stored = true,
-       .database = default_database.empty() ? reference.database : default_database,
+       .database = reference.database,
        .definer = definition.view.has_invoker_rights ? text_.definer : definition.view.definer});
   const auto throw_invalid_view = [&] {
     throw_error(ErrorNumber::kViewInvalid,

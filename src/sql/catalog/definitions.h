@@ -85,9 +85,7 @@ struct CheckDefinition {
 };
 
 struct ViewDefinition {
-  std::string query_text;
-  // The database of unqualified names in `query_text`; empty for the view's own.
-  std::string default_database;
+  std::string query_text;  // Unqualified names are in the view's own database.
   std::string definer;
   bool has_invoker_rights = false;
 };

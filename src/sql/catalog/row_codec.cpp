@@ -48,13 +48,6 @@ void append_row(std::string& output, const Table& table, std::span<const Value> 
   for (const Value field : fields) append_value(output, field);
 }
 
-std::uint32_t get_row_version(std::string_view bytes) {
-  ByteReader reader(bytes);
-  const auto version = static_cast<std::uint32_t>(reader.read_varint());
-  require_valid(reader);
-  return version;
-}
-
 void decode_row(std::string_view bytes, const TableDefinition& definition, std::span<Value> row,
                 Arena& arena) {
   RowDecoder::for_rows(definition, std::vector<bool>(row.size(), true))

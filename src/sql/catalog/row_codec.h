@@ -16,8 +16,7 @@
 namespace tenantdb::sql {
 
 void append_row(std::string& output, const Table& table, std::span<const Value> row);
-// The Table::version that wrote the row. Any version of the same row space can decode it.
-std::uint32_t get_row_version(std::string_view bytes);
+// Any version of the table that has the same row space can decode a row.
 void decode_row(std::string_view bytes, const TableDefinition& definition, std::span<Value> row,
                 Arena& arena);
 

@@ -155,7 +155,6 @@ std::string encode_definition(const TableDefinition& definition) {
   message.set_row_format(definition.row_format);
   message.set_comment(definition.comment);
   message.set_view_query_text(definition.view.query_text);
-  message.set_view_default_database(definition.view.default_database);
   message.set_view_definer(definition.view.definer);
   message.set_view_has_invoker_rights(definition.view.has_invoker_rights);
   return message.SerializeAsString();
@@ -170,8 +169,8 @@ TableDefinition decode_definition(std::string_view bytes) {
                              .engine = message.engine(),
                              .row_format = message.row_format(),
                              .comment = message.comment(),
-                             .view = {message.view_query_text(), message.view_default_database(),
-                                      message.view_definer(), message.view_has_invoker_rights()}};
+                             .view = {message.view_query_text(), message.view_definer(),
+                                      message.view_has_invoker_rights()}};
   for (const stored::Column& column : message.columns()) {
     require(definition.kind != TableKind::kBase || column.field_index() < message.field_count(),
             "field index");

@@ -77,8 +77,6 @@ enum class ExpressionKind : std::uint8_t {
 };
 
 struct Expression : Node<ExpressionKind> {
-  // The height of the subtree, subqueries included. At most kMaxNestingDepth (parser.h).
-  std::uint16_t height = 1;
   // The source text, with enclosing parentheses.
   std::string_view text;
 };

@@ -39,7 +39,7 @@ std::optional<Precedence> find_operator_precedence(std::string_view name);
 const ast::Expression* parse_expression(TokenStream& tokens);
 // Stops before an operator that binds more loosely than `minimum`.
 const ast::Expression* parse_operand(TokenStream& tokens, Precedence minimum);
-// Sets the node's text, and its height to one more than anything parsed in the current Level.
+// Sets the node's text, and counts it as one higher than anything parsed in the current Level.
 const ast::Expression* finish_expression(TokenStream& tokens, ast::Expression& node,
                                          const char* start);
 const ast::Expression* make_call(TokenStream& tokens, const char* start, std::string_view name,

@@ -233,7 +233,7 @@ std::optional<Precedence> find_operator_precedence(std::string_view name) {
 
 const Expression* finish_expression(TokenStream& tokens, Expression& node, const char* start) {
   node.text = tokens.get_text_since(start);
-  node.height = tokens.record_height(tokens.get_height() + 1);
+  tokens.record_height(tokens.get_height() + 1);
   return &node;
 }
 

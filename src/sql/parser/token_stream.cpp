@@ -195,12 +195,11 @@ std::string_view TokenStream::to_utf8(std::string_view text) {
   return converted.text;
 }
 
-std::uint16_t TokenStream::record_height(std::size_t height) {
+void TokenStream::record_height(std::size_t height) {
   if (height > kMaxNestingDepth) {
     throw_nesting_error();
   }
   height_ = std::max(height_, static_cast<std::uint16_t>(height));
-  return static_cast<std::uint16_t>(height);
 }
 
 TokenStream::Level::Level(TokenStream& tokens) : tokens_(tokens), outer_height_(tokens.height_) {

@@ -116,7 +116,7 @@ class TokenStream {
   std::uint32_t get_parameter_count() const { return parameter_count_; }
 
   // Checks a subtree's height against kMaxNestingDepth and reports it to the enclosing Level.
-  std::uint16_t record_height(std::size_t height);
+  void record_height(std::size_t height);
 
   // One level of recursion. It bounds the parser's own depth, and measures the height of what is
   // parsed during its lifetime.

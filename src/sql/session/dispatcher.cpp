@@ -1,7 +1,6 @@
 #include "sql/session/dispatcher.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/ascii.h>
 
 #include "sql/access/access_statements.h"
 #include "sql/ddl/statements.h"
@@ -17,10 +16,6 @@ using Kind = ast::StatementKind;
 
 constexpr std::size_t kMaxNamedStatementCount = 1024;
 constexpr std::uint32_t kMaxParameterCount = 65'535;
-
-std::string to_lower_case(std::string_view name) {
-  return absl::AsciiStrToLower({name.data(), name.size()});
-}
 
 bool is_run_by_executor(const ast::Statement& statement) {
   return statement.kind <= Kind::kExplain;
@@ -152,7 +147,7 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
     case Kind::kDeallocate: {
       const std::string_view name = statement.as<ast::Deallocate>().name;
       get_named(name, "DEALLOCATE PREPARE");
-      context_.change_settings().prepared_statements.erase(to_lower_case(name));
+      context_.change_settings().prepared_statements.erase(fold_name(name));
       return;
     }
     default:
@@ -233,7 +228,7 @@ PreparedStatement Dispatcher::prepare_source(const ast::Expression& source) {
 }
 
 void Dispatcher::prepare_named(const ast::Prepare& statement) {
-  const std::string name = to_lower_case(statement.name);
+  const std::string name = fold_name(statement.name);
   context_.change_settings().prepared_statements.erase(name);
   if (context_.get_settings().prepared_statements.size() == kMaxNamedStatementCount) {
     throw_error(ErrorNumber::kTooManyPreparedStatements,
@@ -248,7 +243,7 @@ void Dispatcher::prepare_named(const ast::Prepare& statement) {
 const PreparedStatement& Dispatcher::get_named(std::string_view name,
                                                std::string_view operation) const {
   const auto& statements = context_.get_settings().prepared_statements;
-  const auto entry = statements.find(to_lower_case(name));
+  const auto entry = statements.find(fold_name(name));
   if (entry == statements.end()) {
     throw_error(ErrorNumber::kUnknownPreparedStatement,
                 "Unknown prepared statement handler ({}) given to {}", name, operation);

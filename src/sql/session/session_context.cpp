@@ -2,8 +2,6 @@
 
 #include "sql/session/session_context.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "base/task.h"
@@ -19,10 +17,6 @@ constexpr std::size_t kSmallValueBytes = 512;
 constexpr std::size_t kMaxLockNameBytes = 192;
 constexpr Duration kInterruptCheckInterval = 20ms;
 constexpr double kMaxWaitSeconds = 365.0 * 86'400;
-
-std::string to_lower_case(std::string_view name) {
-  return absl::AsciiStrToLower({name.data(), name.size()});
-}
 
 // A negative number means no limit.
 Duration to_duration(double seconds) {
@@ -244,7 +238,7 @@ void SessionContext::require_settings_space(std::size_t byte_count) const {
 }
 
 TypedValue SessionContext::get_user_variable(std::string_view name) {
-  const auto entry = settings_.user_variables.find(to_lower_case(name));
+  const auto entry = settings_.user_variables.find(fold_name(name));
   if (entry == settings_.user_variables.end()) {
     return {Value(), widen_variable_type(Value(), Type())};
   }
@@ -261,7 +255,7 @@ void SessionContext::set_user_variable(std::string_view name, Value value, const
         type.has_members() ? *type.collation : *get_variables().connection_collation);
   }
   auto& variables = change_settings().user_variables;
-  std::string key = to_lower_case(name);
+  std::string key = fold_name(name);
   const auto entry = variables.find(key);
   if (entry != variables.end()) {
     replaced_user_variables_.try_emplace(key, std::move(entry->second));

@@ -1,5 +1,7 @@
 #include "sql/session/session_state.h"
 
+#include <absl/strings/ascii.h>
+
 #include "sql/catalog/stored_form.h"
 #include "sql/types/encoding.h"
 
@@ -47,6 +49,10 @@ UserVariable decode_user_variable(std::string_view bytes) {
 }
 
 }  // namespace
+
+std::string fold_name(std::string_view name) {
+  return absl::AsciiStrToLower({name.data(), name.size()});
+}
 
 void encode_settings(const SessionSettings& settings, std::string& output) {
   append_varint(output, kFormatVersion);

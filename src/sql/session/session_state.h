@@ -15,6 +15,9 @@
 // The state of a session that outlives a statement, and its encoding for another server.
 namespace tenantdb::sql {
 
+// The key for the name of a user variable, a prepared statement or a savepoint.
+std::string fold_name(std::string_view name);
+
 struct UserVariable {
   OwnedValue value;
   Type type;
@@ -31,7 +34,7 @@ struct TableLock {
 struct SessionSettings {
   std::string database;
   SystemVariables variables;
-  // Both by their names in lower case.
+  // Both by fold_name().
   std::map<std::string, UserVariable, std::less<>> user_variables;
   std::map<std::string, PreparedStatement, std::less<>> prepared_statements;
   std::vector<TablePtr> temporary_tables;

@@ -1,7 +1,5 @@
 // Transactions, savepoints, LOCK TABLES and KILL.
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <tuple>
 
@@ -103,7 +101,7 @@ void end_transaction(SessionContext& context, const ast::EndTransaction& stateme
 void run_savepoint(SessionContext& context, const ast::Savepoint& statement) {
   using Operation = ast::Savepoint::Operation;
   TransactionControl& transactions = context.get_transactions();
-  const std::string name = absl::AsciiStrToLower({statement.name.data(), statement.name.size()});
+  const std::string name = fold_name(statement.name);
   if (statement.operation == Operation::kCreate) {
     transactions.set_savepoint(name, !context.get_settings().temporary_tables.empty());
   } else if (statement.operation == Operation::kRollBack

@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
 
+#include <map>
+
 #include "sql/catalog/row_codec.h"
 #include "sql/catalog/stored_form.h"
 #include "sql/catalog/words.h"
 #include "sql/error.h"
+#include "sql/inspect/table_check.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -61,6 +64,36 @@ TEST(StoredFormTest, EqualDefinitionsAreOneObject) {
   EXPECT_NE(intern_definition(other), table.definition);
 }
 
+TEST(TableCheckTest, FindsMissingAndExtraEntries) {
+  const TableDefinition definition = make_definition();
+  const Table table = make_table(definition);
+  const std::vector<Value> row = make_row(1, Value::from_string("pen"));
+  std::map<SpaceId, std::map<std::string, std::string>> spaces;
+  const auto find_defect = [&] {
+    return find_inconsistent_index(table, [&](txn::Space space, EntryVisitor visit) {
+      for (const auto& [key, value] : spaces[space.id]) {
+        visit(key, value);
+      }
+    });
+  };
+  std::string row_key;
+  append_index_key(row_key, definition, definition.indexes[0], row);
+  append_row(spaces[table.row_space][row_key], table, row);
+  EXPECT_EQ(find_defect(), "name");
+
+  auto& entries = spaces[table.index_spaces[1]];
+  std::string key_buffer;
+  std::string value_buffer;
+  visit_index_entries(
+      definition, definition.indexes[1], row, row_key, key_buffer, value_buffer,
+      [&](std::string_view key, std::string_view value) { entries.emplace(key, value); });
+  EXPECT_EQ(find_defect(), std::nullopt);
+  entries.emplace("extra", "");
+  EXPECT_EQ(find_defect(), "name");
+  append_row(spaces[table.row_space]["wrong key"], table, row);
+  EXPECT_EQ(find_defect(), "PRIMARY");
+}
+
 TEST(StoredFormTest, RejectsMalformedEntries) {
   const std::string bytes = encode_table(make_table(make_definition()));
   EXPECT_THROW(decode_table(bytes.substr(0, bytes.size() / 2), kDatabase), SqlError);
@@ -71,7 +104,6 @@ TEST(RowCodecTest, OldRowsDecodeAfterColumnsAreAddedAndDropped) {
   TableDefinition definition = make_definition();
   std::string bytes;
   append_row(bytes, make_table(definition), make_row(1, Value::from_string("pen")));
-  EXPECT_EQ(get_row_version(bytes), 7U);
 
   definition.columns.erase(definition.columns.begin() + 1);
   definition.columns.insert(definition.columns.begin(),
