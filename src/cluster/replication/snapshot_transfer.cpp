@@ -9,8 +9,10 @@ namespace {
 
 // The unit of parallelism and of resumption.
 constexpr std::uint64_t kRangeBytes = std::uint64_t{16} << 20;
-// Smaller ranges are sent again after an interruption, which saves a directory sync for each.
-constexpr std::uint64_t kMinResumableBytes = std::uint64_t{1} << 20;
+// A stream syncs its ranges together, so that small files share a round trip and a journal commit.
+// It does so at kRangeBytes, at this many ranges, or after this time.
+constexpr std::size_t kMaxUnsyncedRanges = 32;
+constexpr Duration kSyncInterval = 1s;
 // Encrypting a chunk occupies an event loop, and writing one delays a WAL sync.
 constexpr std::uint64_t kChunkBytes = std::uint64_t{256} << 10;
 constexpr std::size_t kStreamCount = 4;
@@ -35,7 +37,25 @@ Result<void> receive_range(ReplicationContext& context, net::RpcStream& stream, 
     received_bytes += chunk.size();
     on_written(chunk.size());
   }
-  return runtime.run_blocking([&] { return file.sync(); });
+  return {};
+}
+
+Result<void> sync_files(Runtime& runtime, const std::vector<std::unique_ptr<File>>& files) {
+  return runtime.run_blocking([&]() -> Result<void> {
+    for (const auto& file : files) {
+      TDB_TRY(file->sync());
+    }
+    return {};
+  });
+}
+
+// The replica's error, if it has sent one, says more than that of a failed send.
+Result<void> send_to_replica(net::RpcStream& stream, std::string_view message, TimePoint deadline) {
+  const Result<void> result = stream.send(message, deadline);
+  if (!result.ok()) {
+    TDB_TRY(stream.receive(deadline));
+  }
+  return result;
 }
 
 }  // namespace
@@ -66,19 +86,9 @@ std::uint64_t SnapshotTransfer::get_missing_bytes() const {
 Result<void> SnapshotTransfer::send_files(FeedStreams& streams,
                                           std::atomic<std::uint64_t>& copied_bytes) {
   std::atomic<std::size_t> next_index = 0;
-  const auto send_ranges = [&]() -> Result<void> {
-    TDB_ASSIGN(const auto stream, streams.open_stream(kFileMethod));
-    for (std::size_t index; (index = next_index++) < ranges_.size();) {
-      if (Range& range = ranges_[index]; !range.is_durable) {
-        TDB_TRY(send_range(*stream, range, copied_bytes));
-        range.is_durable = range.size >= kMinResumableBytes;
-      }
-    }
-    return {};
-  };
   std::vector<Result<void>> results(std::min(kStreamCount, ranges_.size()));
   run_in_parallel(context_.runtime, results.size(), results.size(), [&](std::size_t index) {
-    if (results[index] = send_ranges(); !results[index].ok()) {
+    if (results[index] = send_ranges(streams, next_index, copied_bytes); !results[index].ok()) {
       next_index = ranges_.size();
     }
   });
@@ -86,6 +96,36 @@ Result<void> SnapshotTransfer::send_files(FeedStreams& streams,
     TDB_TRY(result);
   }
   return {};
+}
+
+Result<void> SnapshotTransfer::send_ranges(FeedStreams& streams,
+                                           std::atomic<std::size_t>& next_index,
+                                           std::atomic<std::uint64_t>& copied_bytes) {
+  Runtime& runtime = context_.runtime;
+  TDB_ASSIGN(const auto stream, streams.open_stream(kFileMethod));
+  for (;;) {
+    const TimePoint sync_time = runtime.now() + kSyncInterval;
+    std::vector<Range*> batch;
+    std::uint64_t batch_bytes = 0;
+    for (std::size_t index = 0; (batch.empty() || runtime.now() < sync_time) &&
+                                batch_bytes < kRangeBytes && batch.size() < kMaxUnsyncedRanges &&
+                                (index = next_index++) < ranges_.size();) {
+      if (Range& range = ranges_[index]; !range.is_durable) {
+        TDB_TRY(send_range(*stream, range, copied_bytes));
+        batch.push_back(&range);
+        batch_bytes += range.size;
+      }
+    }
+    if (batch.empty()) {
+      return {};
+    }
+    const TimePoint deadline = runtime.now() + kChunkTimeout;
+    TDB_TRY(send_to_replica(*stream, wire::FileRange().SerializeAsString(), deadline));
+    TDB_TRY(stream->receive(deadline));
+    for (Range* range : batch) {
+      range->is_durable = true;
+    }
+  }
 }
 
 Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const Range& range,
@@ -98,7 +138,7 @@ Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const Range& r
   header.set_name(range.name);
   header.set_offset(range.offset);
   header.set_size(range.size);
-  TDB_TRY(send_message(stream, header, runtime.now() + kChunkTimeout));
+  TDB_TRY(send_to_replica(stream, header.SerializeAsString(), runtime.now() + kChunkTimeout));
   std::string chunk;
   for (std::uint64_t sent_bytes = 0; sent_bytes < range.size; sent_bytes += chunk.size()) {
     chunk.resize(std::min(kChunkBytes, range.size - sent_bytes));
@@ -110,28 +150,28 @@ Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const Range& r
       return make_error(ErrorCode::kCorruption, "truncated file: path={} size={} expected={}", path,
                         range.offset + sent_bytes + read_bytes, range.offset + range.size);
     }
-    if (!stream.send(chunk, runtime.now() + kChunkTimeout).ok()) {
-      break;  // The replica's error, if it has sent one, says more.
-    }
+    TDB_TRY(send_to_replica(stream, chunk, runtime.now() + kChunkTimeout));
     copied_bytes += chunk.size();
     context_.sent_bytes += chunk.size();
   }
-  TDB_TRY(stream.receive(runtime.now() + kChunkTimeout));
   return {};
 }
 
 Result<void> receive_snapshot_files(ReplicationContext& context, net::RpcStream& stream,
                                     txn::Account& account,
                                     absl::FunctionRef<void(std::uint64_t)> on_written) {
+  std::vector<std::unique_ptr<File>> unsynced_files;
   for (;;) {
     wire::FileRange range;
     TDB_TRY(receive_message(stream, range, context.runtime.now() + kChunkTimeout));
-    TDB_ASSIGN(const auto file, account.open_snapshot_file(range.name()));
-    TDB_TRY(receive_range(context, stream, *file, range, on_written));
-    if (range.size() >= kMinResumableBytes) {
+    if (range.name().empty()) {
+      TDB_TRY(sync_files(context.runtime, std::exchange(unsynced_files, {})));
       TDB_TRY(account.sync_snapshot_directories());
+      TDB_TRY(stream.send({}));
+    } else {
+      TDB_ASSIGN(unsynced_files.emplace_back(), account.open_snapshot_file(range.name()));
+      TDB_TRY(receive_range(context, stream, *unsynced_files.back(), range, on_written));
     }
-    TDB_TRY(stream.send({}));
   }
 }
 
