@@ -10,13 +10,18 @@ from differential.statement import Statement
 COLLATION_ERRORS = {1267, 1270, 1271}
 KEY_ERRORS = {1062, 1451, 1452}
 TRUNCATION_ERRORS = {1265, 1406}
-OUT_OF_RANGE_ERROR = 1690
+ZERO_DATE_AND_NULL = re.compile(r"(\w+\.\w+)(?= (=|<=>) '0000-00-00'.*\1 IS NULL| IS NULL.*\1 "
+                                r"(=|<=>) '0000-00-00')")
 INCOMPLETE_DATE = re.compile(rb"0$|\d{4}-(00|\d\d-00|02-30)")
 DATE_FUNCTIONS = (
     "DATE_FORMAT", "EXTRACT", "ADDTIME", "CONVERT_TZ", "TIMEDIFF", "GREATEST({T}", "LEAST({T}",
 )
+BYTE_FUNCTIONS = (
+    "HEX({s}", "UNHEX(HEX", "LENGTH", "ASCII", "ORD", "CRC32", "MD5", "SHA2", "TO_BASE64",
+    "AES_ENCRYPT", "CAST({s} AS BINARY",
+)
 INTEGER_ARGUMENT_FUNCTIONS = (
-    "DATE_SUB", "ELT", "MAKE_SET", "MAKEDATE", "CHAR(", "SUBSTRING", "HEX({i}",
+    "DATE_SUB", "FIELD({i}", "ELT", "MAKE_SET", "MAKEDATE", "CHAR(", "SUBSTRING", "HEX({i}",
 )
 
 
@@ -32,8 +37,9 @@ def parse_numbers(outcome: Outcome) -> list[Optional[Decimal]]:
     return [None if row[0] is None else Decimal(row[0].decode()) for row in outcome.rows]
 
 
-def explain_row(template: str, expected: Row, actual: Row) -> Optional[str]:
+def explain_row(statement: Statement, expected: Row, actual: Row) -> Optional[str]:
     """Each row holds a function's result, then its operands."""
+    template = statement.template
     result, *operands = expected
     if tuple(operands) != actual[1:]:
         return None
@@ -50,6 +56,12 @@ def explain_row(template: str, expected: Row, actual: Row) -> Optional[str]:
         return "text encoded twice"
     if template.startswith("LOCATE") and operands[0] == b"" and not (operands[1] or b"").isascii():
         return "LOCATE of an empty string"
+    if template.startswith("JSON_ARRAY(") and result and actual[0] == re.sub(
+            rb"^\[(true|false)", b"[" + (operands[0] or b""), result):
+        return "rounded condition in JSON"
+    if (template.startswith(BYTE_FUNCTIONS) and "JSON_" in statement.sql
+            and not (operands[0] or b"").isascii()):
+        return "character set of JSON"
     if template.startswith("REPLACE") and operands[2] is None and actual[0] is None:
         return "REPLACE with NULL"
     if template.startswith("JSON_") and any(
@@ -67,10 +79,8 @@ def explain_difference(statement: Statement, expected: Outcome, actual: Outcome)
         return "upsert that assigns NULL to NULL"
     if not statement.checks and expected.error_number in COLLATION_ERRORS:
         return "lossless mix of collations"
-    # When every part agrees, an operand overflows on both servers, and only one evaluated it.
-    if errors == {None, OUT_OF_RANGE_ERROR} and (
-            statement.category == "expression" or statement.template.startswith("JSON_")):
-        return "operand that need not be evaluated"
+    if errors == {None} and ZERO_DATE_AND_NULL.search(statement.sql) and not statement.checks:
+        return "column that equals the zero date and IS NULL"
     if not statement.template:
         return None
     if errors != {None}:
@@ -79,6 +89,6 @@ def explain_difference(statement: Statement, expected: Outcome, actual: Outcome)
         is_exact = {expected.type_families[0], actual.type_families[0]} == {"integer", "decimal"}
         is_equal = is_exact and parse_numbers(expected) == parse_numbers(actual)
         return "integer instead of DECIMAL" if is_equal else None
-    names = [explain_row(statement.template, left, right)
+    names = [explain_row(statement, left, right)
              for left, right in zip(expected.rows, actual.rows) if left != right]
     return names[0] if names and all(names) else None

@@ -71,7 +71,7 @@ class QueryGenerator:
         def generate_bound() -> str:
             kind = reference.type.kind
             if reference.type.is_bit_or_year:
-                return self._random.choice(("0", "1", "7", "'3'", "255", "2007"))
+                return self._random.choice(("0", "255", "256", "'1000'", "2001", "'2007'"))
             if reference.type.has_prefix("SET"):  # MariaDB's index finds no '' for ' '.
                 return generate_literal(self._random, kind).replace("' '", "''")
             if kind not in NUMERIC_KINDS or self._random.random() < 0.7:

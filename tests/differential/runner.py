@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from itertools import takewhile
 from random import Random
 from typing import Iterator, Optional
 
@@ -16,6 +17,7 @@ from differential.statement import SCAN_MARKER, Statement
 from differential.writes import WriteGenerator, check_definition
 from harness.sql import Connection, open_connection
 
+OVERFLOW_ERROR = 1690
 TABLE_COUNT = 3
 STATEMENTS_PER_SEED = 500
 TABLE_REFERENCE = re.compile(r"(FROM|JOIN) \(?t\d( a\d+)?")
@@ -119,7 +121,11 @@ class SeedRunner:
     def _find_unexplained_mismatch(self, statement: Statement) -> Optional[Mismatch]:
         mismatch = self._find_mismatch(statement)
         if mismatch and statement.list_reductions:
-            mismatch = self._find_mismatch(*statement.list_reductions()) or mismatch
+            reductions = statement.list_reductions()
+            mismatch = self._find_mismatch(*reductions) or mismatch
+            if self._has_optional_overflow(mismatch, reductions):
+                self.report.known_counts["operand that need not be evaluated"] += 1
+                return None
         if mismatch and (explanation := self._explain(mismatch)):
             self.report.known_counts[explanation] += 1
             return None
@@ -137,6 +143,14 @@ class SeedRunner:
             if description := find_difference(statement, expected, actual):
                 return Mismatch(statement, expected, actual, description)
         return None
+
+    def _has_optional_overflow(self, mismatch: Mismatch, reductions: list[Statement]) -> bool:
+        """Whether only one server evaluated an operand that, alone, overflows on both."""
+        if {mismatch.expected.error_number, mismatch.actual.error_number} != {None, OVERFLOW_ERROR}:
+            return False
+        agreeing = takewhile(lambda reduction: reduction is not mismatch.statement, reductions)
+        return any(run_statement(self._oracle, reduction.sql).error_number == OVERFLOW_ERROR
+                   for reduction in agreeing)
 
     def _explain(self, mismatch: Mismatch) -> Optional[str]:
         """MariaDB's answer can depend on its plan. One that it gives in another plan counts."""

@@ -47,6 +47,9 @@ CASES = {
         SET sql_mode = 'TRADITIONAL'; INSERT INTO t (d) VALUES ('0000-00-00')
         INSERT INTO t (d) VALUES ('2020-00-01'); SET sql_mode = 'ALLOW_INVALID_DATES'
         INSERT INTO t (d) VALUES ('2021-02-30'); SELECT d FROM t""",
+    "years and bits": """
+        CREATE TABLE t (y YEAR, b BIT(1)); INSERT INTO t VALUES (7, 1), (99, 0)
+        SELECT y, y = 7, y > '70', y IN (99, 1), b, b = 1, b = TRUE, b = b'1', NOT b FROM t""",
     "assignment": """
         CREATE TABLE t (v VARCHAR(2), i TINYINT NOT NULL); INSERT INTO t VALUES ('abc', 1)
         INSERT INTO t VALUES ('a', 300); INSERT INTO t VALUES ('a', 'x')

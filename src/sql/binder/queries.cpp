@@ -28,6 +28,15 @@ std::string_view get_operand_role(ast::SetOperation::Type type) {
   return type == Type::kUnion ? "UNION" : type == Type::kIntersect ? "INTERSECT" : "EXCEPT";
 }
 
+// Values that print alike as DOUBLE(M,D) must also be duplicates of each other.
+ExpressionPtr convert_operand_column(const ExpressionFactory& factory, ExpressionPtr column,
+                                     const Type& type) {
+  column = factory.make_conversion(std::move(column), type);
+  if (type.id != TypeId::kDouble || type.scale == kFloatingScale) return column;
+  return factory.make_call(
+      "round", {std::move(column), factory.make_literal(Value::from_integer(type.scale))});
+}
+
 }  // namespace
 
 bool StatementBinder::has_clauses(const ast::Query& query) {
@@ -129,7 +138,7 @@ void StatementBinder::convert_columns(Query& query, const std::vector<ResultColu
   const auto convert = [&](ExpressionList& outputs) {
     for (std::size_t column = 0; column < columns.size(); ++column) {
       outputs[column] = factory_.make_result(
-          factory_.make_conversion(std::move(outputs[column]), columns[column].type));
+          convert_operand_column(factory_, std::move(outputs[column]), columns[column].type));
     }
   };
   if (query.kind == Query::Kind::kSetOperation) {

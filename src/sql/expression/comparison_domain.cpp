@@ -109,10 +109,24 @@ Value convert_to_year(Value value, const Type& type, const ConversionContext& co
   return Value::from_decimal(number, *context.arena);
 }
 
+// A date that the calendar lacks has no instant. The last one before it orders alike.
+std::int64_t round_down_to_calendar(std::int64_t packed) {
+  const CivilTime time = unpack_datetime(packed);
+  const int day_count = get_days_in_month(time.year, time.month);
+  if (time.year == 0 || (!time.has_zero_in_date() && time.day <= day_count)) return packed;
+  const CivilTime next = {time.year, std::max(time.month, 1),
+                          time.has_zero_in_date() ? 1 : day_count + 1};
+  return pack_datetime(*from_day_microseconds(to_day_microseconds(next) - 1));
+}
+
 // Applications use bounds such as '2021-02-31'. Text that is no date compares as the zero date.
 Value convert_to_temporal(Value value, const Type& type, const Type& domain,
                           ConversionContext context) {
   context.sql_mode.flags |= SqlMode::kAllowInvalidDates;
+  if (domain.id == TypeId::kTimestamp) {
+    const std::int64_t local = to_datetime(value, type, context).value_or(0);
+    return Value::from_datetime(context.time_zone->to_utc(round_down_to_calendar(local)));
+  }
   const Value converted = convert_value(value, type, domain, context);
   return converted.is_null() ? get_implicit_default(domain) : converted;
 }

@@ -78,6 +78,13 @@ ExpressionPtr build_nullif(const Call& call) {
 
 ExpressionPtr build_coalesce(const Call& call) {
   ExpressionList results = call.arguments;
+  // Here, unlike in CASE, a NULL literal beside unsigned integers counts as a signed one.
+  const Type unified = unify_types(call.get_types(), call.name);
+  for (ExpressionPtr& result : results) {
+    if (result->type().id == TypeId::kNull && unified.is_integer() && unified.is_unsigned) {
+      result = call.factory.make_literal({}, make_integer_type(TypeId::kTinyInt));
+    }
+  }
   Type type = unify_results(call.factory, results, call.name);
   type.is_nullable = std::ranges::all_of(call.get_types(), &Type::is_nullable);
   return std::make_shared<CoalesceExpression>(std::move(type), std::move(results));

@@ -113,15 +113,21 @@ class TableFormatter {
 
   std::string format_index(const IndexDefinition& index) const {
     constexpr std::array kKeywords{"PRIMARY KEY", "UNIQUE KEY ", "KEY ", "FULLTEXT KEY "};
+    // MariaDB implements a unique key on a whole TEXT or BLOB column with a hash.
+    const bool is_hashed = index.kind == IndexKind::kUnique &&
+                           std::ranges::any_of(index.parts, [&](const KeyPart& part) {
+                             return part.prefix_length == 0 &&
+                                    definition_.columns[part.column_index].type.is_large_object();
+                           });
     std::vector<std::string> parts;
     for (const KeyPart& part : index.parts) {
       parts.push_back(quote(definition_.columns[part.column_index].name) +
                       (part.prefix_length != 0 ? fmt::format("({})", part.prefix_length) : "") +
                       (part.is_descending ? " DESC" : ""));
     }
-    return fmt::format("{}{} ({}){}", kKeywords[static_cast<std::size_t>(index.kind)],
+    return fmt::format("{}{} ({}){}{}", kKeywords[static_cast<std::size_t>(index.kind)],
                        index.kind == IndexKind::kPrimary ? "" : quote(index.name),
-                       fmt::join(parts, ","),
+                       fmt::join(parts, ","), is_hashed ? " USING HASH" : "",
                        index.comment.empty() ? "" : " COMMENT " + quote_string(index.comment));
   }
 

@@ -88,12 +88,8 @@ std::int64_t TimeZone::to_local(std::int64_t utc) const {
 }
 
 std::int64_t TimeZone::to_utc(std::int64_t local) const {
-  const CivilTime time = unpack_datetime(local);
-  // A day past the month's end, which only a comparison has, orders just after that end.
-  if (const int day_count = get_days_in_month(time.year, time.month); time.day > day_count) {
-    return to_utc(pack_datetime({time.year, time.month, day_count}) + kMicrosecondsPerDay - 1);
-  }
   if (!named_zone_) return shift_datetime(local, -offset_seconds_.value_or(0));
+  const CivilTime time = unpack_datetime(local);
   if (time.has_zero_in_date()) return local;
   // A skipped time maps to the transition, and a repeated time to its first occurrence.
   const absl::Time instant = absl::FromCivil(
