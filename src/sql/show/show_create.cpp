@@ -123,7 +123,7 @@ class TableFormatter {
     for (const KeyPart& part : index.parts) {
       parts.push_back(quote(definition_.columns[part.column_index].name) +
                       (part.prefix_length != 0 ? fmt::format("({})", part.prefix_length) : "") +
-                      (part.is_descending ? " DESC" : ""));
+                      (part.is_descending && !is_hashed ? " DESC" : ""));
     }
     return fmt::format("{}{} ({}){}{}", kKeywords[static_cast<std::size_t>(index.kind)],
                        index.kind == IndexKind::kPrimary ? "" : quote(index.name),
