@@ -75,6 +75,12 @@ name. An online build holds the name while writers run, which reverses the order
 `LOCK TABLES … WRITE` and `ALTER` beside a build ended in a deadlock, so the build also holds the table's
 metadata lock, and `LOCK TABLES` waits for it.
 
+## Known weakness
+
+For 10 s, three sessions altered a parent and a child table at random while four wrote to both. No write
+failed, and `CHECK TABLE` and `verify` passed, but 325 of 1,912 DDL statements ended with error 1213. The
+likely cause, not confirmed, is that each side locks the other's catalog entries after its own.
+
 ## Not built
 
 Unique indexes and copies still make the table's writers wait, as MariaDB's `ALGORITHM=COPY` does. Rows
