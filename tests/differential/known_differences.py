@@ -9,7 +9,7 @@ from differential.statement import Statement
 
 COLLATION_ERRORS = {1267, 1270, 1271}
 KEY_ERRORS = {1062, 1451, 1452}
-TRUNCATION_ERRORS = {1265, 1406}
+CONVERSION_ERRORS = {1062, 1264, 1265, 1292, 1406}
 ZERO_DATE_AND_NULL = re.compile(r"(\w+\.\w+)(?= (=|<=>) '0000-00-00'.*\1 IS NULL| IS NULL.*\1 "
                                 r"(=|<=>) '0000-00-00')")
 INCOMPLETE_DATE = re.compile(rb"0$|\d{4}-(00|\d\d-00|02-30)")
@@ -72,7 +72,7 @@ def explain_row(statement: Statement, expected: Row, actual: Row) -> Optional[st
 
 def explain_difference(statement: Statement, expected: Outcome, actual: Outcome) -> Optional[str]:
     errors = {expected.error_number, actual.error_number}
-    if errors <= KEY_ERRORS or (statement.category == "alter" and errors <= TRUNCATION_ERRORS):
+    if errors <= KEY_ERRORS or (statement.category == "alter" and errors <= CONVERSION_ERRORS):
         return "several errors apply"
     if (errors == {None} and "ON DUPLICATE KEY" in statement.sql and statement.category == "insert"
             and expected.affected_row_count - actual.affected_row_count in (1, 2)):

@@ -146,8 +146,7 @@ ExpressionPtr ExpressionFactory::make_conversion(ExpressionPtr operand, const Ty
       (target.id != TypeId::kDecimal || source.scale == target.scale);
   if (source.id == TypeId::kNull || has_same_values) return operand;
   Type type = target.with_nullable(target.is_temporal() && !source.is_temporal());
-  const auto implementation = target.id == TypeId::kDecimal ? round_to_type : coerce_argument;
-  return make_function(std::move(type), {std::move(operand)}, implementation);
+  return make_function(std::move(type), {std::move(operand)}, coerce_argument);
 }
 
 ExpressionPtr ExpressionFactory::make_result(ExpressionPtr operand) const {

@@ -58,8 +58,8 @@ class Expression {
   virtual ~Expression() = default;
 
   // Returns NULL or a value of type().get_value_kind(). It may refer to `context.arena`, a slot's
-  // or parameter's memory, or this tree. A decimal may carry more digits than type().scale;
-  // ExpressionFactory::make_result removes them.
+  // or parameter's memory, or this tree. A decimal's scale may differ from type().scale
+  // until ExpressionFactory::make_result rounds it.
   virtual Value evaluate(EvaluationContext& context) const = 0;
 
   // The value of a literal, for result types that depend on one, as that of ROUND(x, 2) does. A

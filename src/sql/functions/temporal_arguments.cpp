@@ -63,10 +63,11 @@ __int128 to_microseconds(const Decimal& seconds) {
 }
 
 Value make_seconds_value(std::int64_t microseconds, const Arguments& arguments) {
-  const int scale = arguments.node.type().scale;
-  const std::int64_t coefficient = microseconds / kPowersOfTen[kMaxFractionDigits - scale];
-  return scale == 0 ? Value::from_integer(coefficient)
-                    : Value::from_small_decimal(coefficient, scale);
+  const std::int64_t seconds = microseconds / kMicrosecondsPerSecond;
+  if (arguments.node.type().scale == 0) return Value::from_integer(seconds);
+  return microseconds % kMicrosecondsPerSecond == 0
+             ? Value::from_small_decimal(seconds, 0)
+             : Value::from_small_decimal(microseconds, kMaxFractionDigits);
 }
 
 Type get_seconds_result(int scale) {

@@ -60,10 +60,12 @@ Value get_temporal_number(const CivilTime& time, const Type& type, Arena& arena)
   if (type.id != TypeId::kDate) {
     number = ((number * 100 + time.hour) * 100 + time.minute) * 100 + time.second;
   }
-  if (type.scale > 0) number = number * kMicrosecondsPerSecond + time.microsecond;
+  // The scale decides how many digits a quotient gets.
+  const int scale = type.scale > 0 && time.microsecond != 0 ? kMaxFractionDigits : 0;
+  if (scale > 0) number = number * kMicrosecondsPerSecond + time.microsecond;
   if (time.is_negative) number = -number;
   if (type.scale == 0) return make_integer_value(number, false);
-  return Value::from_decimal(Decimal::from_integer(number, kMaxFractionDigits), arena);
+  return Value::from_decimal(Decimal::from_integer(number, scale), arena);
 }
 
 Value convert_to_datetime(Value value, const Type& from, TypeId to,
