@@ -46,6 +46,9 @@ the longest that leaves room for an etcd election within 2 s.
 | Simulator | A delayed request that created an account applied again after the account had been dropped, since its condition was the key's absence. | Creation is conditional on a key that is never deleted. |
 | Simulator | A move never ended when its destination was removed as the standby while another candidate existed. | The destination takes the candidate's slot. |
 | Simulator | A replica kept reporting its old role when an unacknowledged notification was lost. | The record travels on the feed. |
+| Simulator | Two restarted copies whose tails had diverged waited for an operator. | Committed records win, and then the later epoch. |
+| Simulator | An owner whose disk image dated from its snapshot transfer never served. | A copy that awaits its snapshot counts as outdated. |
+| Review | With etcd restored from a backup, servers deleted the accounts created since. | Each server remembers its registration's revision, which only it can raise. |
 | Review | A feed that failed because of the owner's own damage could remove the only good copy from the record. | A quarantined owner takes no action. |
 
 ## Not solved

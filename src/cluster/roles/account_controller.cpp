@@ -168,7 +168,8 @@ std::optional<TimePoint> AccountController::release_roles() {
 
 Result<void> AccountController::confirm_copy() {
   CopyHealth health = *unconfirmed_health_;
-  if (!has_named_copy()) {
+  // An image of the disk may date from the time when the copy was being filled.
+  if (!has_named_copy() || account_->is_awaiting_snapshot()) {
     health = CopyHealth::kOutdated;
   } else if (health == CopyHealth::kIntact && account_->get_quarantine_reason()) {
     health = CopyHealth::kDamaged;
