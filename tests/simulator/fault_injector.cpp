@@ -276,7 +276,6 @@ void FaultInjector::verify_all_copies() {
   }
   // A quarantine does not survive a restart, so the repair has to finish before the next one.
   world_.root.sleep_for(1s);
-  std::ignore = world_.wait_until_settled(10s);
 }
 
 void FaultInjector::undo_faults() {

@@ -75,6 +75,10 @@ void AccountController::handle_quarantine() {
       TDB_PROBE("cluster.copy_damaged");
       unconfirmed_health_ =
           std::max(CopyHealth::kDamaged, unconfirmed_health_.value_or(CopyHealth::kDamaged));
+      // An idle feed would go on looking healthy, and the owner would publish this copy again.
+      if (replica_) {
+        replica_->reject_feed(*account_->get_quarantine_reason());
+      }
     }
   });
 }

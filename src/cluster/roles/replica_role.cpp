@@ -91,6 +91,12 @@ void ReplicaRole::attach_feed(std::shared_ptr<IncomingFeed> feed, const wire::At
   feed_->accept(account_, std::move(*welcome));
 }
 
+void ReplicaRole::reject_feed(const Error& error) {
+  if (feed_) {
+    feed_->reject(error);
+  }
+}
+
 void ReplicaRole::close_feed() {
   if (!feed_) {
     return;

@@ -26,6 +26,8 @@ class ReplicaRole {
   void attach_feed(std::shared_ptr<IncomingFeed> feed, const wire::Attach& attach);
   bool has_feed(const IncomingFeed& feed) const { return feed_.get() == &feed; }
   bool is_attached() const { return feed_ && !feed_->get_promise_deadline(); }
+  // Makes the owner end the feed, if there is one, and attach again.
+  void reject_feed(const Error& error);
   void close_feed();
   // Tries to become the owner. Requires: `fence` arrived on the current feed.
   Result<void> accept_fence(wire::Fence fence);

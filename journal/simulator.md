@@ -1,0 +1,85 @@
+# The deterministic simulator
+
+## Problem
+
+The promises fail in interleavings that a test on real processes meets once in thousands of runs and
+cannot repeat: a directory write that lands after its sender has restarted, a sector that a power
+loss drops, a crash during recovery. [Testing](../docs/testing.md) describes the simulator as it is.
+This entry has the choices behind it and what it found.
+
+## Choices
+
+**Simulate the production code, not a model of it.** The code is written in blocking style on
+fibers, so replacing the scheduler, disk, network and directory was enough. The alternative, driving
+only the pure decision functions, would have missed most findings below: they lie in the glue.
+
+**RocksDB runs on the simulated disk.** It normally flushes and compacts on its own threads, and
+waits for them. The engine only ingests files and runs RocksDB's jobs from its own queue, so nothing
+waits. The price is that no task switch happens inside RocksDB. A crash can: the task just stops.
+Block cache evictions depend on RocksDB's random cache keys, so a seed's cache is either empty or
+large enough for everything.
+
+**A killed process is frozen, not stopped.** The first plan was to disconnect a crashed server and
+then stop it in an orderly way. That runs error paths which a real crash never runs, and lets a dead
+server's tasks affect the record. Its tasks now never run again, and its memory leaks until the seed
+ends; each seed has a forked process of its own. Orderly stops are a separate fault.
+
+**Check against the log instead of searching for an order.** The change log is the system's own claim
+of a serial order, and every written value is unique. Checking the history against it takes one
+sort, where a general linearizability search would not handle thousands of concurrent commits.
+
+**Each seed enables a random subset of faults**, and faults are timed by the victim's own disk
+changes, sends and directory writes. A cutover lasts a few milliseconds, which random times would
+rarely hit. Neither choice was compared with its alternative.
+
+## What it found
+
+| Found | Rate | Fix |
+|---|---|---|
+| **A stale read.** A standby took over, moved the account on and forgot it. The cut-off former owner attached again, and the answer renewed its lease. | 1 in 1,500 seeds | A server without the copy reads the directory before it answers |
+| Five ways in which RocksDB 7.8 mishandles I/O errors or power loss; three lose data | | [The storage engine](engine-choice.md) |
+| A move never ended, or a server kept reporting an old role | 4 in 3,000, and 3 in 6,000 | [Leases and failover](leases-and-failover.md) |
+| A delayed account creation applied after the account had been dropped | 6 in 6,000 | The same |
+| Two restarted copies with diverged tails waited for an operator | 1 in 28,000 | Order the logs by epoch |
+| A move without any fault reported a commit's outcome as unknown | 1 in 28,000 | Finish a fenced source's commits |
+| Damage that a query found in an SST file did not cause a failover | By reading the list of probes that never fired | The read quarantines the copy |
+| A damaged standby was removed, and then published again, because its idle feed still looked healthy | 8 in 10,000 | A quarantine fails the feed |
+
+The stale read appeared only after drains were added as a fault; 3,000 earlier seeds had passed every
+safety check. What a simulator finds is limited by its workload far more than by its seed count. The
+WAL, checkpoint and recovery code passed 10,000 single-server seeds without a fault of its own.
+
+### Failures that were the simulator's
+
+Each was fixed in the simulator, with no check weakened.
+
+- The final check ran before a store had noticed that its disk was no longer full.
+- Two concurrent orderly stops of one server waited for each other.
+- A session whose gateway had died committed during the final check.
+
+**A wrong diagnosis.** When a bit-flip seed first failed, a power loss had come one second after the
+quarantine, and the scenario was changed to wait longer for the repair. Eight more failures in the
+next 10,000 seeds showed the real cause, the republished standby above, and the longer wait was
+removed again. What remains true is that a quarantine does not survive a restart: a server that
+restarts before the repair trusts its copy until it reads the damaged block again.
+
+## Deliberate defects
+
+`tests/simulator/run_defects.py` at commit `ff05b88`. The seed is the lowest that failed and passes
+without the defect.
+
+| Defect | Seed | Reported as |
+|---|---|---|
+| Acknowledge before the sync | 1 | P1: an acknowledged commit is lost |
+| Recycle the WAL before the change logs are synced | 2 | A change log segment is truncated |
+| Log only one database of a transaction | 1 | The change log's own check of consecutive positions |
+| Check the fence only at statement start | 8 | P1: an acknowledged commit is lost |
+| Unfence on a timeout, without the compare-and-swap | 153 | P1: an acknowledged commit is lost |
+| Serve after a restart without raising the epoch | 1 | P3: two writers share an epoch |
+| Skip one record in replay | 1 | The data differs from its checksum |
+| Read without a lease | 30 | P4: a stale read |
+| Reply before a commit that was read is durable | 1 | P4: a read goes back in time |
+
+Three are caught by the product's own checks before the history checker sees them; the checker's unit
+tests show that each of its rules can fail. Unfencing on a timeout is the hardest to hit: on an
+earlier commit it took 402 seeds, more than `ctest` runs.
