@@ -68,6 +68,9 @@ CASES = {
         CREATE TABLE t (id INT PRIMARY KEY, n INT, j JSON); INSERT INTO t VALUES (1, 0, '{}')
         UPDATE t SET n = 1 WHERE n = 'abc'; UPDATE t SET j = JSON_SET('x', '$.a', 1)
         UPDATE t SET n = n / 0; SELECT * FROM t""",
+    "alterations": """
+        CREATE TABLE t (v VARCHAR(9), f DOUBLE); INSERT INTO t VALUES ('abc ', 1.9)
+        ALTER TABLE t MODIFY v VARCHAR(3); ALTER TABLE t ADD j JSON NOT NULL; SELECT * FROM t""",
     "keys": """
         CREATE TABLE t (k VARCHAR(5) PRIMARY KEY, p VARCHAR(5), FOREIGN KEY (p) REFERENCES t (k))
         INSERT INTO t VALUES (NULL, NULL); INSERT INTO t VALUES ('b', 'a'), ('a', NULL)

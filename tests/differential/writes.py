@@ -1,5 +1,6 @@
 """Statements that change rows, tables or the session."""
 
+from dataclasses import replace
 from random import Random
 from typing import Callable, Optional
 
@@ -137,6 +138,8 @@ class WriteGenerator:
         old = table.columns[position]
         kinds = NUMERIC_KINDS if old.type.kind in NUMERIC_KINDS else (old.type.kind,)
         added = generate_column(self._random, f"c{self._column_count}")
+        if added.type.kind is Kind.JSON and not added.default:
+            added = replace(added, is_nullable=True)  # Or else the rows would violate its check.
         changed = generate_column(self._random, added.name, self._random.choice(kinds))
         index_name = f"k{self._random.randrange(4)}"
         alterations: list[tuple[str, Optional[Callable[[], None]]]] = [

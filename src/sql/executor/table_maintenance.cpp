@@ -75,18 +75,31 @@ class RowCopier {
   }
 
  private:
+  void warn_truncated(const ColumnDefinition& column) const {
+    execution_.warn(ErrorNumber::kDataTruncated,
+                    fmt::format("Data truncated for column '{}'", column.name));
+  }
+
   void copy_value(std::uint32_t column, std::span<const Value> values) {
     const Value value = values[*mapping_[column]];
     const Type& source_type = source_columns_[*mapping_[column]].type;
     const ColumnDefinition& target = columns_[column];
     if (value.is_null() && !target.type.is_nullable && !target.is_auto_increment &&
         target.type.id != TypeId::kTimestamp) {
-      execution_.warn(ErrorNumber::kDataTruncated,
-                      fmt::format("Data truncated for column '{}'", target.name));
+      warn_truncated(target);
       editor_.row()[column] = target.type.id == TypeId::kEnum ? Value::from_unsigned(0)
                                                               : get_implicit_default(target.type);
     } else if (!value.is_null() && have_same_definition(source_type, target.type)) {
       editor_.row()[column] = value;
+    } else if (!value.is_null() && source_type.id == TypeId::kVarchar &&
+               target.type.id == TypeId::kVarchar) {
+      // Unlike an assignment, this does not drop trailing spaces silently.
+      const std::string_view prefix =
+          get_prefix(value.as_string(), target.type.length, source_type.get_charset());
+      const bool is_same_charset = source_type.get_charset() == target.type.get_charset();
+      if (is_same_charset && prefix.size() < value.as_string().size()) warn_truncated(target);
+      editor_.assign_value(column, is_same_charset ? Value::from_string(prefix) : value,
+                           source_type);
     } else {
       editor_.assign_value(column, value, source_type);
     }

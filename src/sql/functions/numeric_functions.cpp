@@ -20,11 +20,12 @@ ExpressionPtr build_abs(const Call& call) {
                                  arguments.node.type().is_unsigned, "abs");
           });
     case NumericClass::kDecimal:
-      return call.build(get_decimal_result(count_integer_digits(operand), operand.scale),
-                        [](const Arguments& arguments) {
-                          return Value::from_decimal(arguments.get_decimal(0).get_absolute(),
-                                                     *arguments.context.arena);
-                        });
+      return call.build(
+          get_decimal_result(count_integer_digits(operand), operand.scale, operand.is_unsigned),
+          [](const Arguments& arguments) {
+            return Value::from_decimal(arguments.get_decimal(0).get_absolute(),
+                                       *arguments.context.arena);
+          });
     case NumericClass::kDouble:
       break;
   }

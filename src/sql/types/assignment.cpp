@@ -173,6 +173,8 @@ class Assignment {
       }
     } else if (value_.kind() == ValueKind::kDecimal && value_.as_decimal().is_negative()) {
       warn_out_of_range();
+    } else if (value_.kind() == ValueKind::kDouble) {
+      number = read_truncated_bits();
     } else {
       number = static_cast<std::uint64_t>(to_integer(value_, from_, context_));
     }
@@ -320,7 +322,7 @@ class Assignment {
     return is_negative ? -number : number;
   }
 
-  std::uint64_t read_member_number() const {
+  std::uint64_t read_truncated_bits() const {
     if (value_.is_integral()) return value_.as_unsigned();
     return static_cast<std::uint64_t>(
         round_to_integer(std::trunc(to_double(value_, from_, context_))));
@@ -330,7 +332,7 @@ class Assignment {
     if (from_.id == TypeId::kEnum && value_.as_unsigned() == 0) return value_;
     std::uint64_t ordinal = 0;
     if (from_.is_numeric()) {
-      ordinal = read_member_number();
+      ordinal = read_truncated_bits();
     } else {
       const std::string_view text = ascii::trim_padding(read_member_text());
       const auto index = find_member(to_, text);
@@ -349,7 +351,7 @@ class Assignment {
       if (mask > all_members) warn_truncated();
       return Value::from_unsigned(mask & all_members);
     };
-    if (from_.is_numeric()) return convert_mask(read_member_number());
+    if (from_.is_numeric()) return convert_mask(read_truncated_bits());
     const std::string_view text = read_member_text();
     std::uint64_t mask = 0;
     bool has_unknown_member = false;
