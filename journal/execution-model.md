@@ -53,3 +53,11 @@ machines:
 Short slices were better on six machines and worse on three, where the host's noise was probably the
 cause. That does not establish a gain. They are on because they cost nothing and, unlike a nice
 value, cannot starve a flush that writers wait for.
+
+## Idle memory
+
+After load, the process kept 927 MiB for 90 s, because jemalloc returns memory only while it is being
+called. With its background thread, one run of `bench/run idle --copies 1` gave 32 MiB idle,
+1,295 MiB after load and 548 MiB 90 s later. The caches may hold up to 1 GiB; how much of the 548 MiB
+they account for was not measured. The first query on an idle account took 5.5 ms at the median and
+46 ms at worst, on a busy machine.

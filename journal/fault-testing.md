@@ -36,3 +36,25 @@ neighbouring accounts commit 2,000 times a second. One run each.
 
 No client saw an error, and the neighbours kept their rate. The tenant's longest waits are much
 longer than the pauses; their cause was not traced.
+
+## Failover on separate machines
+
+Three servers on 8-vCPU virtual machines, two copies. The standard server takes 20,000 autocommit
+writes/s from 1,024 connections, all through the two other servers. One run each. The machines'
+tunnelled network gives a median latency of 10–13 ms even without a fault.
+
+| Fault | Slowest client | Longest wait per second: before; after; while copies are rebuilt |
+|---|---|---|
+| Power loss, with that machine's etcd member | 1.40 s | 29–56; 15–28; 64–125 ms |
+| Pause | 1.52 s | 34–49; 17–76; 66–133 ms |
+| Partition | 1.47 s | 36–55; 24–87; 55–131 ms |
+| Partition, with that machine's etcd member, on slower machines (median latency 36 ms) | **2.60 s** | 51–148; 123–226 ms throughout |
+
+The servers that take over answer faster at first, because half of the requests lose a hop and none
+waits for a standby. Rebuilding then triples the longest waits. Every connection was closed once,
+since each had sent a write to the silent owner, and no acknowledged write was lost. In the last
+run the takeover came after 1.1 s and the connections were closed after 1.4 s; the rest passed in
+reconnecting and catching up on machines that then managed only 17,800 commits/s.
+
+Erasing two disks and restoring two from images 12 s old, on separate machines under the fault
+test's workload, lost nothing. The longest stall was 1.23 s, and two copies returned unattended.

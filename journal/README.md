@@ -1,0 +1,14 @@
+# Journal
+
+One entry per design decision: the problem, the options, the measurements and what went wrong.
+Figures here belong to the commit and machine that the entry names. The current ones are in
+[Performance](../docs/performance.md).
+
+| Area | Entries |
+|---|---|
+| Reference point | [The `baseline` commit](baseline.md) |
+| Storage | [Engine](engine-choice.md), [commit protocol](commit-protocol.md), [speed of the commit path](commit-path-speed.md), [locks and write sets](transactions.md) |
+| Cluster | [Cutover](cutover.md), [convergence](convergence.md), [leases and failover](leases-and-failover.md), [etcd client](directory-client.md), [verification](verification.md), [fleet](fleet.md) |
+| Serving | [Execution model](execution-model.md), [session hand-over](session-handover.md) |
+| SQL | [Values](values.md), [planner and executor](query-planner.md), [plan cache](plan-cache.md), [online DDL](online-ddl.md) |
+| Testing | [Simulator](simulator.md), [black-box faults](fault-testing.md), [differential testing](differential-testing.md), [audit of the promises](promise-audit.md) |
