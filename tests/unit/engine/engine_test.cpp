@@ -9,6 +9,7 @@
 
 #include "base/system_runtime.h"
 #include "base/task_group.h"
+#include "support/temporary_directory.h"
 
 namespace tenantdb::engine {
 namespace {
@@ -33,7 +34,8 @@ Contents read_contents(const Snapshot& snapshot) {
   return {entries.begin(), entries.end()};
 }
 
-std::optional<std::string> read_value(const Snapshot& snapshot, std::string_view key, std::size_t table_prefix_size = 0) {
+std::optional<std::string> read_value(const Snapshot& snapshot, std::string_view key,
+                                      std::size_t table_prefix_size = 0) {
   std::string buffer;
   const auto value = snapshot.get(key, buffer, table_prefix_size)->value;
   return value ? std::optional<std::string>(*value) : std::nullopt;
@@ -41,14 +43,7 @@ std::optional<std::string> read_value(const Snapshot& snapshot, std::string_view
 
 class EngineTest : public testing::Test {
  protected:
-  EngineTest() : root_(testing::TempDir() + "engine_test_XXXXXX") {
-    TDB_CHECK(mkdtemp(root_.data()) != nullptr, "path={}", root_);
-    reopen_engine();
-  }
-  ~EngineTest() override {
-    engine_.reset();
-    std::filesystem::remove_all(root_);
-  }
+  EngineTest() { reopen_engine(); }
 
   void reopen_engine() {
     engine_.reset();
@@ -63,13 +58,16 @@ class EngineTest : public testing::Test {
 
   void flush_published() { engine_->flush(engine_->get_published_sequence(), "").value(); }
 
-  std::string root_;
+  TemporaryDirectory directory_;
+  const std::string root_ = directory_.get_path();
   SystemRuntime runtime_{2};
   // Caches this small make reads alternate between the cached and the blocking path.
-  Environment environment_{
-      runtime_,
-      get_posix_file_system(),
-      {.block_cache_bytes = 64 << 10, .row_cache_bytes = 16 << 10,  .range_cache_bytes = 64 << 10, .sst_file_bytes = 32 << 10}};
+  Environment environment_{runtime_,
+                           get_posix_file_system(),
+                           {.block_cache_bytes = 64 << 10,
+                            .row_cache_bytes = 16 << 10,
+                            .range_cache_bytes = 64 << 10,
+                            .sst_file_bytes = 32 << 10}};
   std::unique_ptr<Engine> engine_;
 };
 
@@ -232,8 +230,9 @@ class EngineModelTest : public EngineTest, public testing::WithParamInterface<in
     const int direction = draw(2);
     const int kind = draw(2);
     const Entries expected(view.expected.lower_bound(lower), view.expected.lower_bound(upper));
-    const Entries actual = scan_range(view.snapshot, {lower, upper},
-                                      static_cast<Direction>(direction), static_cast<ScanKind>(kind));
+    const Entries actual =
+        scan_range(view.snapshot, {lower, upper}, static_cast<Direction>(direction),
+                   static_cast<ScanKind>(kind));
     ASSERT_TRUE(actual == expected)
         << fmt::format("lower={} upper={} direction={} kind={} expected_count={} actual_count={}",
                        lower, upper, direction, kind, expected.size(), actual.size());

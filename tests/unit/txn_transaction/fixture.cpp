@@ -1,7 +1,5 @@
 #include "unit/txn_transaction/fixture.h"
 
-#include <filesystem>
-
 namespace tenantdb::txn {
 namespace {
 
@@ -60,23 +58,21 @@ Result<void> EnginePipeline::visit_history(Sequence after, Sequence through,
   return {};
 }
 
-TransactionTest::TransactionTest() : directory_(testing::TempDir() + "transaction_test_XXXXXX") {
-  TDB_CHECK(mkdtemp(directory_.data()) != nullptr, "path={}", directory_);
-  engine_ = engine::Engine::open(environment_, directory_ + "/engine").value();
+TransactionTest::TransactionTest() {
+  engine_ = engine::Engine::open(environment_, directory_.get_path() + "/engine").value();
   pipeline_ = std::make_unique<EnginePipeline>(*engine_);
   pipeline_->is_durable.set();
   manager_ = create_manager();
 }
 
-TransactionTest::~TransactionTest() {
-  manager_.reset();
-  engine_.reset();
-  std::filesystem::remove_all(directory_);
-}
-
 std::shared_ptr<TransactionManager> TransactionTest::create_manager() {
-  return TransactionManager::create(
-      {runtime_, get_posix_file_system(), directory_, *engine_, *pipeline_, {}, limits_});
+  return TransactionManager::create({runtime_,
+                                     get_posix_file_system(),
+                                     directory_.get_path(),
+                                     *engine_,
+                                     *pipeline_,
+                                     {},
+                                     limits_});
 }
 
 void TransactionTest::move_account(bool force) {

@@ -12,6 +12,7 @@
 #include "base/system_runtime.h"
 #include "base/task_group.h"
 #include "engine/engine.h"
+#include "support/temporary_directory.h"
 #include "txn/commit_pipeline.h"
 #include "txn/transaction_manager.h"
 
@@ -60,7 +61,6 @@ class EnginePipeline final : public CommitPipeline {
 class TransactionTest : public testing::Test {
  protected:
   TransactionTest();
-  ~TransactionTest() override;
 
   std::shared_ptr<TransactionManager> create_manager();
   // Fences the manager, and replaces it with one that has imported its transactions.
@@ -76,7 +76,7 @@ class TransactionTest : public testing::Test {
   static Contents scan(Transaction& transaction, KeyRange range = {}, ReadOptions options = {},
                        Direction direction = Direction::kForward);
 
-  std::string directory_;
+  TemporaryDirectory directory_;
   SystemRuntime runtime_{2};
   engine::Environment environment_{runtime_, get_posix_file_system()};
   std::unique_ptr<engine::Engine> engine_;
