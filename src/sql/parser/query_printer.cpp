@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/error.h"
 #include "sql/parser/tree_printer.h"
 
 namespace tenantdb::sql {
@@ -73,6 +74,9 @@ void TreePrinter::write_select_items(const ast::Select& select, bool is_outermos
     write_expression(*item.expression);
     const std::string_view alias =
         column_index < column_names.size() ? column_names[column_index++] : get_alias(item);
+    if (alias.find('\0') != std::string_view::npos) {
+      throw_error(ErrorNumber::kWrongColumnName, "A column name cannot contain a NUL byte");
+    }
     if (!alias.empty() && item.expression->kind != ast::ExpressionKind::kStar) {
       text_ += " AS " + quote_identifier(alias);
     }
