@@ -15,7 +15,7 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
@@ -23,7 +23,7 @@ import pymysql
 
 from driver.admin_api import AdminApi, AdminError
 from driver.options import get_quantile
-from harness import Cluster, wait_until
+from harness import Cluster, CommandError, wait_until
 from harness.load import PASSWORD, Group, create_dataset, list_account_names, make_group, run_load
 
 Server = dict[str, Any]  # An element of the servers in `status --json`.
@@ -132,8 +132,9 @@ class Movers:
                 self._move_account(name)
             except AdminError as error:
                 self.failures.append(re.sub(r"=\S+", "=*", str(error)))
-                placement = self._api.run_command("account", "show", name, "--placement")
-                self._owners[name] = placement["server"]
+                with suppress(CommandError):  # The next failure asks again.
+                    placement = self._api.run_command("account", "show", name, "--placement")
+                    self._owners[name] = placement["server"]
 
     def _move_account(self, name: str) -> None:
         source = self._owners[name]

@@ -52,6 +52,7 @@ Client::~Client() {
 void Client::stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
+  connections_changed_.notify_all();
   for (net::GrpcConnection* connection : busy_connections_) {
     connection->shut_down();
   }
@@ -125,10 +126,11 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, std::size_t member
 
 Result<std::string> Client::run_attempt(Member& member, const Request& request,
                                         TimePoint deadline) {
-  TDB_ASSIGN(auto connection, acquire_connection(member));
+  TDB_ASSIGN(auto connection, acquire_connection(member, deadline));
   if (runtime_.now() >= deadline) {
     release_connection(member, std::move(connection));
-    return make_error(ErrorCode::kTimeout, "timed out while connecting: endpoint={}", member.address);
+    return make_error(ErrorCode::kTimeout, "timed out while connecting: endpoint={}",
+                      member.address);
   }
   Result<net::GrpcResponse> response = connection->call(request.method, request.message, deadline);
   release_connection(member, std::move(connection));
@@ -146,18 +148,28 @@ Result<std::string> Client::run_attempt(Member& member, const Request& request,
   return std::move(response->message);
 }
 
-Result<std::unique_ptr<net::GrpcConnection>> Client::acquire_connection(Member& member) {
+// One handshake at a time for each member bounds the load that a whole fleet adds to a slow etcd.
+Result<std::unique_ptr<net::GrpcConnection>> Client::acquire_connection(Member& member,
+                                                                        TimePoint deadline) {
   std::unique_ptr<net::GrpcConnection> connection;
   std::unique_lock lock(mutex_);
-  std::erase_if(member.idle_connections, [](const auto& idle) { return !idle->is_reusable(); });
+  if (!connections_changed_.wait_until(lock, deadline, [&] {
+        std::erase_if(member.idle_connections, [](auto& idle) { return !idle->is_reusable(); });
+        return is_stopped_ || !member.is_connecting || !member.idle_connections.empty();
+      })) {
+    return make_error(ErrorCode::kTimeout, "no free connection: endpoint={}", member.address);
+  }
   if (!member.idle_connections.empty()) {
     connection = std::move(member.idle_connections.back());
     member.idle_connections.pop_back();
   } else if (!is_stopped_) {
+    member.is_connecting = true;
     lock.unlock();
-    TDB_ASSIGN(connection,
-               connector_(member.address, runtime_.now() + kConnectTimeout));
+    auto opened = connector_(member.address, runtime_.now() + kConnectTimeout);
     lock.lock();
+    member.is_connecting = false;
+    connections_changed_.notify_all();
+    TDB_ASSIGN(connection, std::move(opened));
   }
   if (is_stopped_) {
     return make_error(ErrorCode::kCancelled, "the etcd client has stopped");
@@ -171,6 +183,7 @@ void Client::release_connection(Member& member, std::unique_ptr<net::GrpcConnect
   std::erase(busy_connections_, connection.get());
   if (connection->is_reusable() && member.idle_connections.size() < kMaxIdleConnections) {
     member.idle_connections.push_back(std::move(connection));
+    connections_changed_.notify_all();
   }
 }
 

@@ -52,11 +52,13 @@ class Client {
   struct Member {
     std::string address;
     std::vector<std::unique_ptr<net::GrpcConnection>> idle_connections;  // Guarded by `mutex_`.
+    bool is_connecting = false;                                          // Guarded by `mutex_`.
   };
   struct Call;
 
   void start_attempt(const std::shared_ptr<Call>& call, std::size_t member_index);
-  Result<std::unique_ptr<net::GrpcConnection>> acquire_connection(Member& member);
+  Result<std::unique_ptr<net::GrpcConnection>> acquire_connection(Member& member,
+                                                                  TimePoint deadline);
   void release_connection(Member& member, std::unique_ptr<net::GrpcConnection> connection);
   // Errors are kOutcomeUnknown if the member may have acted on the request.
   Result<std::string> run_attempt(Member& member, const Request& request, TimePoint deadline);
@@ -66,6 +68,7 @@ class Client {
   std::vector<Member> members_;
   std::atomic<std::size_t> preferred_index_;
   Mutex mutex_;
+  ConditionVariable connections_changed_;
   std::vector<net::GrpcConnection*> busy_connections_;  // Guarded by `mutex_`.
   bool is_stopped_ = false;                             // Guarded by `mutex_`.
   TaskGroup attempts_;

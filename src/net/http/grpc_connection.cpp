@@ -14,6 +14,8 @@ namespace {
 // A message follows a compression flag and its big-endian size.
 constexpr std::size_t kMessagePrefixBytes = 5;
 constexpr std::int32_t kReceiveWindowBytes = 16 << 20;
+// After this many timeouts without a received byte, the connection is presumed broken.
+constexpr int kMaxSilentCalls = 4;
 
 std::string_view to_text(const std::uint8_t* data, std::size_t size) {
   return {reinterpret_cast<const char*>(data), size};
@@ -46,18 +48,23 @@ class Http2Connection final : public GrpcConnection {
 
   Result<GrpcResponse> call(std::string_view method, std::string_view message,
                             TimePoint deadline) override {
+    is_intact_ = false;
     TDB_TRY(submit_request(method, message));
-    while (true) {
-      TDB_TRY(send_frames(deadline));
-      if (call_.has_ended) {
-        return take_response();
+    TDB_TRY(send_frames(deadline));
+    while (!call_.has_ended) {
+      const Result<void> received = receive_frames(deadline);
+      if (received.has_error(ErrorCode::kTimeout)) {
+        cancel_call(deadline);
       }
-      TDB_TRY(receive_frames(deadline));
+      TDB_TRY(received);
+      TDB_TRY(send_frames(deadline));
     }
+    is_intact_ = true;
+    return take_response();
   }
 
   bool is_reusable() const override {
-    return call_.has_ended && nghttp2_session_check_request_allowed(session_) != 0 &&
+    return is_intact_ && nghttp2_session_check_request_allowed(session_) != 0 &&
            !stream_->is_closed();
   }
 
@@ -65,6 +72,7 @@ class Http2Connection final : public GrpcConnection {
 
  private:
   struct Call {
+    std::int32_t stream_id = -1;
     std::string request;
     std::size_t sent_bytes = 0;
     std::string response;
@@ -73,46 +81,67 @@ class Http2Connection final : public GrpcConnection {
     bool has_ended = false;
   };
 
-  static Call& get_call(void* connection) {
-    return static_cast<Http2Connection*>(connection)->call_;
+  // Returns nullptr for the stream of a call that was cancelled.
+  static Call* find_call(void* connection, std::int32_t stream_id) {
+    Call& call = static_cast<Http2Connection*>(connection)->call_;
+    return call.stream_id == stream_id ? &call : nullptr;
   }
 
-  static ssize_t read_request(nghttp2_session*, std::int32_t, std::uint8_t* buffer,
+  static ssize_t read_request(nghttp2_session*, std::int32_t stream_id, std::uint8_t* buffer,
                               std::size_t capacity, std::uint32_t* flags, nghttp2_data_source*,
                               void* connection) {
-    Call& call = get_call(connection);
+    Call* call = find_call(connection, stream_id);
+    if (call == nullptr) {
+      return NGHTTP2_ERR_TEMPORAL_CALLBACK_FAILURE;
+    }
     const std::size_t byte_count =
-        call.request.copy(reinterpret_cast<char*>(buffer), capacity, call.sent_bytes);
-    call.sent_bytes += byte_count;
-    if (call.sent_bytes == call.request.size()) {
+        call->request.copy(reinterpret_cast<char*>(buffer), capacity, call->sent_bytes);
+    call->sent_bytes += byte_count;
+    if (call->sent_bytes == call->request.size()) {
       *flags |= NGHTTP2_DATA_FLAG_EOF;
     }
     return static_cast<ssize_t>(byte_count);
   }
 
-  static int on_header(nghttp2_session*, const nghttp2_frame*, const std::uint8_t* name,
+  static int on_header(nghttp2_session*, const nghttp2_frame* frame, const std::uint8_t* name,
                        std::size_t name_size, const std::uint8_t* value, std::size_t value_size,
                        std::uint8_t, void* connection) {
+    Call* call = find_call(connection, frame->hd.stream_id);
+    if (call == nullptr) {
+      return 0;
+    }
     const std::string_view text = to_text(value, value_size);
     std::uint8_t status = 0;
     if (to_text(name, name_size) == "grpc-message") {
-      get_call(connection).error_text = text;
+      call->error_text = text;
     } else if (to_text(name, name_size) == "grpc-status" &&
                std::from_chars(text.data(), text.data() + text.size(), status).ec == std::errc()) {
-      get_call(connection).status = status;
+      call->status = status;
     }
     return 0;
   }
 
-  static int on_data(nghttp2_session*, std::uint8_t, std::int32_t, const std::uint8_t* data,
-                     std::size_t size, void* connection) {
-    get_call(connection).response += to_text(data, size);
+  static int on_data(nghttp2_session*, std::uint8_t, std::int32_t stream_id,
+                     const std::uint8_t* data, std::size_t size, void* connection) {
+    if (Call* call = find_call(connection, stream_id)) {
+      call->response += to_text(data, size);
+    }
     return 0;
   }
 
-  static int on_stream_close(nghttp2_session*, std::int32_t, std::uint32_t, void* connection) {
-    get_call(connection).has_ended = true;
+  static int on_stream_close(nghttp2_session*, std::int32_t stream_id, std::uint32_t,
+                             void* connection) {
+    if (Call* call = find_call(connection, stream_id)) {
+      call->has_ended = true;
+    }
     return 0;
+  }
+
+  // Keeps the connection, so that a slow server is not burdened with a handshake for each timeout.
+  void cancel_call(TimePoint deadline) {
+    nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, call_.stream_id, NGHTTP2_CANCEL);
+    call_ = Call();
+    is_intact_ = ++silent_call_count_ < kMaxSilentCalls && send_frames(deadline).ok();
   }
 
   Result<void> check_result(ssize_t result) const {
@@ -134,8 +163,9 @@ class Http2Connection final : public GrpcConnection {
                                 make_header("content-type", "application/grpc"),
                                 make_header("te", "trailers")};
     const nghttp2_data_provider body{.read_callback = read_request};
-    return check_result(
-        nghttp2_submit_request(session_, nullptr, headers.data(), headers.size(), &body, nullptr));
+    call_.stream_id =
+        nghttp2_submit_request(session_, nullptr, headers.data(), headers.size(), &body, nullptr);
+    return check_result(call_.stream_id);
   }
 
   // Uses one write for all frames that are ready.
@@ -155,12 +185,13 @@ class Http2Connection final : public GrpcConnection {
   Result<void> receive_frames(TimePoint deadline) {
     std::array<char, 16 << 10> buffer;
     TDB_ASSIGN(const std::size_t size, stream_->read_some(buffer, deadline));
+    silent_call_count_ = 0;
     return check_result(nghttp2_session_mem_recv(
         session_, reinterpret_cast<const std::uint8_t*>(buffer.data()), size));
   }
 
   Result<GrpcResponse> take_response() {
-    Call call = std::exchange(call_, {.has_ended = true});
+    Call call = std::exchange(call_, Call());
     if (call.status && GrpcStatus{*call.status} != GrpcStatus::kOk) {
       return GrpcResponse{GrpcStatus{*call.status}, std::move(call.error_text)};
     }
@@ -175,7 +206,9 @@ class Http2Connection final : public GrpcConnection {
   const std::unique_ptr<Stream> stream_;
   const std::string address_;
   nghttp2_session* session_ = nullptr;
-  Call call_{.has_ended = true};
+  Call call_;
+  bool is_intact_ = true;
+  int silent_call_count_ = 0;
 };
 
 }  // namespace

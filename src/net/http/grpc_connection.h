@@ -27,7 +27,7 @@ class GrpcConnection {
   // `method` is "/package.Service/Method". After an error, the server may or may not run the call.
   virtual Result<GrpcResponse> call(std::string_view method, std::string_view message,
                                     TimePoint deadline) = 0;
-  // Whether no call has failed and the connection is still open.
+  // Whether another call may follow. A timeout cancels only its own call.
   virtual bool is_reusable() const = 0;
   // Makes current and later calls fail. Callable from any task.
   virtual void shut_down() = 0;
