@@ -83,6 +83,9 @@ def explain_difference(statement: Statement, expected: Outcome, actual: Outcome)
         return "column that equals the zero date and IS NULL"
     if not statement.template:
         return None
+    if statement.template == "({i} - {i})" and expected.error_number and any(
+            row[0] == b"%d" % -2**63 for row in actual.rows):
+        return "smallest BIGINT as a difference"
     if errors != {None}:
         return None
     if expected.type_families != actual.type_families:

@@ -90,7 +90,8 @@ ExpressionPtr build_find_in_set(const Call& call) {
       [](const Arguments& arguments) {
         const Type& type = arguments.get_type(1);
         const std::optional<std::size_t> index = find_member(type, arguments.get_text(0));
-        const bool is_present = index && !arguments.get_text(0).ends_with(' ') &&
+        const bool is_present = index &&
+                                (*type.members)[*index].size() == arguments.get_text(0).size() &&
                                 (arguments.get_bits(1) >> *index & 1) != 0;
         return Value::from_integer(is_present ? static_cast<std::int64_t>(*index) + 1 : 0);
       },
