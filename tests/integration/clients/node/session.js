@@ -2,12 +2,13 @@
 'use strict';
 
 const assert = require('node:assert/strict');
-const fs = require('node:fs');
+const {once} = require('node:events');
 const mysql = require('mysql2/promise');
 
-function requestMove() {
-  fs.writeSync(1, 'move\n');
-  fs.readSync(0, Buffer.alloc(1));
+async function requestMove() {
+  console.log('move');
+  await once(process.stdin.resume(), 'data');
+  process.stdin.pause();
 }
 
 async function main() {
@@ -31,10 +32,10 @@ async function main() {
 
   await connection.beginTransaction();
   await insert.execute(Object.values(item));
-  requestMove();
+  await requestMove();
   assert.equal((await insert.execute(Object.values(item)))[0].insertId, 3);
   await connection.commit();
-  requestMove();
+  await requestMove();
 
   const expected = [{id: 1, ...item}, {id: 2, ...item}];
   assert.deepEqual((await connection.query('SELECT * FROM items ORDER BY id LIMIT 2'))[0], expected);
@@ -55,6 +56,7 @@ async function main() {
   await connection.changeUser({user, password, database});
   assert.deepEqual((await connection.query('SELECT @marker AS marker'))[0], [{marker: null}]);
   await connection.end();
+  process.stdin.destroy();
 }
 
 main().catch((error) => {
