@@ -64,7 +64,8 @@ class Benchmark {
   }
 
   void run_statement(Statement statement) {
-    const auto transaction = account_.get_transactions().value()->begin({.is_single_statement = true});
+    const auto transaction =
+        account_.get_transactions().value()->begin({.is_single_statement = true});
     transaction->begin_statement({}).value();
     statement(*transaction);
     transaction->commit().value();
@@ -91,7 +92,8 @@ class Benchmark {
       insert_rows(transaction, {DatabaseId{2}, SpaceId{1}}, 1'000'000'000 / (8 + kRowBytes));
     });
     fmt::print("{:<20}{:>12.1f} s; peak resident memory from {} to {} MiB\n", "1 GB insert",
-               to_seconds(runtime_.now() - start), initial_mebibytes, get_peak_resident_mebibytes());
+               to_seconds(runtime_.now() - start), initial_mebibytes,
+               get_peak_resident_mebibytes());
   }
 
   void measure(std::string_view name, Statement statement) {

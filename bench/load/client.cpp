@@ -138,8 +138,8 @@ void Client::read_rows(const DatabaseLedger& database, std::size_t row_count) {
   connection_->query_rows(fmt::format("SELECT id, k, pad FROM {}.t{} WHERE {}", database.name,
                                       choose_below(kTableCount), condition),
                           [&](const char* const* values) {
-                            is_correct &= values[0] == std::to_string(id) &&
-                                          values[2] == generate_pad(id);
+                            is_correct &=
+                                values[0] == std::to_string(id) && values[2] == generate_pad(id);
                             ++id;
                           });
   log_.wrong_answer_count += !is_correct || id != end_id;

@@ -21,12 +21,11 @@ std::vector<Totals> list_subset_sums(Totals base, std::span<const Totals> terms)
 bool is_reachable(Totals target, Totals base, std::span<const Totals> terms) {
   std::vector<Totals> left_sums = list_subset_sums(base, terms.first(terms.size() / 2));
   std::ranges::sort(left_sums);
-  return std::ranges::any_of(list_subset_sums({}, terms.subspan(terms.size() / 2)),
-                             [&](const Totals& right) {
-                               return std::ranges::binary_search(
-                                   left_sums, Totals{target.row_count - right.row_count,
-                                                     target.amount - right.amount});
-                             });
+  return std::ranges::any_of(
+      list_subset_sums({}, terms.subspan(terms.size() / 2)), [&](const Totals& right) {
+        return std::ranges::binary_search(
+            left_sums, Totals{target.row_count - right.row_count, target.amount - right.amount});
+      });
 }
 
 }  // namespace
@@ -57,10 +56,11 @@ std::vector<std::string> Ledger::find_mismatches() {
     }
     if (unknown.size() > kMaxUnknownWrites || !is_reachable(actual, expected, unknown)) {
       const std::lock_guard guard(mutex);
-      mismatches.push_back(fmt::format(
-          "{}.t{}: rows={} expected_rows={} total={} expected_total={} unknown_writes={} (limit {})",
-          database.name, table_index, actual.row_count, expected.row_count, actual.amount,
-          expected.amount, unknown.size(), kMaxUnknownWrites));
+      mismatches.push_back(
+          fmt::format("{}.t{}: rows={} expected_rows={} total={} expected_total={} "
+                      "unknown_writes={} (limit {})",
+                      database.name, table_index, actual.row_count, expected.row_count,
+                      actual.amount, expected.amount, unknown.size(), kMaxUnknownWrites));
     }
   });
   return mismatches;
@@ -69,7 +69,8 @@ std::vector<std::string> Ledger::find_mismatches() {
 void Ledger::read_totals(TableVisitor visit_table) {
   visit_accounts(runtime_, group_, [&](Connection& connection, std::size_t account_index) {
     for (std::size_t index = 0; index < group_.active_database_count * kTableCount; ++index) {
-      DatabaseLedger& database = databases_[account_index * group_.active_database_count + index / kTableCount];
+      DatabaseLedger& database =
+          databases_[account_index * group_.active_database_count + index / kTableCount];
       const std::size_t table_index = index % kTableCount;
       Totals totals;
       connection.query_rows(

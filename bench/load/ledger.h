@@ -41,7 +41,6 @@ class Ledger {
   // Reads the current totals from the server.
   Ledger(SystemRuntime& runtime, const Group& group);
 
-
   // Ordered by account, then by database.
   std::span<DatabaseLedger> get_databases() { return databases_; }
   // Returns a message for each table whose contents are not its initial contents, plus every

@@ -28,9 +28,8 @@ json::value summarize_latencies(std::vector<float> latencies) {
     histogram.push_back(json::array{upper_bound, last - first});
     first = last;
   }
-  return {{"count", latencies.size()}, {"p50", get_quantile(0.5)},
-          {"p99", get_quantile(0.99)}, {"p999", get_quantile(0.999)},
-          {"max", latencies.back()},   {"histogram", histogram}};
+  return {{"count", latencies.size()},   {"p50", get_quantile(0.5)}, {"p99", get_quantile(0.99)},
+          {"p999", get_quantile(0.999)}, {"max", latencies.back()},  {"histogram", histogram}};
 }
 
 // Intervals in ascending order that do not overlap, each with the longest wait that touched it.
@@ -66,7 +65,8 @@ class StallWindows {
 void add_latency_fields(const Scenario& scenario, const TrafficLog& log, std::size_t group_index,
                         json::object& report) {
   StallWindows event_windows;
-  StallWindows idle_windows;  // Just before each event, and as long as it where the interval allows.
+  StallWindows
+      idle_windows;  // Just before each event, and as long as it where the interval allows.
   const Duration tail = std::min(kEventTail, scenario.event_interval);
   for (const EventLog& event : log.events) {
     const auto [start, end] = event.interval;
@@ -143,11 +143,11 @@ std::string format_report(const Scenario& scenario, TrafficLog& log) {
   }
   json::array events;
   for (const EventLog& event : log.events) {
-    events.push_back(json::object{
-        {"start_ms", to_milliseconds(event.interval.start - log.measured.start)},
-        {"duration_ms", to_milliseconds(event.interval.end - event.interval.start)},
-        {"exit_status", event.exit_status},
-        {"output", event.output}});
+    events.push_back(
+        json::object{{"start_ms", to_milliseconds(event.interval.start - log.measured.start)},
+                     {"duration_ms", to_milliseconds(event.interval.end - event.interval.start)},
+                     {"exit_status", event.exit_status},
+                     {"output", event.output}});
   }
   return json::serialize(json::object{{"groups", groups}, {"events", events}});
 }

@@ -28,7 +28,7 @@ struct Group {
   std::size_t archive_bytes = 0;          // Random bytes per account that traffic does not touch.
   Workload workload = Workload::kAutocommit;
   std::size_t connection_count = 1;
-  double rate = 0;          // Operations per second in an open loop; 0 selects a closed loop.
+  double rate = 0;           // Operations per second in an open loop; 0 selects a closed loop.
   Duration think_time = 0s;  // Before each COMMIT.
 
   std::string get_account_name(std::size_t account_index) const;

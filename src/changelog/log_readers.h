@@ -15,6 +15,7 @@ Result<std::unique_ptr<Reader>> open_database_reader(std::shared_ptr<const LogSe
 // All databases' records in the account's order, from the commit after `after`.
 std::unique_ptr<Reader> open_merged_reader(std::shared_ptr<const LogSet> logs, Sequence after);
 // Visits the records of the published commits in (`after`, `through`].
-Result<void> visit_merged(std::shared_ptr<const LogSet> logs, Sequence after, Sequence through, RecordVisitor visitor);
+Result<void> visit_merged(std::shared_ptr<const LogSet> logs, Sequence after, Sequence through,
+                          RecordVisitor visitor);
 
 }  // namespace tenantdb::changelog

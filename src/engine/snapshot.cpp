@@ -193,7 +193,8 @@ std::size_t Snapshot::get_memtable_bytes() const {
   return generation_->layers.get_memtable_bytes();
 }
 
-Result<Snapshot::Lookup> Snapshot::get(std::string_view key, std::string& buffer, std::size_t table_prefix_size) const {
+Result<Snapshot::Lookup> Snapshot::get(std::string_view key, std::string& buffer,
+                                       std::size_t table_prefix_size) const {
   const HashedKey hashed_key = hash_key(key, generation_->resources.hash_seed);
   bool is_in_memory = false;
   for (const MemoryLayer& layer : get_memory_layers(*generation_, sequence_)) {

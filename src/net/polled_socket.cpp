@@ -98,6 +98,8 @@ void PolledSocket::shut_down() {
   readiness_->handle_events(EPOLLHUP);
 }
 
-bool PolledSocket::is_closed() const { return readiness_->is_closed; }
+bool PolledSocket::is_closed() const {
+  return readiness_->is_closed;
+}
 
 }  // namespace tenantdb::net

@@ -80,7 +80,8 @@ class RpcNode::Implementation {
       return std::make_unique<FailedStream>();
     }
     const std::size_t index = lane == Lane::kSession ? runtime_.get_current_loop_index()
-                                                     : lane == Lane::kBulk ? ++bulk_stream_count_ % kBulkConnectionCount : 0;
+                              : lane == Lane::kBulk  ? ++bulk_stream_count_ % kBulkConnectionCount
+                                                     : 0;
     const Key key{address, lane, index};
     if (const auto entry = connections_.find(key); entry != connections_.end()) {
       if (auto stream = entry->second->open_stream(method)) {
@@ -97,7 +98,8 @@ class RpcNode::Implementation {
     const std::lock_guard guard(mutex_);
     for (std::size_t index = 0; index < count_connections(lane) && !is_stopped_; ++index) {
       if (const Key key{address, lane, index}; !connections_.contains(key)) {
-        start_connection(key, std::make_shared<RpcConnection>(runtime_, lane, RpcConnection::Side::kDialer));
+        start_connection(
+            key, std::make_shared<RpcConnection>(runtime_, lane, RpcConnection::Side::kDialer));
       }
     }
   }
@@ -199,25 +201,30 @@ class RpcNode::Implementation {
 RpcNode::RpcNode(Runtime& runtime, Network& network)
     : implementation_(std::make_unique<Implementation>(runtime, network)) {}
 
-RpcNode::~RpcNode() { stop(); }
+RpcNode::~RpcNode() {
+  stop();
+}
 
 void RpcNode::register_stream_handler(const std::string& method, StreamHandler handler) {
   implementation_->register_handler(method, std::move(handler));
 }
 
 void RpcNode::register_call_handler(const std::string& method, CallHandler handler) {
-  register_stream_handler(method, [handler = std::move(handler)](RpcStream& stream) -> Result<void> {
-    TDB_ASSIGN(const std::string request, stream.receive());
-    TDB_ASSIGN(const std::string reply, handler(request));
-    return stream.send(reply);
-  });
+  register_stream_handler(method,
+                          [handler = std::move(handler)](RpcStream& stream) -> Result<void> {
+                            TDB_ASSIGN(const std::string request, stream.receive());
+                            TDB_ASSIGN(const std::string reply, handler(request));
+                            return stream.send(reply);
+                          });
 }
 
 Result<std::string> RpcNode::listen(const std::string& address) {
   return implementation_->listen(address);
 }
 
-void RpcNode::stop() { implementation_->stop(); }
+void RpcNode::stop() {
+  implementation_->stop();
+}
 
 std::unique_ptr<RpcStream> RpcNode::open_stream(const std::string& address, Lane lane,
                                                 std::string_view method) {

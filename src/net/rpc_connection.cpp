@@ -65,7 +65,9 @@ class BufferedReader {
 }  // namespace
 
 RpcConnection::RpcConnection(Runtime& runtime, Lane lane, Side side)
-    : runtime_(runtime), window_bytes_(get_window_bytes(lane)), sends_receipts_(lane == Lane::kBulk && side == Side::kAcceptor) {
+    : runtime_(runtime),
+      window_bytes_(get_window_bytes(lane)),
+      sends_receipts_(lane == Lane::kBulk && side == Side::kAcceptor) {
   if (lane == Lane::kBulk && side == Side::kDialer) {
     delay_window_.emplace();
   }
@@ -144,7 +146,8 @@ Result<void> RpcConnection::write_frames(Stream& transport, Duration idle_timeou
     batch.swap(output_);
     lock.unlock();
 
-    TDB_TRY(delay_window_ ? write_paced(transport, batch) : transport.write_all(batch, kNoDeadline));
+    TDB_TRY(delay_window_ ? write_paced(transport, batch)
+                          : transport.write_all(batch, kNoDeadline));
     batch.clear();
     if (!has_work || batch.capacity() > kMaxRetainedOutputBytes) {
       batch.shrink_to_fit();

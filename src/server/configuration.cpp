@@ -135,7 +135,7 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
                        "The most snapshots that this server sends, and receives, at a time.");
   settings.add_byte_count("moves.transfer_rate", options.transfer_bytes_per_second, 0,
                           "The most snapshot bytes sent and received in a second; 0 removes the "
-"limit.");
+                          "limit.");
   settings.add_byte_count("moves.pinned_budget", options.pinned_bytes_budget, kMiB,
                           "The most disk space that outgoing moves pin, or a quarter of the file "
                           "system if that is less.");

@@ -137,7 +137,8 @@ std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
 }
 
 std::string format_cluster_metrics(const CopySummary& copies,
-                                   const std::vector<cluster::MoveStatus>& moves, const cluster::NodeStatistics& statistics) {
+                                   const std::vector<cluster::MoveStatus>& moves,
+                                   const cluster::NodeStatistics& statistics) {
   MetricList metrics;
   for (const auto& [role, count] : {std::pair("owner", copies.owner_count),
                                     {"standby", copies.standby_count},

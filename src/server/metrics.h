@@ -16,6 +16,7 @@ std::string format_process_metrics(bool is_ready);
 std::string format_sql_metrics(const mysql::ServerStatistics& statistics);
 std::string format_storage_metrics(const txn::StoreStatistics& statistics);
 std::string format_cluster_metrics(const CopySummary& copies,
-                                   const std::vector<cluster::MoveStatus>& moves, const cluster::NodeStatistics& statistics);
+                                   const std::vector<cluster::MoveStatus>& moves,
+                                   const cluster::NodeStatistics& statistics);
 
 }  // namespace tenantdb::server

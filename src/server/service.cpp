@@ -176,10 +176,12 @@ OperationResult Service::run_admin_request(std::string_view target, Request& req
 }
 
 json::object Service::describe_status() const {
-  json::object status = {{"name", configuration_.name},
-                         {"kind", node_ ? "server" : "gateway"},{"state", get_state_name()},
-                         {"version", get_version()},
-                         {"connection_count", mysql_server_->get_statistics().open_connection_count}};
+  json::object status = {
+      {"name", configuration_.name},
+      {"kind", node_ ? "server" : "gateway"},
+      {"state", get_state_name()},
+      {"version", get_version()},
+      {"connection_count", mysql_server_->get_statistics().open_connection_count}};
   if (!node_ || state_ == State::kStarting) {
     return status;
   }

@@ -131,9 +131,9 @@ struct OwnerOptions {
 
 struct AccountStatistics {
   bool is_open = false;
-  std::uint64_t commit_count = 0;  // Sequenced here as owner, since the store was opened.
-  std::uint64_t data_bytes = 0;    // Keys and values, uncompressed.
-  std::uint64_t engine_bytes = 0;  // On disk.
+  std::uint64_t commit_count = 0;     // Sequenced here as owner, since the store was opened.
+  std::uint64_t data_bytes = 0;       // Keys and values, uncompressed.
+  std::uint64_t engine_bytes = 0;     // On disk.
   std::uint64_t unflushed_bytes = 0;  // At least what a flush would add to `engine_bytes`.
   std::uint64_t log_bytes = 0;
   std::uint64_t unapplied_bytes = 0;

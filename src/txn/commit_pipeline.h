@@ -65,7 +65,8 @@ class CommitPipeline {
   virtual Result<void> check_ownership() = 0;
   // Throttles the writer, before a commit of `byte_count` bytes. May suspend; a fence does not wait
   // for it.
-  virtual Result<void> admit_commit(std::uint64_t byte_count, std::uint64_t max_commits_per_second) = 0;
+  virtual Result<void> admit_commit(std::uint64_t byte_count,
+                                    std::uint64_t max_commits_per_second) = 0;
   // Prepares and sequences the commit, and stages it in the engine unless it is spilled. After an
   // error nothing has been sequenced. A fence waits for this call.
   virtual Result<Sequence> sequence_commit(const CommitRequest& request) = 0;

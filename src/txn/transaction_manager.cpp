@@ -95,7 +95,8 @@ class LocalTransactionManager final : public TransactionManager,
     shared_.counters.import_values(input);
     ParkedMap imported;
     while (!input.empty()) {
-      std::unique_ptr<LocalTransaction> transaction = LocalTransaction::import_state(shared_, input);
+      std::unique_ptr<LocalTransaction> transaction =
+          LocalTransaction::import_state(shared_, input);
       imported.emplace(transaction->get_id(), std::move(transaction));
     }
     if (!input.ok()) {

@@ -7,7 +7,8 @@ namespace tenantdb::wal {
 
 struct WalOptions {
   std::string directory;  // Must exist.
-  // These two are fixed for the life of the directory. `segment_bytes` is a multiple of kBlockBytes.
+  // These two are fixed for the life of the directory. `segment_bytes` is a multiple of
+  // kBlockBytes.
   std::uint64_t segment_bytes = 0;
   std::uint64_t checksum_seed = 0;
   // Higher than that of every earlier open, and durable before this one.

@@ -18,7 +18,8 @@ constexpr std::array kFaultNames = {"crash",
                                     "connection_reset",
                                     "directory_faults",
                                     "drain",
-                                    "disk_replacement", "bit_flip"};
+                                    "disk_replacement",
+                                    "bit_flip"};
 
 std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
   if (scenario.server_count > 1 && !scenario.has_isolated_faults && random.draw_chance(0.1)) {

@@ -27,7 +27,7 @@ enum class Fault : std::uint8_t {
   kDirectoryFaults,
   kDrain,
   kDiskReplacement,  // With an empty disk or an old image. Needs two copies.
-  kBitFlip,  // In one SST file, once. Needs two copies, and comes with no other fault.
+  kBitFlip,          // In one SST file, once. Needs two copies, and comes with no other fault.
 };
 
 // Everything about a simulation that its seed decides in advance. Sizes and intervals are far below

@@ -50,7 +50,8 @@ Result<DrainProgress> read_drain_progress(AdminClient& client) {
     }
     ++progress.remaining_count;
     if (progress.detail.empty() && copy.at("detail") != "") {
-      progress.detail = fmt::format("; {}: {}", get_text(copy, "account"), get_text(copy, "detail"));
+      progress.detail =
+          fmt::format("; {}: {}", get_text(copy, "account"), get_text(copy, "detail"));
     }
   }
   return progress;
@@ -76,8 +77,9 @@ Result<std::uint64_t> wait_until_drained(const ClusterClient& cluster, const std
     if (progress->remaining_count == 0) {
       return total_count;
     }
-    progress_bar.update(total_count - progress->remaining_count, total_count,
-                        fmt::format("{} copies remain{}", progress->remaining_count, progress->detail));
+    progress_bar.update(
+        total_count - progress->remaining_count, total_count,
+        fmt::format("{} copies remain{}", progress->remaining_count, progress->detail));
     if (const auto server = cluster.get_server(name); server && !server->draining) {
       return make_error(ErrorCode::kCancelled, "the drain of server={} was cancelled", name);
     }
@@ -135,14 +137,14 @@ Result<std::vector<ServerInventory>> read_inventories(const ClusterClient& clust
       print_diagnostic("tenantdb: warning: " + responses[index].error().message);
       continue;
     }
-    ServerInventory inventory{servers[index].identity.name, servers[index].load.available_disk_bytes};
+    ServerInventory inventory{servers[index].identity.name,
+                              servers[index].load.available_disk_bytes};
     for (const json::value& element : responses[index]->at("copies").as_array()) {
       const json::object& copy = element.as_object();
       if (get_flag(copy, "serving") && !get_flag(copy, "is_moving")) {
-        inventory.accounts.push_back({get_text(copy, "account"),
-                                      find_text(copy, "standby").value_or(""),
-                                      get_number(copy, "disk_bytes"),
-                                      get_number(copy, "commits_per_second")});
+        inventory.accounts.push_back(
+            {get_text(copy, "account"), find_text(copy, "standby").value_or(""),
+             get_number(copy, "disk_bytes"), get_number(copy, "commits_per_second")});
       }
     }
     inventories.push_back(std::move(inventory));
@@ -166,7 +168,8 @@ std::size_t execute_moves(const ClusterClient& cluster, json::array& rows,
     const std::lock_guard lock(mutex);
     failed_count += row.at("state") != "completed";
     ++ended_count;
-    progress.update(ended_count, rows.size(), fmt::format("{} of {} moves", ended_count, rows.size()));
+    progress.update(ended_count, rows.size(),
+                    fmt::format("{} of {} moves", ended_count, rows.size()));
   });
   return failed_count;
 }

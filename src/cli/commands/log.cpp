@@ -111,13 +111,15 @@ Result<void> run_show(Context& context, const LogOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(const OwnerResponse account, cluster->call_owner(account_name, {"account/show"}));
   TDB_ASSIGN(const auto database, find_database(account.body, options.path.substr(separator + 1)));
-  const std::uint64_t last = std::min(options.last.value_or(UINT64_MAX),
-                                      options.follows ? UINT64_MAX : get_number(database, "position"));
+  const std::uint64_t last =
+      std::min(options.last.value_or(UINT64_MAX),
+               options.follows ? UINT64_MAX : get_number(database, "position"));
   const json::object parameters = {
       {"account", account_name}, {"database_id", database.at("id")}, {"to", last}};
 
-  LogPrinter printer(context.prints_json,
-                     std::max<std::uint64_t>(1, options.first.value_or(get_number(database, "oldest_position"))));
+  LogPrinter printer(
+      context.prints_json,
+      std::max<std::uint64_t>(1, options.first.value_or(get_number(database, "oldest_position"))));
   Runtime& runtime = cluster->get_runtime();
   TimePoint progress_time = runtime.now();
   while (printer.get_next_position() <= last) {

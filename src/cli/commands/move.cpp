@@ -27,12 +27,12 @@ Result<void> run_move_command(Context& context, const MoveOptions& options) {
     return make_error(ErrorCode::kAborted, "the move of account={} ended with state={} {}",
                       options.account_name, get_text(move, "state"), get_text(move, "detail"));
   }
-  print_result(context, move,
-               fmt::format("{} is on {}: copied {} in {}, writes paused for {}.",
-                           options.account_name, options.destination,
-                           format_cell(move.at("bytes_copied"), CellFormat::kByteCount),
-                           format_cell(move.at("duration_ms"), CellFormat::kMilliseconds),
-                           format_cell(move.at("write_pause_ms"), CellFormat::kMilliseconds)));
+  print_result(
+      context, move,
+      fmt::format("{} is on {}: copied {} in {}, writes paused for {}.", options.account_name,
+                  options.destination, format_cell(move.at("bytes_copied"), CellFormat::kByteCount),
+                  format_cell(move.at("duration_ms"), CellFormat::kMilliseconds),
+                  format_cell(move.at("write_pause_ms"), CellFormat::kMilliseconds)));
   return {};
 }
 

@@ -29,7 +29,8 @@ Result<void> run_process(Context& context, const ProcessOptions& options) {
 Result<void> print_default_configuration(Context& /*context*/) {
   server::Configuration configuration;
   print_document(
-      "# The settings of `tenantdb server` and `tenantdb gateway`, with their defaults. A relative\n"
+      "# The settings of `tenantdb server` and `tenantdb gateway`, with their defaults. A "
+      "relative\n"
       "# path starts at this file's directory. Changes take effect at the next start.\n\n" +
       server::bind_settings(configuration).format_reference());
   return {};

@@ -22,12 +22,14 @@ using CopyResults = std::vector<Result<json::object>>;
 Result<void> compare_histories(const ClusterClient& cluster, const std::string& account_name,
                                const std::vector<cluster::ServerRecord>& servers,
                                const CopyResults& results) {
-  const bool is_owner_ahead = get_number(*results[0], "sequence") > get_number(*results[1], "sequence");
+  const bool is_owner_ahead =
+      get_number(*results[0], "sequence") > get_number(*results[1], "sequence");
   const json::object& earlier = *results[is_owner_ahead ? 1 : 0];
-  TDB_ASSIGN(const json::object later,
-             cluster.call_server(servers[is_owner_ahead ? 0 : 1].identity.name,
-                                 {"history/hash",
-                                  {{"account", account_name}, {"sequence", earlier.at("sequence")}}}));
+  TDB_ASSIGN(
+      const json::object later,
+      cluster.call_server(
+          servers[is_owner_ahead ? 0 : 1].identity.name,
+          {"history/hash", {{"account", account_name}, {"sequence", earlier.at("sequence")}}}));
   if (later.at("hash") != earlier.at("hash")) {
     return make_error(ErrorCode::kCorruption, "the two copies' histories differ at sequence={}",
                       get_number(earlier, "sequence"));

@@ -97,11 +97,12 @@ Result<void> Layout::apply_request(const LayoutRequest& request, bool exists) {
              parameters_.gateway_count < previous.gateway_count ||
              parameters_.server_count < previous.server_count ||
              parameters_.server_count > previous.port_block_size) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the cluster in {} needs --base-port {}, --etcd-members {}, --servers from {} "
-                      "to {}, and --gateways of at least {}",
-                      directory_, previous.base_port, previous.etcd_member_count,
-                      previous.server_count, previous.port_block_size, previous.gateway_count);
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the cluster in {} needs --base-port {}, --etcd-members {}, --servers from {} "
+        "to {}, and --gateways of at least {}",
+        directory_, previous.base_port, previous.etcd_member_count, previous.server_count,
+        previous.port_block_size, previous.gateway_count);
   }
   const std::uint64_t port_count = kPortBlockCount * parameters_.port_block_size;
   if (parameters_.base_port + port_count - 1 > kMaxPort) {
@@ -240,8 +241,8 @@ std::vector<std::string> Layout::make_etcd_command(const Member& member) const {
   const std::string certificates = fmt::format("{}/{}", directory_, kCertificateDirectoryName);
   for (const std::string prefix : {"--", "--peer-"}) {
     command.push_back(prefix + "client-cert-auth");
-    command.push_back(prefix + "trusted-ca-file=" +
-                      get_certificate_path(certificates, kAuthorityName));
+    command.push_back(prefix +
+                      "trusted-ca-file=" + get_certificate_path(certificates, kAuthorityName));
     command.push_back(prefix + "cert-file=" + get_certificate_path(certificates, member.name));
     command.push_back(prefix + "key-file=" + get_private_key_path(certificates, member.name));
   }

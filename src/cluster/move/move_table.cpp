@@ -42,7 +42,8 @@ Result<MoveStatus> MoveTable::wait_for_move(const std::string& account_name, Tim
       return entry->second.status;
     }
     if (is_stopped_) {
-      return make_error(ErrorCode::kUnavailable, "the source is stopping: account={}", account_name);
+      return make_error(ErrorCode::kUnavailable, "the source is stopping: account={}",
+                        account_name);
     }
     if (runtime_.now() >= deadline) {
       return get_status(entry->second);

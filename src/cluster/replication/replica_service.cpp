@@ -67,7 +67,8 @@ Result<void> ReplicaService::serve_link(net::RpcStream& stream) {
   });
   tasks.join();
   lock.lock();
-  if (const auto entry = links_.find(open.server()); entry != links_.end() && entry->second == link) {
+  if (const auto entry = links_.find(open.server());
+      entry != links_.end() && entry->second == link) {
     links_.erase(entry);
   }
   return {};

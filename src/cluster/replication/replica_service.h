@@ -15,8 +15,8 @@ namespace tenantdb::cluster {
 class ReplicaService {
  public:
   // Opens the feed that `attach` asks for, on `link`. Never suspends.
-  using AttachHandler =
-      std::function<void(const std::shared_ptr<IncomingLink>& link, FeedId id, wire::Attach attach)>;
+  using AttachHandler = std::function<void(const std::shared_ptr<IncomingLink>& link, FeedId id,
+                                           wire::Attach attach)>;
 
   // Registers the RPC handlers.
   ReplicaService(ReplicationContext& context, AttachHandler handle_attach);

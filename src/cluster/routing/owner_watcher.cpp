@@ -58,7 +58,8 @@ void OwnerWatcher::run_watch(const std::string& server) {
       healthy_time = now;
       timeout = kSilenceTimeout;
     } else {
-      timeout = now - healthy_time < kFailoverDuration ? kFailoverPollInterval : kOutagePollInterval;
+      timeout =
+          now - healthy_time < kFailoverDuration ? kFailoverPollInterval : kOutagePollInterval;
     }
     if (now >= cleanup_time) {
       if (!remove_unused_entries(server)) {

@@ -12,7 +12,9 @@ constexpr std::size_t kMaxConcurrentReads = 8;
 // From this many accounts and logins on, those that nothing uses are forgotten.
 constexpr std::size_t kMinEvictionSize = 250'000;
 
-Error make_stop_error() { return {ErrorCode::kUnavailable, "the router has stopped"}; }
+Error make_stop_error() {
+  return {ErrorCode::kUnavailable, "the router has stopped"};
+}
 
 Error make_unavailable(const Error& error) {
   if (error.code == ErrorCode::kNotFound) {
@@ -71,9 +73,9 @@ Result<std::shared_ptr<RouteEntry>> RouteTable::read_login(const std::string& lo
              context_.registry.get_login(login, context_.get_read_deadline(deadline)));
   std::shared_ptr<RouteEntry> entry = find_entry(accounts_by_name_, holder.account_name);
   if (!entry || entry->get_account_id() != holder.account_id) {
-    TDB_ASSIGN(const AccountRecord record,
-               context_.registry.get_account(holder.account_name,
-                                             context_.get_read_deadline(deadline)));
+    TDB_ASSIGN(
+        const AccountRecord record,
+        context_.registry.get_account(holder.account_name, context_.get_read_deadline(deadline)));
     entry = observe_record(record);
   }
   if (entry->get_account_id() != holder.account_id) {

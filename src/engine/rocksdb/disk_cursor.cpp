@@ -57,10 +57,11 @@ void DiskCursor::enter_page(std::shared_ptr<const Page> page) {
   const bool covers_start = covered.lower <= unread_range_.lower;
   const bool covers_end = covered.upper.empty() ||
                           (!unread_range_.upper.empty() && unread_range_.upper <= covered.upper);
-  unread_entries_ = {
-      covered.lower < unread_range_.lower ? page->find_entry(unread_range_.lower) : page->entries.begin(),
-      covers_end && covered.upper != unread_range_.upper ? page->find_entry(unread_range_.upper)
-                                                         : page->entries.end()};
+  unread_entries_ = {covered.lower < unread_range_.lower ? page->find_entry(unread_range_.lower)
+                                                         : page->entries.begin(),
+                     covers_end && covered.upper != unread_range_.upper
+                         ? page->find_entry(unread_range_.upper)
+                         : page->entries.end()};
   if (direction_ == Direction::kForward) {
     has_unread_range_ = !covers_end;
     unread_range_.lower = covered.upper;

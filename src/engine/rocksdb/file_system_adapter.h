@@ -25,7 +25,8 @@ struct FileAccessState {
 
 // Presents `file_system` to one RocksDB instance. It holds no descriptors for locks or directories,
 // and omits the files that an instance without a WAL does not need.
-std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(Runtime& runtime, FileSystem& file_system,
+std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(Runtime& runtime,
+                                                              FileSystem& file_system,
                                                               FileAccessState& state);
 
 Result<void> to_result(const rocksdb::Status& status, std::string_view directory);

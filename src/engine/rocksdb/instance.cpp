@@ -110,7 +110,8 @@ Instance::Instance(SharedResources& resources, std::string directory, Mode mode)
             [this] { handle_layout_change(); }),
       options_(make_options(resources)) {
   options_.env = &jobs_;
-  options_.listeners.push_back(std::make_shared<ErrorListener>([this](const rocksdb::Status& status) { handle_background_error(status); }));
+  options_.listeners.push_back(std::make_shared<ErrorListener>(
+      [this](const rocksdb::Status& status) { handle_background_error(status); }));
 }
 
 void Instance::handle_background_error(const rocksdb::Status& status) {

@@ -105,8 +105,8 @@ class Instance {
   std::unique_ptr<rocksdb::DB> db_;
 
   SpinLock lock_;
-  Result<void> damage_;  // Guarded by `lock_`.
-  std::uint64_t layout_number_ = 0;                               // Guarded by `lock_`.
+  Result<void> damage_;                                          // Guarded by `lock_`.
+  std::uint64_t layout_number_ = 0;                              // Guarded by `lock_`.
   std::vector<std::unique_ptr<CachedIterator>> idle_iterators_;  // Guarded by `lock_`.
 };
 

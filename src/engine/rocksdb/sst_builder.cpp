@@ -14,7 +14,8 @@ constexpr std::size_t kBufferBytes = std::size_t{1} << 20;
 
 }  // namespace
 
-SstBuilder::SstBuilder(Instance& instance, Sequence sequence, std::string_view metadata) : instance_(instance) {
+SstBuilder::SstBuilder(Instance& instance, Sequence sequence, std::string_view metadata)
+    : instance_(instance) {
   std::string value;
   append_fixed(value, sequence);
   write(kStateKey, value.append(metadata));

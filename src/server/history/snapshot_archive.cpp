@@ -15,7 +15,9 @@ class ArchiveHash {
  public:
   ArchiveHash() { XXH3_64bits_reset(&state_); }
 
-  void add_bytes(std::string_view bytes) { XXH3_64bits_update(&state_, bytes.data(), bytes.size()); }
+  void add_bytes(std::string_view bytes) {
+    XXH3_64bits_update(&state_, bytes.data(), bytes.size());
+  }
 
   std::string encode_digest() const {
     std::string digest;
@@ -60,11 +62,12 @@ Result<SnapshotManifest> decode_manifest(std::string_view text) {
     if (!time) {
       return make_damage_error(time.error().message);
     }
-    SnapshotManifest manifest{get_text(*object, "account"),
-                              AccountId{get_number(*object, "account_id")},
-                              {Sequence{get_number(*object, "sequence")}, get_number(*object, "hash")},
-                              *time,
-                              object->at("databases").as_array()};
+    SnapshotManifest manifest{
+        get_text(*object, "account"),
+        AccountId{get_number(*object, "account_id")},
+        {Sequence{get_number(*object, "sequence")}, get_number(*object, "hash")},
+        *time,
+        object->at("databases").as_array()};
     for (const json::value& file : object->at("files").as_array()) {
       const std::string name = get_text(file.as_object(), "name");
       if (name.empty() || name.starts_with('/') || name.find("..") != std::string::npos) {
@@ -87,7 +90,8 @@ Result<void> copy_file_prefix(Runtime& runtime, FileSystem& file_system, const s
     TDB_ASSIGN(const std::size_t byte_count,
                runtime.run_blocking([&] { return file->read_at(offset, part); }));
     if (byte_count != part.size()) {
-      return make_error(ErrorCode::kCorruption, "file is shorter than size={}: path={}", size, path);
+      return make_error(ErrorCode::kCorruption, "file is shorter than size={}: path={}", size,
+                        path);
     }
     TDB_TRY(sink(part));
   }

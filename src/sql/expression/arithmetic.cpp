@@ -65,7 +65,8 @@ class IntegerNegationExpression final : public Expression {
  public:
   explicit IntegerNegationExpression(const ExpressionPtr& operand)
       : Expression(ExpressionKind::kOther,
-                   get_integer_result(operand->type().get_precision() + 1).with_nullable(operand->type().is_nullable),
+                   get_integer_result(operand->type().get_precision() + 1)
+                       .with_nullable(operand->type().is_nullable),
                    {operand}) {}
 
   Value evaluate(EvaluationContext& context) const override {

@@ -35,7 +35,7 @@ ExpressionPtr build_last_insert_id(const Call& call) {
       [](const Arguments& arguments) {
         const std::uint64_t id = arguments.get_bits(0);
         arguments.context.session->set_last_insert_id(id);
- arguments.context.assigned_insert_id = id;
+        arguments.context.assigned_insert_id = id;
         return Value::from_unsigned(id);
       },
       kSideEffect);

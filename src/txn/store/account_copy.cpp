@@ -172,8 +172,8 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::create_sequencer(
     return Error{ErrorCode::kUnavailable, "the account is recovering: " + redone.error().message};
   }
   TDB_TRY(redone);
-  return Sequencer::create(
-      {context_, log_, applier_, storage_manager_, policy_, order_mutex_, std::move(storage), term});
+  return Sequencer::create({context_, log_, applier_, storage_manager_, policy_, order_mutex_,
+                            std::move(storage), term});
 }
 
 bool AccountCopy::publish_sequencer(const std::shared_ptr<const Term>& term,

@@ -11,7 +11,8 @@ using changelog::Mutation;
 constexpr std::uint64_t kMetadataVersion = 1;
 constexpr std::uint64_t kKeysPerYield = 256;
 
-Result<absl::btree_map<Space, SpaceTotals>> scan_totals(const engine::Snapshot& snapshot, std::string_view key_prefix) {
+Result<absl::btree_map<Space, SpaceTotals>> scan_totals(const engine::Snapshot& snapshot,
+                                                        std::string_view key_prefix) {
   absl::btree_map<Space, SpaceTotals> totals;
   const std::string end_key = engine::get_prefix_end(key_prefix);
   const std::unique_ptr<engine::Cursor> cursor =
@@ -163,7 +164,8 @@ AccountContents AccountState::get_contents() const {
   return contents;
 }
 
-Result<void> AccountState::check_against(const engine::Snapshot& snapshot, std::string_view key_prefix) const {
+Result<void> AccountState::check_against(const engine::Snapshot& snapshot,
+                                         std::string_view key_prefix) const {
   TDB_ASSIGN(auto scanned_totals, scan_totals(snapshot, key_prefix));
   for (const auto& [database_id, database] : databases_) {
     for (const auto& [space_id, space] : database.spaces) {

@@ -16,7 +16,7 @@ namespace tenantdb::txn {
 
 // The end of a run of records, which may lie inside a commit.
 struct LogEnd {
-  Head head;  // The last complete commit.
+  Head head;                     // The last complete commit.
   std::uint32_t part_count = 0;  // Of the incomplete commit after it.
   std::uint64_t hash = 0;        // Of the last record.
   WallTime time;
@@ -67,7 +67,8 @@ class AccountState {
   AccountContents get_contents() const;
   // Compares the totals of every space under `key_prefix` with a scan of `snapshot`; a difference
   // is kCorruption. Suspends.
-  Result<void> check_against(const engine::Snapshot& snapshot, std::string_view key_prefix = {}) const;
+  Result<void> check_against(const engine::Snapshot& snapshot,
+                             std::string_view key_prefix = {}) const;
 
   // The engine's metadata blob: this state and the change logs' manifest.
   std::string encode_metadata(std::string_view log_manifest) const;

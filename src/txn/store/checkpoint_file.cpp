@@ -91,7 +91,8 @@ Result<std::optional<Checkpoint>> read_checkpoint(FileSystem& file_system,
                       version, kCheckpointVersion);
   }
   Checkpoint checkpoint{reader.read_fixed<std::uint64_t>(), reader.read_fixed<std::uint64_t>(),
-                        reader.read_fixed<std::uint64_t>(), reader.read_fixed<std::uint64_t>(), reader.read_fixed<Lsn>()};
+                        reader.read_fixed<std::uint64_t>(), reader.read_fixed<std::uint64_t>(),
+                        reader.read_fixed<Lsn>()};
   while (!reader.empty()) {
     checkpoint.copies.push_back(read_copy(reader, scratch));
   }

@@ -44,7 +44,7 @@ struct Checkpoint {
   std::uint64_t incarnation = 0;
   std::uint64_t wal_checksum_seed = 0;
   std::uint64_t wal_segment_bytes = 0;
-  Lsn lsn{};  // `copies` reflects every entry before it.
+  Lsn lsn{};                      // `copies` reflects every entry before it.
   std::vector<CopyImage> copies;  // Their chunks are on disk.
 };
 

@@ -17,7 +17,8 @@ class CommitApplier final : public AccountLog::Applier {
  public:
   CommitApplier(StoreContext& context, AccountLog& log, StorageManager& storage_manager)
       : context_(context), log_(log), storage_manager_(storage_manager) {}
-  // Background tasks keep `owner` alive, which must own this object and the constructor's arguments.
+  // Background tasks keep `owner` alive, which must own this object and the constructor's
+  // arguments.
   void set_owner(std::weak_ptr<void> owner) { owner_ = std::move(owner); }
 
   void apply_inline() override;

@@ -7,8 +7,8 @@
 #include "txn/store/storage_manager.h"
 #include "txn/store/store_context.h"
 
-// Reads and pins a copy's history, wherever it is: in the change logs or in the queue. The functions
-// implement those of Account with the same names.
+// Reads and pins a copy's history, wherever it is: in the change logs or in the queue. The
+// functions implement those of Account with the same names.
 namespace tenantdb::txn {
 
 struct History {

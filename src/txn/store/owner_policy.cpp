@@ -45,7 +45,8 @@ Result<void> OwnerPolicy::check_lease(const Term& term) {
     }
   }
   if (!term.is_active) {
-    return make_error(ErrorCode::kNotOwner, "this server is no longer the account's owner: epoch={}",
+    return make_error(ErrorCode::kNotOwner,
+                      "this server is no longer the account's owner: epoch={}",
                       to_number(get_epoch()));
   }
   return {};
@@ -57,15 +58,15 @@ void OwnerPolicy::throttle_commit(std::uint64_t byte_count, const Term& term) {
     return;
   }
   using Seconds = std::chrono::duration<double>;
-  const Seconds cost(static_cast<double>(byte_count) /
-                                           static_cast<double>(bytes_per_second));
+  const Seconds cost(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
   const TimePoint now = runtime_.now();
   std::unique_lock lock(lock_);
   const TimePoint commit_time = std::max(now, next_commit_time_);
-  next_commit_time_ = now + std::chrono::duration_cast<Duration>(std::min<Seconds>(
-                                commit_time - now + cost, kMaxThrottleDelay));
+  next_commit_time_ = now + std::chrono::duration_cast<Duration>(
+                                std::min<Seconds>(commit_time - now + cost, kMaxThrottleDelay));
   if (commit_time > now) {
-    changed_.wait_until(lock, commit_time, [&] { return bytes_per_second_ == 0 || !term.is_active; });
+    changed_.wait_until(lock, commit_time,
+                        [&] { return bytes_per_second_ == 0 || !term.is_active; });
   }
 }
 

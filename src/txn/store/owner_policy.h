@@ -43,7 +43,7 @@ class OwnerPolicy {
   SpinLock lock_;
   ConditionVariable changed_;
   TimePoint next_commit_time_;  // Guarded by `lock_`.
-  TimePoint last_turn_time_;  // Of limit_commit_rate(). Guarded by `lock_`.
+  TimePoint last_turn_time_;    // Of limit_commit_rate(). Guarded by `lock_`.
 };
 
 }  // namespace tenantdb::txn

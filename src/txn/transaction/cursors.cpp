@@ -88,9 +88,10 @@ class LockingCursor final : public SpaceCursor {
       if (has_key) {
         expose_source_entry();
       }
-      TDB_ASSIGN(const LockOutcome outcome,
-                 transaction_.lock_scan_step(space_, remove_prefix(passed),
-                                             has_key ? std::optional(key_) : std::nullopt, options_));
+      TDB_ASSIGN(
+          const LockOutcome outcome,
+          transaction_.lock_scan_step(space_, remove_prefix(passed),
+                                      has_key ? std::optional(key_) : std::nullopt, options_));
       if (outcome == LockOutcome::kWaited ||
           transaction_.get_latest().may_differ_from(latest_, passed)) {
         TDB_PROBE("txn.locking_scan_repeated");

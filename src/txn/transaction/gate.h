@@ -22,9 +22,7 @@ class Gate {
   using Entry = std::unique_ptr<Gate, Leave>;
 
   // Both suspend while the gate is fenced, and fail with kNotOwner once it is closed.
-  Result<void> pass() {
-    return state_ == State::kOpen ? Result<void>() : wait_until_open();
-  }
+  Result<void> pass() { return state_ == State::kOpen ? Result<void>() : wait_until_open(); }
   Result<Entry> enter();
 
   // Fails with kTimeout, and reopens, if an Entry outlasts `deadline`.

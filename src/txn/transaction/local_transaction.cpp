@@ -214,7 +214,8 @@ Result<Transaction::OptionalValue> LocalTransaction::get_locked(Space space, std
     return std::nullopt;
   }
   const engine::Snapshot latest = get_latest();
-  TDB_ASSIGN(const engine::Snapshot::Lookup lookup, check_read(latest.get(engine_key_, buffer, kSpacePrefixBytes)));
+  TDB_ASSIGN(const engine::Snapshot::Lookup lookup,
+             check_read(latest.get(engine_key_, buffer, kSpacePrefixBytes)));
   add_dependency(lookup.sequence);
   if (lookup.value && lookup.value->data() != buffer.data()) {
     buffer.assign(*lookup.value);  // It points into `latest`.

@@ -71,7 +71,8 @@ bool LockQueue::try_acquire(LockOwner& owner, SpaceLockMode mode) {
 }
 
 void LockQueue::grant(LockOwner& owner, ModeSet modes) {
-  if (auto* holder = std::ranges::find(holders_, &owner, &Holder::owner); holder != holders_.end()) {
+  if (auto* holder = std::ranges::find(holders_, &owner, &Holder::owner);
+      holder != holders_.end()) {
     holder->modes |= modes;
   } else {
     holders_.push_back({&owner, owner.group, modes});

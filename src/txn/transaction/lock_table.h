@@ -50,7 +50,7 @@ struct LockOwner {
     bool is_known_exclusive;
   };
 
-  TransactionId group{};  // Owners in one group never conflict, and wait one at a time.
+  TransactionId group{};       // Owners in one group never conflict, and wait one at a time.
   std::size_t loop_index = 0;  // Where it probably runs.
   std::atomic<std::uint64_t> tag = 0;
   MetadataLocks::Held metadata;
@@ -77,8 +77,8 @@ enum class LockOutcome : std::uint8_t {
   kWaited,   // Of a ScanStep: the data may have changed, so repeat the step.
 };
 
-// The space, key and gap locks of one account. Waiters are served nearly in FIFO order. A request that
-// would close a cycle of waits fails with kDeadlock. Thread-safe.
+// The space, key and gap locks of one account. Waiters are served nearly in FIFO order. A request
+// that would close a cycle of waits fails with kDeadlock. Thread-safe.
 class LockTable {
  public:
   LockTable(Runtime& runtime, std::size_t escalation_count);

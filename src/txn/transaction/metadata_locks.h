@@ -15,10 +15,10 @@ namespace tenantdb::txn {
 
 struct LockOwner;
 
-// Every plain read takes a kMetadata lock, and only kExclusive conflicts with it. While no one holds
-// or awaits a kExclusive lock, such locks are therefore noted in a list of the reader's own event
-// loop, without touching the LockTable's shared state. A kExclusive request first moves the ones on
-// its space into that space's queue. PostgreSQL calls this fast-path locking. Thread-safe.
+// Every plain read takes a kMetadata lock, and only kExclusive conflicts with it. While no one
+// holds or awaits a kExclusive lock, such locks are therefore noted in a list of the reader's own
+// event loop, without touching the LockTable's shared state. A kExclusive request first moves the
+// ones on its space into that space's queue. PostgreSQL calls this fast-path locking. Thread-safe.
 class MetadataLocks {
  public:
   using Spaces = absl::InlinedVector<Space, 4>;

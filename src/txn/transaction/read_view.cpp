@@ -151,7 +151,8 @@ Result<WriteSet::Image> ReadView::get(std::string_view engine_key, std::string& 
       return *old_value;
     }
   }
-  TDB_ASSIGN(const engine::Snapshot::Lookup lookup, contents_.snapshot.get(engine_key, buffer, kSpacePrefixBytes));
+  TDB_ASSIGN(const engine::Snapshot::Lookup lookup,
+             contents_.snapshot.get(engine_key, buffer, kSpacePrefixBytes));
   return lookup.value;
 }
 

@@ -133,7 +133,8 @@ bool SpillRun::may_contain(std::uint64_t key_hash) const {
 
 Result<void> SpillRun::read_block(const Block& block, std::vector<char>& contents) const {
   contents.resize(block.size);
-  TDB_TRY(file_->runtime.run_blocking([&] { return file_->file->read_at(block.offset, contents); }));
+  TDB_TRY(
+      file_->runtime.run_blocking([&] { return file_->file->read_at(block.offset, contents); }));
   if (XXH3_64bits(contents.data(), contents.size()) != block.checksum) {
     return make_error(ErrorCode::kIoError, "transaction's spill file is damaged: offset={}",
                       block.offset);

@@ -47,7 +47,8 @@ class DirectoryClient final : public cluster::Directory {
     service_.scheduler_.get_root().spawn(
         Placement::kAnyLoop, "directory_request",
         [&service = service_, host = host_, is_commit, operation, reply] {
-          if (service.deliver_request(host, [&] { reply->result = operation(service.contents_); })) {
+          if (service.deliver_request(host,
+                                      [&] { reply->result = operation(service.contents_); })) {
             reply->arrived.set();
           }
           service.pending_commit_count_ -= is_commit;

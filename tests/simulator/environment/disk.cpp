@@ -17,7 +17,8 @@ void write_bytes(std::string& contents, std::uint64_t offset, std::string_view b
 }
 
 void apply_change(const Inode::Change& change, std::string& contents) {
-  change.bytes ? write_bytes(contents, change.offset, *change.bytes) : contents.resize(change.offset);
+  change.bytes ? write_bytes(contents, change.offset, *change.bytes)
+               : contents.resize(change.offset);
 }
 
 void set_entry(Inode::Entries& entries, const Disk::EntryChange& change) {
@@ -64,7 +65,8 @@ bool Disk::flip_bit(std::string_view suffix) {
   Random& random = scheduler_.get_random();
   Inode& file = *random.pick(files);
   const std::size_t offset = random.draw_below(file.durable_contents.size()) / 2;
-  file.contents[offset] = file.durable_contents[offset] ^= static_cast<char>(1 << random.draw_below(8));
+  file.contents[offset] = file.durable_contents[offset] ^=
+      static_cast<char>(1 << random.draw_below(8));
   return true;
 }
 
@@ -176,7 +178,8 @@ Result<void> Disk::sync_directory(Inode& directory, bool may_suspend, std::strin
       }
     }
   }
-  std::erase_if(unsynced_operations_, [&](auto& synced) { return numbers.contains(synced.number); });
+  std::erase_if(unsynced_operations_,
+                [&](auto& synced) { return numbers.contains(synced.number); });
   return {};
 }
 
@@ -241,9 +244,9 @@ void Disk::apply_torn_changes(std::span<const Inode::Change> changes, std::strin
   }
 }
 
-std::shared_ptr<Inode> Disk::copy_after_power_loss(const Inode& inode,
-                                                   const std::vector<EntryChange>& surviving_changes,
-                                                   InodeCopies& copies, std::uint64_t& byte_count) {
+std::shared_ptr<Inode> Disk::copy_after_power_loss(
+    const Inode& inode, const std::vector<EntryChange>& surviving_changes, InodeCopies& copies,
+    std::uint64_t& byte_count) {
   std::shared_ptr<Inode>& copy = copies[&inode];
   if (copy == nullptr) {
     copy = std::make_shared<Inode>();

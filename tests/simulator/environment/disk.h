@@ -72,8 +72,8 @@ class Disk {
   // Lets other files take all but `byte_count` of the free space; nullopt removes them.
   void limit_free_bytes(std::optional<std::uint64_t> byte_count);
   void set_sync_time_factor(int factor) { sync_time_factor_ = factor; }
-  // Flips one bit in the first half of a file whose name ends in `suffix`. Returns false if there is
-  // no such file.
+  // Flips one bit in the first half of a file whose name ends in `suffix`. Returns false if there
+  // is no such file.
   bool flip_bit(std::string_view suffix);
   // Runs before each operation that changes the disk. It may kill the calling process.
   std::function<void()> on_change;

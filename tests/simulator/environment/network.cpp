@@ -132,9 +132,9 @@ class SimulatedStream final : public net::Stream {
     std::string& bytes = local_.incoming.front().bytes;
     const bool is_short_read = scheduler_.get_random().draw_chance(0.05);
     const std::size_t byte_count = bytes.copy(
-        buffer.data(),
-        is_short_read ? std::min(buffer.size(), scheduler_.get_random().draw_between(1, bytes.size()))
-                      : buffer.size());
+        buffer.data(), is_short_read ? std::min(buffer.size(), scheduler_.get_random().draw_between(
+                                                                   1, bytes.size()))
+                                     : buffer.size());
     if (bytes.erase(0, byte_count).empty()) {
       local_.incoming.pop_front();
     }

@@ -54,7 +54,8 @@ bool run_cutover(const CutoverCase& test_case, Action action, std::uint64_t step
     }
     victim.clear_trigger();
     cluster.fabric.unblock_all_links();
-    EXPECT_TRUE(cluster.wait_until([&] { return victim.is_ready() && cluster.is_settled("shop"); }));
+    EXPECT_TRUE(
+        cluster.wait_until([&] { return victim.is_ready() && cluster.is_settled("shop"); }));
     writer.stop();
     EXPECT_EQ(writer.count_missing_keys(), 0);
     cluster.root.sleep_for(1s);

@@ -58,7 +58,8 @@ class EngineFaultRun {
 
   void run_until_killed(Process& process) {
     const auto file_system = make_file_system(disk_);
-    engine::Environment environment(process, *file_system, {.block_cache_bytes = 0, .sst_file_bytes = 4096});
+    engine::Environment environment(process, *file_system,
+                                    {.block_cache_bytes = 0, .sst_file_bytes = 4096});
     const auto engine = engine::Engine::open(environment, "/engine").value();
     const std::uint64_t recovered = to_number(engine->get_flushed_sequence());
     ASSERT_GE(recovered, durable_sequence_);

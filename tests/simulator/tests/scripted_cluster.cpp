@@ -61,9 +61,9 @@ void ScriptedCluster::run(const Scenario& scenario,
         for (Machine& machine : cluster.machines) {
           machine.start();
         }
-        TDB_CHECK(cluster.wait_until([&] {
-          return std::ranges::all_of(cluster.machines, &Machine::is_ready);
-        }), "the servers did not start");
+        TDB_CHECK(cluster.wait_until(
+                      [&] { return std::ranges::all_of(cluster.machines, &Machine::is_ready); }),
+                  "the servers did not start");
         script(cluster);
         cluster.gateway.reset();
         cluster.fabric.unblock_all_links();

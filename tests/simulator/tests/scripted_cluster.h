@@ -40,7 +40,8 @@ class ScriptedCluster {
   // Creates the account with `byte_count` bytes of incompressible values.
   void create_account(const std::string& account, const std::string& server,
                       std::size_t byte_count = 0);
-  Result<cluster::MoveStatus> start_move(const std::string& account, const std::string& destination);
+  Result<cluster::MoveStatus> start_move(const std::string& account,
+                                         const std::string& destination);
   Result<cluster::MoveStatus> move_account(const std::string& account,
                                            const std::string& destination);
   // Through the gateway.

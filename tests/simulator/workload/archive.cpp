@@ -58,7 +58,8 @@ void update_archive(World& world, SimulatedAccount& account) {
     const auto copy = server.store->find_copy({account.id, owner.copy_id});
     if (copy != nullptr && to_number(copy->get_progress().applied) > account.archive.size()) {
       const Result<void> status = read_new_commits(*copy, account.archive);
-      TDB_CHECK(!status.has_error(ErrorCode::kCorruption) || copy->get_quarantine_reason(), "{}", status.error().message);
+      TDB_CHECK(!status.has_error(ErrorCode::kCorruption) || copy->get_quarantine_reason(), "{}",
+                status.error().message);
     }
   });
 }

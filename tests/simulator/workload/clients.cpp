@@ -118,7 +118,8 @@ void Clients::check_outcome(const Result<void>& status, Duration stall) const {
     log_debug("transaction failed: {}", status.error().message);
   }
   const bool may_see_damage = world_.scenario.has_fault(Fault::kBitFlip);
-  TDB_CHECK((may_see_damage || !status.has_error(ErrorCode::kCorruption)) && !status.has_error(ErrorCode::kInternal),
+  TDB_CHECK((may_see_damage || !status.has_error(ErrorCode::kCorruption)) &&
+                !status.has_error(ErrorCode::kInternal),
             "client saw damage: {}", status.error().message);
   if (world_.scenario.faults.empty()) {
     TDB_CHECK(status.ok() || status.has_error(ErrorCode::kDeadlock),
@@ -147,7 +148,8 @@ void Clients::read_change_log(Server& server) {
   }
   for (std::uint64_t count = 0; reader.ok() && count < kMaxRecordsPerRead; ++count) {
     const auto record = (*reader)->read_next();
-    TDB_CHECK(!record.has_error(ErrorCode::kCorruption) || copy->get_quarantine_reason(), "{}", record.error().message);
+    TDB_CHECK(!record.has_error(ErrorCode::kCorruption) || copy->get_quarantine_reason(), "{}",
+              record.error().message);
     if (!record.ok()) {
       return;
     }

@@ -82,12 +82,14 @@ class HistoryChecker {
       return make_violation("P5: commit is missing from a database's log: sequence={}", number);
     }
     if (commit.changes != attempt.changes) {
-      return make_violation("P1: logged changes differ from the transaction's: sequence={}", number);
+      return make_violation("P1: logged changes differ from the transaction's: sequence={}",
+                            number);
     }
     const std::string& writer = epoch_writers_.emplace(commit.epoch, attempt.process).first->second;
     if (writer != attempt.process || commit.epoch != epoch_writers_.rbegin()->first) {
-      return make_violation("P3: two writers share an epoch, or it fell: sequence={} epoch={} {} {}",
-                            number, to_number(commit.epoch), writer, attempt.process);
+      return make_violation(
+          "P3: two writers share an epoch, or it fell: sequence={} epoch={} {} {}", number,
+          to_number(commit.epoch), writer, attempt.process);
     }
     const bool is_acknowledged = attempt.outcome == Outcome::kAcknowledged;
     operations_.push_back({{number, number},
@@ -139,7 +141,8 @@ class HistoryChecker {
   Result<void> check_seen_records() const {
     for (const SeenRecord& record : history_.seen_records) {
       const StateNumber number = to_number(record.sequence);
-      if (number > state_.log.size() || !state_.log[number - 1].record_hashes.contains(record.hash)) {
+      if (number > state_.log.size() ||
+          !state_.log[number - 1].record_hashes.contains(record.hash)) {
         return make_violation("P1: a log reader saw an uncommitted record: sequence={} process={}",
                               number, record.process);
       }

@@ -16,7 +16,7 @@ namespace tenantdb::simulator {
 
 using Value = std::optional<std::string>;
 using Contents = std::map<std::string, std::string>;  // By engine key.
-using Reads = std::map<std::string, Value>;  // By engine key.
+using Reads = std::map<std::string, Value>;           // By engine key.
 // Orders the events of one History in real time.
 using Tick = std::uint64_t;
 

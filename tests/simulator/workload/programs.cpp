@@ -5,8 +5,8 @@ namespace {
 
 using txn::Space;
 
-// Each database has a few hot keys, which are only ever overwritten, and a table of rows. The system
-// database names one more space, which DDL replaces, at times together with its database.
+// Each database has a few hot keys, which are only ever overwritten, and a table of rows. The
+// system database names one more space, which DDL replaces, at times together with its database.
 constexpr SpaceId kHotSpace{1};
 constexpr SpaceId kRowSpace{2};
 constexpr int kHotKeyCount = 6;
@@ -40,7 +40,8 @@ Result<Value> read_value(txn::Transaction& transaction, Space space, std::string
 }
 
 Result<Contents> read_space(txn::Transaction& transaction, Space space,
-                            txn::Direction direction = txn::Direction::kForward, txn::ReadOptions options = {}) {
+                            txn::Direction direction = txn::Direction::kForward,
+                            txn::ReadOptions options = {}) {
   Contents contents;
   const auto cursor = transaction.open_cursor(space, {}, direction, options);
   while (true) {
@@ -98,7 +99,8 @@ Statement make_insert(Random& random, DatabaseId database, const std::string& va
 }
 
 // The hot keys of `space` that the transaction has not written, with their values in `contents`.
-Reads select_committed_reads(const StatementContext& context, Space space, const Contents& contents) {
+Reads select_committed_reads(const StatementContext& context, Space space,
+                             const Contents& contents) {
   Reads reads;
   for (int index = 0; index < kHotKeyCount; ++index) {
     const std::string key = make_engine_key(space, std::to_string(index));
@@ -114,7 +116,8 @@ Statement make_snapshot_read(Random& random) {
           method = random.draw_below(3)](StatementContext& context) -> Result<void> {
     Contents scanned;
     if (method < 2) {
-      TDB_ASSIGN(scanned, read_space(context.transaction, space, static_cast<txn::Direction>(method)));
+      TDB_ASSIGN(scanned,
+                 read_space(context.transaction, space, static_cast<txn::Direction>(method)));
     }
     for (int index = 0; method == 2 && index < kHotKeyCount; ++index) {
       const std::string key = std::to_string(index);
@@ -155,7 +158,8 @@ Statement make_ddl(Random& random, const std::string& value, std::size_t row_cou
           creates_database = random.draw_chance(0.3)](StatementContext& context) -> Result<void> {
     txn::Transaction& transaction = context.transaction;
     TDB_TRY(transaction.raise_counter(kSystemCatalog, kDatabaseCount));
-    TDB_ASSIGN(const DatabaseId target, creates_database ? transaction.create_database() : database);
+    TDB_ASSIGN(const DatabaseId target,
+               creates_database ? transaction.create_database() : database);
     TDB_ASSIGN(const Space space, transaction.create_space(target));
     for (std::size_t row = 0; row < row_count; ++row) {
       TDB_TRY(write_value(context, space, std::to_string(row), value));
@@ -175,8 +179,9 @@ Statement draw_small_statement(Random& random, const std::string& tag) {
   if (choice < 0.2) {
     return choice < 0.05 ? make_locking_scan(random) : make_snapshot_read(random);
   }
-  return choice < 0.6 ? make_hot_update(random, tag)
-                      : make_insert(random, draw_database(random), draw_value(random, tag, 2000), 1);
+  return choice < 0.6
+             ? make_hot_update(random, tag)
+             : make_insert(random, draw_database(random), draw_value(random, tag, 2000), 1);
 }
 
 }  // namespace
@@ -209,8 +214,8 @@ Program draw_program(Random& random, const std::string& tag) {
 }
 
 Program make_burst_program(Random& random, const std::string& tag) {
-  const Statement statement = [tag, value = draw_value(random, tag, 100)](
-                                  StatementContext& context) -> Result<void> {
+  const Statement statement =
+      [tag, value = draw_value(random, tag, 100)](StatementContext& context) -> Result<void> {
     TDB_TRY(write_value(context, {DatabaseId{1}, kRowSpace}, tag, value));
     TDB_TRY(write_value(context, {DatabaseId{2}, kRowSpace}, tag, value));
     return {};

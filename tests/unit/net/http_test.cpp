@@ -41,7 +41,8 @@ TEST_F(HttpTest, ReusesTheConnectionForBodiesOfAnySize) {
 }
 
 TEST_F(HttpTest, AnEarlyResponseReachesAClientThatIsStillSending) {
-  start_server([](HttpExchange& exchange) { exchange.send_response(409, "text/plain", "").value(); });
+  start_server(
+      [](HttpExchange& exchange) { exchange.send_response(409, "text/plain", "").value(); });
   const HttpRequest request{"POST", "/", std::string(32 << 20, 'x')};
   EXPECT_EQ(connection_->fetch_response(request, get_deadline())->status, 409U);
   EXPECT_TRUE(connection_->is_reusable());

@@ -7,7 +7,9 @@
 namespace tenantdb::sql {
 namespace {
 
-Decimal parse(std::string_view text) { return Decimal::parse(text).number; }
+Decimal parse(std::string_view text) {
+  return Decimal::parse(text).number;
+}
 
 TEST(DecimalTest, ParsesTheLongestNumericPrefix) {
   EXPECT_EQ(parse(" -001.50x").to_string(), "-1.50");

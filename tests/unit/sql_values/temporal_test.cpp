@@ -6,7 +6,9 @@
 namespace tenantdb::sql {
 namespace {
 
-std::int64_t parse(std::string_view text) { return pack_datetime(parse_datetime(text)->time); }
+std::int64_t parse(std::string_view text) {
+  return pack_datetime(parse_datetime(text)->time);
+}
 
 TEST(TemporalTest, DayNumbersRoundTripInOrder) {
   std::int64_t previous = 0;
@@ -38,8 +40,8 @@ TEST(TimeZoneTest, AppliesOffsetsAndDaylightSavingTime) {
 }
 
 TEST(TimeZoneTest, RefusesPathsAndInvalidOffsets) {
-  for (std::string_view name : {"", "../zoneinfo/UTC", "/usr/share/zoneinfo/UTC", "Europe", "+14:00",
-                                "+1", "localtime"}) {
+  for (std::string_view name :
+       {"", "../zoneinfo/UTC", "/usr/share/zoneinfo/UTC", "Europe", "+14:00", "+1", "localtime"}) {
     EXPECT_FALSE(TimeZone::parse(name)) << name;
   }
 }

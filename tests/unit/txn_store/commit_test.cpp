@@ -174,7 +174,8 @@ TEST_F(CommitTest, ReplayDetectsAnInsertOverAnExistingKey) {
   run_transaction(account, [](Transaction& transaction) {
     return transaction.drop_space(kShop);
   }).value();
-  EXPECT_TRUE(replay->apply_records(read_stream(*stream).value()).has_error(ErrorCode::kCorruption));
+  EXPECT_TRUE(
+      replay->apply_records(read_stream(*stream).value()).has_error(ErrorCode::kCorruption));
 }
 
 TEST_F(CommitTest, RefusesStatementsWithoutTheLease) {
