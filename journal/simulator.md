@@ -37,12 +37,13 @@ rarely hit. Neither choice was compared with its alternative.
 | Found | Rate | Fix |
 |---|---|---|
 | **A stale read.** A standby took over, moved the account on and forgot it. The cut-off former owner attached again, and the answer renewed its lease. | 1 in 1,500 seeds | A server without the copy reads the directory before it answers |
-| Five ways in which RocksDB 7.8 mishandles I/O errors or power loss; three lose data | | [The storage engine](engine-choice.md) |
+| Five ways in which RocksDB 7.8 mishandles I/O errors or power loss; three lose keys or leave files that do not open | | [The storage engine](engine-choice.md) |
 | A move never ended, or a server kept reporting an old role | 4 in 3,000, and 3 in 6,000 | [Leases and failover](leases-and-failover.md) |
 | A delayed account creation applied after the account had been dropped | 6 in 6,000 | The same |
 | Two restarted copies with diverged tails waited for an operator | 1 in 28,000 | Order the logs by epoch |
 | A move without any fault reported a commit's outcome as unknown | 1 in 28,000 | Finish a fenced source's commits |
 | Damage that a query found in an SST file did not cause a failover | By reading the list of probes that never fired | The read quarantines the copy |
+| An owner whose disk was replaced by an image taken in the middle of a move waited forever for its standby | 1 in 10,000 | Such a copy counts as outdated |
 | A damaged standby was removed, and then published again, because its idle feed still looked healthy | 8 in 10,000 | A quarantine fails the feed |
 
 The stale read appeared only after drains were added as a fault; 3,000 earlier seeds had passed every
@@ -62,6 +63,29 @@ quarantine, and the scenario was changed to wait longer for the repair. Eight mo
 next 10,000 seeds showed the real cause, the republished standby above, and the longer wait was
 removed again. What remains true is that a quarantine does not survive a restart: a server that
 restarts before the repair trusts its copy until it reads the damaged block again.
+
+## 10,000 seeds
+
+Seeds 1 to 10,000 pass at commit `10e8645`, in 4 min 42 s with 12 jobs on a shared machine. The run
+before it, at `b7d86f2`, had the nine failures in the last two rows of the table.
+
+| Event | Count | Seeds |
+|---|---|---|
+| Acknowledged commits | 9,503,425 | 10,000 |
+| Crashes of one server | 23,665 | 6,261 |
+| Power losses of the whole cluster | 8,502 | 2,933 |
+| Processes that ended before they had finished starting | 10,916 | 4,196 |
+| Processes that ended with 1,000 or more transactions in flight | 359 | 288 |
+| Torn WAL groups discarded | 1,553 | 982 |
+| Failovers | 5,598 | 2,497 |
+| Switches aborted | 677 | 610 |
+| Empty or old disks | 824 and 724 | 626 and 593 |
+| Transactions resumed after a move | 118,392 | 6,340 |
+| Account histories checked; not checked because of retention | 24,868; 147 | |
+
+Of the 66 probes in the simulated code, three never fired: `cluster.directory_rolled_back`,
+`cluster.lease_revoked` and `recovery.engine_differs_from_wal`. Earlier sweeps found faults at a rate
+of 1 in 28,000 seeds, so 10,000 passing seeds do not show that none is left.
 
 ## Deliberate defects
 
