@@ -140,8 +140,10 @@ void SessionContext::end_statement() {
   if (diagnostics_.count() != 0 || (has_used_table_ && progress_.diagnostics.count() != 0)) {
     progress_.diagnostics = diagnostics_;
   }
-  if (transactions_.has_session_transaction() && settings_.temporary_tables.empty() &&
-      settings_.table_locks.empty()) {
+  // An abandoned statement may have been granted a lock that the move has carried. Its session
+  // transaction must be resumed, or that lock would block other sessions until resume_timeout.
+  if (transactions_.has_session_transaction() && !transactions_.is_statement_abandoned() &&
+      settings_.temporary_tables.empty() && settings_.table_locks.empty()) {
     transactions_.release_session_transaction();
   }
   arena_.reset();

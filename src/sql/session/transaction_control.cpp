@@ -163,6 +163,7 @@ Result<void> TransactionControl::abort_statement(bool rolls_back_transaction) {
 }
 
 void TransactionControl::abandon_statement() {
+  statement_.is_abandoned = true;
   catalog_ = {};
   if (!is_open_) {
     main_ = {};

@@ -61,6 +61,7 @@ class TransactionControl {
   Result<void> abort_statement(bool rolls_back_transaction);
   // Leaves the transactions as they were before the statement, for export().
   void abandon_statement();
+  bool is_statement_abandoned() const { return statement_.is_abandoned; }
   // Drops the main transaction without waiting for anything.
   void discard_transaction();
   // Fails with kNotOwner if this server's caches may be stale.
@@ -113,6 +114,7 @@ class TransactionControl {
     std::int64_t initial_named_lock_count = 0;
     bool commits_at_end = false;
     bool has_used_main = false;
+    bool is_abandoned = false;
     bool writes_main = false;
     bool writes_session = false;
   };
