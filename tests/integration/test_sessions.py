@@ -1,7 +1,11 @@
 """Limits of a session, and what it is told when its state is lost."""
 
+import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from typing import Callable
+
+import pytest
 
 from harness import Account, Cluster
 from harness.polling import wait_until
@@ -60,3 +64,51 @@ def test_failover_reports_lost_locks_once(make_cluster: Callable[..., Cluster]) 
         assert get_error_number(locker, "SELECT @a") == 1213
         assert query_value(locker, "SELECT @a") == 1
         assert get_error_number(locker, "SELECT * FROM m") == 1146
+
+
+@pytest.mark.parametrize("gateway", ["s0", "s1", "s2"])
+@pytest.mark.parametrize("sends_quit", [True, False])
+def test_disconnect_after_a_move_releases_locks(
+    account: Account, gateway: str, sends_quit: bool
+) -> None:
+    """The lock timeout is below the 5 s after which a carried transaction is rolled back."""
+    account.execute("CREATE DATABASE d", "CREATE TABLE d.t (a INT)", "INSERT INTO d.t VALUES (1)")
+    holder = account.connect("d", gateway, autocommit=False)
+    query_rows(holder, "UPDATE t SET a = 2")
+    account.move_to("s1")
+    if not sends_quit:
+        getattr(holder, "_sock").shutdown(socket.SHUT_RDWR)
+    holder.close()
+    assert account.execute(
+        "SET innodb_lock_wait_timeout = 4", "SELECT a FROM d.t FOR UPDATE") == [(1,)]
+
+
+@pytest.mark.parametrize("lock, unlock", [
+    ("DO GET_LOCK('name', 100)", "DO RELEASE_LOCK('name')"),
+    ("LOCK TABLES t WRITE", "UNLOCK TABLES"),
+])
+def test_moves_leave_no_lock_without_a_session(account: Account, lock: str, unlock: str) -> None:
+    """A cutover can interrupt a statement that has just been granted its lock."""
+    tenant = Tenant.create_in_account(account)
+    tenant.execute("CREATE TABLE t (a INT)")
+    round_counts = [0] * 6
+    stop_event = threading.Event()
+
+    def lock_repeatedly(index: int) -> None:
+        with tenant.connect() as connection:
+            while not stop_event.is_set():
+                query_rows(connection, lock)
+                query_rows(connection, unlock)
+                round_counts[index] += 1
+
+    with ThreadPoolExecutor(len(round_counts)) as pool:
+        futures = [pool.submit(lock_repeatedly, index) for index in range(len(round_counts))]
+        try:
+            for _ in range(30):
+                tenant.move()
+                previous_count = sum(round_counts)
+                wait_until(lambda: sum(round_counts) > previous_count + 6, "locks are free", 4)
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()

@@ -60,6 +60,9 @@ class ClientConnection {
       const bool is_follow_time =
           result.has_error(ErrorCode::kTimeout) && *follow_time < idle_deadline;
       if (!is_follow_time && !result.has_error(ErrorCode::kCancelled)) {
+        if (!result) {
+          session_->prepare_close(channel_);
+        }
         return result.ok();
       }
     }
@@ -72,6 +75,7 @@ class ClientConnection {
     ++command_count_;
     switch (command) {
       case Command::kQuit:
+        session_->prepare_close(channel_);
         return false;
       case Command::kQuery:
         return run_query(arguments);

@@ -90,6 +90,12 @@ std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
   return follow_time_ = backend_ != nullptr ? kNoDeadline : add_jitter(kIdleResumeRetryDelay);
 }
 
+void RoutedSession::prepare_close(ReplyChannel& channel) {
+  if ((!needs_attention_ || check_backend(channel)) && backend_ == nullptr) {
+    resume_session(channel, context_.runtime.now() + kRouteWaitInterval);
+  }
+}
+
 void RoutedSession::request_attention() {
   needs_attention_ = true;
   client_.interrupt_read();

@@ -27,6 +27,10 @@ class RoutedSession {
   // Returns when to call it again at the latest, or nullopt if the connection must be closed.
   std::optional<TimePoint> follow_owner(ReplyChannel& channel);
 
+  // Call it when the client has disconnected. If a move has carried the session's transactions, it
+  // resumes them, so that their locks end with this object instead of at the resume timeout.
+  void prepare_close(ReplyChannel& channel);
+
   AccountId get_account_id() const { return header_.account_id; }
   // As of the last response.
   const sql::SessionStatus& get_status() const { return summary_.status; }
