@@ -43,6 +43,20 @@ The remaining differences are named rules in `known_differences.py`, counted in 
 | After further fixes | 101,498 | 4 |
 | With nested joins, windows, `ROLLUP` and descending indexes | 153,082 | 6 |
 | Tables of up to 150 rows (a temporary change) | 40,470 | 5 |
+| Seeds from 40000, after two more rounds of fixes | 1,062,827 | 4 |
+| Seeds from 60000 | 1,062,225 | 5 |
+| Seeds from 70000 | 1,011,780 | 2 |
+| Seeds 80000 to 81999, commit `b588db0` | 1,021,940 | 4 |
+
+Each of the large runs used new seeds, and each one's findings were fixed or listed before the
+next. No run of a million was free of differences. These four of the last remain and are not covered
+by a rule:
+
+| Seed | Difference | Judgement |
+|---|---|---|
+| 80558, 81887 | A `DOUBLE(10,2)` compared with a subquery that returns 2^64 - 1 | MariaDB is wrong: it finds 0.10 the greater |
+| 80061 | An upsert on a `UNIQUE … USING HASH` key | MariaDB is wrong: it stores two equal keys |
+| 81773 | `JSON_SEARCH` in the result of `JSON_INSERT` of a column's value | tenantdb differs: its search is case-sensitive, presumably from that column's collation |
 
 ## Faults found in tenantdb
 
@@ -57,6 +71,7 @@ Generated statements and directed probes found these, among others.
 | `IS NULL` found zero dates everywhere in `WHERE` and `ON` | MariaDB does so only at the top of `WHERE`, `HAVING` and an inner join's `ON` |
 | `ENUM` and `SET` were doubles in arithmetic; mixed signs unified to a wider integer | Other types, and error 1690 where MariaDB computes a `DECIMAL` |
 | A column that only `ON DUPLICATE KEY UPDATE` assigns needed a default | Error 1364 |
+| `IF` and `CASE` rounded a quotient to their own scale | Wrong last digits in a following product |
 | Adding a `JSON NOT NULL` column checked the existing rows | Error 4025 |
 
 ## Wrong guesses
