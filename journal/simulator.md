@@ -87,6 +87,12 @@ Of the 66 probes in the simulated code, three never fired: `cluster.directory_ro
 `cluster.lease_revoked` and `recovery.engine_differs_from_wal`. Earlier sweeps found faults at a rate
 of 1 in 28,000 seeds, so 10,000 passing seeds do not show that none is left.
 
+Seeds 10,001 to 18,000 passed at the same commit. A larger sweep then failed once, at seed 82,058,
+which did not reproduce on the development machine; the difference was not explained. Running only
+bit-flip scenarios gave the same symptom twice in 1,900 seeds: **`verify` missed damage in index and
+filter partitions**, which RocksDB's check skips or takes from the block cache. Verification now
+reads them from disk. After that fix, seeds 1 to 1,000 and 1,500 bit-flip scenarios passed.
+
 ## Deliberate defects
 
 `tests/simulator/run_defects.py` at commit `ff05b88`. The seed is the lowest that failed and passes

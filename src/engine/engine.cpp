@@ -186,10 +186,8 @@ class LayeredEngine final : public Engine {
     TDB_TRY(ensure_writable());
     const std::shared_ptr<Instance> instance = instance_;
     lock.unlock();
-    return resources_.runtime.run_blocking([&] {
-      return instance->run_checked(
-          [&] { return instance->check(instance->get_db().VerifyChecksum()); });
-    });
+    return resources_.runtime.run_blocking(
+        [&] { return instance->run_checked([&] { return instance->verify_files(); }); });
   }
 
  private:

@@ -1,9 +1,11 @@
 #include "engine/rocksdb/instance.h"
 
+#include <rocksdb/cache.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/snapshot.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 
 #include <mutex>
@@ -253,6 +255,25 @@ Result<FlushedState> Instance::read_state() {
                       directory_, value.size());
   }
   return FlushedState{load_fixed<Sequence>(value.data()), value.substr(sizeof(Sequence))};
+}
+
+// VerifyChecksum() skips filter partitions, and takes index partitions from the block cache.
+// Opening each file with a cache of its own reads both from disk.
+Result<void> Instance::verify_files() {
+  TDB_TRY(check(db_->VerifyChecksum()));
+  std::vector<rocksdb::LiveFileMetaData> files;
+  db_->GetLiveFilesMetaData(&files);
+  rocksdb::BlockBasedTableOptions table_options = make_table_options(resources_);
+  table_options.block_cache = rocksdb::NewLRUCache(/*capacity=*/0);
+  table_options.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kAll;
+  rocksdb::Options options = options_;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    const rocksdb::Status status = rocksdb::SstFileReader(options).Open(directory_ + file.name);
+    // A compaction may have replaced the file meanwhile.
+    TDB_TRY(status.IsPathNotFound() ? Result<void>() : check(status));
+  }
+  return {};
 }
 
 Result<std::vector<SnapshotFile>> Instance::link_files(const std::string& output_directory) {

@@ -155,6 +155,20 @@ TEST_F(EngineTest, DamagedFileIsNamed) {
   EXPECT_THAT(status.error().message, testing::HasSubstr(sst.name));
 }
 
+TEST_F(EngineTest, DamageInCachedIndexAndFilterBlocksIsFound) {
+  engine_->publish(stage_write("key", "value"));
+  flush_published();
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "key"), "value");
+  const SnapshotFile sst = engine_->create_snapshot_files(root_ + "/copy")->files.front();
+  // The data, filter and index blocks precede the properties, which fill most of the file.
+  for (std::uint64_t offset = 0; offset < sst.size / 2; ++offset) {
+    invert_byte(root_ + "/data/" + sst.name, offset);
+    EXPECT_TRUE(engine_->verify_files().has_error(ErrorCode::kCorruption)) << offset;
+    invert_byte(root_ + "/data/" + sst.name, offset);
+  }
+  EXPECT_TRUE(engine_->verify_files().ok());
+}
+
 TEST_F(EngineTest, ConcurrentReadersSeeWholeCommitsDuringFlushes) {
   constexpr int kKeyCount = 50;
   std::atomic<bool> is_done = false;
