@@ -4,8 +4,8 @@ The problem: `tests/faults` checks P1 to P5 with one workload, but the manuals p
 all about what a session keeps. This audit lists the promises, reviews that checker, and adds a
 second history check with another workload, `tests/integration/test_session_histories.py`.
 
-It found no lost, repeated or uncommitted write. It found two stalls, which are fixed, and one wrong
-answer about named locks, which is open.
+It found no lost, repeated or uncommitted write. It found two stalls, which are fixed, and wrong
+answers about named locks in a statement that a move interrupts (findings 3 and 4).
 
 ## The second check
 
@@ -21,6 +21,7 @@ member. Each run ends by planting 13 violations in its own record, and each must
 | `c0291e9` | 3 × 4 | Stopped at 170 s, before the check | Unknown; the logs showed finding 1 |
 | `23ca0bd` | 2 × 4 | 35,910 and 35,821 | 0 |
 | `9061a2f` | 2 × 3 | 26,062 and 25,486 | 0 |
+| `04344bd` | 2 × 2 | 18,809 and 18,625 | 0; it missed finding 4 |
 
 The stopped runs were slow because the DDL client's index builds wrote about 500 MiB of change log,
 which the moves copied. That client now pauses for 300 ms instead of 50 ms.
@@ -36,10 +37,10 @@ which the moves copied. That client now pauses for 300 ms instead of 50 ms.
 | P3: a stall of at most 2 s | Architecture | Not asserted. Slow-query logs and separate reproductions: findings 1 and 2. |
 | P4: reads see acknowledged writes | Architecture, transactions | Each snapshot holds at least the transfers acknowledged before it |
 | P5: both logs or neither | Architecture | Both databases log the same sequences; the balances sum to 0 in each snapshot |
-| A move causes no client error | Moves | Outside faults, only the workload's own conflicts are accepted |
+| A move causes no client error | Moves | Outside faults, only the workload's own conflicts are accepted; finding 4 |
 | A planned restart causes no error at other servers and gateways | Operations | The same, during SIGTERM |
 | A move carries write sets, savepoints and snapshots | Transactions | Transfers with `ROLLBACK TO`; snapshots open for up to 0.5 s |
-| A move carries named, table and gap locks | Clients, transactions | Mutual exclusion under each; findings 1 and 3 |
+| A move carries named, table and gap locks | Clients, transactions | Mutual exclusion under each; findings 1, 3 and 4 |
 | A move keeps variables, prepared statements, last insert id and temporary tables | Clients | Each reply against the client's model. SQL `PREPARE` only. |
 | A multi-statement command runs each statement once | Clients | The inserted value of a variable, and one row for each command |
 | Error 1213 means rollback; an unknown outcome is a disconnect | Clients | Only a disconnect during a commit may leave an unacknowledged row |
@@ -91,7 +92,7 @@ switch, or if the gateway dies then, and each further move restarts it. Neither 
 
 The eight regression cases for both findings in `test_sessions.py` fail without the fixes.
 
-### 3. An interrupted statement acquires a named lock twice (open at `9061a2f`)
+### 3. An interrupted statement acquires a named lock twice (fixed in `4244926`)
 
 | Step | Session | Statement |
 |---|---|---|
@@ -102,7 +103,15 @@ The eight regression cases for both findings in `test_sessions.py` fail without 
 | 5 | B | `DO RELEASE_LOCK('a'), RELEASE_LOCK('b')` |
 | 6 | A | `SELECT IS_FREE_LOCK('a')` returns 0; expected 1 |
 
-The result is the same without the two fixes. `LocalTransaction::export_state` writes the named
-locks' counts as they are, not as of the statement's start, and the statement then runs again. By the
-same reasoning a `RELEASE_LOCK` can run twice, which was not reproduced. A fix must carry the counts
-of the statement's start, without turning a completed `SELECT GET_LOCK(…)` into a disconnect.
+The result was the same without the two earlier fixes. The export held the named locks' counts as they
+were, not as of the statement's start, and the statement then ran again. At `04344bd` step 6 returns 1.
+
+Still open: a release runs twice. If `SELECT RELEASE_LOCK('a'), GET_LOCK('b', 100)` waits during a
+move, it returns NULL instead of 1 for `a`.
+
+### 4. The fix of finding 3 disconnects `SELECT GET_LOCK` (present at `04344bd`)
+
+A statement that has acquired a named lock now checks the fence at its end, after it has sent its
+row, so it cannot run again. `SELECT GET_LOCK('a', 9), SLEEP(1.5)` with a move during the sleep gets
+error 2013 at `04344bd`, and succeeds at `9061a2f`. Twelve clients that repeated a plain
+`SELECT GET_LOCK` and `SELECT RELEASE_LOCK` had one disconnect in 253 moves.
