@@ -15,12 +15,25 @@ under its own group ID in one private namespace, and nftables matches the sender
 - The first script that restarted machines after a power loss took a zombie for a running server and
   skipped the restart. That run counts only the 32 losses that were followed by a start.
 
+## Runs
+
+| Commit | Faults | Acknowledged writes; moves | Result |
+|---|---|---|---|
+| `534dcff` | 32 power losses on three machines, most of all three at once; two copies | 157,484; 648 | No violation |
+| `4acf83d` | 37 power losses of one machine; one copy | 389,891; 737 | No violation |
+| `9061a2f` | 49 power losses of one machine; two copies | 235,317; 1,205 | No violation; longest stall 1.56 s |
+| `9061a2f` | 336 kill faults, in which 658 servers were killed; 96 of the faults with one copy | 1,417,141; 9,073 | No violation |
+| `9061a2f` | 144 faults of all kinds, with `--max-stall 2` | 1,503,833; 5,491 | No violation; longest stall after a single fault 1.81 s |
+
+A power loss on these virtual machines drops unsynced writes, but tears no 4 KiB block.
+Torn writes are covered only by the simulator.
+
 ## Findings
 
 | Finding | Cause | Fix |
 |---|---|---|
 | Writes stalled for the whole fault, 3.0–3.2 s, in 6 of 14 runs of a server that could send but not receive | It removed its standby in etcd and never heard the reply | It reads the directory before a removal |
-| One pause of a server stalled writes for 3.0 s, in 1 of 74 | Not found: the logs were deleted by mistake. It predates the fix above. | |
+| One pause of a server stalled writes for 3.0 s, in 1 of 74 | Not found: the logs were deleted by mistake. It predates the fix above, and did not recur in over 40 later pauses. | |
 | With 50 moves, snapshots on disk reached 27 MB under a budget of 16 MiB | The first guess was the size estimate, which assumed that unflushed data compresses by half. Correcting it did not help (35 MB). Released snapshots were removed later, in the background. | A new snapshot first waits for those removals |
 | A move over a 12 Mbit/s link never finished: after two minutes it had 11 of 17 MiB and retained 371 MiB | The copy filled the link's queue, heartbeats timed out, and the transfer restarted | The bulk lane keeps its queueing delay near 20 ms |
 

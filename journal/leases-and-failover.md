@@ -37,6 +37,18 @@ Both removals were slow syncs, not late heartbeats: heartbeats run on a loop tha
 is one run of four minutes, and a fleet sees rarer pauses than that, so the default stays at 800 ms,
 the longest that leaves room for an etcd election within 2 s.
 
+## One copy against two
+
+| | One copy | Two copies |
+|---|---|---|
+| Autocommit writes/s | 111,650 | 75,134 |
+| Transactions/s | 33,921 | 30,374 |
+| Commit p99 at 20,000/s | 1.46 ms | 3.35 ms |
+| Disk after 100,000 commits in 500 databases: accounts; WAL | 184; 193 MiB | 368; 370 MiB |
+
+The first three rows are the standard server at `c0291e9`, the median of three runs with one copy and
+a single run with two. Both servers shared one disk. The standby's files are as large as the owner's.
+
 ## What the tests found
 
 | Found by | Defect | Fix |
