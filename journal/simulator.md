@@ -93,6 +93,8 @@ bit-flip scenarios gave the same symptom twice in 1,900 seeds: **`verify` missed
 filter partitions**, which RocksDB's check skips or takes from the block cache. Verification now
 reads them from disk. After that fix, seeds 1 to 1,000 and 1,500 bit-flip scenarios passed.
 
+Seeds 1 to 10,000 passed at `9061a2f` and again at `107aec5`, on separate machines.
+
 ## Deliberate defects
 
 `tests/simulator/run_defects.py` at commit `ff05b88`. The seed is the lowest that failed and passes
