@@ -92,7 +92,7 @@ switch, or if the gateway dies then, and each further move restarts it. Neither 
 
 The eight regression cases for both findings in `test_sessions.py` fail without the fixes.
 
-### 3. An interrupted statement acquires a named lock twice (open)
+### 3. An interrupted statement acquires a named lock twice (fixed)
 
 | Step | Session | Statement |
 |---|---|---|
@@ -104,17 +104,17 @@ The eight regression cases for both findings in `test_sessions.py` fail without 
 | 6 | A | `SELECT IS_FREE_LOCK('a')` returns 0; expected 1 |
 
 The result was the same without the two earlier fixes. The export held the named locks' counts as they
-were, not as of the statement's start, and the statement then ran again. Finding 4 is a failed fix.
+were, not as of the statement's start, and the statement then ran again. Finding 4 has the fix.
 
-Likewise, a release runs twice. If `SELECT RELEASE_LOCK('a'), GET_LOCK('b', 100)` waits during a
+Still open: a release runs twice. If `SELECT RELEASE_LOCK('a'), GET_LOCK('b', 100)` waits during a
 move, it returns NULL instead of 1 for `a`.
 
-### 4. A fix of finding 3 disconnected `SELECT GET_LOCK` (`4244926`, reverted)
+### 4. A fix of finding 3 disconnected `SELECT GET_LOCK` (`4244926`; fixed)
 
 That commit exported the counts as of the statement's start. A statement that had acquired a named lock
 then checked the fence at its end, after it had sent its row, and so could not run again. `SELECT GET_LOCK('a', 9), SLEEP(1.5)` with a move during the sleep gets
 error 2013 at `04344bd`, and succeeds at `9061a2f`. Twelve clients that repeated a plain
 `SELECT GET_LOCK` and `SELECT RELEASE_LOCK` had one disconnect in 253 moves.
 
-A fix that avoids this must either hold back such a statement's rows until it ends, as locking reads
-do, or let the resumed session undo the acquisitions only if it does run the statement again.
+The fix was reverted, and applied again with such a statement's rows held back until it ends, as those
+of locking reads are. Twelve such clients then ran 16,562 cycles through 300 moves without an error.

@@ -70,6 +70,28 @@ def test_lock_wait_continues_on_the_new_owner(shop: Account, server: str) -> Non
         assert query_value(waiter, "SELECT stock FROM items") == 2
 
 
+def test_interrupted_statement_acquires_each_named_lock_once(shop: Account) -> None:
+    with shop.connect() as holder, shop.connect() as waiter, ThreadPoolExecutor() as pool:
+        query_rows(holder, "DO GET_LOCK('b', 0)")
+        locking = pool.submit(query_rows, waiter, "SELECT GET_LOCK('a', 100), GET_LOCK('b', 100)")
+        wait_until(lambda: query_value(holder, "SELECT IS_USED_LOCK('a')"), "lock a is held")
+        shop.move_to("s1")
+        query_rows(holder, "DO RELEASE_LOCK('b')")
+        assert locking.result() == [(1, 1)]
+        query_rows(waiter, "DO RELEASE_LOCK('a'), RELEASE_LOCK('b')")
+        assert query_rows(holder, "SELECT IS_FREE_LOCK('a'), IS_FREE_LOCK('b')") == [(1, 1)]
+
+
+def test_statement_that_has_acquired_a_named_lock_survives_a_move(shop: Account) -> None:
+    with shop.connect() as observer, shop.connect() as holder, ThreadPoolExecutor() as pool:
+        locking = pool.submit(query_rows, holder, "SELECT GET_LOCK('a', 9), SLEEP(2)")
+        wait_until(lambda: query_value(observer, "SELECT IS_USED_LOCK('a')"), "lock a is held")
+        shop.move_to("s1")
+        assert locking.result() == [(1, 0)]
+        query_rows(holder, "DO RELEASE_LOCK('a')")
+        assert query_value(observer, "SELECT IS_FREE_LOCK('a')") == 1
+
+
 @pytest.mark.parametrize("server", SERVERS)
 def test_multiple_statements_continue_after_the_last_one_executed(
     shop: Account, server: str

@@ -132,6 +132,7 @@ ExpressionPtr StatementBinder::bind_call(const ast::Call& call, Scope& scope) {
   if (ExpressionPtr special = bind_special_call(call, scope)) return special;
   const auto renamed = std::ranges::find(kRenamedOperators, call.name,
                                          &std::pair<std::string_view, std::string_view>::first);
+  plan_.acquires_named_lock |= call.name == "get_lock";
   return factory_.make_call(renamed == kRenamedOperators.end() ? call.name : renamed->second,
                             bind_list(call.arguments, scope));
 }

@@ -182,7 +182,8 @@ const ExecutionResult& Executor::run_plan(const PlanPtr& plan, Preparation& prep
   Execution execution = preparation.start(*plan);
   result_.info.clear();
   result_ = {.has_result_set = !columns.empty(),
-             .has_deferred_rows = !columns.empty() && execution.has_locking_reads(),
+             .has_deferred_rows =
+                 !columns.empty() && (execution.has_locking_reads() || plan->acquires_named_lock),
              .info = std::move(result_.info)};
   const ResultFormat format{context.result_collation, context.time_zone,
                             preparation.resolver.get_default_database()};

@@ -73,6 +73,10 @@ Result<void> LocalTransaction::finish_statement() {
       !shared_.pipeline.wait_until_applied(dependency_).ok()) {
     return make_not_owner_error();
   }
+  if (!statement_named_locks_.empty()) {
+    TDB_ASSIGN(const Gate::Entry entry, begin_change());
+    statement_named_locks_.clear();
+  }
   return {};
 }
 
@@ -379,7 +383,7 @@ Result<void> LocalTransaction::acquire_named_lock(std::string_view name, std::ui
   TDB_TRY(shared_.locks.lock_key(locks_, kNamedLockSpace, name, LockMode::kExclusive,
                                  {.statement = {timeout, statement_.cancelled}}));
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  ++named_lock_counts_[std::string(name)];
+  ++named_lock_counts_[statement_named_locks_.emplace_back(name)];
   return {};
 }
 
@@ -389,7 +393,9 @@ Result<bool> LocalTransaction::release_named_lock(std::string_view name) {
   if (held == named_lock_counts_.end()) {
     return false;
   }
-  if (--held->second == 0) {
+  if (held->second > 1) {
+    --held->second;
+  } else {
     named_lock_counts_.erase(held);
     shared_.locks.unlock_key(locks_, kNamedLockSpace, name);
   }

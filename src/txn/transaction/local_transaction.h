@@ -158,6 +158,8 @@ class LocalTransaction final : public Transaction {
   absl::btree_set<Space> changed_counters_;
   Counters temporary_counters_{nullptr};
   absl::btree_map<std::string, std::uint64_t> named_lock_counts_;
+  // Acquired by the running statement, which acquires them again if a move interrupts it.
+  std::vector<std::string> statement_named_locks_;
 };
 
 }  // namespace tenantdb::txn

@@ -1,5 +1,7 @@
 // The form in which a move carries a LocalTransaction.
 
+#include <algorithm>
+
 #include "txn/transaction/local_transaction.h"
 
 namespace tenantdb::txn {
@@ -47,7 +49,8 @@ bool LocalTransaction::export_state(std::string& output) {
   append_varint(output, named_lock_counts_.size());
   for (const auto& [name, count] : named_lock_counts_) {
     append_length_prefixed(output, name);
-    append_varint(output, count);
+    const std::uint64_t statement_count = std::ranges::count(statement_named_locks_, name);
+    append_varint(output, count - std::min(count, statement_count));
   }
   shared_.locks.export_locks(locks_, output);
   return true;
