@@ -25,6 +25,7 @@ under its own group ID in one private namespace, and nftables matches the sender
 | `9061a2f` | 336 kill faults, in which 658 servers were killed; 96 of the faults with one copy | 1,417,141; 9,073 | No violation |
 | `9061a2f` | 144 faults of all kinds, with `--max-stall 2` | 1,503,833; 5,491 | No violation; longest stall after a single fault 1.81 s |
 | `107aec5` | 160 faults of all kinds, with `--max-stall 2` | Not recorded | No violation |
+| `b996223` | 96 faults of all kinds, with `--max-stall 2` | Not recorded | No violation |
 
 A power loss on these virtual machines drops unsynced writes, but tears no 4 KiB block.
 Torn writes are covered only by the simulator.

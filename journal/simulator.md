@@ -93,7 +93,10 @@ bit-flip scenarios gave the same symptom twice in 1,900 seeds: **`verify` missed
 filter partitions**, which RocksDB's check skips or takes from the block cache. Verification now
 reads them from disk. After that fix, seeds 1 to 1,000 and 1,500 bit-flip scenarios passed.
 
-Seeds 1 to 10,000 passed at `9061a2f` and again at `107aec5`, on separate machines.
+Seeds 1 to 10,000 passed at `9061a2f`, `107aec5` and `b996223`, on separate machines. Between the last
+two, which differ in no code that the simulator exercises, seven of eight fingerprints of 1,250 seeds
+were equal. Seed 82058 also failed on one machine and passed on another. So a rare seed is not fully
+deterministic; the source is unknown.
 
 ## Deliberate defects
 
