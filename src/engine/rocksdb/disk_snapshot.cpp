@@ -41,6 +41,22 @@ std::shared_ptr<const Page> fill_page(rocksdb::Iterator& iterator, const PageReq
   return page;
 }
 
+// Blocks.
+Result<std::shared_ptr<const Page>> scan_page(Instance& instance, rocksdb::ReadOptions options,
+                                              const PageRequest& request) {
+  const rocksdb::Slice lower_bound = request.range.lower;
+  const rocksdb::Slice upper_bound = request.range.upper;
+  options.iterate_lower_bound = &lower_bound;
+  options.iterate_upper_bound = upper_bound.empty() ? nullptr : &upper_bound;
+  std::shared_ptr<const Page> page;
+  TDB_TRY(instance.run_checked([&] {
+    const std::unique_ptr<rocksdb::Iterator> iterator(instance.get_db().NewIterator(options));
+    page = fill_page(*iterator, request);
+    return instance.check(iterator->status());
+  }));
+  return page;
+}
+
 template <typename Function>
 auto read_from_disk(SharedResources& resources, Function function) {
   resources.disk_read_count.fetch_add(1, std::memory_order_relaxed);
@@ -102,23 +118,20 @@ std::shared_ptr<const Page> DiskSnapshot::read_page_from_cache(const PageRequest
   return page;
 }
 
+// With range tombstones enabled, RocksDB 7.8 can lose a block's checksum error and skip keys. So a
+// bulk scan first reads without them, and then applies them to the range that proved readable.
 Result<std::shared_ptr<const Page>> DiskSnapshot::read_page_from_disk(const PageRequest& request,
                                                                       ScanKind kind) const {
-  const rocksdb::Slice lower_bound = request.range.lower;
-  const rocksdb::Slice upper_bound = request.range.upper;
   rocksdb::ReadOptions options;
   options.snapshot = snapshot_;
   options.fill_cache = kind == ScanKind::kInteractive;
-  options.ignore_range_deletions = kind == ScanKind::kInteractive;
-  options.iterate_lower_bound = &lower_bound;
-  options.iterate_upper_bound = upper_bound.empty() ? nullptr : &upper_bound;
-  std::shared_ptr<const Page> page;
-  TDB_TRY(instance_->run_checked([&] {
-    const std::unique_ptr<rocksdb::Iterator> iterator(instance_->get_db().NewIterator(options));
-    page = fill_page(*iterator, request);
-    return instance_->check(iterator->status());
-  }));
-  return page;
+  options.ignore_range_deletions = true;
+  TDB_ASSIGN(const std::shared_ptr<const Page> page, scan_page(*instance_, options, request));
+  if (kind == ScanKind::kInteractive) {
+    return page;
+  }
+  options.ignore_range_deletions = false;
+  return scan_page(*instance_, options, {page->range.view(), request.direction, request.max_bytes});
 }
 
 }  // namespace tenantdb::engine

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/log.h"
+#include "engine/rocksdb/sst_tail.h"
 
 namespace tenantdb::engine {
 namespace {
@@ -28,6 +29,8 @@ IOStatus to_status(const Result<T>& result) {
       return IOStatus::PathNotFound(result.error().message);
     case ErrorCode::kNoSpace:
       return IOStatus::NoSpace(result.error().message);
+    case ErrorCode::kCorruption:
+      return IOStatus::Corruption(result.error().message);
     default:
       return IOStatus::IOError(result.error().message);
   }
@@ -201,9 +204,20 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext*) override {
-    return path.ends_with(kStagingSuffix)
-               ? open_file<StagingFile>(path, OpenMode::kRead, *file, runtime_)
-               : open_file<RandomAccessFile>(path, OpenMode::kRead, *file);
+    if (path.ends_with(kStagingSuffix)) {
+      return open_file<StagingFile>(path, OpenMode::kRead, *file, runtime_);
+    }
+    if (!path.ends_with(".sst")) {
+      return open_file<RandomAccessFile>(path, OpenMode::kRead, *file);
+    }
+    Result<std::unique_ptr<File>> sst = file_system_.open_file(path, {});
+    if (!sst.ok()) {
+      return to_status(sst);
+    }
+    const Result<void> checked = check_sst_tail(**sst, path);
+    *file = std::make_unique<RandomAccessFile>(OpenFile{std::move(*sst), state_});
+    return checked.has_error(ErrorCode::kCorruption) ? to_status(checked)
+                                                     : record_outcome(checked, state_);
   }
   // ReopenWritableFile stays unsupported: ingestion would use it to sync a synced file again.
   IOStatus NewWritableFile(const std::string& path, const FileOptions&,

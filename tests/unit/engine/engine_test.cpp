@@ -169,6 +169,88 @@ TEST_F(EngineTest, DamageInCachedIndexAndFilterBlocksIsFound) {
   EXPECT_TRUE(engine_->verify_files().ok());
 }
 
+TEST_F(EngineTest, NoDamagedSstByteChangesAnAnswerOrEndsTheProcess) {
+  stage_write("erased", "old");
+  engine_->publish(stage_write("key", "old"));
+  flush_published();
+  engine_->stage(Sequence{3}, [](Writer& writer) { writer.erase_range({"e", "f"}); });
+  engine_->publish(stage_write("key", "new"));
+  flush_published();
+  engine_.reset();
+  const auto read_rows = [&]() -> Result<Entries> {
+    TDB_ASSIGN(const auto engine, Engine::open(environment_, root_ + "/data"));
+    Entries entries;
+    const auto cursor = engine->get_snapshot().open_cursor({});
+    while (true) {
+      TDB_ASSIGN(const bool has_key, cursor->next());
+      if (!has_key) {
+        return entries;
+      }
+      entries.emplace_back(cursor->key(), cursor->value());
+    }
+  };
+  for (const auto& file : std::filesystem::directory_iterator(root_ + "/data")) {
+    if (file.path().extension() != ".sst") {
+      continue;
+    }
+    for (std::uint64_t offset = 0; offset < file.file_size(); ++offset) {
+      invert_byte(file.path(), offset);
+      if (const Result<Entries> entries = read_rows(); entries.ok()) {
+        EXPECT_EQ(*entries, (Entries{{"key", "new"}})) << file.path() << " offset=" << offset;
+      }
+      invert_byte(file.path(), offset);
+    }
+  }
+}
+
+TEST_F(EngineTest, BulkScanNeverSkipsADamagedBlock) {
+  std::mt19937_64 random(1);
+  const auto write_rows = [&](Writer& writer) {
+    for (int index = 0; index < 6000; ++index) {
+      writer.write(fmt::format("{:08}", index), fmt::format("{:x}", random()));
+    }
+    return Result<void>();
+  };
+  ASSERT_TRUE(engine_->ingest(Sequence{1}, "", write_rows).ok());
+  const std::vector<SnapshotFile> files = engine_->create_snapshot_files(root_ + "/copy")->files;
+  const auto count_keys = [&](Direction direction) -> Result<std::size_t> {
+    reopen_engine();
+    const auto cursor = engine_->get_snapshot().open_cursor({}, direction, ScanKind::kBulk);
+    for (std::size_t key_count = 0;; ++key_count) {
+      TDB_ASSIGN(const bool has_key, cursor->next());
+      if (!has_key) {
+        return key_count;
+      }
+    }
+  };
+  // The first file holds the stored sequence, without which the engine does not open.
+  const auto expect_damage_is_reported = [&] {
+    for (const SnapshotFile& file : std::span(files).subspan(1, 2)) {
+      for (std::uint64_t offset = 100; offset < file.size / 4 * 3; offset += 4000) {
+        invert_byte(root_ + "/data/" + file.name, offset);
+        for (const Direction direction : {Direction::kForward, Direction::kReverse}) {
+          const Result<std::size_t> key_count = count_keys(direction);
+          EXPECT_TRUE(key_count.has_error(ErrorCode::kCorruption))
+              << file.name << " offset=" << offset << " key_count=" << *key_count;
+        }
+        invert_byte(root_ + "/data/" + file.name, offset);
+      }
+    }
+  };
+  expect_damage_is_reported();
+
+  const Sequence sequence{2};
+  engine_->stage(sequence, [](Writer& writer) {
+    for (int index = 0; index < 6000; index += 2) {
+      writer.erase_range({fmt::format("{:08}", index), fmt::format("{:08}", index + 1)});
+    }
+  });
+  engine_->publish(sequence);
+  flush_published();
+  expect_damage_is_reported();
+  EXPECT_EQ(count_keys(Direction::kForward).value(), 3000);
+}
+
 TEST_F(EngineTest, ConcurrentReadersSeeWholeCommitsDuringFlushes) {
   constexpr int kKeyCount = 50;
   std::atomic<bool> is_done = false;
