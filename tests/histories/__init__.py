@@ -1,0 +1,1 @@
+"""Records and checks the histories of stateful sessions, for test_session_histories.py."""

@@ -1,0 +1,61 @@
+"""Faults and operator commands, each aimed at one account."""
+
+import random
+import time
+from typing import Optional
+
+from faults.admin import wait_until_healthy
+from faults.injector import FaultInjector
+from harness import Account, Cluster, Server
+
+# Faults that hit the account's owner or the destination just as a move starts.
+CUTOVER_FAULTS = ["kill_owner", "pause_owner", "restart_owner", "kill_destination"]
+# These may delay clients, but cause no error.
+HARMLESS_FAULTS = ["cancel_move", "drain_owner", "kill_etcd", "pause_etcd", "isolate_etcd"]
+FAULT_SECONDS = 2.5  # Longer than the stall that the manual allows.
+
+
+class AccountInjector(FaultInjector):
+    def __init__(self, cluster: Cluster, seed: int, use_firewall: bool) -> None:
+        super().__init__(cluster, seed, use_firewall)
+        self._generator = random.Random(seed)
+        self._target: Optional[Server] = None
+
+    def inject_fault(self, account: Account, kind: str) -> Server:
+        """Returns the server that it aimed at, once the cluster is healthy again."""
+        cluster, name = account.cluster, account.name
+        owner = cluster.get_server(account.get_owner())
+        destination = self._generator.choice([s for s in cluster.servers if s is not owner])
+        self._target = destination if kind.endswith("destination") else owner
+        if kind == "terminate_owner":
+            owner.terminate()
+            self.start_members()
+        elif kind == "drain_owner":
+            cluster.run("drain", owner.name)
+            assert account.get_owner() != owner.name
+            cluster.run("drain", owner.name, "--cancel")
+        else:
+            move = cluster.spawn("move", name, "--to", destination.name)
+            time.sleep(self._generator.uniform(0, 0.06))
+            self._disturb_move(account, kind, self._target)
+            move.communicate()
+        wait_until_healthy(cluster.directory)
+        return self._target
+
+    def _disturb_move(self, account: Account, kind: str, target: Server) -> None:
+        if kind == "cancel_move":  # Fails if the move has not started, or has completed.
+            account.cluster.run("moves", "cancel", account.name, check=False)
+        elif kind == "pause_owner":
+            target.pause()
+            time.sleep(1.5)
+            target.resume()
+        elif kind in CUTOVER_FAULTS:
+            target.kill()
+            time.sleep(0 if kind == "restart_owner" else 1.2)
+            self.start_members()
+        else:
+            with getattr(self, kind.replace("destination", "server"))():
+                time.sleep(FAULT_SECONDS)
+
+    def _choose_server(self) -> Optional[Server]:
+        return self._target

@@ -1,0 +1,52 @@
+"""Shows that each check can fail."""
+
+import pickle
+from typing import Any, Callable
+
+from histories.checker import find_violations
+from histories.record import (
+    CONNECTION_LOST, DUPLICATE_KEY, GATEWAY, ROLLED_BACK, WRITE_KINDS, Operation, Record
+)
+
+
+def check_planted_violations(record: Record) -> None:
+    """Each modification of a correct record must cause the violation that names it."""
+    def find_last(record: Record, kind: str) -> Operation:
+        completed = [
+            operation for operation in record.history
+            if operation.kind == kind and not operation.error
+            and (operation.is_acknowledged or kind not in WRITE_KINDS)
+        ]
+        return max(completed, key=lambda operation: operation.start)
+
+    def update_last(kind: str, **fields: Any) -> Callable[[Record], None]:
+        return lambda record: vars(find_last(record, kind)).update(fields)
+
+    modifications: dict[str, Callable[[Record], Any]] = {
+        "wrong reply": update_last("snapshot", replies={"savings": (1, 2)}),
+        "stale snapshot": update_last("snapshot", transfer_count=0),
+        "unexpected error": update_last("snapshot", error=ROLLED_BACK, start=0, end=0),
+        "lost write": lambda record: record.rows["batch"].pop(find_last(record, "batch").token),
+        "uncommitted write": update_last("transfer", is_acknowledged=False, error=ROLLED_BACK),
+        "wrong rows": update_last("transfer", insert_id=-1),
+        "no mutual exclusion": lambda record: record.rows["named_lock"].update(extra=[(0, 0)]),
+        "conflict with": update_last("unique_key", error=DUPLICATE_KEY, value=-1),
+        "wrong balances": lambda record: record.balances.reverse(),
+        "log has a gap": lambda record: record.logs["savings"].pop(0),
+        "log differs": lambda record: record.rows["batch"].clear(),
+        "transfer is in only one log": lambda record: record.logs["savings"].pop(),
+        "followed log differs": lambda record: record.followed_log.pop(),
+        "lost warning": update_last("warning", warning_count=0, start=0, end=0),
+        "disconnect without": update_last("warning", error=CONNECTION_LOST, member=GATEWAY),
+        "row that no client": lambda record: record.rows["plain"].update(extra=[(0, 0)]),
+        "spilled transaction": lambda record: record.rows["spilled"].update(extra=[(0, 1)]),
+        "restored account": lambda record: record.restored_rows["plain"].popitem(),
+        "logged before a write": update_last("plain", end=0),
+        "wrong DDL count": update_last("ddl", ddl={"CREATE INDEX unlogged": True}),
+    }
+    serialized = pickle.dumps(record)  # Faster than copy.deepcopy.
+    for message, modify in modifications.items():
+        modified = pickle.loads(serialized)
+        modify(modified)
+        violations = find_violations(modified)
+        assert any(violation.startswith(message) for violation in violations), message
