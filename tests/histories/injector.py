@@ -29,7 +29,7 @@ class AccountInjector(FaultInjector):
         self._target = destination if kind.endswith("destination") else owner
         if kind == "terminate_owner":
             owner.terminate()
-            self.start_members()
+            owner.start()
         elif kind == "drain_owner":
             cluster.run("drain", owner.name)
             assert account.get_owner() != owner.name
@@ -52,7 +52,7 @@ class AccountInjector(FaultInjector):
         elif kind in CUTOVER_FAULTS:
             target.kill()
             time.sleep(0 if kind == "restart_owner" else 1.2)
-            self.start_members()
+            target.start()
         else:
             with getattr(self, kind.replace("destination", "server"))():
                 time.sleep(FAULT_SECONDS)
