@@ -85,11 +85,12 @@ class RawClient:
         return self.read_until_eof()
 
     def log_in(
-        self, user: str, password: str, database: str = "", plugin: bytes = NATIVE_PASSWORD
+        self, user: str, password: str, database: str = "", plugin: bytes = NATIVE_PASSWORD,
+        collation_id: int = 45,
     ) -> Optional[bytes]:
         response = compute_auth_response(password, self.challenge)
         self.send_packet(
-            struct.pack("<IIB23x", CAPABILITIES, 1 << 30, 45) + user.encode() + b"\0"
+            struct.pack("<IIB23x", CAPABILITIES, 1 << 30, collation_id) + user.encode() + b"\0"
             + bytes([len(response)]) + response + database.encode() + b"\0" + plugin + b"\0"
         )
         return self.read_packet()

@@ -93,6 +93,40 @@ def test_malformed_commands_leave_the_connection_usable(client: RawClient) -> No
     assert get_error_code(client.run_command(execute + b"\0\0\1b")) == 1243
 
 
+@pytest.mark.parametrize("is_long_data", [False, True])
+def test_blob_parameter_is_binary(client: RawClient, is_long_data: bool) -> None:
+    client.run_command(QUERY + b"SET NAMES latin1")
+    statement = client.prepare("SELECT CONCAT(? = 'A', HEX(CONVERT(? USING utf8mb4)))")
+    text_type, blob_type = b"\xfd\0", b"\xfc\0"
+    for field_type, expected in [(text_type, b"1C383C2A9"), (blob_type, b"0C3A9")] * 2:
+        command = EXECUTE + statement + EXECUTE_OPTIONS + b"\0\1" + field_type * 2 + b"\1a"
+        if is_long_data:
+            client.send_command(LONG_DATA + statement + b"\1\0\xc3\xa9")
+        else:
+            command += b"\2\xc3\xa9"
+        assert [row[3:] for row in client.read_rows(command)] == [expected]
+
+
+def test_last_prepared_statement_has_an_alias(client: RawClient) -> None:
+    execute = EXECUTE + b"\xff" * 4 + EXECUTE_OPTIONS
+    client.prepare("SELECT 'a'")
+    client.prepare("SELECT 'b'")
+    assert client.read_rows(execute) == [b"\0\0\1b"]
+    assert get_error_code(client.run_command(b"\x16SELECT FROM")) == 1064
+    assert get_error_code(client.run_command(execute)) == 1243
+
+
+def test_query_may_end_with_a_terminator(client: RawClient) -> None:
+    assert client.read_rows(QUERY + b"SELECT 1\0") == [b"\x011"]
+
+
+def test_unsupported_client_character_set_is_refused(account: Account, port: int) -> None:
+    for collation_id, expected_error in [(28, 1235), (8, None), (33, None), (255, None), (0, None)]:
+        with RawClient(port) as client:
+            reply = client.log_in(account.name, account.password, collation_id=collation_id)
+            assert get_error_code(reply) == expected_error, collation_id
+
+
 def test_reset_connection_drops_the_session_state(client: RawClient, account: Account) -> None:
     statement = client.prepare("SELECT 1")
     client.run_command(QUERY + b"SET @marker = 1, autocommit = 0")

@@ -43,6 +43,7 @@ class ClientConnection {
   void start_session(std::unique_ptr<RoutedSession> session) {
     session_ = std::move(session);
     if (session_ != nullptr) {
+      last_prepared_id_ = 0;
       statements_.emplace(context_.options.max_prepared_statements,
                           context_.sql_options.max_allowed_packet, context_.buffer_budget,
                           session_->get_account_id());
@@ -78,7 +79,8 @@ class ClientConnection {
         session_->prepare_close(channel_);
         return false;
       case Command::kQuery:
-        return run_query(arguments);
+        // C programs may include the terminator in the length.
+        return run_query(arguments.substr(0, arguments.find_last_not_of('\0') + 1));
       case Command::kInitDatabase:
         return run_request({RequestKind::kUseDatabase, arguments});
       case Command::kFieldList: {
@@ -109,13 +111,13 @@ class ClientConnection {
       case Command::kFetch:
         return handle_statement_command(command, packet);
       case Command::kSendLongData: {
-        const auto id = packet.read_fixed<std::uint32_t>();
+        const std::uint32_t id = read_statement_id(packet);
         const auto parameter_index = packet.read_fixed<std::uint16_t>();
         statements_->append_long_data(id, parameter_index, packet.get_remaining());
         return packet.ok();
       }
       case Command::kCloseStatement:
-        statements_->remove_statement(packet.read_fixed<std::uint32_t>());
+        statements_->remove_statement(read_statement_id(packet));
         return true;
     }
     return reply_with_error(kUnknownCommand,
@@ -132,7 +134,15 @@ class ClientConnection {
                         .allows_multiple_statements = allows_multiple_statements_});
   }
 
+  // MariaDB's connectors send an execution right behind its preparation, before they know the id.
+  std::uint32_t read_statement_id(ByteReader& packet) const {
+    constexpr std::uint32_t kLastPreparedStatement = 0xffffffff;
+    const auto id = packet.read_fixed<std::uint32_t>();
+    return id == kLastPreparedStatement ? last_prepared_id_ : id;
+  }
+
   bool prepare_statement(std::string_view text) {
+    last_prepared_id_ = 0;
     const auto id = statements_->allocate_id(text.size());
     if (!id) {
       return reply_with_error(kTooManyStatements, id.error().message);
@@ -143,12 +153,13 @@ class ClientConnection {
         channel_);
     if (response.error_code == 0) {
       statements_->add_statement(*id, std::move(statement));
+      last_prepared_id_ = *id;
     }
     return response.completion == Completion::kAnswered;
   }
 
   bool handle_statement_command(Command command, ByteReader packet) {
-    const auto id = packet.read_fixed<std::uint32_t>();
+    const std::uint32_t id = read_statement_id(packet);
     sql::PreparedStatement* const statement = statements_->find_statement(id);
     if (statement == nullptr) {
       return reply_with_error(kUnknownStatement,
@@ -210,6 +221,7 @@ class ClientConnection {
   Authenticator authenticator_;
   std::unique_ptr<RoutedSession> session_;
   std::optional<StatementTable> statements_;
+  std::uint32_t last_prepared_id_ = 0;  // 0 after a failure; no statement has that id.
   std::string parameters_;
   bool allows_multiple_statements_ = false;
   std::uint64_t command_count_ = 0;

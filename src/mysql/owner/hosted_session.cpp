@@ -5,6 +5,7 @@
 #include "mysql/owner/slow_query.h"
 #include "mysql/protocol/native_password.h"
 #include "sql/inspect.h"
+#include "sql/types/collation.h"
 #include "txn/account.h"
 
 namespace tenantdb::mysql {
@@ -114,6 +115,16 @@ Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
   }
   if (!hash || !credentials.ok() || !verify_password(*hash, challenge, auth_response)) {
     return reply_with_error(channel, kAccessDenied, "Access denied");
+  }
+
+  // Ids outside this range mean nothing to MariaDB either, and select the default.
+  constexpr std::uint16_t kMaxKnownCollationId = 247;
+  if (identity.collation_id != 0 && identity.collation_id <= kMaxKnownCollationId &&
+      sql::find_collation(identity.collation_id) == nullptr) {
+    return reply_with_error(channel, kNotSupported,
+                            fmt::format("The client's character set or collation is not supported: "
+                                        "collation_id={}",
+                                        identity.collation_id));
   }
 
   const auto limits = sql::get_account_limits(*transactions_);

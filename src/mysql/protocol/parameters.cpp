@@ -22,6 +22,10 @@ struct ParameterType {
   std::uint8_t flags;
 };
 
+bool is_blob_type(FieldType type) {
+  return type >= FieldType::kTinyBlob && type <= FieldType::kBlob;
+}
+
 // Returns the value's bytes without a length prefix.
 std::string_view read_value_bytes(ByteReader& reader, FieldType type) {
   switch (type) {
@@ -134,7 +138,7 @@ std::optional<Value> decode_value(std::string_view bytes, ParameterType type, sq
     case FieldType::kTime:
       return decode_time(bytes);
     default:
-      return Value::from_string(bytes);
+      return is_blob_type(type.field_type) ? Value::from_blob(bytes) : Value::from_string(bytes);
   }
 }
 
@@ -163,13 +167,14 @@ Result<void> build_parameter_block(std::string_view arguments, std::size_t param
     return Error{ErrorCode::kInvalidArgument, "the parameter types were never sent"};
   }
   for (std::size_t index = 0; index < parameter_count; ++index) {
+    const auto type = load_fixed<ParameterType>(&bindings.types[index * sizeof(ParameterType)]);
     if (const auto entry = bindings.long_data.find(index); entry != bindings.long_data.end()) {
-      append_fixed(block, ParameterType{FieldType::kBlob, 0});
+      append_fixed(block,
+                   is_blob_type(type.field_type) ? type : ParameterType{FieldType::kVarString, 0});
       append_length_encoded_string(block, entry->second);
     } else if ((null_bitmap[index / 8] >> index % 8 & 1) != 0) {
       append_fixed(block, ParameterType{FieldType::kNull, 0});
     } else {
-      const auto type = load_fixed<ParameterType>(&bindings.types[index * sizeof(ParameterType)]);
       const std::string_view start = reader.get_remaining();
       read_value_bytes(reader, type.field_type);
       if (!reader.ok()) {

@@ -135,23 +135,27 @@ ExpressionPtr StatementBinder::bind_parameter(std::size_t index) {
   const Value value = input_.parameters[index];
   if (pins_literals_ || !plan_.is_cacheable) {
     rule.is_pinned = true;
-    return factory_.make_literal(value);
+    return factory_.make_literal(value, get_parameter_type(value));
   }
   rule.is_bound = true;
   return std::make_shared<ParameterNode>(static_cast<std::uint32_t>(index),
                                          make_general_type(value), rule);
 }
 
+Type StatementBinder::get_parameter_type(Value value) const {
+  return get_literal_type(value, value.is_blob() ? get_bin_collation(Charset::kBinary)
+                                                 : *context_.typing.connection_collation);
+}
+
 Type StatementBinder::make_general_type(Value value) const {
-  const Collation& collation = *context_.typing.connection_collation;
-  const Type exact = get_literal_type(value, collation);
+  const Type exact = get_parameter_type(value);
   Type type = exact;
   if (value.is_integral()) {
     type = make_integer_type(TypeId::kBigInt, exact.is_unsigned);
   } else if (value.kind() == ValueKind::kDecimal) {
     type = make_decimal_type(Decimal::kMaxPrecision, exact.scale);
   } else if (value.kind() == ValueKind::kString) {
-    type = make_string_type(TypeId::kLongText, collation);
+    type = make_string_type(TypeId::kLongText, *exact.collation);
   }
   type.is_nullable = exact.is_nullable;
   type.coercibility = exact.coercibility;

@@ -100,6 +100,7 @@ class StatementBinder {
   ExpressionPtr bind_literal(const ast::Literal& literal);
   ExpressionPtr bind_string_literal(const ast::Literal& literal);
   ExpressionPtr bind_parameter(std::size_t index);
+  Type get_parameter_type(Value value) const;
   // A type that fits every value of the same kind and scale.
   Type make_general_type(Value value) const;
   ExpressionPtr bind_user_variable(const ast::UserVariable& variable, Scope& scope);

@@ -41,7 +41,8 @@ struct Executor::Preparation {
       return Value::from_string(convert_client_text(text, context, arena));
     };
     Value* next = std::ranges::transform(markers, parameters.data(), [&](Value value) {
-                    return value.kind() == ValueKind::kString ? convert(value.as_string()) : value;
+                    const bool is_text = value.kind() == ValueKind::kString && !value.is_blob();
+                    return is_text ? convert(value.as_string()) : value;
                   }).out;
     std::ranges::transform(literals, next, [&](const LiteralToken& literal) {
       return literal.type == ast::LiteralType::kString

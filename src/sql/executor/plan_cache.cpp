@@ -16,7 +16,9 @@ bool accepts_parameters(const Plan& plan, const NormalizedStatement& statement,
   for (std::size_t index = 0; index < parameters.size(); ++index) {
     const ParameterRule& rule = plan.parameters[index];
     const Value value = parameters[index];
-    if (rule.kind != value.kind() || rule.scale != get_parameter_scale(value)) return false;
+    if (rule.kind != value.kind() || rule.scale != get_parameter_scale(value) ||
+        rule.is_blob != value.is_blob())
+      return false;
     if (!rule.is_pinned) continue;
     const bool is_same =
         index < plan.marker_count

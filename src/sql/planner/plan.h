@@ -37,6 +37,7 @@ struct ParameterRule {
   std::string literal_text;  // If a pinned literal.
   ValueKind kind = ValueKind::kNull;
   std::uint8_t scale = 0;
+  bool is_blob = false;
   bool is_bound = false;   // A node reads it at run time.
   bool is_pinned = false;  // The plan depends on its value.
 };

@@ -42,6 +42,12 @@ class Value {
     value.size_ = static_cast<std::uint32_t>(bytes.size());
     return value;
   }
+  // A string parameter that is binary, whatever the client's character set.
+  static Value from_blob(std::string_view bytes) {
+    Value value = from_string(bytes);
+    value.is_blob_ = true;
+    return value;
+  }
   static Value from_small_decimal(std::int64_t coefficient, int scale) {
     Value value(ValueKind::kDecimal, coefficient);
     value.scale_ = static_cast<std::uint8_t>(scale);
@@ -52,6 +58,7 @@ class Value {
   ValueKind kind() const { return kind_; }
   bool is_null() const { return kind_ == ValueKind::kNull; }
   bool is_integral() const { return kind_ == ValueKind::kInteger || kind_ == ValueKind::kUnsigned; }
+  bool is_blob() const { return is_blob_; }
   bool is_small_decimal() const { return kind_ == ValueKind::kDecimal && size_ == 0; }
 
   // The accessors do not convert (see conversion.h). The first two reinterpret the 64 bits of an
@@ -91,6 +98,7 @@ class Value {
   std::uint32_t size_ = 0;
   ValueKind kind_ = ValueKind::kNull;
   std::uint8_t scale_ = 0;
+  bool is_blob_ = false;
 };
 
 // A value that owns its memory, for literals, defaults and variables.
