@@ -8,3 +8,7 @@ target_link_libraries(tenantdb-engine-benchmark PRIVATE ${TENANTDB_ALLOCATOR} te
 
 add_executable(tenantdb-transaction-benchmark engine/transaction_benchmark.cpp)
 target_link_libraries(tenantdb-transaction-benchmark PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_txn)
+
+add_library(tenantdb-slow-sync MODULE slow_sync.cpp)
+set_target_properties(tenantdb-slow-sync PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+add_dependencies(tenantdb-load tenantdb-slow-sync)

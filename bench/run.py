@@ -10,7 +10,9 @@ from functools import partial
 from pathlib import Path
 from typing import Callable
 
-from driver.comparisons import PREPARATIONS, compare_systems
+from driver.comparisons import (
+    LARGE_DATASET_CACHE_BYTES, PREPARATIONS, STANDARD_LOADS, compare_systems,
+)
 from driver.cpus import ALL_CPUS, CpuPlan
 from driver.failures import measure_failover, measure_idle_cost, measure_restart
 from driver.moves import measure_drain, measure_moves
@@ -36,6 +38,11 @@ def parse_arguments() -> argparse.Namespace:
     add("benchmarks", nargs="+", choices=[*PREPARATIONS, *CLUSTER_BENCHMARKS])
     add("--systems", nargs="+", choices=["tenantdb", "mariadb"], default=["tenantdb", "mariadb"],
         help="the systems to compare")
+    add("--mysqld", default="", metavar="PATH", help="also compare with this MySQL server")
+    add("--loads", nargs="*", choices=STANDARD_LOADS, default=list(STANDARD_LOADS),
+        help="the loads of `standard` and `larger-than-memory`")
+    add("--rates", nargs="+", type=int, default=[], help="further open-loop loads, in commits/s")
+    add("--sync-delay-ms", type=float, default=0, help="added to every sync in comparisons")
     add("--copies", type=int, choices=[1, 2], default=2, help="2 adds a synchronous standby")
     add("--gateway", action="store_true", help="connect to tenantdb through a separate gateway")
     add("--cpus", type=int, default=max(1, min(8, len(ALL_CPUS) // 2)), help="CPUs per server")
@@ -50,7 +57,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--directory", type=Path, default=Path("/var/tmp"), help="where to keep the data")
     add("--report", default="", metavar="PATH", help="save the full report of the last move run")
     add("--json", action="store_true", help="print every run's figures as JSON")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.mysqld and arguments.copies != 1:
+        parser.error(f"--mysqld requires --copies 1: copies={arguments.copies}")
+    if arguments.mysqld:
+        arguments.systems.append("mysql")
+    return arguments
 
 
 def run_benchmark(name: str, options: Options) -> Results:
@@ -82,14 +94,18 @@ def main() -> None:
     }
     for benchmark in arguments.benchmarks:
         with tempfile.TemporaryDirectory(prefix="tenantdb-", dir=arguments.directory) as directory:
-            environment = Environment(Path(directory) / "data", CpuPlan(arguments.cpus), settings)
+            environment = Environment(
+                Path(directory) / "data", CpuPlan(arguments.cpus), settings,
+                LARGE_DATASET_CACHE_BYTES if benchmark == "larger-than-memory" else 0,
+            )
             results = run_benchmark(benchmark, Options(
                 environment=environment,
                 systems=arguments.systems, copies=arguments.copies, use_gateway=arguments.gateway,
                 repeat_count=arguments.repeats, seconds=arguments.seconds, scale=arguments.scale,
                 connection_count=arguments.connections, move_count=arguments.moves,
                 think_seconds=arguments.think_seconds, mover_megabytes=arguments.mover_megabytes,
-                report_path=arguments.report,
+                report_path=arguments.report, loads=arguments.loads, rates=arguments.rates,
+                sync_delay_ms=arguments.sync_delay_ms, mysqld_path=arguments.mysqld,
             ))
         if arguments.json:
             print(json.dumps({"benchmark": benchmark, "results": results}))

@@ -10,8 +10,10 @@ from functools import partial
 from typing import Any, Callable
 
 from driver.cpus import get_cpu_seconds, use_cpus
+from driver.disk import evict_page_cache, preload_sync_delay
+from driver.failures import get_resident_mebibytes
 from driver.options import STANDARD_RATE, Figures, Options, Results
-from driver.systems import System, TenantDb, TunedMariaDb
+from driver.systems import System, TenantDb, TunedPeer
 from harness.load import PASSWORD, Group, make_group
 from harness.sql import open_connection, query_rows, query_value
 
@@ -26,20 +28,31 @@ STANDARD_LOADS: dict[str, dict[str, Any]] = {
     "autocommit": {},
     "transactions": {"workload": "transaction"},
 }
+# 12.8 million rows of about 110 bytes, and their index.
+LARGE_DATASET = {
+    "account_count": 32, "database_count": 1, "row_count": 100000, "connection_count": 256,
+}
+LARGE_DATASET_CACHE_BYTES = 256 << 20
+
+
+def start_system(options: Options, name: str) -> System:
+    environment = dataclasses.replace(
+        options.environment, directory=options.environment.directory / name
+    )
+    if name == "tenantdb":
+        return TenantDb(environment, options.copies, use_gateway=options.use_gateway)
+    return TunedPeer(environment, options.copies, options.mysqld_path if name == "mysql" else "")
 
 
 def compare_systems(prepare: Preparation, options: Options) -> Results:
+    sync_delay_trigger = options.environment.directory / "delay-syncs"
     with ExitStack() as stack:
         measurements = {}
         for name in options.systems:
-            environment = dataclasses.replace(
-                options.environment, directory=options.environment.directory / name
-            )
-            system = (
-                TunedMariaDb(environment, options.copies) if name == "mariadb"
-                else TenantDb(environment, options.copies, use_gateway=options.use_gateway)
-            )
-            measurements[name] = prepare(options, stack.enter_context(closing(system)))
+            with preload_sync_delay(sync_delay_trigger, options.sync_delay_ms):
+                system = stack.enter_context(closing(start_system(options, name)))
+            measurements[name] = prepare(options, system)
+        sync_delay_trigger.touch()
         results: Results = {name: [] for name in measurements}
         for _ in range(options.repeat_count):
             for name, measure in measurements.items():
@@ -76,16 +89,30 @@ def prepare_load(options: Options, system: System, **fields: Any) -> Callable[[]
     return partial(measure_load, options, system, group)
 
 
+def measure_loads(options: Options, system: System, **dataset: Any) -> Figures:
+    """Runs `options.rates`, then `options.loads`, on one dataset."""
+    loads = {f"rate_{rate}": {"rate": rate} for rate in options.rates}
+    loads |= {name: STANDARD_LOADS[name] for name in options.loads}
+    figures: Figures = {}
+    for name, fields in loads.items():
+        run = measure_load(options, system, make_load_group(options, system, **(dataset | fields)))
+        figures |= {f"{name}.{key}": run[key] for key in ("operations_per_second", "p99_ms")}
+    return figures
+
+
 def prepare_standard_loads(options: Options, system: System) -> Callable[[], Figures]:
-    """Runs all of STANDARD_LOADS on one dataset, which takes MariaDB long to create."""
     options.prepare_groups(system, make_load_group(options, system))
+    return partial(measure_loads, options, system)
+
+
+def prepare_large_data(options: Options, system: System) -> Callable[[], Figures]:
+    """Each system can cache only `options.environment.cache_bytes` of LARGE_DATASET."""
+    options.prepare_groups(system, make_load_group(options, system, **LARGE_DATASET))
 
     def measure() -> Figures:
-        figures: Figures = {}
-        for name, fields in STANDARD_LOADS.items():
-            run = measure_load(options, system, make_load_group(options, system, **fields))
-            figures |= {f"{name}.{key}": run[key] for key in ("operations_per_second", "p99_ms")}
-        return figures
+        with evict_page_cache(options.environment.directory):
+            figures = measure_loads(options, system, **LARGE_DATASET)
+        return figures | {"resident_mib": get_resident_mebibytes(system.get_pid())}
 
     return measure
 
@@ -122,6 +149,7 @@ def prepare_sysbench(options: Options, system: System, test: str) -> Callable[[]
 PREPARATIONS: dict[str, Preparation] = {
     **{name: partial(prepare_load, **fields) for name, fields in STANDARD_LOADS.items()},
     "standard": prepare_standard_loads,
+    "larger-than-memory": prepare_large_data,
     "small-accounts": partial(
         prepare_load, account_count=2500, database_count=1, connection_count=4096
     ),

@@ -29,6 +29,10 @@ class Options:
     think_seconds: float
     mover_megabytes: int
     report_path: str
+    loads: list[str]
+    rates: list[int]
+    sync_delay_ms: float
+    mysqld_path: str
 
     def scale_count(self, count: int) -> int:
         return max(1, round(count * self.scale))

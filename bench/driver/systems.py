@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ class Environment:
     directory: Path
     cpu_plan: CpuPlan
     settings: dict[str, Any]
+    cache_bytes: int = 0  # 0 selects tenantdb's defaults, and a buffer pool that holds the data.
 
 
 class System(ABC):
@@ -49,10 +51,14 @@ class TenantDb(System):
         use_gateway: bool = False, etcd_member_count: int = 1,
     ) -> None:
         self.cpu_plan = environment.cpu_plan
+        settings = {"threads": self.cpu_plan.cpus_per_server} | environment.settings
+        if environment.cache_bytes:  # In the proportions of the defaults.
+            settings["storage.block_cache"] = f"{2 * environment.cache_bytes // 3 >> 20}MiB"
+            settings["storage.row_cache"] = f"{environment.cache_bytes // 3 >> 20}MiB"
         self.cluster = Cluster(
             environment.directory, server_count=server_count or copies, copies=copies,
             etcd_member_count=etcd_member_count, gateway_count=int(use_gateway),
-            settings={"threads": self.cpu_plan.cpus_per_server} | environment.settings,
+            settings=settings,
         )
         self.cluster.start()
         for index, member in enumerate([*self.cluster.servers, *self.cluster.gateways]):
@@ -74,28 +80,44 @@ class TenantDb(System):
         shutil.rmtree(self.cluster.directory)
 
 
-class TunedMariaDb(System):
-    """MariaDB with a durable row binlog, and with two copies a semi-synchronous replica."""
+class MySql(MariaDb):
+    def __init__(self, server_path: str, directory: Path, *server_options: str) -> None:
+        self.server_path = server_path
+        super().__init__(directory, *server_options, "--mysqlx=OFF", "--tls-version=")
 
-    def __init__(self, environment: Environment, copies: int) -> None:
+    def make_install_command(self, options: list[str]) -> list[str]:
+        return [self.server_path, *options, "--initialize-insecure"]
+
+
+class TunedPeer(System):
+    """MariaDB with a durable row binlog, and with two copies a semi-synchronous replica.
+
+    With `mysqld_path`, that MySQL server runs instead, with one copy.
+    """
+
+    def __init__(self, environment: Environment, copies: int, mysqld_path: str = "") -> None:
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        cache_bytes = environment.cache_bytes or min(8 << 30, memory_bytes // 4)
         options = [
             "--log-bin=binlog", "--binlog-format=ROW", "--sync-binlog=1",
             "--innodb-flush-log-at-trx-commit=1", "--innodb-flush-method=O_DIRECT",
-            f"--innodb-buffer-pool-size={min(8 << 30, memory_bytes // 4)}",
-            "--innodb-log-file-size=2G", "--innodb-autoinc-lock-mode=2",
+            f"--innodb-buffer-pool-size={cache_bytes}",
+            "--innodb-redo-log-capacity=2G" if mysqld_path else "--innodb-log-file-size=2G",
+            "--innodb-autoinc-lock-mode=2",
             "--innodb-stats-auto-recalc=OFF", "--performance-schema=OFF",
             "--max-connections=5000", "--thread-cache-size=1024", "--back-log=4096",
             f"--open-files-limit={descriptor_limit}", "--table-definition-cache=20000",
             "--innodb-open-files=12000", "--max-prepared-stmt-count=1000000",
         ]
+        start_server: Any = partial(MySql, mysqld_path) if mysqld_path else MariaDb
         self.directory = environment.directory
         self.servers: list[MariaDb] = []
         for index in range(copies):
             with use_cpus(environment.cpu_plan.get_server_cpus(index)):
-                server = MariaDb(self.directory / str(index), *options, f"--server-id={index + 1}")
-            self.servers.append(server)
+                self.servers.append(
+                    start_server(self.directory / str(index), *options, f"--server-id={index + 1}")
+                )
             # Start-up lowers this setting to fit the descriptor limit, below the table count.
             self._execute(index, "SET GLOBAL table_open_cache = 200000")
         self.port = self.servers[0].port
@@ -107,8 +129,10 @@ class TunedMariaDb(System):
 
     def create_accounts(self, group: Group) -> None:
         self._execute(0, *(
-            f"GRANT ALL ON `{name}\\_%`.* TO {name}@'%' IDENTIFIED BY '{PASSWORD}'"
-            for name in list_account_names(group)
+            statement for name in list_account_names(group) for statement in (
+                f"CREATE USER {name}@'%' IDENTIFIED BY '{PASSWORD}'",
+                f"GRANT ALL ON `{name}\\_%`.* TO {name}@'%'",
+            )
         ))
 
     def close(self) -> None:

@@ -17,6 +17,7 @@ class MariaDb:
 
     user = "oracle"
     password = "oracle-password"
+    server_path = "/usr/sbin/mariadbd"
 
     def __init__(self, directory: Path, *server_options: str) -> None:
         self.directory = directory
@@ -25,21 +26,19 @@ class MariaDb:
         directory.mkdir(parents=True, exist_ok=True)
         options = [
             "--no-defaults", f"--datadir={directory / 'data'}", f"--user={getpass.getuser()}",
-            f"--tmpdir={directory}", "--innodb-log-file-size=16M",
+            f"--tmpdir={directory}", "--loose-innodb-log-file-size=16M",
             "--innodb-flush-log-at-trx-commit=0",
         ]
-        subprocess.run(
-            ["mariadb-install-db", *options, "--skip-test-db"], check=True, capture_output=True
-        )
+        subprocess.run(self.make_install_command(options), check=True, capture_output=True)
         init_file = directory / "init.sql"
         init_file.write_text(
-            f"GRANT ALL ON *.* TO {self.user}@'%' IDENTIFIED BY '{self.password}'"
-            " WITH GRANT OPTION;\n"
+            f"CREATE USER IF NOT EXISTS {self.user}@'%' IDENTIFIED BY '{self.password}';\n"
+            f"GRANT ALL ON *.* TO {self.user}@'%' WITH GRANT OPTION;\n"
         )
         with open(directory / "log", "w") as log_file:
             self._process = subprocess.Popen(
                 [
-                    "/usr/sbin/mariadbd", *options, "--bind-address=127.0.0.1",
+                    self.server_path, *options, "--bind-address=127.0.0.1",
                     f"--port={self.port}", "--socket=mariadb.sock", f"--init-file={init_file}",
                     "--skip-name-resolve", "--character-set-server=utf8mb4",
                     "--collation-server=utf8mb4_general_ci", *server_options,
@@ -52,6 +51,9 @@ class MariaDb:
         except TimeoutError:
             self.close()
             raise
+
+    def make_install_command(self, options: list[str]) -> list[str]:
+        return ["mariadb-install-db", *options, "--skip-test-db"]
 
     def connect(self, database: Optional[str] = None, **options: Any) -> Connection:
         return open_connection(self.port, self.user, self.password, database, **options)

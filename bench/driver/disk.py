@@ -1,0 +1,51 @@
+"""Disk conditions that apply equally to every system, and need no privileges."""
+
+import os
+import threading
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Iterator
+from unittest.mock import patch
+
+from harness import get_build_directory
+
+EVICTION_INTERVAL_SECONDS = 0.02
+TABLE_FILE_SUFFIXES = (".sst", ".ibd")
+
+
+@contextmanager
+def preload_sync_delay(trigger_path: Path, delay_ms: float) -> Iterator[None]:
+    """Processes started inside the block sync `delay_ms` slower while `trigger_path` exists."""
+    library_path = get_build_directory() / "libtenantdb-slow-sync.so"
+    variables = {} if delay_ms == 0 else {
+        "LD_PRELOAD": str(library_path.resolve(strict=True)), "SLOW_SYNC_FILE": str(trigger_path),
+        "SLOW_SYNC_MICROSECONDS": str(round(1000 * delay_ms)),
+    }
+    with patch.dict(os.environ, variables):
+        yield
+
+
+def evict_table_files(directory: Path) -> None:
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            if name.endswith(TABLE_FILE_SUFFIXES):
+                with suppress(FileNotFoundError), open(os.path.join(parent, name), "rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+@contextmanager
+def evict_page_cache(directory: Path) -> Iterator[None]:
+    """Keeps the table files under `directory` out of the kernel's page cache."""
+    stop_event = threading.Event()
+
+    def evict_until_stopped() -> None:
+        while not stop_event.wait(EVICTION_INTERVAL_SECONDS):
+            evict_table_files(directory)
+
+    thread = threading.Thread(target=evict_until_stopped)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
