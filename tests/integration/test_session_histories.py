@@ -34,8 +34,10 @@ SCENARIOS = {
                 "stop_etcd", "kill_everything"],
     "network": ["isolate_server", "mute_server", "deafen_server", "isolate_destination",
                 "cut_link", "isolate_etcd"],
+    "single_copy": [*CUTOVER_FAULTS, "cancel_move", "drain_owner"],
 }
 UNBOUNDED_FAULTS = ["stop_etcd", "kill_everything"]
+SERVER_NAMES = ["s0", "s1", "s2"]
 CLONE_NEWNET = 0x40000000
 
 
@@ -56,7 +58,8 @@ def scenario(request: pytest.FixtureRequest) -> Iterator[str]:
             assert libc.setns(original_namespace.fileno(), CLONE_NEWNET) == 0
 
 
-def describe_fault(kind: str, start: float, target: str, members: list[str]) -> Fault:
+def describe_fault(kind: str, start: float, target: str, copy_count: int) -> Fault:
+    members = [GATEWAY, *SERVER_NAMES]
     affected_members, stalled_members = members, [target]
     if kind in HARMLESS_FAULTS:
         affected_members = stalled_members = []
@@ -64,7 +67,7 @@ def describe_fault(kind: str, start: float, target: str, members: list[str]) -> 
         affected_members = []
     elif kind == "terminate_owner":
         affected_members = [target]
-    if kind in UNBOUNDED_FAULTS:
+    if kind in UNBOUNDED_FAULTS or (copy_count == 1 and kind in CUTOVER_FAULTS):
         stalled_members = members
     elif kind == "cut_link":
         stalled_members = [member for member in members if member != GATEWAY]
@@ -81,8 +84,10 @@ def read_rows(account: Account) -> Rows:
 
 def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) -> None:
     seed = int(os.environ.get("TENANTDB_HISTORY_SEED", 1))
+    copy_count = 1 if scenario == "single_copy" else 2
     cluster = make_cluster(
-        start=False, gateway_count=1, etcd_member_count=1 if scenario == "process" else 3
+        start=False, gateway_count=1, copies=copy_count,
+        etcd_member_count=3 if scenario in ("storage", "network") else 1,
     )
     injector = AccountInjector(cluster, seed, use_firewall=scenario == "network")
     injector.start_members()
@@ -96,8 +101,7 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
         target=lambda: followed_log.extend(map(json.loads, follower.stdout)), daemon=True
     ).start()
 
-    server_names = [server.name for server in cluster.servers]
-    destinations = itertools.cycle(server_names)
+    destinations = itertools.cycle(SERVER_NAMES)
     snapshot_path = cluster.directory / "snapshot"
     clients, generator, faults = create_clients(account), random.Random(seed), []
     with run_clients(clients):
@@ -112,7 +116,7 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
                 start = time.monotonic()
                 target = injector.inject_fault(account, kind)
                 wait_for_progress(clients)
-                faults.append(describe_fault(kind, start, target.name, [GATEWAY, *server_names]))
+                faults.append(describe_fault(kind, start, target.name, copy_count))
 
     logs = {database: account.read_change_log(database) for database in ["checking", "savings"]}
     wait_until(lambda: len(followed_log) >= len(logs["checking"]), "the follower has caught up")
@@ -131,6 +135,8 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
     stalls = find_longest_stalls(record)
     print("operations by error:", Counter(operation.error for operation in record.history))
     print("longest stalls:", {kind: round(seconds, 2) for kind, seconds in stalls.items()})
+    slowest = max(record.history, key=lambda operation: operation.end - operation.start)
+    print(f"longest operation: {slowest.token} {slowest.end - slowest.start:.2f}s")
     violations = find_violations(record)
     assert not violations, "\n".join(violations[:20])
     assert account.verify()["match"]
