@@ -236,6 +236,7 @@ def run_benchmark(api: AdminApi, arguments: argparse.Namespace) -> Any:
     servers = [
         server for server in api.run_command("status")["servers"] if server["state"] == "ready"
     ]
+    random.Random(arguments.name).shuffle(servers)
     group = make_group(
         arguments.name, 0, account_count=arguments.accounts, database_count=arguments.databases,
         row_count=20, rate=arguments.rate, connection_count=arguments.connections,

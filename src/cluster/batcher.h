@@ -10,10 +10,12 @@
 
 #include "base/result.h"
 #include "base/sync.h"
+#include "base/task.h"
 
 namespace tenantdb::cluster {
 
-// Executes concurrent requests in batches, on their callers' tasks. A lone request is not delayed.
+// Executes concurrent requests in batches, on their callers' tasks. A request waits only for the
+// tasks that are ready to run on its thread.
 template <typename Request>
 class Batcher {
  public:
@@ -26,12 +28,13 @@ class Batcher {
 
   // Returns the result of the request's batch. When a batch fails, the queued requests fail with
   // kUnavailable without being executed, so that an outage costs each caller one timeout at most.
-  Result<void> execute(Request& request) {
-    Waiter waiter{&request};
+  // Requires: `size` <= `max_batch_size`.
+  Result<void> execute(Request& request, std::size_t size = 1) {
+    Waiter waiter{&request, size};
     std::unique_lock lock(lock_);
     queue_.push_back(&waiter);
     while (!waiter.is_done) {
-      if (!waiter.is_taken && running_count_ < max_running_count_) {
+      if (!waiter.is_taken && !is_collecting_ && running_count_ < max_running_count_) {
         execute_batch(lock);
       } else {
         changed_.wait(lock);
@@ -43,20 +46,34 @@ class Batcher {
  private:
   struct Waiter {
     Request* request;
+    std::size_t size;
     bool is_taken = false;
     bool is_done = false;
     Result<void> result;
   };
 
   void execute_batch(std::unique_lock<SpinLock>& lock) {
+    // One event, such as a lost peer, wakes many callers at once.
+    is_collecting_ = true;
+    lock.unlock();
+    get_current_task().yield();
+    lock.lock();
+    is_collecting_ = false;
+    if (queue_.empty()) {
+      return;
+    }
     std::vector<Waiter*> waiters;
     std::vector<Request*> requests;
-    for (; !queue_.empty() && waiters.size() < max_batch_size_; queue_.pop_front()) {
+    for (std::size_t size = 0; !queue_.empty() && size + queue_.front()->size <= max_batch_size_;
+         queue_.pop_front()) {
+      size += queue_.front()->size;
       queue_.front()->is_taken = true;
       waiters.push_back(queue_.front());
       requests.push_back(queue_.front()->request);
     }
-    ++running_count_;
+    if (++running_count_ < max_running_count_ && !queue_.empty()) {
+      changed_.notify_all();
+    }
     lock.unlock();
     const Result<void> result = executor_(requests);
     lock.lock();
@@ -83,6 +100,7 @@ class Batcher {
   ConditionVariable changed_;
   std::deque<Waiter*> queue_;
   std::size_t running_count_ = 0;
+  bool is_collecting_ = false;
 };
 
 }  // namespace tenantdb::cluster

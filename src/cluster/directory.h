@@ -19,6 +19,11 @@ inline constexpr Revision kAbsent{0};
 // The most keys in one get_entries() call, and the most conditions or writes in one transaction.
 inline constexpr std::size_t kMaxDirectoryOperations = 128;
 
+enum class Priority : std::uint8_t {
+  kNormal,  // Waits while the directory is slow.
+  kUrgent,  // Clients wait for it.
+};
+
 struct DirectoryEntry {
   std::string key;
   std::string value;
@@ -43,6 +48,7 @@ struct DirectoryTransaction {
 
   std::vector<Condition> conditions;
   std::vector<Write> writes;
+  Priority priority = Priority::kNormal;
 };
 
 struct DirectoryOutcome {
@@ -71,6 +77,10 @@ class Directory {
   // the request, so `applied == false` can also be the result of the transaction's own writes.
   virtual Result<DirectoryOutcome> commit(const DirectoryTransaction& transaction,
                                           TimePoint deadline) = 0;
+
+  // The timeout for a request that is repeated on failure: `minimum`, or more while the directory
+  // answers slowly. With a fixed timeout, an overloaded directory would complete none of them.
+  virtual Duration get_timeout(Duration minimum) const { return minimum; }
 };
 
 }  // namespace tenantdb::cluster

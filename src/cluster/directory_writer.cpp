@@ -8,9 +8,18 @@
 namespace tenantdb::cluster {
 namespace {
 
-// One record, and at most four changes of the copy index.
-constexpr std::size_t kMaxWritesPerAccount = 5;
-constexpr std::size_t kMaxRunningBatches = 4;
+// Each request also names one of the server's own keys.
+constexpr std::size_t kMaxBatchSize = kMaxDirectoryOperations - 1;
+constexpr std::size_t kMaxRunningBatches = 2;
+
+// Commits wait for a change of owner, the removal of a standby, the abort of a switch, and the
+// rewrite of an unchanged record that settles one of these.
+Priority choose_priority(const AccountRecord& before, const AccountRecord* after) {
+  const bool is_urgent =
+      after != nullptr && (after->owner != before.owner || (before.standby && !after->standby) ||
+                           (before.move && !after->move) || *after == before);
+  return is_urgent ? Priority::kUrgent : Priority::kNormal;
+}
 
 }  // namespace
 
@@ -20,16 +29,18 @@ DirectoryWriter::DirectoryWriter(Runtime& runtime, Directory& directory, std::st
       directory_(directory),
       server_(std::move(server)),
       timeout_(timeout),
-      reads_(kMaxDirectoryOperations - 1, kMaxRunningBatches,
+      reads_(kMaxBatchSize, kMaxRunningBatches,
              [this](const auto& entries) { return read_entries(entries); }),
-      writes_(kMaxDirectoryOperations / kMaxWritesPerAccount, kMaxRunningBatches,
-              [this](const auto& writes) { return write_accounts(writes); }) {}
+      normal_writes_(kMaxBatchSize, kMaxRunningBatches,
+                     std::bind_front(&DirectoryWriter::write_accounts, this, Priority::kNormal)),
+      urgent_writes_(kMaxBatchSize, kMaxRunningBatches,
+                     std::bind_front(&DirectoryWriter::write_accounts, this, Priority::kUrgent)) {}
 
 Result<void> DirectoryWriter::begin_incarnation() {
   TDB_ASSIGN(const DirectoryEntry entry, read_entry(make_incarnation_key(server_)));
   const DirectoryTransaction transaction{.conditions = {{entry.key, entry.revision}},
                                          .writes = {{entry.key, std::string()}}};
-  TDB_ASSIGN(const auto outcome, directory_.commit(transaction, runtime_.now() + timeout_));
+  TDB_ASSIGN(const auto outcome, directory_.commit(transaction, make_deadline()));
   if (!outcome.applied) {
     return make_error(ErrorCode::kAborted, "concurrent registration: server={}", server_);
   }
@@ -39,7 +50,7 @@ Result<void> DirectoryWriter::begin_incarnation() {
 
 Result<DirectoryOutcome> DirectoryWriter::commit(DirectoryTransaction transaction) {
   transaction.conditions.push_back({make_incarnation_key(server_), incarnation_});
-  TDB_ASSIGN(DirectoryOutcome outcome, directory_.commit(transaction, runtime_.now() + timeout_));
+  TDB_ASSIGN(DirectoryOutcome outcome, directory_.commit(transaction, make_deadline()));
   if (outcome.applied) {
     return outcome;
   }
@@ -67,8 +78,11 @@ Result<std::optional<AccountRecord>> DirectoryWriter::read_account(const std::st
 
 Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(const AccountRecord& before,
                                                                        const AccountRecord* after) {
-  AccountWrite write{.before = before, .after = after};
-  const Result<void> result = writes_.execute(write);
+  AccountWrite write{
+      .before = before, .after = after, .key_writes = make_account_writes(&before, after)};
+  auto& writes =
+      choose_priority(before, after) == Priority::kUrgent ? urgent_writes_ : normal_writes_;
+  const Result<void> result = writes.execute(write, write.key_writes.size());
   if (write.outcome) {
     return std::move(*write.outcome);
   }
@@ -82,7 +96,7 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
   }
   keys.push_back(make_server_key(server_));
   const Revision expected_revision = registration_revision_;
-  TDB_ASSIGN(auto current_entries, directory_.get_entries(keys, runtime_.now() + timeout_));
+  TDB_ASSIGN(auto current_entries, directory_.get_entries(keys, make_deadline()));
   if (current_entries.back().revision < expected_revision) {
     TDB_PROBE("cluster.directory_rolled_back");
     return make_error(ErrorCode::kUnavailable,
@@ -96,7 +110,8 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
   return {};
 }
 
-Result<void> DirectoryWriter::write_accounts(const std::vector<AccountWrite*>& writes) {
+Result<void> DirectoryWriter::write_accounts(Priority priority,
+                                             const std::vector<AccountWrite*>& writes) {
   for (;;) {
     // A dropped account and its successor share a key, which a transaction may write only once.
     std::set<std::string_view> names;
@@ -109,17 +124,17 @@ Result<void> DirectoryWriter::write_accounts(const std::vector<AccountWrite*>& w
     if (pending_writes.empty()) {
       return {};
     }
-    TDB_TRY(attempt_writes(pending_writes));
+    TDB_TRY(attempt_writes(priority, pending_writes));
   }
 }
 
-Result<void> DirectoryWriter::attempt_writes(const std::vector<AccountWrite*>& writes) {
-  DirectoryTransaction transaction;
+Result<void> DirectoryWriter::attempt_writes(Priority priority,
+                                             const std::vector<AccountWrite*>& writes) {
+  DirectoryTransaction transaction{.priority = priority};
   for (const AccountWrite* write : writes) {
     transaction.conditions.push_back(
         {make_account_key(write->before.name), write->before.revision});
-    std::ranges::move(make_account_writes(&write->before, write->after),
-                      std::back_inserter(transaction.writes));
+    std::ranges::copy(write->key_writes, std::back_inserter(transaction.writes));
   }
   TDB_ASSIGN(const DirectoryOutcome outcome, commit(std::move(transaction)));
   for (std::size_t index = 0; index < writes.size(); ++index) {

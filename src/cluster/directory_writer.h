@@ -34,6 +34,9 @@ class DirectoryWriter {
   // copy.
   void set_registration_revision(Revision revision) { registration_revision_ = revision; }
 
+  // For one request that starts now.
+  TimePoint make_deadline() const { return runtime_.now() + directory_.get_timeout(timeout_); }
+
   // The errors of these are those of Directory. The process fails if a later one has registered.
   Result<DirectoryOutcome> commit(DirectoryTransaction transaction);
   Result<DirectoryEntry> read_entry(const std::string& key);
@@ -45,13 +48,14 @@ class DirectoryWriter {
   struct AccountWrite {
     const AccountRecord& before;
     const AccountRecord* after;
+    std::vector<DirectoryTransaction::Write> key_writes;
     std::optional<Result<AccountOutcome>> outcome;
   };
 
   Result<void> read_entries(const std::vector<DirectoryEntry*>& entries);
-  Result<void> write_accounts(const std::vector<AccountWrite*>& writes);
+  Result<void> write_accounts(Priority priority, const std::vector<AccountWrite*>& writes);
   // Sets the outcome of at least one of `writes`, unless it fails.
-  Result<void> attempt_writes(const std::vector<AccountWrite*>& writes);
+  Result<void> attempt_writes(Priority priority, const std::vector<AccountWrite*>& writes);
 
   Runtime& runtime_;
   Directory& directory_;
@@ -60,7 +64,8 @@ class DirectoryWriter {
   std::atomic<Revision> incarnation_ = kAbsent;
   std::atomic<Revision> registration_revision_ = kAbsent;
   Batcher<DirectoryEntry> reads_;
-  Batcher<AccountWrite> writes_;
+  Batcher<AccountWrite> normal_writes_;
+  Batcher<AccountWrite> urgent_writes_;
 };
 
 }  // namespace tenantdb::cluster

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/log.h"
 #include "cluster/name_claims.h"
@@ -145,26 +146,40 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
 }
 
 Result<void> Node::Implementation::load_controllers(bool is_disk_rolled_back) {
-  const TimePoint deadline = runtime.now() + kListTimeout;
-  const auto copies = replication.store.list_copies();
-  std::vector<std::string> names;
-  for (const auto& copy : copies) {
-    names.push_back(copy->get_metadata());
+  const TimePoint deadline = std::max(runtime.now() + kListTimeout, writer.make_deadline());
+  TDB_ASSIGN(auto records, registry.list_accounts_on_server(identity.name, deadline));
+  std::map<AccountId, std::shared_ptr<txn::Account>> copies;
+  std::set<AccountId> listed_ids;
+  for (const AccountRecord& record : records) {
+    listed_ids.insert(record.id);
   }
-  TDB_ASSIGN(const auto named_records, registry.list_accounts_on_server(identity.name, deadline));
-  TDB_ASSIGN(const auto copy_records, registry.get_accounts(names, deadline));
-  const CopyHealth health = is_disk_rolled_back ? CopyHealth::kOutdated : CopyHealth::kIntact;
-  for (std::size_t index = 0; index < copies.size(); ++index) {
-    const std::optional<AccountRecord>& record = copy_records[index];
-    if (record && record->id == copies[index]->get_key().account) {
-      controllers.open_controller(*record, copies[index], health);
-    } else {
-      log_info("deleting the copy of a dropped account: account={}", names[index]);
-      TDB_TRY(replication.store.delete_copy(copies[index]->get_key()));
+  std::vector<std::shared_ptr<txn::Account>> unlisted_copies;
+  std::vector<std::string> unlisted_names;
+  for (const auto& copy : replication.store.list_copies()) {
+    copies.emplace(copy->get_key().account, copy);
+    if (!listed_ids.contains(copy->get_key().account)) {
+      unlisted_copies.push_back(copy);
+      unlisted_names.push_back(copy->get_metadata());
     }
   }
-  for (const AccountRecord& record : named_records) {
-    controllers.open_controller(record, nullptr, health);
+  TDB_ASSIGN(const auto unlisted_records, registry.get_accounts(unlisted_names, deadline));
+  for (std::size_t index = 0; index < unlisted_copies.size(); ++index) {
+    const txn::CopyKey key = unlisted_copies[index]->get_key();
+    if (const auto& record = unlisted_records[index]; record && record->id == key.account) {
+      records.push_back(*record);
+    } else {
+      log_info("deleting the copy of a dropped account: account={}", unlisted_names[index]);
+      TDB_TRY(replication.store.delete_copy(key));
+    }
+  }
+  // One conflict fails a whole transaction of confirmations. In this order, servers that start
+  // together begin with disjoint records, and those shared with one peer are adjacent.
+  std::ranges::stable_sort(records, {}, [&](const AccountRecord& record) {
+    return std::pair(record.owner.server != identity.name, get_copy_servers(record));
+  });
+  const CopyHealth health = is_disk_rolled_back ? CopyHealth::kOutdated : CopyHealth::kIntact;
+  for (const AccountRecord& record : records) {
+    controllers.open_controller(record, copies[record.id], health);
   }
   return {};
 }
@@ -369,8 +384,7 @@ Result<MoveStatus> Node::start_move(const std::string& account_name, const std::
         account_name, destination);
   }
   TDB_ASSIGN(const ServerRecord server, node.retry_until(deadline, [&] {
-    return node.registry.get_server(destination,
-                                    node.runtime.now() + node.options.directory_timeout);
+    return node.registry.get_server(destination, node.writer.make_deadline());
   }));
   if (server.draining) {
     return make_error(ErrorCode::kFailedPrecondition, "the destination is draining: server={}",

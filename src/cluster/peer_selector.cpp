@@ -68,7 +68,8 @@ Result<bool> PeerSelector::is_misplaced(const std::string& server, std::size_t l
     return false;
   }
   TDB_ASSIGN(const ServerRecord record,
-             registry_.get_server(server, runtime_.now() + options_.directory_timeout));
+             registry_.get_server(
+                 server, runtime_.now() + registry_.get_timeout(options_.directory_timeout)));
   return record.identity.zone == identity_.zone;
 }
 
@@ -76,9 +77,9 @@ Result<void> PeerSelector::refresh_successors() {
   if (runtime_.now() < expiry_time_) {
     return read_result_;
   }
-  auto successors =
-      registry_.list_ring_successors(identity_.name, kSuccessorsPerPeer * options_.peer_count,
-                                     runtime_.now() + options_.directory_timeout);
+  auto successors = registry_.list_ring_successors(
+      identity_.name, kSuccessorsPerPeer * options_.peer_count,
+      runtime_.now() + registry_.get_timeout(options_.directory_timeout));
   expiry_time_ = runtime_.now() + kCacheDuration;
   if (!successors.ok()) {
     return read_result_ = successors.error();

@@ -24,6 +24,8 @@ class Registry {
  public:
   explicit Registry(Directory& directory) : directory_(directory) {}
 
+  Duration get_timeout(Duration minimum) const { return directory_.get_timeout(minimum); }
+
   // These fail with kNotFound if there is no such record.
   Result<AccountRecord> get_account(const std::string& name, TimePoint deadline) const;
   Result<LoginRecord> get_login(const std::string& login, TimePoint deadline) const;

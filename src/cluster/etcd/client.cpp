@@ -8,8 +8,6 @@
 namespace tenantdb::cluster::etcd {
 namespace {
 
-// The delay grows by a quarter with each resend, so that an overloaded etcd receives few of them.
-constexpr Duration kFirstResendDelay = 100ms;
 // A handshake outlives its request: abandoning it would make an overloaded etcd start it again.
 constexpr Duration kConnectTimeout = 2s;
 // Just above etcd's own request timeout.
@@ -37,6 +35,7 @@ Client::Client(Runtime& runtime, Connector connector, const std::vector<std::str
     : runtime_(runtime),
       connector_(std::move(connector)),
       members_(endpoints.size()),
+      admission_(runtime),
       attempts_(runtime) {
   TDB_CHECK(!endpoints.empty(), "no etcd endpoints");
   for (std::size_t index = 0; index < endpoints.size(); ++index) {
@@ -60,12 +59,25 @@ void Client::stop() {
 
 Result<std::string> Client::send_request(const Request& request, Delivery delivery,
                                          TimePoint deadline) {
+  if (!admission_.admit_request(request.priority, deadline)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "directory unavailable: earlier requests are waiting for etcd: "
+                      "latency_ms={:.0f}",
+                      to_milliseconds(get_latency()));
+  }
+  Result<std::string> response = run_call(request, delivery, deadline);
+  admission_.finish_request(response.ok());
+  return response;
+}
+
+Result<std::string> Client::run_call(const Request& request, Delivery delivery,
+                                     TimePoint deadline) {
   const auto call = std::make_shared<Call>();
   call->request = request;
   call->deadline = deadline;
   const std::size_t first_index = preferred_index_;
   const bool may_repeat = delivery != Delivery::kAtMostOnceWrite;
-  Duration resend_delay = kFirstResendDelay;
+  Duration resend_delay = admission_.draw_resend_delay();
 
   std::unique_lock lock(call->mutex);
   while (!call->response && runtime_.now() < deadline) {
@@ -99,7 +111,7 @@ Result<std::string> Client::send_request(const Request& request, Delivery delive
 
 Result<std::string> Client::send_to_member(std::size_t member_index, const Request& request,
                                            TimePoint deadline) {
-  return run_attempt(members_.at(member_index), request, deadline);
+  return run_attempt(members_.at(member_index), request, deadline, deadline);
 }
 
 // Attempts run on the control loop, so that a busy event loop does not delay a cutover.
@@ -107,9 +119,17 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, std::size_t member
   attempts_.spawn(
       "etcd request",
       [this, call, member_index] {
-        Result<std::string> result =
-            run_attempt(members_[member_index], call->request,
-                        std::min(call->deadline, runtime_.now() + kAttemptTimeout));
+        Member& member = members_[member_index];
+        // One attempt for each member awaits its answer beyond the call's deadline. Otherwise a
+        // latency above the callers' timeouts could never be measured.
+        const bool is_probe = !member.has_probe.exchange(true);
+        const TimePoint start_time = runtime_.now();
+        const TimePoint deadline = std::min(call->deadline, start_time + kAttemptTimeout);
+        Result<std::string> result = run_attempt(
+            member, call->request, deadline, is_probe ? start_time + kAttemptTimeout : deadline);
+        if (is_probe) {
+          member.has_probe = false;
+        }
         const std::lock_guard lock(call->mutex);
         if (!result) {
           ++call->failed_count;
@@ -118,6 +138,7 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, std::size_t member
         } else if (!call->response) {
           call->response = std::move(*result);
           prefer_member(member_index);
+          admission_.record_latency(runtime_.now() - start_time);
         }
         call->changed.notify_one();
       },
@@ -125,14 +146,15 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, std::size_t member
 }
 
 Result<std::string> Client::run_attempt(Member& member, const Request& request,
-                                        TimePoint deadline) {
-  TDB_ASSIGN(auto connection, acquire_connection(member, deadline));
-  if (runtime_.now() >= deadline) {
+                                        TimePoint send_deadline, TimePoint answer_deadline) {
+  TDB_ASSIGN(auto connection, acquire_connection(member, send_deadline));
+  if (runtime_.now() >= send_deadline) {
     release_connection(member, std::move(connection));
     return make_error(ErrorCode::kTimeout, "timed out while connecting: endpoint={}",
                       member.address);
   }
-  Result<net::GrpcResponse> response = connection->call(request.method, request.message, deadline);
+  Result<net::GrpcResponse> response =
+      connection->call(request.method, request.message, answer_deadline);
   release_connection(member, std::move(connection));
   if (!response) {
     return make_error(ErrorCode::kOutcomeUnknown, "{}", response.error().message);

@@ -9,6 +9,7 @@
 
 #include "base/sync.h"
 #include "base/task_group.h"
+#include "cluster/etcd/admission_control.h"
 #include "net/http/grpc_connection.h"
 
 namespace tenantdb::cluster::etcd {
@@ -22,6 +23,7 @@ enum class Delivery : std::uint8_t {
 struct Request {
   const char* method = nullptr;
   std::string message;
+  Priority priority = Priority::kNormal;
 };
 
 using Connector = std::function<Result<std::unique_ptr<net::GrpcConnection>>(
@@ -45,6 +47,7 @@ class Client {
                                      TimePoint deadline);
   void prefer_member(std::size_t member_index) { preferred_index_ = member_index; }
   std::size_t get_member_count() const { return members_.size(); }
+  Duration get_latency() const { return admission_.get_latency(); }
   // Fails running and later requests.
   void stop();
 
@@ -53,19 +56,24 @@ class Client {
     std::string address;
     std::vector<std::unique_ptr<net::GrpcConnection>> idle_connections;  // Guarded by `mutex_`.
     bool is_connecting = false;                                          // Guarded by `mutex_`.
+    // Whether an attempt is running that may outlive its call.
+    std::atomic<bool> has_probe = false;
   };
   struct Call;
 
+  Result<std::string> run_call(const Request& request, Delivery delivery, TimePoint deadline);
   void start_attempt(const std::shared_ptr<Call>& call, std::size_t member_index);
   Result<std::unique_ptr<net::GrpcConnection>> acquire_connection(Member& member,
                                                                   TimePoint deadline);
   void release_connection(Member& member, std::unique_ptr<net::GrpcConnection> connection);
   // Errors are kOutcomeUnknown if the member may have acted on the request.
-  Result<std::string> run_attempt(Member& member, const Request& request, TimePoint deadline);
+  Result<std::string> run_attempt(Member& member, const Request& request, TimePoint send_deadline,
+                                  TimePoint answer_deadline);
 
   Runtime& runtime_;
   const Connector connector_;
   std::vector<Member> members_;
+  AdmissionControl admission_;
   std::atomic<std::size_t> preferred_index_;
   Mutex mutex_;
   ConditionVariable connections_changed_;

@@ -1,10 +1,11 @@
 #include "cluster/etcd/directory.h"
 
-#include <absl/cleanup/cleanup.h>
+#include <algorithm>
 
 #include "base/ids.h"
 #include "cluster/etcd/api.pb.h"
 #include "cluster/etcd/client.h"
+#include "cluster/etcd/read_coalescer.h"
 
 namespace tenantdb::cluster::etcd {
 namespace {
@@ -17,8 +18,8 @@ constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
 
 constexpr Duration kWarmInterval = 15s;
 constexpr Duration kWarmTimeout = 2s;
-// Bounds the connections that a burst of logins opens. Writes never queue behind reads.
-constexpr std::size_t kMaxConcurrentReads = 32;
+// A request may wait for a few others of its process before it is sent.
+constexpr int kTimeoutLatencyFactor = 8;
 
 Error make_malformed_error(Delivery delivery) {
   return {delivery == Delivery::kRead ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown,
@@ -72,6 +73,7 @@ class EtcdDirectory final : public Directory {
       : runtime_(runtime),
         client_(runtime, std::bind_front(net::open_grpc_connection, std::ref(network)),
                 options.endpoints),
+        reads_(runtime, std::bind_front(&EtcdDirectory::read_entries, this)),
         tasks_(runtime) {
     for (std::size_t index = 0; options.keep_warm && index < options.endpoints.size(); ++index) {
       tasks_.spawn(
@@ -86,13 +88,7 @@ class EtcdDirectory final : public Directory {
 
   Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>& keys,
                                                   TimePoint deadline) override {
-    TxnRequest request;
-    for (const std::string& key : keys) {
-      request.add_success()->mutable_request_range()->set_key(key);
-    }
-    TxnResponse response;
-    TDB_TRY(send_read(kTransactionMethod, request, response, deadline));
-    return collect_entries(request.success(), response, Delivery::kRead);
+    return reads_.get_entries(keys, deadline);
   }
 
   Result<DirectoryPage> get_range(const std::string& begin_key, const std::string& end_key,
@@ -106,7 +102,8 @@ class EtcdDirectory final : public Directory {
     request.set_range_end(end_key);
     request.set_limit(static_cast<std::int64_t>(limit));
     RangeResponse response;
-    TDB_TRY(send_read(kRangeMethod, request, response, deadline));
+    TDB_TRY(send_request({kRangeMethod, request.SerializeAsString()}, response, Delivery::kRead,
+                         deadline));
     DirectoryPage page{.has_more = response.more()};
     for (const KeyValue& entry : response.kvs()) {
       page.entries.push_back(convert_entry(entry));
@@ -120,7 +117,8 @@ class EtcdDirectory final : public Directory {
         transaction.conditions.empty() ? Delivery::kAtMostOnceWrite : Delivery::kRepeatedWrite;
     const TxnRequest request = encode_transaction(transaction);
     TxnResponse response;
-    TDB_TRY(send_request(kTransactionMethod, request, response, delivery, deadline));
+    TDB_TRY(send_request({kTransactionMethod, request.SerializeAsString(), transaction.priority},
+                         response, delivery, deadline));
     DirectoryOutcome outcome{.applied = response.succeeded()};
     if (outcome.applied) {
       outcome.revision = Revision{response.header().revision()};
@@ -130,21 +128,27 @@ class EtcdDirectory final : public Directory {
     return outcome;
   }
 
- private:
-  Result<void> send_read(const char* method, const protobuf::Message& request,
-                         protobuf::Message& response, TimePoint deadline) {
-    if (!read_permits_.acquire_until(deadline)) {
-      return make_error(ErrorCode::kTimeout, "directory unavailable: {} reads are waiting for etcd",
-                        kMaxConcurrentReads);
-    }
-    const absl::Cleanup release_permit = [this] { read_permits_.release(); };
-    return send_request(method, request, response, Delivery::kRead, deadline);
+  Duration get_timeout(Duration minimum) const override {
+    return std::max(minimum, kTimeoutLatencyFactor * client_.get_latency());
   }
 
-  Result<void> send_request(const char* method, const protobuf::Message& request,
-                            protobuf::Message& response, Delivery delivery, TimePoint deadline) {
-    TDB_ASSIGN(const std::string body,
-               client_.send_request({method, request.SerializeAsString()}, delivery, deadline));
+ private:
+  // Urgent, because failovers and logins wait for reads, and there is only one at a time.
+  Result<std::vector<DirectoryEntry>> read_entries(const std::vector<std::string>& keys,
+                                                   TimePoint deadline) {
+    TxnRequest request;
+    for (const std::string& key : keys) {
+      request.add_success()->mutable_request_range()->set_key(key);
+    }
+    TxnResponse response;
+    TDB_TRY(send_request({kTransactionMethod, request.SerializeAsString(), Priority::kUrgent},
+                         response, Delivery::kRead, deadline));
+    return collect_entries(request.success(), response, Delivery::kRead);
+  }
+
+  Result<void> send_request(const Request& request, protobuf::Message& response, Delivery delivery,
+                            TimePoint deadline) {
+    TDB_ASSIGN(const std::string body, client_.send_request(request, delivery, deadline));
     if (!response.ParseFromString(body)) {
       return make_malformed_error(delivery);
     }
@@ -159,12 +163,17 @@ class EtcdDirectory final : public Directory {
       if (body && status.ParseFromString(*body) && status.leader() == status.header().member_id()) {
         client_.prefer_member(member_index);
       }
-    } while (!stopped_.wait_until(runtime_.now() + kWarmInterval));
+    } while (!stopped_.wait_until(runtime_.now() + draw_warm_interval()));
+  }
+
+  // Random, so that processes which started together do not stay in phase.
+  Duration draw_warm_interval() {
+    return kWarmInterval / 2 + Duration(runtime_.generate_random() % kWarmInterval.count());
   }
 
   Runtime& runtime_;
   Client client_;
-  Semaphore read_permits_{kMaxConcurrentReads};
+  ReadCoalescer reads_;
   Event stopped_;
   TaskGroup tasks_;
 };

@@ -45,8 +45,7 @@ std::shared_ptr<Link> OutgoingLinks::open_link(const std::string& server) {
     lock.unlock();
     // The server may have restarted at another address. Without an answer, the old one stays.
     if (!is_stopped) {
-      std::ignore = context_.addresses.refresh_address(
-          server, context_.runtime.now() + context_.options.directory_timeout);
+      std::ignore = context_.addresses.refresh_address(server, context_.directory.make_deadline());
     }
   });
   return link;
@@ -69,8 +68,7 @@ void OutgoingLinks::stop() {
 
 Result<void> OutgoingLinks::run_link(const std::string& server, Link& link) {
   TDB_ASSIGN(const std::string address,
-             context_.addresses.resolve_address(
-                 server, context_.runtime.now() + context_.options.directory_timeout));
+             context_.addresses.resolve_address(server, context_.directory.make_deadline()));
   const auto stream = context_.rpc.open_stream(address, net::Lane::kReplication, kLinkMethod);
   wire::LinkOpen open;
   open.set_link_id(to_number(link.get_id()));

@@ -75,8 +75,8 @@ Result<void> TrackedRecord::compare_and_swap(const AccountRecord* next) {
 void TrackedRecord::send_hint(const std::string& server) const {
   ReplicationContext& context = context_.replication;
   context.tasks.spawn("record hint", [&context, server, hint = to_wire(record_)] {
-    const auto address = context.addresses.resolve_address(
-        server, context.runtime.now() + context.options.directory_timeout);
+    const auto address =
+        context.addresses.resolve_address(server, context.directory.make_deadline());
     if (address.ok()) {
       const auto stream =
           context.rpc.open_stream(*address, net::Lane::kReplication, kRecordHintMethod);

@@ -28,7 +28,7 @@ struct RoutingContext {
 
   // The deadline of a directory read for a caller with `deadline`.
   TimePoint get_read_deadline(TimePoint deadline = kNoDeadline) const {
-    return std::min<TimePoint>(deadline, runtime.now() + 500ms);
+    return std::min<TimePoint>(deadline, runtime.now() + registry.get_timeout(500ms));
   }
 };
 

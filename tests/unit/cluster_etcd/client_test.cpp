@@ -7,7 +7,9 @@
 namespace tenantdb::cluster::etcd {
 namespace {
 
-enum class Behaviour : std::uint8_t { kAnswers, kSilent, kDisconnects, kRejects, kDown };
+enum class Behaviour : std::uint8_t { kAnswers, kSlow, kSilent, kDisconnects, kRejects, kDown };
+
+constexpr Duration kSlowLatency = 1s;
 
 class FakeConnection final : public net::GrpcConnection {
  public:
@@ -16,6 +18,10 @@ class FakeConnection final : public net::GrpcConnection {
 
   Result<net::GrpcResponse> call(std::string_view, std::string_view, TimePoint deadline) override {
     ++request_count_;
+    if (behaviour_ == Behaviour::kSlow && deadline - TimePoint::clock::now() > kSlowLatency) {
+      closed_.wait_until(TimePoint::clock::now() + kSlowLatency);
+      return net::GrpcResponse{net::GrpcStatus::kOk, answer_};
+    }
     if (behaviour_ == Behaviour::kAnswers) {
       return net::GrpcResponse{net::GrpcStatus::kOk, answer_};
     }
@@ -85,6 +91,16 @@ TEST_F(EtcdClientTest, AnUnansweredWriteHasAnUnknownOutcome) {
   start_members({Behaviour::kSilent, Behaviour::kDown});
   EXPECT_TRUE(send_request(Delivery::kRepeatedWrite, 300ms).has_error(ErrorCode::kOutcomeUnknown));
   EXPECT_FALSE(send_request(Delivery::kRead, 300ms).has_error(ErrorCode::kOutcomeUnknown));
+}
+
+TEST_F(EtcdClientTest, MeasuresALatencyAboveTheTimeout) {
+  start_members({Behaviour::kSlow});
+  EXPECT_FALSE(send_request(Delivery::kRead, kSlowLatency / 2).ok());
+  const TimePoint deadline = runtime_.now() + 30s;
+  while (client_->get_latency() == Duration::zero() && runtime_.now() < deadline) {
+    runtime_.sleep_for(10ms);
+  }
+  EXPECT_GT(client_->get_latency(), Duration::zero());
 }
 
 TEST_F(EtcdClientTest, AWriteThatNoMemberAcceptedNeverApplies) {
