@@ -1,6 +1,7 @@
 #include "cluster/etcd/directory.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/ids.h"
 #include "cluster/etcd/api.pb.h"
@@ -146,11 +147,24 @@ class EtcdDirectory final : public Directory {
     return collect_entries(request.success(), response, Delivery::kRead);
   }
 
-  Result<void> send_request(const Request& request, protobuf::Message& response, Delivery delivery,
+  template <typename Response>
+  Result<void> send_request(const Request& request, Response& response, Delivery delivery,
                             TimePoint deadline) {
+    const std::int64_t known_revision = highest_revision_;
     TDB_ASSIGN(const std::string body, client_.send_request(request, delivery, deadline));
     if (!response.ParseFromString(body)) {
       return make_malformed_error(delivery);
+    }
+    // Before 3.4.42, a member that was paused can answer a linearizable read from an old state, in
+    // which a missing record would look like a dropped account.
+    const std::int64_t revision = response.header().revision();
+    if (delivery == Delivery::kRead && revision < known_revision) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the directory is older than an earlier answer: revision={} expected={}",
+                        revision, known_revision);
+    }
+    std::int64_t highest = highest_revision_;
+    while (highest < revision && !highest_revision_.compare_exchange_weak(highest, revision)) {
     }
     return {};
   }
@@ -173,6 +187,7 @@ class EtcdDirectory final : public Directory {
 
   Runtime& runtime_;
   Client client_;
+  std::atomic<std::int64_t> highest_revision_ = 0;  // Of all answers.
   ReadCoalescer reads_;
   Event stopped_;
   TaskGroup tasks_;
