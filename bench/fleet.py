@@ -5,32 +5,29 @@ Without --cluster it starts the servers on this machine. bench/README.md describ
 
 import argparse
 import collections
+import itertools
 import json
 import multiprocessing
 import os
 import random
-import re
 import statistics
 import tempfile
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
-import pymysql
-
-from driver.admin_api import AdminApi, AdminError
+from driver.admin_api import AdminApi
+from driver.fleet_clients import Movers, Visitors, connect_to_account, execute_script
 from driver.options import get_quantile
-from harness import Cluster, CommandError, wait_until
+from harness import Cluster, wait_until
 from harness.load import PASSWORD, Group, create_dataset, list_account_names, make_group, run_load
 
 Server = dict[str, Any]  # An element of the servers in `status --json`.
 Metrics = dict[str, dict[str, float]]  # By address.
 THREADS_PER_PROCESS = 16
 VERIFIED_ACCOUNT_COUNT = 20
-MOVE_TIMEOUT_MS = 20_000
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,16 +38,20 @@ def parse_arguments() -> argparse.Namespace:
     add("--cluster", type=Path, help="the operator's directory of a running cluster")
     add("--servers", type=int, default=10, help="local servers to start, at most 20")
     add("--directory", type=Path, default=Path("/var/tmp"), help="where local servers keep data")
-    add("--addresses", nargs="+", help="MySQL addresses for the load; by default all servers'")
+    add("--server-names", nargs="+", help="use only these servers")
+    add("--avoid-zones", nargs="+", default=[], help="clients connect to no server in these zones")
     add("--name", default="fleet", help="the prefix of the accounts' names")
     add("--accounts", type=int, default=100, help="accounts that get traffic and move")
     add("--idle-accounts", type=int, default=0, help="further accounts, a row in each database")
     add("--databases", type=int, default=10, help="databases in each account")
-    add("--rate", type=int, default=2000, help="commits per second in all")
+    add("--rate", type=int, default=2000, help="commits per second in all; 0 is a closed loop")
+    add("--visit-rate", type=float, default=20, help="connections per second to the idle accounts")
     add("--connections", type=int, default=500, help="client connections in all")
     add("--moves", type=int, default=8, help="moves that run at all times")
     add("--seconds", type=float, default=20, help="duration of the load; 0 only creates the data")
     add("--reuse", action="store_true", help="use the accounts that an earlier run created")
+    add("--start-time", type=float, default=0, help="Unix time, to align several client machines")
+    add("--samples", type=Path, help="a JSON file for each move and the latency histogram")
     return parser.parse_args()
 
 
@@ -75,14 +76,8 @@ def create_accounts(
             server["admin_address"], "account/create", account=name, password=PASSWORD
         )
         if script:
-            host, _, port = server["sql_address"].rpartition(":")
-            with pymysql.connect(
-                host=host, port=int(port), user=name, password=PASSWORD, autocommit=True,
-                client_flag=pymysql.constants.CLIENT.MULTI_STATEMENTS,
-            ) as connection, connection.cursor() as cursor:
-                cursor.execute(script)
-                while cursor.nextset():
-                    pass
+            with connect_to_account(server["sql_address"], name) as connection:
+                execute_script(connection, script)
 
     map_in_threads(create_account, placements)
 
@@ -101,60 +96,6 @@ def spread_accounts(
         ])
 
 
-class Movers:
-    """Threads that each move accounts of their own to random servers, one after another."""
-
-    def __init__(self, api: AdminApi, servers: list[Server], names: list[str], count: int) -> None:
-        self._api = api
-        self._addresses = {server["name"]: server["admin_address"] for server in servers}
-        accounts = api.run_command("account", "list")["accounts"]
-        self._owners = {account["name"]: account["server"] for account in accounts}
-        self.account_count = len(accounts)
-        self._stopped = threading.Event()
-        self.completed: list[Any] = []
-        self.failures: list[str] = []
-        self._threads = [
-            threading.Thread(target=self._move_repeatedly, args=(names[index::count],))
-            for index in range(count)
-        ]
-        for thread in self._threads:
-            thread.start()
-
-    def close(self) -> None:
-        self._stopped.set()
-        for thread in self._threads:
-            thread.join()
-
-    def _move_repeatedly(self, names: list[str]) -> None:
-        while not self._stopped.is_set():
-            name = random.choice(names)
-            try:
-                self._move_account(name)
-            except AdminError as error:
-                self.failures.append(re.sub(r"=\S+", "=*", str(error)))
-                with suppress(CommandError):  # The next failure asks again.
-                    placement = self._api.run_command("account", "show", name, "--placement")
-                    self._owners[name] = placement["server"]
-
-    def _move_account(self, name: str) -> None:
-        source = self._owners[name]
-        destination = random.choice([server for server in self._addresses if server != source])
-        address = self._addresses[source]
-        move = self._api.call_operation(
-            address, "move/start", account=name, destination=destination
-        )
-        while not move["has_ended"]:
-            # A move to a server that has just died would wait for a minute.
-            is_stuck = move["duration_ms"] > MOVE_TIMEOUT_MS
-            move = self._api.call_operation(
-                address, "move/cancel" if is_stuck else "move/wait", account=name
-            )
-        if move["state"] != "completed":
-            raise AdminError(f"{move['state']}: {move['detail']}")
-        self._owners[name] = destination
-        self.completed.append(move)
-
-
 def summarize_values(values: list[float]) -> dict[str, float]:
     if not values:
         return {}
@@ -168,6 +109,13 @@ def read_metrics(api: AdminApi, addresses: list[str]) -> Metrics:
         return metrics and metrics | {"time": time.monotonic()}
 
     return dict(zip(addresses, map_in_threads(read_with_time, addresses)))
+
+
+def list_increases(before: Metrics, after: Metrics, counter: str) -> list[float]:
+    return [
+        after[address][counter] - before[address][counter]
+        for address in before if counter in before[address] and counter in after[address]
+    ]
 
 
 def summarize_processes(addresses: list[str], before: Metrics, after: Metrics) -> Any:
@@ -184,36 +132,61 @@ def summarize_processes(addresses: list[str], before: Metrics, after: Metrics) -
     }
 
 
+def list_idle_names(arguments: argparse.Namespace) -> list[str]:
+    return [f"{arguments.name}-idle{index}" for index in range(arguments.idle_accounts)]
+
+
 def measure_load(
     api: AdminApi, servers: list[Server], group: Group, arguments: argparse.Namespace
 ) -> Any:
     admin_addresses = [server["admin_address"] for server in servers]
     names = list_account_names(group)
-    before = read_metrics(api, admin_addresses + api.etcd_addresses)
-    with closing(Movers(api, servers, names, arguments.moves)) as movers:
-        start_time = time.monotonic()
-        clients = run_load(group, duration=arguments.seconds)["groups"][group["name"]]
-    duration = time.monotonic() - start_time
-    after = read_metrics(api, admin_addresses + api.etcd_addresses)
+    owners = {row["name"]: row["server"] for row in api.run_command("account", "list")["accounts"]}
+    sql_addresses = dict(zip(names, itertools.cycle(group["addresses"])))
+    idle_addresses = dict(zip(list_idle_names(arguments), itertools.cycle(group["addresses"])))
+    time.sleep(max(0, arguments.start_time - time.time()))
 
+    before = read_metrics(api, admin_addresses + api.etcd_addresses)
+    start_time = time.time()
+    movers = Movers(
+        api, {server["name"]: server["admin_address"] for server in servers}, owners,
+        sql_addresses, arguments.moves,
+    )
+    visitors = Visitors(idle_addresses, arguments.databases, arguments.visit_rate)
+    with closing(movers), closing(visitors):
+        report = run_load(group, duration=arguments.seconds, timeline_step=1)
+        duration = time.time() - start_time
+        move_count = len(movers.completed)
+    clients = report["groups"][group["name"]]
+    after = read_metrics(api, admin_addresses + api.etcd_addresses)
+    if arguments.samples:
+        arguments.samples.write_text(json.dumps({
+            "start_time": start_time, "moves": movers.completed, "visit_ms": visitors.latencies_ms,
+            "commit_ms": clients["latency_ms"], "timeline_ms": clients["timeline_ms"],
+        }))
+
+    visitors.check_rows()
     wait_until(lambda: not api.run_command("status")["degraded_accounts"], "two copies", 300)
     sample = names[:1] + random.sample(names, min(len(names), VERIFIED_ACCOUNT_COUNT))
     map_in_threads(lambda name: api.run_command("verify", name), sample)
     return {
         "server_count": len(servers),
-        "account_count": movers.account_count,
+        "account_count": len(owners),
         "commits_per_second": round(clients["operations_per_second"]),
         "commit_ms": {key: round(clients["latency_ms"][key], 2) for key in ("p50", "p99", "max")},
-        "client_errors": clients["errors"],
+        "visit_count": len(visitors.latencies_ms),
+        "visit_ms": summarize_values(visitors.latencies_ms),
+        "client_errors": collections.Counter(clients["errors"])
+        + collections.Counter(movers.client_errors + visitors.client_errors),
         "move_count": len(movers.completed),
-        "moves_per_hour": round(3600 * len(movers.completed) / duration),
+        "moves_per_hour": round(3600 * move_count / duration),
         "move_failures": collections.Counter(movers.failures),
+        "stall_ms": summarize_values([move["stall_ms"] for move in movers.completed]),
         "write_pause_ms": summarize_values([move["write_pause_ms"] for move in movers.completed]),
         "move_duration_ms": summarize_values([move["duration_ms"] for move in movers.completed]),
-        "failover_count": sum(
-            metrics.get("tenantdb_failovers_total", 0) * sign
-            for address in admin_addresses if after[address]
-            for metrics, sign in ((after[address], 1), (before[address], -1))
+        "failover_count": sum(list_increases(before, after, "tenantdb_failovers_total")),
+        "standby_removal_count": sum(
+            list_increases(before, after, "tenantdb_standby_removals_total")
         ),
         "servers": summarize_processes(admin_addresses, before, after),
         "etcd": summarize_processes(api.etcd_addresses, before, after),
@@ -224,8 +197,7 @@ def create_data(
     api: AdminApi, servers: list[Server], group: Group, arguments: argparse.Namespace
 ) -> Any:
     start_time = time.monotonic()
-    idle_names = [f"{arguments.name}-idle{index}" for index in range(arguments.idle_accounts)]
-    spread_accounts(api, servers, idle_names, arguments.databases)
+    spread_accounts(api, servers, list_idle_names(arguments), arguments.databases)
     if arguments.accounts:
         spread_accounts(api, servers, list_account_names(group), 0)
         create_dataset(group)
@@ -235,12 +207,17 @@ def create_data(
 def run_benchmark(api: AdminApi, arguments: argparse.Namespace) -> Any:
     servers = [
         server for server in api.run_command("status")["servers"] if server["state"] == "ready"
+        and (not arguments.server_names or server["name"] in arguments.server_names)
     ]
     random.Random(arguments.name).shuffle(servers)
+    entry_servers = [server for server in servers if server["zone"] not in arguments.avoid_zones]
     group = make_group(
         arguments.name, 0, account_count=arguments.accounts, database_count=arguments.databases,
         row_count=20, rate=arguments.rate, connection_count=arguments.connections,
-        addresses=arguments.addresses or [server["sql_address"] for server in servers],
+        addresses=[
+            (random.choice(entry_servers) if server["zone"] in arguments.avoid_zones else server)
+            ["sql_address"] for server in servers
+        ],
     )
     report = {} if arguments.reuse else create_data(api, servers, group, arguments)
     return report | (measure_load(api, servers, group, arguments) if arguments.seconds else {})

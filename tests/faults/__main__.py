@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--copies", type=int, choices=[1, 2], default=2)
     add("--max-stall", type=float, help="fail if writes stall longer after a single fault")
     add("--cluster", type=Path, help="use this running cluster, whose faults come from elsewhere")
+    add("--server-names", nargs="+", default=[], help="use only these; the first must survive")
     add("--seconds", type=float, default=60, help="duration of a round with --cluster")
     return parser.parse_args()
 
@@ -52,7 +53,9 @@ def run_rounds(
     counts, all_faults, violations = Counter(), [], []
     for round_index in range(arguments.rounds):
         seed = arguments.seed * 1000 + round_index
-        workload = Workload(cluster_directory, arguments.accounts, seed, arguments.directory)
+        workload = Workload(
+            cluster_directory, arguments.accounts, seed, arguments.directory, arguments.server_names
+        )
         with workload:
             faults = run_faults()
         result = workload.check_accounts(faults)

@@ -9,6 +9,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Sequence
 
 from faults.admin import read_account_state, run_json, wait_until_healthy
 from faults.checker import find_longest_stall, find_violations
@@ -38,14 +39,16 @@ class Workload:
     """Runs clients and moves while it is entered. Every fourth account stays where it is."""
 
     def __init__(
-        self, cluster_directory: Path, account_count: int, seed: int, output_directory: Path
+        self, cluster_directory: Path, account_count: int, seed: int, output_directory: Path,
+        server_names: Sequence[str] = (),
     ) -> None:
         self._cluster_directory = cluster_directory
         self._seed = seed
         self._output_directory = output_directory
         self._accounts = [f"fault{seed}x{index}" for index in range(account_count)]
         wait_until_healthy(cluster_directory)
-        self._servers = run_json(cluster_directory, "status")["servers"]
+        servers = {row["name"]: row for row in run_json(cluster_directory, "status")["servers"]}
+        self._servers = [servers[name] for name in server_names or servers]
         self._addresses = [server["sql_address"] for server in self._servers]
         self._stop_event = multiprocessing.Event()
         self._move_outcomes: list[str] = []
