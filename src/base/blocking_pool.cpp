@@ -3,7 +3,6 @@
 #include <exception>
 #include <thread>
 
-#include "base/thread_setup.h"
 #include "base/wake_batch.h"
 
 namespace tenantdb {
@@ -56,7 +55,7 @@ void BlockingPool::execute(absl::FunctionRef<void()> function) {
 }
 
 void BlockingPool::run_worker() {
-  set_up_thread("blocking", ThreadKind::kBackground);
+  set_up_thread("blocking", thread_kind_);
   while (Job* job = wait_for_job()) {
     try {
       job->function();

@@ -9,12 +9,14 @@
 
 #include "base/sync.h"
 #include "base/task_group.h"
+#include "base/thread_setup.h"
 
 namespace tenantdb {
 
 // Threads for work that blocks. They start on demand and end when idle.
 class BlockingPool {
  public:
+  explicit BlockingPool(ThreadKind thread_kind) : thread_kind_(thread_kind) {}
   // Requires: no call of execute() is running.
   ~BlockingPool();
 
@@ -28,7 +30,8 @@ class BlockingPool {
   // Returns nullptr when the worker is to end.
   Job* wait_for_job();
 
-  std::mutex mutex_;  // Guards all but `workers_`.
+  const ThreadKind thread_kind_;
+  std::mutex mutex_;  // Guards the members below, except `workers_`.
   std::deque<Job*> jobs_;
   std::vector<ConditionVariable*> idle_workers_;  // A stack, so that surplus workers stay idle.
   std::size_t worker_count_ = 0;

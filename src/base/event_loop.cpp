@@ -10,7 +10,6 @@
 
 #include "base/check.h"
 #include "base/fiber.h"
-#include "base/thread_setup.h"
 #include "base/wake_batch.h"
 
 namespace tenantdb {
@@ -88,14 +87,15 @@ class EventLoop::FiberTask final : public Task {
   TimePoint slice_end_ = kNoDeadline;
 };
 
-EventLoop::EventLoop(std::size_t index, const char* thread_name)
+EventLoop::EventLoop(std::size_t index, const char* thread_name, ThreadKind thread_kind)
     : index_(index),
+      thread_kind_(thread_kind),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   // Each write to an edge-triggered eventfd is an event, so the counter is never read.
   add_to_epoll(epoll_.get(), wake_event_.get(), EPOLLIN, nullptr);
   thread_ = std::thread([this, thread_name] {
-    set_up_thread(thread_name, ThreadKind::kInteractive);
+    set_up_thread(thread_name, thread_kind_);
     run_loop();
   });
 }

@@ -13,6 +13,7 @@
 #include "base/descriptor.h"
 #include "base/runtime.h"
 #include "base/sync.h"
+#include "base/thread_setup.h"
 
 namespace tenantdb {
 
@@ -26,7 +27,7 @@ class ReadinessObserver {
 // One thread that runs fibers and polls descriptors for them. Public methods are thread-safe.
 class EventLoop {
  public:
-  EventLoop(std::size_t index, const char* thread_name);
+  EventLoop(std::size_t index, const char* thread_name, ThreadKind thread_kind);
   // Requires: all fibers have ended or are about to.
   ~EventLoop();
 
@@ -34,6 +35,7 @@ class EventLoop {
   static EventLoop* get_current();
 
   std::size_t get_index() const { return index_; }
+  ThreadKind get_thread_kind() const { return thread_kind_; }
   std::size_t get_fiber_count() const { return fiber_count_.load(std::memory_order_relaxed); }
   void spawn_fiber(TaskFunction function);
 
@@ -54,6 +56,7 @@ class EventLoop {
   void fire_timers();
 
   const std::size_t index_;
+  const ThreadKind thread_kind_;
   const Descriptor epoll_;
   const Descriptor wake_event_;
   std::atomic<std::size_t> fiber_count_ = 0;

@@ -17,6 +17,7 @@ namespace tenantdb {
 namespace {
 
 constexpr Duration kStackTrimInterval = 5s;
+constexpr std::size_t kLoopsPerBulkLoop = 4;
 
 std::size_t count_usable_cpus() {
   cpu_set_t cpus;
@@ -27,13 +28,17 @@ std::size_t count_usable_cpus() {
 }  // namespace
 
 SystemRuntime::SystemRuntime(std::size_t loop_count)
-    : blocking_pool_(std::make_unique<BlockingPool>()),
-      control_loop_(std::make_unique<EventLoop>(0, "control")) {
+    : blocking_pool_(std::make_unique<BlockingPool>(ThreadKind::kBackground)),
+      bulk_pool_(std::make_unique<BlockingPool>(ThreadKind::kBulk)),
+      control_loop_(std::make_unique<EventLoop>(0, "control", ThreadKind::kInteractive)) {
   if (loop_count == 0) {
     loop_count = count_usable_cpus();
   }
   for (std::size_t index = 0; index < loop_count; ++index) {
-    loops_.push_back(std::make_unique<EventLoop>(index, "loop"));
+    loops_.push_back(std::make_unique<EventLoop>(index, "loop", ThreadKind::kInteractive));
+    if (index % kLoopsPerBulkLoop == 0) {
+      bulk_loops_.push_back(std::make_unique<EventLoop>(0, "bulk", ThreadKind::kBulk));
+    }
   }
   stack_trimmer_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "stack trimmer");
@@ -46,6 +51,7 @@ SystemRuntime::SystemRuntime(std::size_t loop_count)
 SystemRuntime::~SystemRuntime() {
   tasks_.wait_until_zero();
   blocking_pool_.reset();  // A worker may still be signalling a loop.
+  bulk_pool_.reset();
   is_stopping_.set();
   stack_trimmer_.join();
 }
@@ -91,10 +97,11 @@ EventLoop& SystemRuntime::select_loop(Placement placement) {
   if (placement == Placement::kCurrentLoop && EventLoop::get_current() != nullptr) {
     return *EventLoop::get_current();
   }
+  const auto& loops = placement == Placement::kBulkLoop ? bulk_loops_ : loops_;
   const std::size_t first_index = next_loop_index_.fetch_add(1, std::memory_order_relaxed);
   EventLoop* best = nullptr;
-  for (std::size_t step = 0; step < loops_.size(); ++step) {
-    EventLoop* loop = loops_[(first_index + step) % loops_.size()].get();
+  for (std::size_t step = 0; step < loops.size(); ++step) {
+    EventLoop* loop = loops[(first_index + step) % loops.size()].get();
     if (best == nullptr || loop->get_fiber_count() < best->get_fiber_count()) {
       best = loop;
     }
@@ -113,8 +120,10 @@ EventLoop& SystemRuntime::get_current_loop() {
 }
 
 void SystemRuntime::execute_blocking(absl::FunctionRef<void()> function) {
-  if (EventLoop::get_current() == nullptr) {
+  if (const EventLoop* loop = EventLoop::get_current(); loop == nullptr) {
     function();
+  } else if (loop->get_thread_kind() == ThreadKind::kBulk) {
+    bulk_pool_->execute(function);
   } else {
     blocking_pool_->execute(function);
   }

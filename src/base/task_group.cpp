@@ -39,16 +39,19 @@ void TaskGroup::spawn_on_loop(std::size_t loop_index, const char* name, TaskFunc
 }
 
 void run_in_parallel(Runtime& runtime, std::size_t count, std::size_t concurrency,
-                     absl::FunctionRef<void(std::size_t)> function) {
+                     absl::FunctionRef<void(std::size_t)> function, Placement placement) {
   std::atomic<std::size_t> next_index = 0;
   TaskGroup workers(runtime);
   for (std::size_t worker = 0; worker < std::min(count, concurrency); ++worker) {
-    workers.spawn("parallel", [&] {
-      for (std::size_t index = next_index++; index < count; index = next_index++) {
-        function(index);
-        yield_if_due();
-      }
-    });
+    workers.spawn(
+        "parallel",
+        [&] {
+          for (std::size_t index = next_index++; index < count; index = next_index++) {
+            function(index);
+            yield_if_due();
+          }
+        },
+        placement);
   }
 }
 

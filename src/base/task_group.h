@@ -44,6 +44,7 @@ class TaskGroup {
 
 // Calls `function` with each index below `count`, on at most `concurrency` fibers at a time.
 void run_in_parallel(Runtime& runtime, std::size_t count, std::size_t concurrency,
-                     absl::FunctionRef<void(std::size_t)> function);
+                     absl::FunctionRef<void(std::size_t)> function,
+                     Placement placement = Placement::kAnyLoop);
 
 }  // namespace tenantdb

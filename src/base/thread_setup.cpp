@@ -11,6 +11,9 @@
 namespace tenantdb {
 namespace {
 
+// A third of an interactive thread's CPU share, so that a saturated server can still be drained.
+constexpr int kBulkNiceIncrement = 5;
+
 // The argument of sched_setattr(2), for which the C library has no declaration.
 struct SchedulingAttributes {
   std::uint32_t size = sizeof(SchedulingAttributes);
@@ -30,9 +33,12 @@ struct SchedulingAttributes {
 void set_up_thread(const char* name, ThreadKind kind) {
   prctl(PR_SET_NAME, name);
   const Duration time_slice = kind == ThreadKind::kInteractive ? 300us : 3ms;
+  const bool is_bulk = kind == ThreadKind::kBulk;
+  // A SCHED_BATCH thread preempts no other when it wakes.
   const SchedulingAttributes attributes{
-      .flags = SCHED_FLAG_KEEP_POLICY,
-      .nice = getpriority(PRIO_PROCESS, 0),
+      .policy = SCHED_BATCH,
+      .flags = is_bulk ? 0U : SCHED_FLAG_KEEP_POLICY,
+      .nice = getpriority(PRIO_PROCESS, getpid()) + (is_bulk ? kBulkNiceIncrement : 0),
       .time_slice_nanoseconds = static_cast<std::uint64_t>(time_slice.count())};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }

@@ -117,6 +117,8 @@ class RpcNode::Implementation {
   void spawn_for_lane(TaskGroup& group, const Greeting& greeting, TaskFunction function) {
     if (greeting.lane == Lane::kControl) {
       group.spawn("rpc reader", std::move(function), Placement::kControlLoop);
+    } else if (greeting.lane == Lane::kBulk) {
+      group.spawn("rpc reader", std::move(function), Placement::kBulkLoop);
     } else {
       group.spawn_on_loop(greeting.loop_index % runtime_.get_loop_count(), "rpc reader",
                           std::move(function));

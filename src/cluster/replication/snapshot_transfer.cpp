@@ -13,7 +13,7 @@ constexpr std::uint64_t kRangeBytes = std::uint64_t{16} << 20;
 // It does so at kRangeBytes, at this many ranges, or after this time.
 constexpr std::size_t kMaxUnsyncedRanges = 32;
 constexpr Duration kSyncInterval = 1s;
-// Encrypting a chunk occupies an event loop, and writing one delays a WAL sync.
+// Writing a chunk delays a WAL sync.
 constexpr std::uint64_t kChunkBytes = std::uint64_t{256} << 10;
 constexpr std::size_t kStreamCount = 4;
 constexpr Duration kChunkTimeout = 60s;
@@ -87,11 +87,16 @@ Result<void> SnapshotTransfer::send_files(FeedStreams& streams,
                                           std::atomic<std::uint64_t>& copied_bytes) {
   std::atomic<std::size_t> next_index = 0;
   std::vector<Result<void>> results(std::min(kStreamCount, ranges_.size()));
-  run_in_parallel(context_.runtime, results.size(), results.size(), [&](std::size_t index) {
-    if (results[index] = send_ranges(streams, next_index, copied_bytes); !results[index].ok()) {
-      next_index = ranges_.size();
-    }
-  });
+  run_in_parallel(
+      context_.runtime, results.size(), results.size(),
+      [&](std::size_t index) {
+        results[index] = context_.runtime.run_blocking(
+            [&] { return send_ranges(streams, next_index, copied_bytes); });
+        if (!results[index].ok()) {
+          next_index = ranges_.size();
+        }
+      },
+      Placement::kBulkLoop);
   for (const Result<void>& result : results) {
     TDB_TRY(result);
   }
@@ -132,8 +137,7 @@ Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const Range& r
                                           std::atomic<std::uint64_t>& copied_bytes) {
   Runtime& runtime = context_.runtime;
   const std::string path = fmt::format("{}/{}", snapshot_->get_directory(), range.name);
-  TDB_ASSIGN(const auto file,
-             runtime.run_blocking([&] { return context_.file_system.open_file(path, {}); }));
+  TDB_ASSIGN(const auto file, context_.file_system.open_file(path, {}));
   wire::FileRange header;
   header.set_name(range.name);
   header.set_offset(range.offset);
@@ -143,9 +147,7 @@ Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const Range& r
   for (std::uint64_t sent_bytes = 0; sent_bytes < range.size; sent_bytes += chunk.size()) {
     chunk.resize(std::min(kChunkBytes, range.size - sent_bytes));
     context_.transfers.pace_transfer(chunk.size());
-    TDB_ASSIGN(const std::size_t read_bytes, runtime.run_blocking([&] {
-      return file->read_at(range.offset + sent_bytes, chunk);
-    }));
+    TDB_ASSIGN(const std::size_t read_bytes, file->read_at(range.offset + sent_bytes, chunk));
     if (read_bytes != chunk.size()) {
       return make_error(ErrorCode::kCorruption, "truncated file: path={} size={} expected={}", path,
                         range.offset + sent_bytes + read_bytes, range.offset + range.size);

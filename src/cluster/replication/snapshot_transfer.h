@@ -37,7 +37,7 @@ class SnapshotTransfer {
     bool is_durable = false;
   };
 
-  // Sends the ranges that it draws from `next_index`, on one stream.
+  // Sends the ranges that it draws from `next_index`, on one stream. Blocks.
   Result<void> send_ranges(FeedStreams& streams, std::atomic<std::size_t>& next_index,
                            std::atomic<std::uint64_t>& copied_bytes);
   Result<void> send_range(net::RpcStream& stream, const Range& range,

@@ -296,8 +296,13 @@ Result<void> AccountStorage::verify_logs() {
   const std::shared_ptr<const changelog::LogSet> logs = share_logs();
   const std::vector<DatabaseStatus> databases = get_contents().databases;
   std::vector<Result<void>> results(databases.size());
-  run_in_parallel(context_.runtime, databases.size(), kVerifyConcurrency,
-                  [&](std::size_t index) { results[index] = verify_log(logs, databases[index]); });
+  run_in_parallel(
+      context_.runtime, databases.size(), kVerifyConcurrency,
+      [&](std::size_t index) {
+        results[index] =
+            context_.runtime.run_blocking([&] { return verify_log(logs, databases[index]); });
+      },
+      Placement::kBulkLoop);
   for (const Result<void>& result : results) {
     TDB_TRY(result);
   }

@@ -199,7 +199,9 @@ Result<void> StorageManager::install_snapshot() {
   Result<void> engine_result;
   Result<void> log_result;
   TaskGroup checks(context_.runtime);
-  checks.spawn("verify-engine", [&] { engine_result = storage->get_engine().verify_files(); });
+  checks.spawn(
+      "verify-engine", [&] { engine_result = storage->get_engine().verify_files(); },
+      Placement::kBulkLoop);
   checks.spawn("verify-logs", [&] { log_result = storage->verify_logs(); });
   TDB_TRY(context_.runtime.run_blocking([this] { return sync_snapshot_directories(); }));
   checks.join();

@@ -1,4 +1,6 @@
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/resource.h>
 
 #include <atomic>
 #include <stdexcept>
@@ -89,6 +91,24 @@ TEST_F(RuntimeTest, BlockingWorkLeavesTheLoopRunningAndRethrows) {
                  std::runtime_error);
   });
   tasks_.join();
+}
+
+TEST_F(RuntimeTest, OnlyBulkWorkRunsAtALowerPriority) {
+  const int process_nice = getpriority(PRIO_PROCESS, 0);
+  const auto expect_priority = [&](bool is_bulk) {
+    EXPECT_EQ(sched_getscheduler(0) == SCHED_BATCH, is_bulk);
+    EXPECT_EQ(getpriority(PRIO_PROCESS, 0), std::min(19, process_nice + (is_bulk ? 5 : 0)));
+  };
+  for (const Placement placement : {Placement::kBulkLoop, Placement::kAnyLoop}) {
+    tasks_.spawn(
+        "check",
+        [&, is_bulk = placement == Placement::kBulkLoop] {
+          expect_priority(is_bulk);
+          runtime_.run_blocking([&] { expect_priority(is_bulk); });
+        },
+        placement);
+    tasks_.join();
+  }
 }
 
 TEST_F(RuntimeTest, LongComputationYieldsToOtherFibers) {
