@@ -130,15 +130,17 @@ bool is_only_descriptor(int descriptor) {
 // every WAL sync waits behind them. This shrinks a removed file that nothing else can reach in
 // steps, and leaves the device idle for as long as each step took.
 void release_blocks_gradually(int descriptor) {
-  constexpr off_t kStepBytes = off_t{1} << 20;
+  constexpr off_t kStepBytes = off_t{2} << 20;
   struct stat status {};
-  if (fstat(descriptor, &status) != 0 || status.st_nlink > 0 || status.st_size <= kStepBytes ||
+  if (fstat(descriptor, &status) != 0 || status.st_nlink > 0 || status.st_size <= kStepBytes / 2 ||
       !is_only_descriptor(descriptor)) {
     return;
   }
-  for (off_t size = status.st_size - kStepBytes; size > 0; size -= kStepBytes) {
+  for (off_t size = status.st_size; size > 0;) {
+    size -= std::min(size, kStepBytes);
     const auto start_time = std::chrono::steady_clock::now();
-    if (ftruncate(descriptor, size) != 0) {
+    // A journaling file system discards at its next commit, which the sync forces.
+    if (ftruncate(descriptor, size) != 0 || fdatasync(descriptor) != 0) {
       return;
     }
     std::this_thread::sleep_for(std::chrono::steady_clock::now() - start_time);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -33,19 +31,12 @@ class ScratchSpace {
   bool has_queued_removals() const;
   // Blocks until every path that was queued before the call is gone.
   void remove_queued();
-  // As remove_queued(), but calls `pause` after every few megabytes. Freeing many blocks in one
-  // journal commit delays the WAL's syncs.
-  void remove_queued_gradually(absl::FunctionRef<void()> pause);
 
  private:
-  Result<void> remove_gradually(const std::string& path, std::uint64_t& freed_bytes,
-                                absl::FunctionRef<void()> pause);
-
   FileSystem& file_system_;
   const std::string directory_;
   const std::uint64_t name_prefix_;
   std::atomic<std::uint64_t> path_count_ = 0;
-  std::atomic<int> waiter_count_ = 0;  // In remove_queued(); nothing pauses while one waits.
   Mutex removal_mutex_;
   mutable SpinLock lock_;
   std::vector<std::string> queued_paths_;  // Guarded by `lock_`.

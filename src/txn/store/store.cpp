@@ -15,7 +15,6 @@ namespace tenantdb::txn {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 100ms;
-constexpr Duration kRemovalPause = 10ms;
 constexpr int kIdleChecksPerTimeout = 8;
 
 Result<void> check_options(const StoreOptions& options) {
@@ -252,13 +251,10 @@ class LocalStore final : public Store {
     });
     repeat("checkpoint", kMaintenanceInterval, Placement::kAnyLoop,
            [this] { checkpointer_->run_if_due(); });
-    repeat("remove-files", kMaintenanceInterval, Placement::kAnyLoop, [this] {
+    repeat("remove-files", kMaintenanceInterval, Placement::kBulkLoop, [this] {
       copies_.release_deleted(scratch_);
       if (scratch_.has_queued_removals()) {
-        runtime_.run_blocking([this] {
-          scratch_.remove_queued_gradually(
-              [this] { stop_requested_.wait_until(runtime_.now() + kRemovalPause); });
-        });
+        runtime_.run_blocking([this] { scratch_.remove_queued(); });
       }
     });
     repeat("close-idle",
