@@ -57,9 +57,11 @@ Move::~Move() {
   status_.write_rate_limit.reset();
   status_.estimated_remaining.reset();
   context_.moves.update_move(status_);
-  log_info("move {}: account={} destination={} write_pause_ms={:.2f} fence_count={} {}",
-           get_phase_name(status_.phase), status_.account_name, status_.destination,
-           to_milliseconds(status_.write_pause), status_.fence_count, status_.detail);
+  log_info(
+      "move {}: account={} destination={} write_pause_ms={:.2f} fence_count={} fence_time_us={} {}",
+      get_phase_name(status_.phase), status_.account_name, status_.destination,
+      to_milliseconds(status_.write_pause), status_.fence_count,
+      last_fence_wall_time_.time_since_epoch().count(), status_.detail);
 }
 
 void Move::check_fence() {
@@ -178,6 +180,7 @@ Result<void> Move::fence_account(OutgoingFeed& feed) {
   TDB_ASSIGN(auto transactions, account_.get_transactions());
   const TimePoint start_time = context_.now();
   first_fence_time_ = first_fence_time_.value_or(start_time);
+  last_fence_wall_time_ = context_.replication.runtime.get_wall_time();
   ++status_.fence_count;
   Result<std::string> carried = std::string();
   if (const Result<void> fenced = transactions->fence(start_time + options.fence_drain_timeout);

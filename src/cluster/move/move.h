@@ -67,6 +67,7 @@ class Move {
   Duration backoff_;
   std::string delay_reason_;
   std::optional<TimePoint> first_fence_time_;
+  WallTime last_fence_wall_time_;
   std::optional<Fence> fence_;
   std::optional<TimePoint> copy_start_time_;
 };

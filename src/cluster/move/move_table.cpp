@@ -6,6 +6,7 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr Duration kResultLifetime = 10min;
+constexpr Duration kStartInterval = 4ms;
 
 }  // namespace
 
@@ -66,6 +67,11 @@ std::vector<MoveStatus> MoveTable::list_running_moves() const {
 MoveTotals MoveTable::get_totals() const {
   const std::lock_guard guard(mutex_);
   return totals_;
+}
+
+TimePoint MoveTable::reserve_start_time() {
+  const std::lock_guard guard(mutex_);
+  return last_start_time_ = std::max(runtime_.now(), last_start_time_ + kStartInterval);
 }
 
 void MoveTable::remove_expired_moves() {

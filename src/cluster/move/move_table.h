@@ -22,6 +22,9 @@ class MoveTable {
   Result<MoveStatus> wait_for_move(const std::string& account_name, TimePoint deadline);
   std::vector<MoveStatus> list_running_moves() const;
   MoveTotals get_totals() const;
+  // Returns when the caller may start moving an account off this server. Successive times are
+  // spaced, so that the switches of a drain do not queue behind each other in the directory.
+  TimePoint reserve_start_time();
   // Forgets the moves that ended more than a few minutes ago.
   void remove_expired_moves();
   // Later updates are ignored, and waits fail with kUnavailable: the moves resume after a restart.
@@ -40,6 +43,7 @@ class MoveTable {
   ConditionVariable ended_;
   std::map<std::string, Entry> entries_;
   MoveTotals totals_;
+  TimePoint last_start_time_ = TimePoint::min();
   bool is_stopped_ = false;
 };
 

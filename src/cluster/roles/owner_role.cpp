@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kChoiceInterval = 2s;
 constexpr Duration kSingleServerChoiceInterval = 10s;
 constexpr Duration kSyncTimeout = 1s;
+constexpr Duration kFirstWriteTimeout = 250ms;
 
 }  // namespace
 
@@ -231,10 +232,25 @@ Result<void> OwnerRole::start_serving() {
         record_->name, to_milliseconds(start_time_ - *fence_time_),
         to_milliseconds(durable_time_ - start_time_), to_milliseconds(attach_time - durable_time_),
         to_milliseconds(context_.now() - attach_time));
+    log_first_write();
   }
   carried_transactions_ = {};
   is_serving_ = true;
   return {};
+}
+
+// With the fence time in the source's log, this gives the time from fence to first write.
+void OwnerRole::log_first_write() {
+  context_.replication.tasks.spawn(
+      "first write",
+      [&runtime = context_.replication.runtime, account = account_, name = record_->name,
+       sequence = get_successor(base_.sequence)] {
+        if (account->wait_until_applied(sequence, runtime.now() + kFirstWriteTimeout).ok()) {
+          log_info("first write after a switch: account={} time_us={}", name,
+                   runtime.get_wall_time().time_since_epoch().count());
+        }
+      },
+      Placement::kCurrentLoop);
 }
 
 Result<void> OwnerRole::drop_standby() {
@@ -313,6 +329,10 @@ Result<void> OwnerRole::begin_promotion() {
 }
 
 Result<void> OwnerRole::move_away() {
+  if (!std::exchange(has_move_start_time_, true)) {
+    next_choice_time_ = context_.moves.reserve_start_time();
+    return {};
+  }
   next_choice_time_ = context_.now() + kChoiceInterval;
   for (const auto& location : {record_->standby, record_->candidate}) {
     const ReplicaTracker* tracker = find_tracker(location);

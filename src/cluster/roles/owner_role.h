@@ -70,6 +70,7 @@ class OwnerRole {
 
   Result<void> perform_action(OwnerAction action);
   Result<void> start_serving();
+  void log_first_write();
   Result<void> drop_standby();
   Result<void> choose_candidate();
   Result<void> renew_candidate();
@@ -99,6 +100,7 @@ class OwnerRole {
   std::optional<Move> move_;
   bool has_failed_copy_ = false;
   bool has_chosen_candidate_ = false;  // Rather than inherited it from the previous owner.
+  bool has_move_start_time_ = false;   // It is `next_choice_time_`.
   std::optional<CopyId> reviewed_standby_;
   bool is_reviewed_standby_misplaced_ = false;
   TimePoint next_choice_time_ = TimePoint::min();
