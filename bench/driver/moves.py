@@ -1,6 +1,8 @@
 """Moves of busy accounts."""
 
+import bisect
 import json
+import math
 import re
 import shlex
 import statistics
@@ -10,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from driver.options import STANDARD_RATE, Figures, Options, get_quantile
+from driver.resources import measure_write_bandwidth, sample_peak_memory
 from driver.systems import TenantDb
 from harness import Account
 from harness.commands import REPOSITORY, make_command
@@ -52,22 +55,47 @@ def measure_moves(options: Options) -> Figures:
             sys.executable, "-S", str(REPOSITORY / "bench/move_account.py"), account.name,
             *make_command("--cluster", system.cluster.directory),
         ])
-        report = options.run_load(
-            neighbours, mover, event_commands=[move_command], event_count=options.move_count,
-            duration=0, timeline_step=0.005 if options.report_path else 0,
-        )
+        pids = {server.name: server.pid for server in system.cluster.servers}
+        with sample_peak_memory(pids) as peaks:
+            figures = {f"{name}_initial_memory_mib": size for name, size in peaks.items()}
+            report = options.run_load(
+                neighbours, mover, event_commands=[move_command], event_count=options.move_count,
+                duration=0, timeline_step=0.005 if options.report_path else 0,
+            )
+        figures |= {f"{name}_peak_memory_mib": size for name, size in peaks.items()}
         if options.report_path:
             Path(options.report_path).write_text(json.dumps(report))
         logged = get_log_position(account, "mover0_d0") - first_position
         acknowledged = report["groups"]["mover"]["databases"]["mover0_d0"]["acknowledged_commits"]
         assert logged == acknowledged, f"logged_commits={logged} acknowledged={acknowledged}"
         account.verify()
-        return summarize_moves(report) | summarize_steps(system) | {"verified_commits": logged}
+        log = "".join(server.read_log() for server in system.cluster.servers)
+    figures["disk_write_mb_per_second"] = measure_write_bandwidth(
+        options.environment.directory.parent, options.scale_count(1 << 30)
+    )
+    figures["verified_commits"] = logged
+    return summarize_moves(report) | summarize_first_writes(log) | summarize_steps(log) | figures
 
 
-def summarize_steps(system: TenantDb) -> Figures:
+def summarize_first_writes(log: str) -> Figures:
+    """Times each fence until the destination publishes a commit. The servers share a clock."""
+    fence_times = sorted(
+        map(int, re.findall(r"move completed: account=mover0 .* fence_time_us=(\d+)", log))
+    )
+    delays = [
+        (write_time - fence_times[bisect.bisect(fence_times, write_time) - 1]) / 1000
+        for write_time in map(int, re.findall(r"first write.*account=mover0 time_us=(\d+)", log))
+    ]
+    # A server logs no first write that takes longer than 250 ms.
+    delays += [math.inf] * (len(fence_times) - len(delays))
+    return {} if not delays else {
+        "fence_to_first_write_p50_ms": statistics.median(delays),
+        "fence_to_first_write_p99_ms": get_quantile(delays, 0.99),
+    }
+
+
+def summarize_steps(log: str) -> Figures:
     """Returns the median time of each step of a copy and of a switch, from the servers' logs."""
-    log = "".join(server.read_log() for server in system.cluster.servers)
     samples: dict[str, list[float]] = {}
     for line in re.findall(r"(?:copied a snapshot|switched): account=mover0 (.*)", log):
         for name, value in re.findall(r"(\w+_ms)=([0-9.]+)", line):
@@ -81,6 +109,7 @@ def summarize_moves(report: Any) -> Figures:
     copying_moves = [move for move in moves if move["bytes_copied"] > 0]
     return {
         "stall_p50_ms": statistics.median(mover["event_stalls_ms"]),
+        "stall_p90_ms": get_quantile(mover["event_stalls_ms"], 0.9),
         "stall_p99_ms": get_quantile(mover["event_stalls_ms"], 0.99),
         "stall_max_ms": max(mover["event_stalls_ms"]),
         "no_move_stall_p50_ms": statistics.median(mover["idle_stalls_ms"]),
@@ -90,6 +119,9 @@ def summarize_moves(report: Any) -> Figures:
         "first_duration_ms": moves[0]["duration_ms"],
         "duration_p50_ms": statistics.median(move["duration_ms"] for move in copying_moves),
         "copied_p50_mb": statistics.median(move["bytes_copied"] for move in copying_moves) / 1e6,
+        "copy_p50_mb_per_second": statistics.median(
+            move["bytes_copied"] / 1000 / move["duration_ms"] for move in copying_moves
+        ),
         "neighbour_p99_ms": neighbours["event_latency_ms"]["p99"],
         "no_move_neighbour_p99_ms": neighbours["latency_ms"]["p99"],
     }

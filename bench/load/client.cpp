@@ -12,8 +12,13 @@ constexpr std::size_t kRowsPerRangeRead = 20;
 }  // namespace
 
 Client::Client(SystemRuntime& runtime, const Group& group, Ledger& ledger,
-               const DatabaseChoice& choice, std::uint64_t seed)
-    : runtime_(runtime), group_(group), ledger_(ledger), choice_(choice), random_(seed) {}
+               const DatabaseChoice& choice, std::size_t client_index, std::uint64_t seed)
+    : runtime_(runtime),
+      group_(group),
+      ledger_(ledger),
+      choice_(choice),
+      client_index_(client_index),
+      random_(seed) {}
 
 void Client::connect_early() {
   try {
@@ -100,10 +105,19 @@ void Client::run_autocommit(DatabaseLedger& database) {
   }
 }
 
+// With a think time each client has its own rows, or waits for row locks would hide every stall.
+std::size_t Client::choose_transaction_row() {
+  const std::size_t row_count = kTableCount * group_.row_count;
+  const std::size_t rows_per_client = row_count / group_.connection_count;
+  return group_.think_time > 0s && rows_per_client > 0
+             ? client_index_ * rows_per_client + choose_below(rows_per_client)
+             : choose_below(row_count);
+}
+
 // Locks rows in ascending order, so that a deadlock is a server's fault.
 void Client::run_transaction(DatabaseLedger& database) {
-  const std::size_t first_row = choose_below(kTableCount * group_.row_count);
-  const std::size_t second_row = choose_below(kTableCount * group_.row_count);
+  const std::size_t first_row = choose_transaction_row();
+  const std::size_t second_row = choose_transaction_row();
   connection_->execute("BEGIN");
   update_row(database, std::min(first_row, second_row));
   update_row(database, std::max(first_row, second_row));

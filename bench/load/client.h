@@ -35,7 +35,7 @@ struct DatabaseChoice {
 class Client {
  public:
   Client(SystemRuntime& runtime, const Group& group, Ledger& ledger, const DatabaseChoice& choice,
-         std::uint64_t seed);
+         std::size_t client_index, std::uint64_t seed);
 
   // Does nothing for a workload that connects per operation. A failure is logged as an error.
   void connect_early();
@@ -46,6 +46,7 @@ class Client {
   bool try_operation(std::size_t database_index);
   void run_autocommit(DatabaseLedger& database);
   void run_transaction(DatabaseLedger& database);
+  std::size_t choose_transaction_row();
   void run_page(DatabaseLedger& database);
   void read_rows(const DatabaseLedger& database, std::size_t row_count);
   // `row_index` counts the preloaded rows of all tables.
@@ -59,6 +60,7 @@ class Client {
   const Group& group_;
   Ledger& ledger_;
   const DatabaseChoice& choice_;
+  const std::size_t client_index_;
   std::mt19937_64 random_;
   std::optional<Connection> connection_;
   ClientLog log_;

@@ -120,11 +120,12 @@ TrafficLog run_traffic(SystemRuntime& runtime, const Scenario& scenario) {
     GroupLog& group_log = log.groups[index];
     for (const ClientPlan& plan : plans[index]) {
       connect_slots.acquire();
+      const std::size_t client_index = group_log.clients.size();
       // Connecting blocks, so a client that connects per page has its own thread.
       clients.spawn(
           "client",
-          [&, plan, seed = seeds(), &client_log = group_log.clients.emplace_back()] {
-            Client client(runtime, group, group_log.ledger, *plan.choice, seed);
+          [&, plan, client_index, seed = seeds(), &client_log = group_log.clients.emplace_back()] {
+            Client client(runtime, group, group_log.ledger, *plan.choice, client_index, seed);
             client.connect_early();
             connect_slots.release();
             all_connected.wait();
