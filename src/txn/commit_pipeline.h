@@ -61,7 +61,7 @@ struct CommitRequest {
 class CommitPipeline {
  public:
   // Whether this server owns the account and holds its lease. Called for every statement. May
-  // suspend while a lease is being renewed; fails with kNotOwner or kUnavailable.
+  // suspend while a lease is being renewed; fails with kNotOwner.
   virtual Result<void> check_ownership() = 0;
   // Throttles the writer, before a commit of `byte_count` bytes. May suspend; a fence does not wait
   // for it.

@@ -2,9 +2,12 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <utility>
+#include <vector>
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -14,7 +17,7 @@
 namespace tenantdb::txn {
 namespace {
 
-constexpr std::uint8_t kExportFormatVersion = 1;
+constexpr std::uint8_t kExportFormatVersion = 2;
 
 class LocalTransactionManager final : public TransactionManager,
                                       public std::enable_shared_from_this<LocalTransactionManager> {
@@ -45,6 +48,7 @@ class LocalTransactionManager final : public TransactionManager,
                         to_number(id));
     }
     TDB_PROBE("txn.resumed");
+    erase_resume_deadline(id);
     return hand_to_session(std::move(node.mapped()));
   }
 
@@ -56,6 +60,8 @@ class LocalTransactionManager final : public TransactionManager,
     std::call_once(attachment_flag_, [&] { attachment_ = create(); });
     return *attachment_;
   }
+
+  Result<void> check_ownership() override { return shared_.pipeline.check_ownership(); }
 
   Result<void> fence(TimePoint deadline) override { return shared_.gate.fence(deadline); }
   void unfence() override { shared_.gate.unfence(); }
@@ -69,9 +75,16 @@ class LocalTransactionManager final : public TransactionManager,
     append_fixed(output, get_catalog_version());
     shared_.counters.export_values(output);
     const std::size_t limit_bytes = shared_.write_sets.limits.max_export_bytes;
+    const TimePoint now = runtime_.now();
     const std::lock_guard guard(shared_.carried_lock);
     for (const auto& [id, transaction] : shared_.carried) {
       const std::size_t previous_size = output.size();
+      // A transaction without a session keeps its deadline, or moves would extend it without end.
+      const auto deadline = resume_deadlines_.find(id);
+      const Duration resume_timeout = deadline == resume_deadlines_.end()
+                                          ? shared_.write_sets.limits.resume_timeout
+                                          : std::max(deadline->second - now, Duration::zero());
+      append_varint(output, resume_timeout.count());
       if (transaction->export_state(output) && output.size() <= limit_bytes) {
         continue;
       }
@@ -94,9 +107,13 @@ class LocalTransactionManager final : public TransactionManager,
     const auto catalog_version = input.read_fixed<Sequence>();
     shared_.counters.import_values(input);
     ParkedMap imported;
+    DeadlineMap deadlines;
+    const TimePoint now = runtime_.now();
     while (!input.empty()) {
+      const Duration resume_timeout(input.read_varint());
       std::unique_ptr<LocalTransaction> transaction =
           LocalTransaction::import_state(shared_, input);
+      deadlines.emplace(transaction->get_id(), now + resume_timeout);
       imported.emplace(transaction->get_id(), std::move(transaction));
     }
     if (!input.ok()) {
@@ -104,7 +121,7 @@ class LocalTransactionManager final : public TransactionManager,
                         exported.size());
     }
     shared_.catalog_versions.reset(catalog_version);
-    park_transactions(std::move(imported));
+    park_transactions(std::move(imported), std::move(deadlines));
     return {};
   }
 
@@ -123,6 +140,7 @@ class LocalTransactionManager final : public TransactionManager,
 
  private:
   using ParkedMap = absl::btree_map<TransactionId, std::unique_ptr<LocalTransaction>>;
+  using DeadlineMap = absl::btree_map<TransactionId, TimePoint>;
 
   std::uint64_t get_open_count() const { return shared_.open_count; }
 
@@ -131,21 +149,44 @@ class LocalTransactionManager final : public TransactionManager,
     return transaction;
   }
 
-  void park_transactions(ParkedMap transactions) {
+  void park_transactions(ParkedMap transactions, DeadlineMap deadlines) {
     if (transactions.empty()) {
       return;
     }
+    std::map<TimePoint, std::vector<TransactionId>> ids_by_deadline;
+    for (const auto& [id, deadline] : deadlines) {
+      ids_by_deadline[deadline].push_back(id);
+    }
     const std::lock_guard guard(parked_mutex_);
     parked_ = std::move(transactions);
-    tasks_.spawn("resume_timeout", [this] {
-      closed_.wait_until(runtime_.now() + shared_.write_sets.limits.resume_timeout);
-      const std::lock_guard task_guard(parked_mutex_);
-      if (!parked_.empty() && !closed_.is_set()) {
-        TDB_PROBE("txn.resume_timed_out");
-        log_info("rolling back transactions that no session resumed: count={}", parked_.size());
+    {
+      const std::lock_guard carried_guard(shared_.carried_lock);
+      resume_deadlines_ = std::move(deadlines);
+    }
+    tasks_.spawn("resume_timeout", [this, ids_by_deadline = std::move(ids_by_deadline)] {
+      for (const auto& [deadline, ids] : ids_by_deadline) {
+        closed_.wait_until(deadline);
+        roll_back_parked(ids);
       }
-      parked_.clear();
     });
+  }
+
+  void roll_back_parked(const std::vector<TransactionId>& ids) {
+    const std::lock_guard guard(parked_mutex_);
+    std::size_t count = 0;
+    for (const TransactionId id : ids) {
+      count += parked_.erase(id);
+      erase_resume_deadline(id);
+    }
+    if (count > 0 && !closed_.is_set()) {
+      TDB_PROBE("txn.resume_timed_out");
+      log_info("rolling back transactions that no session resumed: count={}", count);
+    }
+  }
+
+  void erase_resume_deadline(TransactionId id) {
+    const std::lock_guard guard(shared_.carried_lock);
+    resume_deadlines_.erase(id);
   }
 
   SharedState shared_;
@@ -158,6 +199,8 @@ class LocalTransactionManager final : public TransactionManager,
 
   Mutex parked_mutex_;
   ParkedMap parked_;  // Imported and not yet resumed.
+  // Of `parked_`. Guarded by SharedState::carried_lock, which an export holds.
+  DeadlineMap resume_deadlines_;
   Event closed_;
   TaskGroup tasks_;
 };

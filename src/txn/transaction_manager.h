@@ -85,6 +85,9 @@ class TransactionManager {
 
   // For the cluster and storage layers. One task at a time may call these, except close().
 
+  // See CommitPipeline::check_ownership().
+  virtual Result<void> check_ownership() = 0;
+
   // Suspends new statements, and running ones at their next lock, write or commit; plain reads
   // that are running go on. Waits only for calls in progress, not for statements or transactions.
   // On success nothing more will be sequenced. On kTimeout the fence has been lifted.

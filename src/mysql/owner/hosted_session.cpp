@@ -153,6 +153,10 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
   if (!transactions) {
     return report_account_error(transactions.error(), channel);
   }
+  // Without a lease the session must not resume, so that the gateway's routing timeout applies.
+  if (const Result<void> owned = (*transactions)->check_ownership(); !owned) {
+    return report_account_error(owned.error(), channel);
+  }
   transactions_ = std::move(*transactions);
   create_session(std::nullopt);
   if (const Result<void> imported = session_->import_state(request.text, request.data); !imported) {

@@ -39,7 +39,7 @@ Result<void> OwnerPolicy::check_lease(const Term& term) {
     std::unique_lock lock(lock_);
     if (!changed_.wait_until(lock, runtime_.now() + lease_timeout_,
                              [&] { return !term.is_active || has_lease(); })) {
-      return make_error(ErrorCode::kUnavailable,
+      return make_error(ErrorCode::kNotOwner,
                         "this server's lease on the account has expired: epoch={}",
                         to_number(get_epoch()));
     }

@@ -182,7 +182,9 @@ TEST_F(CommitTest, RefusesStatementsWithoutTheLease) {
   TestServer server(runtime_, [](StoreOptions& options) { options.lease_timeout = 10ms; });
   Account& account = server.create_owner();
   account.set_lease_deadline(runtime_.now());
-  EXPECT_TRUE(commit_row(account, "key").has_error(ErrorCode::kUnavailable));
+  EXPECT_TRUE(commit_row(account, "key").has_error(ErrorCode::kNotOwner));
+  EXPECT_TRUE(
+      account.get_transactions().value()->check_ownership().has_error(ErrorCode::kNotOwner));
   account.set_lease_deadline(runtime_.now() + 1h);
   EXPECT_TRUE(commit_row(account, "key").ok());
   account.become_replica();

@@ -94,6 +94,18 @@ TEST_F(TransferTest, UnresumedTransactionReleasesItsLocks) {
   EXPECT_TRUE(manager_->resume(transaction->get_id()).has_error(ErrorCode::kAborted));
 }
 
+TEST_F(TransferTest, FurtherMovesDoNotExtendTheResumeTimeout) {
+  limits_.resume_timeout = 100ms;
+  const auto abandoned = begin();
+  read(*abandoned, "a", kForUpdate);
+  move_account();
+  for (int move_count = 0; move_count < 10'000 && manager_->has_open_transactions(); ++move_count) {
+    move_account();
+    runtime_.sleep_for(1ms);
+  }
+  EXPECT_TRUE(manager_->resume(abandoned->get_id()).has_error(ErrorCode::kAborted));
+}
+
 TEST_F(TransferTest, TruncatedExportIsRefusedOrHoldsNoTransaction) {
   const auto transaction = begin();
   write(*transaction, "a", "1").value();
