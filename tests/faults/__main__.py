@@ -2,25 +2,18 @@
 
 import argparse
 import itertools
-import random
 import signal
-import statistics
-import subprocess
 import sys
 import time
-from collections import Counter
 from contextlib import closing
 from pathlib import Path
 from typing import Callable
 
-from faults.admin import wait_until_healthy
-from faults.injector import (
-    DISK_FAULTS, MULTIPLE_FAULTS, NETWORK_FAULTS, SINGLE_FAULTS, FaultInjector
-)
-from faults.workload import Fault, Workload
+from faults.history import EXTERNAL_FAULT, Fault
+from faults.injector import ALL_FAULTS, DISK_FAULTS, NETWORK_FAULTS, FaultInjector, make_schedule
+from faults.partitions import enable_private_loopback
+from faults.workload import RoundResult, Workload
 from harness import Cluster
-
-ALL_FAULTS = SINGLE_FAULTS + MULTIPLE_FAULTS
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -39,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--fault-seconds", type=float, default=3, help="how long each fault lasts")
     add("--servers", type=int, default=3)
     add("--copies", type=int, choices=[1, 2], default=2)
-    add("--max-stall", type=float, help="fail if writes stall longer after a single fault")
+    add("--max-stall", type=float, help="fail if a client stalls longer, except in multiple faults")
     add("--cluster", type=Path, help="use this running cluster, whose faults come from elsewhere")
     add("--server-names", nargs="+", default=[], help="use only these; the first must survive")
     add("--seconds", type=float, default=60, help="duration of a round with --cluster")
@@ -50,7 +43,7 @@ def run_rounds(
     arguments: argparse.Namespace, cluster_directory: Path, run_faults: Callable[[], list[Fault]]
 ) -> list[str]:
     """Prints a summary and returns the violations."""
-    counts, all_faults, violations = Counter(), [], []
+    total = RoundResult()
     for round_index in range(arguments.rounds):
         seed = arguments.seed * 1000 + round_index
         workload = Workload(
@@ -58,71 +51,38 @@ def run_rounds(
         )
         with workload:
             faults = run_faults()
-        result = workload.check_accounts(faults)
-        counts += result.counts
-        all_faults += faults
-        if violations := result.violations:
+        total.add_result(workload.check_accounts(faults, arguments.max_stall))
+        if total.violations:
             break
-    for name, count in sorted(counts.items()):
-        print(f"{name}: {count}")
-    for kind in sorted({fault.kind for fault in all_faults}):
-        stalls = [fault.longest_stall for fault in all_faults if fault.kind == kind]
-        print(
-            f"{kind}: count={len(stalls)} median_stall={statistics.median(stalls):.2f}s"
-            f" longest_stall={max(stalls):.2f}s"
-        )
-    return violations + [
-        f"P3: writes stalled too long: {fault}" for fault in all_faults
-        if arguments.max_stall and fault.kind in SINGLE_FAULTS
-        and fault.longest_stall > arguments.max_stall
-    ]
+        workload.drop_accounts()
+    total.print_summary()
+    return total.violations
 
 
 def run_on_remote_cluster(arguments: argparse.Namespace) -> list[str]:
     def wait_for_faults() -> list[Fault]:
         start = time.monotonic()
         time.sleep(arguments.seconds)
-        return [Fault("external", start, time.monotonic())]
+        return [Fault(EXTERNAL_FAULT, start, time.monotonic())]
 
     return run_rounds(arguments, arguments.cluster, wait_for_faults)
 
 
 def run_on_local_cluster(arguments: argparse.Namespace) -> list[str]:
-    generator = random.Random(arguments.seed)
     kinds = [kind for kind in arguments.kinds if arguments.copies == 2 or kind not in DISK_FAULTS]
-    schedule = itertools.cycle(generator.sample(kinds, len(kinds)))
-    use_firewall = any(kind in NETWORK_FAULTS for kind in kinds)
-    if use_firewall:
+    schedule = make_schedule(kinds, arguments.seed)
+    if use_firewall := any(kind in NETWORK_FAULTS for kind in kinds):
         enable_private_loopback()
-
-    def run_faults() -> list[Fault]:
-        faults = []
-        for kind in itertools.islice(schedule, arguments.faults):
-            time.sleep(generator.uniform(0.3, 1))
-            start = time.monotonic()
-            print(f"{time.strftime('%T')} {kind} (monotonic {start:.2f})", file=sys.stderr)
-            with getattr(injector, kind)():
-                time.sleep(arguments.fault_seconds)
-            wait_until_healthy(cluster.directory)
-            faults.append(Fault(kind, start, time.monotonic()))
-        return faults
-
-    cluster = Cluster(
+    with closing(Cluster(
         arguments.directory / "cluster", arguments.servers, arguments.copies, etcd_member_count=3
-    )
-    with closing(cluster):
+    )) as cluster:
         injector = FaultInjector(cluster, arguments.seed, use_firewall)
         injector.start_members()
-        violations = run_rounds(arguments, cluster.directory, run_faults)
+        violations = run_rounds(arguments, cluster.directory, lambda: injector.run_faults(
+            itertools.islice(schedule, arguments.faults), arguments.fault_seconds
+        ))
     print(f"processes killed: {injector.kill_count}")
     return violations
-
-
-def enable_private_loopback() -> None:
-    """Refuses to install firewall rules in a network namespace that is in use."""
-    if subprocess.check_output(["ip", "link", "show", "up"]):
-        sys.exit("network faults require a new network namespace: run under `unshare --net`")
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 def main() -> None:

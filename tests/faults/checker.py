@@ -144,19 +144,3 @@ def check_atomicity(committed: list[Operation], commits, reads: list[Operation])
     for read in reads:
         if any(read.counters[counter] != value for counter, value in read.ledger_counters.items()):
             yield f"P5: a snapshot holds part of a transaction: {read}"
-
-
-def find_longest_stall(history: list[Operation], start: float, end: float) -> float:
-    """Returns the longest gap between acknowledged writes that overlaps `start` to `end`."""
-    times = sorted(
-        operation.end for operation in history
-        if operation.token and operation.outcome is Outcome.OK
-    )
-    first_index = bisect.bisect_left(times, start)
-    last_index = bisect.bisect_right(times, end)
-    points = [
-        times[first_index - 1] if first_index > 0 else start,
-        *times[first_index:last_index],
-        times[last_index] if last_index < len(times) else max(op.end for op in history),
-    ]
-    return max(right - left for left, right in itertools.pairwise(points))

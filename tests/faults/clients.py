@@ -45,24 +45,26 @@ def create_schema(connection, archive_bytes: int) -> None:
 class Client:
     """Stays with one server, so that it keeps asking a former owner that is cut off."""
 
-    def __init__(self, name: str, address: str, account: str, seed: str) -> None:
+    def __init__(
+        self, name: str, server: str, address: str, role: str, account: str, seed: str
+    ) -> None:
+        self._server = server
         self._address = address
+        self._role = role
         self._account = account
         self._random = random.Random(seed)
         self._tokens = (f"{name}-{number}" for number in itertools.count())
         self._connection = None
-        self._is_committing = False
         self.history: list[Operation] = []
 
-    def run_until(self, stop_event, actions) -> None:
+    def run_until(self, stop_event) -> None:
         while not stop_event.is_set():
-            operation = Operation(start=time.monotonic())
-            self._is_committing = False
+            operation = Operation(start=time.monotonic(), server=self._server, role=self._role)
             try:
                 if self._connection is None:
                     self._connection = connect_to_server(self._address, self._account)
-                operation.outcome = self._random.choice(actions)(self, operation)
-            except pymysql.Error as error:
+                operation.outcome = self._random.choice(ROLES[self._role])(self, operation)
+            except Exception as error:  # A malformed reply must not end the thread unnoticed.
                 self._record_error(operation, error)
             operation.end = time.monotonic()
             self.history.append(operation)
@@ -73,7 +75,7 @@ class Client:
     def insert_token(self, operation: Operation) -> Outcome:
         operation.token = next(self._tokens)
         operation.databases = (self._random.choice(DATABASES),)
-        self._is_committing = True
+        operation.is_committing = True
         self._execute(f"INSERT INTO {operation.databases[0]}.events (token) VALUES (%s)",
                       operation.token)
         return Outcome.OK
@@ -96,7 +98,7 @@ class Client:
         if self._random.random() < 0.1:
             self._execute("ROLLBACK")
             return Outcome.FAILED
-        self._is_committing = True
+        operation.is_committing = True
         self._execute("COMMIT")
         return Outcome.OK
 
@@ -114,17 +116,20 @@ class Client:
             counter,
         )
         operation.ledger_counters = {counter: rows[0][0] if rows else 0}
+        operation.is_committing = True
         self._execute("COMMIT")
         return Outcome.OK
 
     def _execute(self, statement: str, parameters=None):
         return query_rows(self._connection, statement, parameters)
 
-    def _record_error(self, operation: Operation, error: pymysql.Error) -> None:
+    def _record_error(self, operation: Operation, error: Exception) -> None:
         """An error that the server sent promises that the operation did not commit."""
-        operation.error = str(error)
-        is_server_reply = isinstance(error.args[0], int) and 1000 <= error.args[0] < 2000
-        if self._is_committing and not is_server_reply:
+        operation.error = repr(error)
+        has_number = isinstance(error, pymysql.Error) and isinstance(error.args[0], int)
+        operation.error_number = error.args[0] if has_number else -1
+        is_server_reply = 1000 <= operation.error_number < 2000
+        if operation.token and operation.is_committing and not is_server_reply:
             operation.outcome = Outcome.UNKNOWN
         self._close_connection()
 
@@ -137,19 +142,23 @@ class Client:
 
 # Inserts and plain reads never wait for a lock that a client of a paused server holds, so those
 # clients keep probing the owner throughout a fault.
-ROLES = [
-    [Client.insert_token],
-    [Client.read_counters, Client.read_counters, Client.read_snapshot],
-    [Client.increment_counter],
-]
+ROLES = {
+    "insert": [Client.insert_token],
+    "read": [Client.read_counters, Client.read_counters, Client.read_snapshot],
+    "increment": [Client.increment_counter],
+}
 
 
-def record_history(account: str, addresses: list[str], seed: int, stop_event) -> list[Operation]:
-    """Runs one client per role and address until `stop_event` is set."""
+def record_history(
+    account: str, addresses: dict[str, str], seed: int, stop_event
+) -> list[Operation]:
+    """Runs one client per role and server of `addresses` until `stop_event` is set."""
     clients, threads = [], []
-    for index, (address, actions) in enumerate(itertools.product(addresses, ROLES)):
-        clients.append(Client(f"c{index}", address, account, f"{seed}/{account}/{index}"))
-        threads.append(threading.Thread(target=clients[-1].run_until, args=(stop_event, actions)))
+    for index, (server, role) in enumerate(itertools.product(addresses, ROLES)):
+        clients.append(Client(
+            f"c{index}", server, addresses[server], role, account, f"{seed}/{account}/{index}"
+        ))
+        threads.append(threading.Thread(target=clients[-1].run_until, args=(stop_event,)))
         threads[-1].start()
     for thread in threads:
         thread.join()

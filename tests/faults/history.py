@@ -11,6 +11,8 @@ from typing import Any, Optional
 
 DATABASES = ("shop", "ledger")
 COUNTER_COUNT = 4
+# The kind of a fault that stands for any number of faults with unknown times and targets.
+EXTERNAL_FAULT = "external"
 
 
 class Outcome(Enum):
@@ -26,13 +28,42 @@ class Operation:
     start: float
     end: float = 0
     outcome: Outcome = Outcome.FAILED
+    error_number: int = 0
     error: str = ""
+    server: str = ""  # The server that the client is connected to.
+    role: str = ""  # One client of each role is connected to each server.
+    is_committing: bool = False  # Whether a COMMIT or an autocommit write was sent.
     token: Optional[str] = None
     databases: tuple[str, ...] = ()
     # The counter values that an increment produced or a read saw.
     counters: dict[int, int] = field(default_factory=dict)
     # The highest value per counter in ledger.events, where a read saw it in the same snapshot.
     ledger_counters: dict[int, int] = field(default_factory=dict)
+
+
+@dataclass
+class Move:
+    start: float
+    end: float
+    error: str = ""
+    has_changed_owner: bool = False  # False if the destination already was the owner.
+
+
+@dataclass
+class Fault:
+    """Ends when the cluster is healthy again."""
+
+    kind: str
+    start: float
+    end: float = 0
+    # The servers that were killed, and those that were paused or lost packets.
+    killed_servers: set[str] = field(default_factory=set)
+    silent_servers: set[str] = field(default_factory=set)
+    last_kill_time: float = 0
+    longest_stall: float = 0  # Of any account, or any client of another server, in seconds.
+
+    def overlaps(self, start: float, end: float) -> bool:
+        return start <= self.end and self.start <= end
 
 
 @dataclass

@@ -1,14 +1,17 @@
 """Faults on a local cluster."""
 
+import itertools
 import random
 import shutil
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from typing import Iterator, Optional
+from typing import Collection, Iterable, Iterator, Optional
 
 from faults.admin import wait_until_healthy
+from faults.history import Fault
 from faults.partitions import Firewall
 from harness import Cluster
 from harness.commands import make_command
@@ -20,30 +23,59 @@ SINGLE_FAULTS = [
     "restore_disk",
 ]
 MULTIPLE_FAULTS = ["kill_two_servers", "kill_everything", "kill_during_recovery", "stop_etcd"]
+ALL_FAULTS = SINGLE_FAULTS + MULTIPLE_FAULTS
 NETWORK_FAULTS = ["isolate_server", "mute_server", "deafen_server", "cut_link", "isolate_etcd"]
 DISK_FAULTS = ["erase_disk", "restore_disk"]
 
 
-class FaultInjector:
-    """Each fault is a context manager that undoes it on exit."""
+def make_schedule(kinds: list[str], seed: int) -> Iterator[str]:
+    """Repeats `kinds` without end, in one random order."""
+    return itertools.cycle(random.Random(seed).sample(kinds, len(kinds)))
 
-    def __init__(self, cluster: Cluster, seed: int, use_firewall: bool) -> None:
+
+class FaultInjector:
+    """Each kind of fault is a context manager that undoes it on exit."""
+
+    def __init__(
+        self, cluster: Cluster, seed: int, use_firewall: bool, spared_servers: Collection[str] = ()
+    ) -> None:
+        """Faults of one server never kill any of `spared_servers`."""
         self._cluster = cluster
         self._random = random.Random(seed)
+        self._spared_servers = spared_servers
         self._members = [*cluster.etcd_members, *cluster.servers]
+        self._stopped_members = list(self._members)
         self._firewall: Optional[Firewall] = (
             Firewall([member.name for member in self._members]) if use_firewall else None
         )
+        self._fault = Fault("", 0)  # Collects the servers that the current fault affects.
         self.kill_count = 0
 
     def start_members(self) -> None:
-        """Starts the processes that are not running, all at once."""
+        """Starts the new or killed processes, all at once, and none that exited by itself."""
         with ThreadPoolExecutor(len(self._members)) as executor:
-            list(executor.map(self._start_member, self._members))
+            list(executor.map(self._start_member, self._stopped_members))
+        self._stopped_members.clear()
+
+    def run_faults(self, kinds: Iterable[str], fault_seconds: float) -> list[Fault]:
+        """Injects one fault of each of `kinds` in turn, and waits for recovery after each."""
+        faults = []
+        for kind in kinds:
+            time.sleep(self._random.uniform(0.3, 1))
+            self._fault = fault = Fault(kind, time.monotonic())
+            print(f"{time.strftime('%T')} {kind} (monotonic {fault.start:.2f})", file=sys.stderr)
+            with getattr(self, kind)():
+                time.sleep(fault_seconds)
+            for member in self._members:
+                assert member.is_running(), f"{member.name} exited:\n{member.read_log()[-4000:]}"
+            wait_until_healthy(self._cluster.directory)
+            fault.end = time.monotonic()
+            faults.append(fault)
+        return faults
 
     @contextmanager
     def kill_server(self) -> Iterator[None]:
-        with self._kill_members(self._choose_server()):
+        with self._kill_members(self._choose_killable_server()):
             yield
 
     @contextmanager
@@ -68,7 +100,7 @@ class FaultInjector:
 
     @contextmanager
     def kill_during_recovery(self) -> Iterator[None]:
-        server = self._choose_server()
+        server = self._choose_killable_server()
         with self._kill_members(server):
             for _ in range(3):
                 launcher = self._spawn_launcher(server)
@@ -83,7 +115,7 @@ class FaultInjector:
 
     @contextmanager
     def erase_disk(self) -> Iterator[None]:
-        server = self._choose_server()
+        server = self._choose_killable_server()
         with self._kill_members(server):
             shutil.rmtree(server.data_directory)
             yield
@@ -91,7 +123,7 @@ class FaultInjector:
     @contextmanager
     def restore_disk(self) -> Iterator[None]:
         """The server returns with an image of its disk from about a second before it died."""
-        server = self._choose_server()
+        server = self._choose_killable_server()
         image = server.directory / "image"
         with self._pause_member(server):
             subprocess.run(["cp", "--archive", server.data_directory, image], check=True)
@@ -132,6 +164,7 @@ class FaultInjector:
     def cut_link(self) -> Iterator[None]:
         """Two servers lose each other, and both still reach etcd."""
         first, second = ([server.name] for server in self._random.sample(self._cluster.servers, 2))
+        self._fault.silent_servers.update(first, second)
         self._firewall.drop_packets(first, second)
         self._firewall.drop_packets(second, first)
         yield
@@ -139,6 +172,11 @@ class FaultInjector:
 
     def _choose_server(self):
         return self._random.choice(self._cluster.servers)
+
+    def _choose_killable_server(self):
+        while (server := self._choose_server()).name in self._spared_servers:
+            pass
+        return server
 
     def _choose_etcd_member(self):
         return self._random.choice(self._cluster.etcd_members)
@@ -150,6 +188,9 @@ class FaultInjector:
             group=self._firewall.group_ids[member.name] if self._firewall else None,
             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
         )
+
+    def _select_servers(self, *members) -> set[str]:
+        return {member.name for member in members if member in self._cluster.servers}
 
     def _start_member(self, member) -> None:
         if member.is_running():
@@ -165,11 +206,15 @@ class FaultInjector:
         for member in members:
             member.kill()
             self.kill_count += 1
+        self._stopped_members += members
+        self._fault.last_kill_time = time.monotonic()
+        self._fault.killed_servers |= self._select_servers(*members)
         yield
         self.start_members()
 
     @contextmanager
     def _pause_member(self, member) -> Iterator[None]:
+        self._fault.silent_servers |= self._select_servers(member)
         member.pause()
         yield
         member.resume()
@@ -177,6 +222,7 @@ class FaultInjector:
     @contextmanager
     def _partition_member(self, member, drop_sent: bool, drop_received: bool) -> Iterator[None]:
         others = [other.name for other in self._members if other is not member]
+        self._fault.silent_servers |= self._select_servers(member)
         if drop_sent:
             self._firewall.drop_packets([member.name], others)
         if drop_received:

@@ -6,11 +6,19 @@ Requires: root, in a private network namespace.
 """
 
 import subprocess
+import sys
 from typing import Iterable
 
 from harness.polling import wait_until
 
 FIRST_GROUP_ID = 61000
+
+
+def enable_private_loopback() -> None:
+    """Refuses to install firewall rules in a network namespace that is in use."""
+    if subprocess.check_output(["ip", "link", "show", "up"]):
+        sys.exit("network faults require a new network namespace: run under `unshare --net`")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 def run_nft(script: str) -> None:

@@ -4,7 +4,7 @@ import copy
 
 import pytest
 
-from faults.checker import find_longest_stall, find_violations
+from faults.checker import find_violations
 from faults.history import COUNTER_COUNT, DATABASES, AccountState, Operation, Outcome
 
 
@@ -73,8 +73,3 @@ def test_defect_is_detected(expected_prefix):
     DEFECTS[expected_prefix](history, state)
     violations = find_violations(history, state)
     assert any(violation.startswith(expected_prefix) for violation in violations), violations
-
-
-def test_stall_includes_the_gap_that_outlasts_the_fault():
-    history = [Operation(end - 0.1, end, Outcome.OK, token="t") for end in (1, 2, 7, 20)]
-    assert find_longest_stall(history, 1.5, 3) == 5

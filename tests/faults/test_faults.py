@@ -6,10 +6,10 @@ import sys
 
 import pytest
 
-from faults.injector import MULTIPLE_FAULTS, NETWORK_FAULTS, SINGLE_FAULTS
+from faults.injector import ALL_FAULTS, NETWORK_FAULTS
 from harness.commands import REPOSITORY
 
-PROCESS_FAULTS = [kind for kind in SINGLE_FAULTS + MULTIPLE_FAULTS if kind not in NETWORK_FAULTS]
+PROCESS_FAULTS = [kind for kind in ALL_FAULTS if kind not in NETWORK_FAULTS]
 
 
 @pytest.mark.parametrize("copies", [1, 2])
