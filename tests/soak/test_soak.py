@@ -1,0 +1,42 @@
+"""A short run of the soak, and planted leaks that its check must detect."""
+
+import os
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from harness.commands import REPOSITORY
+from soak.resources import DEFAULT_GROWTH_LIMITS, MEBIBYTE, check_growth, sample_resources
+
+
+def test_three_rounds_complete(tmp_path):
+    """Caches are still filling after seconds, so only gross leaks can fail this run."""
+    subprocess.run(
+        [
+            sys.executable, "-m", "soak", tmp_path / "run", "--seconds=0", "--faults=1",
+            "--fault-seconds=2", "--idle-seconds=1", "--rate=500", "--max-growth-memory-mib=500",
+            "--max-growth-descriptors=100", "--max-growth-disk-mib=200",
+            "--kinds", "kill_server", "pause_server", "erase_disk",
+        ],
+        cwd=REPOSITORY / "tests", check=True,
+    )
+    assert len((tmp_path / "run" / "samples.csv").read_text().splitlines()) == 1 + 3 * 3
+
+
+@pytest.mark.parametrize("leaked_resource", [None, *DEFAULT_GROWTH_LIMITS])
+def test_leak_in_this_process_is_detected(tmp_path, leaked_resource):
+    samples, buffers = [], []
+    with ExitStack() as open_files:
+        for index in range(3):
+            if leaked_resource == "memory_mib":
+                buffers.append(b"x" * 40 * MEBIBYTE)
+            elif leaked_resource == "descriptors":
+                for _ in range(10):
+                    open_files.enter_context(open(os.devnull))
+            elif leaked_resource == "disk_mib":
+                (tmp_path / str(index)).write_bytes(os.urandom(40 * MEBIBYTE))
+            samples.append(sample_resources(os.getpid(), tmp_path))
+    detected = [text.split()[0] for text in check_growth(samples, DEFAULT_GROWTH_LIMITS)]
+    assert detected == ([leaked_resource] if leaked_resource else [])
