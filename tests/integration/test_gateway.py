@@ -82,6 +82,29 @@ def test_interrupted_statement_acquires_each_named_lock_once(shop: Account) -> N
         assert query_rows(holder, "SELECT IS_FREE_LOCK('a'), IS_FREE_LOCK('b')") == [(1, 1)]
 
 
+@pytest.mark.parametrize("release, result, remaining_count", [
+    ("RELEASE_LOCK('a')", (1,), 1),
+    ("RELEASE_LOCK('a'), RELEASE_LOCK('a'), RELEASE_LOCK('a')", (1, 1, None), 0),
+    ("RELEASE_ALL_LOCKS()", (2,), 0),
+    ("GET_LOCK('a', 0), RELEASE_LOCK('a')", (1, 1), 2),
+    ("GET_LOCK('a', 0), RELEASE_ALL_LOCKS(), GET_LOCK('a', 0)", (1, 3, 1), 1),
+])
+def test_interrupted_statement_releases_each_named_lock_once(
+    shop: Account, release: str, result: tuple[int, ...], remaining_count: int
+) -> None:
+    with shop.connect() as holder, shop.connect() as waiter, ThreadPoolExecutor() as pool:
+        query_rows(holder, "DO GET_LOCK('b', 0)")
+        query_rows(waiter, "DO GET_LOCK('a', 0), GET_LOCK('a', 0)")
+        locking = pool.submit(
+            query_rows, waiter, f"SELECT {release}, GET_LOCK('started', 0), GET_LOCK('b', 100)")
+        wait_until(lambda: query_value(holder, "SELECT IS_USED_LOCK('started')"), "the wait begins")
+        shop.move_to("s1")
+        shop.move_to("s2")
+        query_rows(holder, "DO RELEASE_LOCK('b')")
+        assert locking.result() == [(*result, 1, 1)]
+        assert query_value(waiter, "SELECT RELEASE_ALL_LOCKS()") == remaining_count + 2
+
+
 def test_statement_that_has_acquired_a_named_lock_survives_a_move(shop: Account) -> None:
     with shop.connect() as observer, shop.connect() as holder, ThreadPoolExecutor() as pool:
         locking = pool.submit(query_rows, holder, "SELECT GET_LOCK('a', 9), SLEEP(2)")

@@ -132,7 +132,8 @@ ExpressionPtr StatementBinder::bind_call(const ast::Call& call, Scope& scope) {
   if (ExpressionPtr special = bind_special_call(call, scope)) return special;
   const auto renamed = std::ranges::find(kRenamedOperators, call.name,
                                          &std::pair<std::string_view, std::string_view>::first);
-  plan_.acquires_named_lock |= call.name == "get_lock";
+  plan_.changes_named_locks |=
+      call.name == "get_lock" || call.name == "release_lock" || call.name == "release_all_locks";
   return factory_.make_call(renamed == kRenamedOperators.end() ? call.name : renamed->second,
                             bind_list(call.arguments, scope));
 }

@@ -184,7 +184,7 @@ const ExecutionResult& Executor::run_plan(const PlanPtr& plan, Preparation& prep
   result_.info.clear();
   result_ = {.has_result_set = !columns.empty(),
              .has_deferred_rows =
-                 !columns.empty() && (execution.has_locking_reads() || plan->acquires_named_lock),
+                 !columns.empty() && (execution.has_locking_reads() || plan->changes_named_locks),
              .info = std::move(result_.info)};
   const ResultFormat format{context.result_collation, context.time_zone,
                             preparation.resolver.get_default_database()};

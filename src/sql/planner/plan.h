@@ -133,7 +133,7 @@ struct Plan {
   bool is_explain = false;
   bool is_cacheable = true;
   // A move can interrupt such a statement until its end, so its rows must not be sent earlier.
-  bool acquires_named_lock = false;
+  bool changes_named_locks = false;
   std::optional<std::uint32_t> lock_timeout_seconds;  // FOR UPDATE WAIT n
   // Unless empty, the plan applies only to sessions in this database.
   std::string session_database;

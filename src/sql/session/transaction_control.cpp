@@ -2,8 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <algorithm>
-
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -170,7 +168,7 @@ void TransactionControl::abandon_statement() {
   }
   main_.is_in_statement = false;
   session_.is_in_statement = false;
-  named_lock_count_ = std::max(named_lock_count_, statement_.initial_named_lock_count);
+  named_lock_count_ = statement_.initial_named_lock_count;
 }
 
 void TransactionControl::discard_transaction() {

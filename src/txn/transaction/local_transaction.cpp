@@ -73,9 +73,12 @@ Result<void> LocalTransaction::finish_statement() {
       !shared_.pipeline.wait_until_applied(dependency_).ok()) {
     return make_not_owner_error();
   }
-  if (!statement_named_locks_.empty()) {
+  if (!statement_named_locks_.empty() || !statement_releases_.empty() ||
+      !replayed_releases_.empty()) {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
     statement_named_locks_.clear();
+    statement_releases_.clear();
+    replayed_releases_.clear();
   }
   return {};
 }
@@ -390,7 +393,17 @@ Result<void> LocalTransaction::acquire_named_lock(std::string_view name, std::ui
 Result<bool> LocalTransaction::release_named_lock(std::string_view name) {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   const auto held = named_lock_counts_.find(std::string(name));
-  if (held == named_lock_counts_.end()) {
+  if (const auto acquisition = std::ranges::find(statement_named_locks_, name);
+      acquisition != statement_named_locks_.end()) {
+    statement_named_locks_.erase(acquisition);
+  } else if (const auto replayed = replayed_releases_.find(std::string(name));
+             replayed != replayed_releases_.end() && replayed->second > 0) {
+    --replayed->second;
+    ++statement_releases_[replayed->first];
+    return true;
+  } else if (held != named_lock_counts_.end() && held->second > 0) {
+    ++statement_releases_[held->first];
+  } else {
     return false;
   }
   if (held->second > 1) {
@@ -404,15 +417,29 @@ Result<bool> LocalTransaction::release_named_lock(std::string_view name) {
 
 Result<std::uint64_t> LocalTransaction::release_named_locks() {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  std::uint64_t total_count = 0;
+  std::uint64_t total_count = statement_named_locks_.size();
+  for (const std::string& name : std::exchange(statement_named_locks_, {})) {
+    --named_lock_counts_[name];
+  }
+  for (const auto* counts : {&replayed_releases_, &named_lock_counts_}) {
+    for (const auto& [name, count] : *counts) {
+      total_count += count;
+      statement_releases_[name] += count;
+    }
+  }
+  replayed_releases_.clear();
   for (const auto& [name, count] : std::exchange(named_lock_counts_, {})) {
-    total_count += count;
     shared_.locks.unlock_key(locks_, kNamedLockSpace, name);
   }
   return total_count;
 }
 
 std::optional<std::uint64_t> LocalTransaction::get_named_lock_holder(std::string_view name) {
+  // A move has carried this lock for the repeated statement, which has yet to acquire it again.
+  if (const auto held = named_lock_counts_.find(std::string(name));
+      held != named_lock_counts_.end() && held->second == 0) {
+    return std::nullopt;
+  }
   return shared_.locks.find_holder_tag(kNamedLockSpace, name);
 }
 

@@ -160,6 +160,11 @@ class LocalTransaction final : public Transaction {
   absl::btree_map<std::string, std::uint64_t> named_lock_counts_;
   // Acquired by the running statement, which acquires them again if a move interrupts it.
   std::vector<std::string> statement_named_locks_;
+  // Acquisitions of earlier statements that the running one has released. Other sessions may have
+  // taken these locks, so a move cannot undo the releases: they become `replayed_releases_`.
+  absl::btree_map<std::string, std::uint64_t> statement_releases_;
+  // Releases that took effect before a move. The repeated statement only reports them.
+  absl::btree_map<std::string, std::uint64_t> replayed_releases_;
 };
 
 }  // namespace tenantdb::txn

@@ -50,7 +50,14 @@ bool LocalTransaction::export_state(std::string& output) {
   for (const auto& [name, count] : named_lock_counts_) {
     append_length_prefixed(output, name);
     const std::uint64_t statement_count = std::ranges::count(statement_named_locks_, name);
-    append_varint(output, count - std::min(count, statement_count));
+    append_varint(output, count - statement_count);
+  }
+  append_varint(output, statement_releases_.size() + replayed_releases_.size());
+  for (const auto* releases : {&statement_releases_, &replayed_releases_}) {
+    for (const auto& [name, count] : *releases) {
+      append_length_prefixed(output, name);
+      append_varint(output, count);
+    }
   }
   shared_.locks.export_locks(locks_, output);
   return true;
@@ -83,6 +90,10 @@ void LocalTransaction::import_members(ByteReader& input) {
   read_list(input, [&] {
     const std::string name(input.read_length_prefixed());
     named_lock_counts_[name] = input.read_varint();
+  });
+  read_list(input, [&] {
+    const std::string name(input.read_length_prefixed());
+    replayed_releases_[name] += input.read_varint();
   });
   shared_.locks.import_locks(locks_, input);
 }
