@@ -129,6 +129,22 @@ def test_login_names_are_unique_in_the_cluster(
         assert query_rows(connection, "SHOW DATABASES") == [("information_schema",)]
 
 
+@pytest.mark.parametrize("statement, error_number", [
+    ("CREATE USER `{new}`, `{own}`", 1396),
+    ("CREATE USER `{new}`, `{foreign}`", 1396),
+    ("GRANT SELECT ON shop.* TO `{new}` IDENTIFIED BY 'x', missing", 1133),
+])
+def test_failed_statement_reserves_no_login_name(
+    cluster: Cluster, account: Account, user: str, statement: str, error_number: int
+) -> None:
+    other = cluster.create_account(server="s1")
+    with account.connect() as connection:
+        assert get_error_number(connection, statement.format(
+            new=f"{user}_new", own=user, foreign=other.name)) == error_number
+    other.execute(f"CREATE USER `{user}_new`")
+    log_in(account, user).close()
+
+
 def test_main_login_keeps_its_rights(account: Account, user: str) -> None:
     account.execute(f"GRANT ALL ON *.* TO `{user}` WITH GRANT OPTION")
     with log_in(account, user) as connection:

@@ -91,14 +91,10 @@ class LoginChange {
     if (!logins.empty() && logins.front().is_main) {
       throw_failure(user);
     }
-    if (store_.list_logins().size() + created_count_++ >= kMaxLoginCount) {
+    if (store_.list_logins().size() + created_users_.size() >= kMaxLoginCount) {
       throw_failure(user, fmt::format(": an account can have {} logins", kMaxLoginCount));
     }
-    const Result<void> claim = context_.get_host().claim_login_name(user.name);
-    if (claim.has_error(ErrorCode::kAlreadyExists)) {
-      throw_failure(user, ": another account has a login with this name");
-    }
-    get_or_throw(Result<void>(claim));
+    created_users_.push_back(user);
     logins.push_back({std::string(user.name), std::string(user.host)});
     return logins.back();
   }
@@ -132,8 +128,63 @@ class LoginChange {
     throw_error(ErrorNumber::kUserOperationFailed, "{}{}", describe_failure(user), reason);
   }
 
-  // The change log gets the operation and the names, but no password.
+  // Names are claimed last, so that an invalid statement claims none.
   void commit() {
+    try {
+      claim_names();
+      write_logins();
+    } catch (const StorageError& error) {
+      // After these errors the statement runs again on the new owner, or may have committed.
+      const ErrorCode code = error.cause().code;
+      if (code != ErrorCode::kNotOwner && code != ErrorCode::kOutcomeUnknown) {
+        release_claimed_names();
+      }
+      throw;
+    } catch (const SqlError&) {
+      release_claimed_names();
+      throw;
+    }
+  }
+
+  // Frees those of the statement's names that have no committed login. Their keys stay locked
+  // meanwhile, so that a concurrent CREATE USER cannot lose its claim.
+  void release_unused_names() {
+    TransactionControl& transactions = context_.get_transactions();
+    try {
+      LoginStore store(context_.get_transaction(), txn::LockMode::kExclusive);
+      for (const auto& entry : logins_by_name_) {
+        if (store.find_logins(entry.first).empty()) {
+          get_or_throw(context_.get_host().release_login_name(entry.first));
+        }
+      }
+      transactions.commit();
+    } catch (const SqlError& error) {
+      transactions.discard_transaction();
+      context_.add_note(error.number(), "A login name stays reserved until DROP USER IF EXISTS: " +
+                                            error.message());
+    }
+  }
+
+ private:
+  void claim_names() {
+    for (const ast::UserName& user : created_users_) {
+      Result<void> claim = context_.get_host().claim_login_name(user.name);
+      if (claim.has_error(ErrorCode::kAlreadyExists)) {
+        throw_failure(user, ": another account has a login with this name");
+      }
+      get_or_throw(std::move(claim));
+    }
+  }
+
+  void release_claimed_names() {
+    if (!created_users_.empty()) {
+      context_.get_transactions().discard_transaction();
+      release_unused_names();
+    }
+  }
+
+  // The change log gets the operation and the names, but no password.
+  void write_logins() {
     std::string annotation(operation_);
     for (const auto& [name, logins] : logins_by_name_) {
       store_.put_logins(name, logins);
@@ -143,18 +194,6 @@ class LoginChange {
     context_.get_transactions().commit();
   }
 
-  // Frees the names that have no login any more. Their keys stay locked meanwhile, so that a
-  // concurrent CREATE USER cannot lose its claim. A failure only leaves a name reserved.
-  void release_unused_names() {
-    LoginStore store(context_.get_transaction(), txn::LockMode::kExclusive);
-    for (const auto& [name, logins] : logins_by_name_) {
-      if (logins.empty() && store.find_logins(name).empty()) {
-        get_or_throw(context_.get_host().release_login_name(name));
-      }
-    }
-  }
-
- private:
   std::vector<Login>& load_logins(std::string_view name) {
     const auto [entry, is_new] = logins_by_name_.try_emplace(std::string(name));
     if (is_new) {
@@ -171,7 +210,7 @@ class LoginChange {
   std::string_view operation_;
   txn::Transaction& transaction_;
   LoginStore store_;
-  std::size_t created_count_ = 0;
+  std::vector<ast::UserName> created_users_;
   std::map<std::string, std::vector<Login>> logins_by_name_;
 };
 
@@ -274,13 +313,7 @@ void drop_users(SessionContext& context, const ast::DropUser& statement) {
     }
   }
   change.commit();
-  try {
-    change.release_unused_names();
-    context.get_transactions().commit();
-  } catch (const SqlError& error) {
-    context.get_transactions().discard_transaction();
-    context.add_note(error.number(), "A login name stays reserved: " + error.message());
-  }
+  change.release_unused_names();
 }
 
 void change_grants(SessionContext& context, const ast::Grant& statement) {
