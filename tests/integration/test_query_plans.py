@@ -20,6 +20,7 @@ SHOP_STATEMENTS = [
     " KEY (customer_id), KEY state_day (state, day))",
     "INSERT INTO sale SELECT n, n % 1000, n > 9990, n DIV 10, REPEAT('x', 4000) FROM number",
 ]
+WIDE_ROWS = "(SELECT n, REPEAT('x', 30000) AS text FROM number LIMIT 10000) wide"
 
 
 @pytest.fixture(scope="module")
@@ -88,14 +89,34 @@ def test_cached_plan_follows_database_definition_and_literals(account: Account) 
     assert query_value(connection, "SELECT v FROM t WHERE id = 1") == "10"
 
 
-def test_sort_exceeds_memory_but_grouping_does_not(shop: Connection) -> None:
-    wide_rows = "(SELECT n, REPEAT('x', 30000) AS text FROM number LIMIT 10000) wide"
-    query = f"SELECT n, LENGTH(text) FROM {wide_rows} ORDER BY n % 100 DESC, n"
+def test_sort_exceeds_memory(shop: Connection) -> None:
+    query = f"SELECT n, LENGTH(text) FROM {WIDE_ROWS} ORDER BY n % 100 DESC, n"
     expected = sorted(((n, 30000) for n in range(10000)), key=lambda row: -(row[0] % 100))
     assert query_rows(shop, query + " LIMIT 2") == expected[:2]
     assert query_rows(shop, query) == expected
-    with pytest.raises(pymysql.Error, match="1037"):
-        query_rows(shop, f"SELECT LENGTH(text) FROM {wide_rows} GROUP BY n")
+
+
+def test_grouping_exceeds_memory(shop: Connection) -> None:
+    """The first rows of the 9,000 groups have 270 MB. Spilled and resident keys interleave."""
+    groups: dict[int, list[int]] = {}
+    for n in range(10000):
+        groups.setdefault(n * 7 % 9000, []).append(n)
+    expected = [(key, 30000, len(rows), sum(rows)) for key, rows in sorted(groups.items())]
+    query = f"SELECT n * 7 % 9000 AS k, LENGTH(text), COUNT(*), SUM(n) FROM {WIDE_ROWS} GROUP BY k"
+    assert query_rows(shop, query + " WITH ROLLUP") == [*expected, (None, 30000, 10000, 49995000)]
+    assert query_rows(shop, query + " HAVING COUNT(*) > 1 LIMIT 900") == [
+        row for row in expected if row[2] > 1][:900]
+    assert query_rows(shop, query + " ORDER BY SUM(n) DESC, k") == sorted(
+        expected, key=lambda row: -row[3])
+
+
+def test_distinct_exceeds_memory(shop: Connection) -> None:
+    query = f"SELECT DISTINCT n * 7 % 9000 AS k, text FROM {WIDE_ROWS}"
+    keys = [key for (key,) in query_rows(shop, "SELECT n * 7 % 9000 FROM number LIMIT 10000")]
+    expected = [(key, 30000) for key in dict.fromkeys(keys)]
+    assert query_rows(shop, f"SELECT k, LENGTH(text) FROM ({query}) d") == expected
+    assert query_rows(shop, f"SELECT k FROM ({query} ORDER BY k LIMIT 8998, 5) d") == [
+        (8998,), (8999,)]
 
 
 def test_exponential_expansion_is_refused(shop: Connection) -> None:

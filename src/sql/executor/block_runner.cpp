@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "sql/executor/distinct_filter.h"
 #include "sql/executor/grouping.h"
 #include "sql/executor/join_runner.h"
 #include "sql/executor/sorter.h"
@@ -31,7 +32,7 @@ class BlockRunner {
   BlockResult run() {
     if (end_ == 0 && !block_.calculates_found_rows) return {};
     const JoinOrder& order = execution_.get_order(block_.join);
-    if (block_.is_distinct) distinct_rows_ = std::make_unique<KeySet>(execution_);
+    if (block_.is_distinct) distinct_filter_ = std::make_unique<DistinctFilter>(block_, execution_);
     if (needs_sort(block_, order)) {
       sorter_.emplace(execution_, block_.order_by, block_.sort_slots, end_);
     }
@@ -42,6 +43,8 @@ class BlockRunner {
           block_, execution_, [&](Continuation consume) { produce_rows(order, consume); },
           [this] { return accept_windowed_row(); });
     }
+    if (distinct_filter_)
+      distinct_filter_->emit_deferred_rows([this] { return accept_distinct_row(); });
     if (sorter_) sorter_->emit_rows([this] { return accept_ordered_row(); });
     return {is_complete_, block_.calculates_found_rows ? found_count_ : ordered_count_};
   }
@@ -65,11 +68,10 @@ class BlockRunner {
 
   bool accept_windowed_row() {
     execution_.compute_slots(block_.computed_before_distinct);
-    if (distinct_rows_) {
-      distinct_key_.clear();
-      append_keys(distinct_key_, block_.distinct_keys, execution_);
-      if (!distinct_rows_->insert(distinct_key_).is_new) return true;
-    }
+    return (distinct_filter_ && !distinct_filter_->add_row()) || accept_distinct_row();
+  }
+
+  bool accept_distinct_row() {
     ++found_count_;
     if (sorter_) {
       sorter_->add_row();
@@ -94,8 +96,7 @@ class BlockRunner {
   const std::span<Value> outputs_;
   const std::uint64_t offset_;
   std::uint64_t end_ = 0;  // The offset plus the limit.
-  std::unique_ptr<KeySet> distinct_rows_;
-  std::string distinct_key_;
+  std::unique_ptr<DistinctFilter> distinct_filter_;
   std::optional<Sorter> sorter_;
   std::uint64_t found_count_ = 0;
   std::uint64_t ordered_count_ = 0;

@@ -21,6 +21,8 @@ class OperatorMemory {
   ~OperatorMemory() { execution_.adjust_memory(-static_cast<std::ptrdiff_t>(charged_bytes_)); }
 
   Arena& arena() { return arena_; }
+  // Whether an operator that can continue on disk must do so: it has a quarter of the limit.
+  bool is_full() const { return charged_bytes_ > execution_.get_memory_limit() / 4; }
 
   // Charges the statement for the arena and for `container_bytes` outside it.
   void update_charge(std::size_t container_bytes) {
@@ -55,6 +57,11 @@ inline void restore_slots(Execution& execution, std::span<const Slot> slots, con
   for (std::size_t index = 0; index < slots.size(); ++index) {
     execution.slots[slots[index]] = saved[index];
   }
+}
+
+inline void append_slots(std::vector<Value>& row, const Execution& execution,
+                         std::span<const Slot> slots) {
+  for (const Slot slot : slots) row.push_back(execution.slots[slot]);
 }
 
 inline void clear_slots(Execution& execution, std::span<const Slot> slots) {

@@ -5,6 +5,7 @@
 #include "sql/executor/block_runner.h"
 #include "sql/executor/buffers.h"
 #include "sql/executor/join_runner.h"
+#include "sql/executor/spilled_rows.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -89,10 +90,12 @@ class Grouping {
     });
   }
 
+  // Once the table is full, the rows of further groups are sorted on disk.
   void run_hashed_groups(bool sorts_groups) {
     KeyMap<Group*> table(execution_);
     std::vector<Group*> groups;
     const auto add_to_group = [&](std::span<const Value> rollup_values) {
+      if (table.memory().is_full() && table.find(key_) == nullptr) return spill_row(rollup_values);
       const auto entry = table.insert(key_);
       if (entry.is_new) {
         OperatorMemory& memory = table.memory();
@@ -117,12 +120,54 @@ class Grouping {
         return left->key < right->key;
       });
     }
-    for (const Group* group : groups) {
-      if (!emit(*group)) break;
-    }
+    std::span<Group* const> remaining = groups;
+    // Emits the table's groups that precede `key`, or all of them.
+    const auto emit_table_groups = [&](std::optional<std::string_view> key) {
+      for (; !remaining.empty() && (!key || remaining.front()->key < *key);
+           remaining = remaining.subspan(1)) {
+        if (!emit(*remaining.front())) return false;
+      }
+      return true;
+    };
+    const auto emit_spilled_group = [&](const Group& group) {
+      return emit_table_groups(group.key) && emit(group);
+    };
+    if (!spilled_rows_ || visit_spilled_groups(emit_spilled_group)) emit_table_groups(std::nullopt);
   }
 
  private:
+  // A spilled row holds its group's key, the input slots and the rollup values.
+  void spill_row(std::span<const Value> rollup_values) {
+    spilled_row_.assign({Value::from_string(key_)});
+    append_slots(spilled_row_, execution_, block_.grouping_input_slots);
+    spilled_row_.insert(spilled_row_.end(), rollup_values.begin(), rollup_values.end());
+    if (!spilled_rows_) spilled_rows_.emplace(execution_, spilled_row_.size());
+    spilled_rows_->add_row(key_, spilled_row_count_++, spilled_row_);
+  }
+
+  // Holds one group at a time. Returns false if `visit` does.
+  bool visit_spilled_groups(absl::FunctionRef<bool(const Group&)> visit) {
+    OperatorMemory memory(execution_);
+    std::optional<Group> group;
+    const bool is_complete = spilled_rows_->emit_rows([&](std::span<const Value> row) {
+      if (group && group->key != row[0].as_string()) {
+        if (!visit(*group)) return false;
+        group.reset();
+        memory.arena().reset();
+      }
+      restore_slots(execution_, block_.grouping_input_slots, row.data() + 1);
+      if (!group) {
+        group = create_group(memory);
+        group->key = memory.arena().copy(row[0].as_string());
+        group->rollup_values = memory.copy_row(row.subspan(1 + block_.grouping_input_slots.size()));
+      }
+      accumulate(*group);
+      memory.update_charge(0);
+      return true;
+    });
+    return is_complete && visit(*group);
+  }
+
   bool read_rows(Continuation consume) {
     return run_join(block_.join, execution_, [&] {
       execution_.compute_slots(block_.computed_before_grouping);
@@ -182,6 +227,9 @@ class Grouping {
   Execution& execution_;
   const Continuation consume_;
   std::string key_;
+  std::optional<SpilledRows> spilled_rows_;
+  std::vector<Value> spilled_row_;
+  std::uint64_t spilled_row_count_ = 0;
 };
 
 }  // namespace

@@ -154,6 +154,7 @@ void analyze_block(QueryBlock& block, const ExpressionFactory& factory, StateId&
   use.add(block.outputs);
   const SlotList used_after_sort = use.slots;
   use.add(block.order_by);
+  const SlotList used_after_distinct = use.slots;
   use.add(block.computed_before_distinct);
   use.add(block.windows);
   const SlotList used_after_having = use.slots;
@@ -163,6 +164,8 @@ void analyze_block(QueryBlock& block, const ExpressionFactory& factory, StateId&
   AssignedSlots assigned(block.join);
   assigned.add_each(block.computed_before_grouping);
   block.group_slots = assigned.filter(use.slots);
+  use.add(block.aggregates);
+  if (!block.group_by.empty()) block.grouping_input_slots = assigned.filter(use.slots);
   for (const Slot slot : block.rollup_slots) assigned.add(slot);
   assigned.add_each(block.aggregates);
   assigned.add_each(block.computed_before_having);
@@ -170,10 +173,10 @@ void analyze_block(QueryBlock& block, const ExpressionFactory& factory, StateId&
   assigned.add_each(block.windows);
   assigned.add_each(block.computed_before_distinct);
   block.sort_slots = assigned.filter(used_after_sort);
+  if (block.is_distinct) block.distinct_input_slots = assigned.filter(used_after_distinct);
 
   use.add(block.computed_before_grouping);
   use.add(block.group_by);
-  use.add(block.aggregates);
   const SlotList result_slots = use.slots;
 
   use.add(block.join.nest);

@@ -115,6 +115,9 @@ struct QueryBlock final : Query {
   SlotList group_slots;
   SlotList window_slots;
   SlotList sort_slots;
+  // The same for grouping and DISTINCT, of a row that they spill to disk.
+  SlotList grouping_input_slots;
+  SlotList distinct_input_slots;
   std::string_view role;  // EXPLAIN's select_type.
 };
 
