@@ -3,17 +3,18 @@
 import argparse
 import sys
 import tempfile
-from contextlib import ExitStack
+from collections import Counter
+from contextlib import ExitStack, closing
 from functools import partial
 from multiprocessing import Pool
 from pathlib import Path
 
+from differential.arbiter import MySqlServer
 from differential.runner import Endpoint, Report, run_seed
 from harness import Cluster, MariaDb
 
 
-def start_servers(stack: ExitStack) -> tuple[Endpoint, Endpoint]:
-    directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="differential-")))
+def start_servers(stack: ExitStack, directory: Path) -> tuple[Endpoint, Endpoint]:
     mariadb = MariaDb(directory / "mariadb")
     stack.callback(mariadb.close)
     cluster = Cluster(directory / "cluster", server_count=1)
@@ -29,20 +30,30 @@ def main() -> int:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=100, help="number of seeds")
     parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--show-known", action="store_true", help="print known differences too")
+    parser.add_argument("--mysqld", type=Path, help="MySQL's server, to ask about each difference")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
     total = Report()
     with ExitStack() as stack:
-        oracle, subject = start_servers(stack)
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="differential-")))
+        run = partial(run_seed, *start_servers(stack, directory))
+        if arguments.mysqld:
+            mysql = stack.enter_context(closing(MySqlServer(arguments.mysqld, directory / "mysql")))
+            run = partial(run, mysql_socket=mysql.socket_path)
         pool = stack.enter_context(Pool(arguments.processes))
-        for report in pool.imap(partial(run_seed, oracle, subject), seeds):
+        for report in pool.imap(run, seeds):
             total.merge(report)
             for difference in report.differences:
                 print(difference, flush=True)
+            for difference in report.known_differences if arguments.show_known else ():
+                print(f"[{difference.category}] {difference}", flush=True)
     print(f"{total.statement_counts.total()} statements, {total.error_count} expected errors, "
           f"{total.row_count} rows, {len(total.differences)} differences")
-    for counts in (total.statement_counts, total.known_counts):
-        print(", ".join(f"{name}: {count}" for name, count in counts.most_common()))
+    print(", ".join(f"{name}: {count}" for name, count in total.statement_counts.most_common()))
+    known_counts = Counter((known.category, known.verdict) for known in total.known_differences)
+    for (rule, verdict), count in sorted(known_counts.items()):
+        print(f"{count:6} {rule} ({verdict})")
     return 1 if total.differences else 0
 
 

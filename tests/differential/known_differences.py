@@ -13,9 +13,7 @@ CONVERSION_ERRORS = {1062, 1264, 1265, 1292, 1406}
 ZERO_DATE_AND_NULL = re.compile(r"(\w+\.\w+)(?= (=|<=>) '0000-00-00'.*\1 IS NULL| IS NULL.*\1 "
                                 r"(=|<=>) '0000-00-00')")
 INCOMPLETE_DATE = re.compile(rb"0$|\d{4}-(00|\d\d-00|02-30)")
-DATE_FUNCTIONS = (
-    "DATE_FORMAT", "EXTRACT", "ADDTIME", "CONVERT_TZ", "TIMEDIFF", "GREATEST({T}", "LEAST({T}",
-)
+DATE_FUNCTIONS = ("DATE_FORMAT", "EXTRACT", "CONVERT_TZ", "TIMEDIFF", "GREATEST({T}", "LEAST({T}")
 BYTE_FUNCTIONS = (
     "HEX({s}", "UNHEX(HEX", "LENGTH", "ASCII", "ORD", "CRC32", "MD5", "SHA2", "TO_BASE64",
     "AES_ENCRYPT", "CAST({s} AS BINARY",
@@ -46,7 +44,7 @@ def explain_row(statement: Statement, expected: Row, actual: Row) -> Optional[st
     if result and re.fullmatch(rb"-0[0:.]*", result) and actual[0] == result[1:]:
         return "negative zero"
     if template.startswith("STR_TO_DATE") and (result, actual[0]) == (b"2020-02-30", None):
-        return "calendar arithmetic on an incomplete date"
+        return "STR_TO_DATE of February 30"
     if template.startswith(DATE_FUNCTIONS) and any(
             INCOMPLETE_DATE.match(operand or b"") for operand in operands):
         return "calendar arithmetic on an incomplete date"
@@ -62,8 +60,6 @@ def explain_row(statement: Statement, expected: Row, actual: Row) -> Optional[st
     if (template.startswith(BYTE_FUNCTIONS) and "JSON_" in statement.sql
             and not (operands[0] or b"").isascii()):
         return "character set of JSON"
-    if template.startswith("REPLACE") and operands[2] is None and actual[0] is None:
-        return "REPLACE with NULL"
     if template.startswith("JSON_") and any(
             re.fullmatch(rb"-?\d+\.|0\d+", operand or b"") for operand in operands):
         return "malformed JSON"

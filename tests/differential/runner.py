@@ -5,9 +5,11 @@ from collections import Counter
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import takewhile
+from pathlib import Path
 from random import Random
 from typing import Iterator, Optional
 
+from differential.arbiter import get_verdict, run_on_copy
 from differential.known_differences import explain_difference
 from differential.outcome import Outcome, find_difference, run_statement
 from differential.queries import QueryGenerator
@@ -57,10 +59,11 @@ class Difference:
     category: str
     sql: str
     description: str  # MariaDB's side first.
+    verdict: str
 
     def __str__(self) -> str:
         location = f"seed {self.seed} statement {self.statement_index}"
-        return f"{location}: {self.sql}\n  {self.description}"
+        return f"{location}: {self.sql}\n  {self.description} ({self.verdict})"
 
 
 @dataclass
@@ -68,14 +71,14 @@ class Report:
     statement_counts: Counter[str] = field(default_factory=Counter)  # By category.
     error_count: int = 0  # Statements that MariaDB rejected.
     row_count: int = 0
-    known_counts: Counter[str] = field(default_factory=Counter)  # By known difference.
+    known_differences: list[Difference] = field(default_factory=list)  # By rule, as `category`.
     differences: list[Difference] = field(default_factory=list)
 
     def merge(self, other: "Report") -> None:
         self.statement_counts += other.statement_counts
         self.error_count += other.error_count
         self.row_count += other.row_count
-        self.known_counts += other.known_counts
+        self.known_differences += other.known_differences
         self.differences += other.differences
 
 
@@ -100,10 +103,12 @@ def generate_statements(seed: int) -> Iterator[Statement]:
 
 
 class SeedRunner:
-    def __init__(self, seed: int, oracle: Connection, subject: Connection) -> None:
+    def __init__(self, seed: int, oracle: Connection, subject: Connection,
+                 mysql_socket: Optional[Path] = None) -> None:
         self._seed = seed
         self._oracle = oracle
         self._subject = subject
+        self._mysql_socket = mysql_socket
         self.report = Report()
 
     def run(self) -> None:
@@ -111,25 +116,34 @@ class SeedRunner:
         for index, statement in enumerate(generate_statements(self._seed)):
             self.report.statement_counts[statement.category] += 1
             for step in (statement, *statement.checks):
-                if mismatch := self._find_unexplained_mismatch(step):
-                    shown = statement if statement.checks else mismatch.statement
-                    self.report.differences.append(Difference(
-                        self._seed, index, shown.category, shown.sql, mismatch.description))
-                    if statement.checks:
-                        return
+                mismatch, rule = self._classify_mismatch(step)
+                if mismatch is None:
+                    continue
+                shown = statement if statement.checks else mismatch.statement
+                differences = self.report.known_differences if rule else self.report.differences
+                differences.append(Difference(
+                    self._seed, index, rule or shown.category, shown.sql, mismatch.description,
+                    self._ask_mysql(mismatch)))
+                if statement.checks and not rule:
+                    return
 
-    def _find_unexplained_mismatch(self, statement: Statement) -> Optional[Mismatch]:
+    def _ask_mysql(self, mismatch: Mismatch) -> str:
+        """The verdict is evidence for the reader; it never makes a difference pass."""
+        statement = mismatch.statement
+        if not self._mysql_socket or not statement.sql.startswith(("SELECT", "WITH")):
+            return "MySQL was not asked"
+        outcome = run_on_copy(self._mysql_socket, self._oracle, statement.sql)
+        return get_verdict(statement, outcome, mismatch.expected, mismatch.actual)
+
+    def _classify_mismatch(self, statement: Statement) -> tuple[Optional[Mismatch], Optional[str]]:
+        """Returns the mismatch, if any, and the name of the rule that explains it, if any."""
         mismatch = self._find_mismatch(statement)
         if mismatch and statement.list_reductions:
             reductions = statement.list_reductions()
             mismatch = self._find_mismatch(*reductions) or mismatch
             if self._has_optional_overflow(mismatch, reductions):
-                self.report.known_counts["operand that need not be evaluated"] += 1
-                return None
-        if mismatch and (explanation := self._explain(mismatch)):
-            self.report.known_counts[explanation] += 1
-            return None
-        return mismatch
+                return mismatch, "operand that need not be evaluated"
+        return mismatch, self._explain(mismatch) if mismatch else None
 
     def _find_mismatch(self, *statements: Statement) -> Optional[Mismatch]:
         for statement in statements:
@@ -185,9 +199,10 @@ def open_databases(
             connection.query(f"DROP DATABASE {name}")
 
 
-def run_seed(oracle: Endpoint, subject: Endpoint, seed: int) -> Report:
+def run_seed(oracle: Endpoint, subject: Endpoint, seed: int,
+             mysql_socket: Optional[Path] = None) -> Report:
     with open_databases(oracle, subject, f"differential_{seed}") as connections:
-        runner = SeedRunner(seed, *connections)
+        runner = SeedRunner(seed, *connections, mysql_socket)
         try:
             runner.run()
         except Exception as error:

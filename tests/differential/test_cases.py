@@ -18,9 +18,15 @@ CASES = {
         SELECT g = u FROM t; SELECT g = u COLLATE utf8mb4_bin FROM t; SELECT l = '日' FROM t
         SELECT COLLATION(CONCAT(g, l)), COERCIBILITY(g), CHARSET(1), COLLATION(CONCAT(g, u)) FROM t
         SELECT 'a' COLLATE latin1_bin; INSERT INTO t (l) VALUES ('日')""",
+    "collation of JSON": """
+        CREATE TABLE t (b TEXT COLLATE utf8mb4_bin); INSERT INTO t VALUES ('A')
+        SELECT JSON_SEARCH(JSON_INSERT('{}', '$.a', b), 'all', 'a') FROM t
+        SELECT JSON_SEARCH('"a"', 'one', b) FROM t
+        SELECT COLLATION(JSON_ARRAY(1, b)), COLLATION(JSON_MERGE('1', JSON_ARRAY(b))) FROM t""",
     "string functions": r"""
         SELECT LENGTH('é'), SUBSTR('abc', 0, 2), INSTR('ABC', 'b'), HEX(255), FORMAT(1234.5, 2)
         SELECT PASSWORD('a'), HEX(AES_ENCRYPT('a', 'k')), AES_DECRYPT(AES_ENCRYPT('a', 'k'), 'k')
+        SELECT REPLACE('a', '', NULL), REPLACE('a', 'b', NULL), REPLACE(_latin1'a', 'b', NULL)
         SELECT EXPORT_SET(5, 'y', 'n', '', 4), GET_FORMAT(DATETIME, 'USA'), GET_FORMAT(DATE, 'EUR')
         SELECT RAND(1), RAND(42), CHAR(195, 169 USING utf8mb4), 0x41 + 0, b'11' + 0, 0x41 = 65""",
     "padding and members": """
@@ -45,6 +51,7 @@ CASES = {
         SELECT d, d = '2020-01-02', DATE(d), s FROM t; SELECT d FROM t WHERE d IS NULL
         SELECT d FROM t WHERE d BETWEEN '2020-01-01' AND '2020-02-31'
         SELECT '2021-01-31' + INTERVAL 1 MONTH, CAST('2020-01-02' AS DATE), FROM_UNIXTIME('86400')
+        SELECT ADDTIME(TIMESTAMP('2020-00-10'), '1:0'), ADDTIME('2020-01-00 00:00:00', '1:0')
         SET sql_mode = 'TRADITIONAL'; INSERT INTO t (d) VALUES ('0000-00-00')
         INSERT INTO t (d) VALUES ('2020-00-01'); SET sql_mode = 'ALLOW_INVALID_DATES'
         INSERT INTO t (d) VALUES ('2021-02-30'); SELECT d FROM t""",
@@ -96,9 +103,17 @@ def test_case(oracle: Endpoint, subject: Endpoint, name: str) -> None:
         assert differences == []
 
 
-def test_bad_key_constant_does_not_fail_a_write(oracle: Endpoint, subject: Endpoint) -> None:
+@pytest.mark.parametrize("column", ["id", "u", "k"])
+def test_bad_key_constant_fails_a_write_only_if_a_row_matches(
+    oracle: Endpoint, subject: Endpoint, column: str
+) -> None:
     with open_databases(oracle, subject, "cases") as connections:
         for connection in connections:
-            connection.query("CREATE TABLE t (id INT PRIMARY KEY, n INT)")
-            connection.query("INSERT INTO t VALUES (1, 0), (2, 0)")
-            assert connection.query("UPDATE t SET n = 1 WHERE id = ''") == 0
+            connection.query("CREATE TABLE t (id INT KEY, u INT UNIQUE, k INT, n INT, KEY (k))")
+            connection.query("INSERT INTO t VALUES (1, 1, 1, 0), (2, 2, 2, 0), (3, 3, 3, 0)")
+            outcomes = [
+                run_statement(connection, f"{verb} t SET n = n + 1 WHERE {column} = '{key}'")
+                for verb, key in [("UPDATE", ""), ("UPDATE", "9x"), ("UPDATE", "1x"),
+                                  ("UPDATE IGNORE", "1x"), ("UPDATE", "1")]]
+            assert [(outcome.error_number, outcome.affected_row_count) for outcome in outcomes] == [
+                (None, 0), (None, 0), (1292, 0), (None, 1), (None, 1)]

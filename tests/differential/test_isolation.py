@@ -61,6 +61,9 @@ SCENARIOS = {
     "locking read waits for an insert": """
         a INSERT INTO t VALUES (15, 15, 15, 0); b! SELECT id FROM t WHERE id < 25 FOR UPDATE
         a COMMIT""",
+    "key lookup waits for an insert": """
+        a INSERT INTO t VALUES (15, 15, 15, 0); b! SELECT v FROM t WHERE id = 15 FOR UPDATE
+        a COMMIT""",
     "deadlock rolls back the lighter transaction": """
         a UPDATE t SET v = 1 WHERE id = 10; a UPDATE t SET v = 1 WHERE id = 30
         b UPDATE t SET v = 2 WHERE id = 20
@@ -95,6 +98,9 @@ GAP_SCENARIOS = {
     "missing row": """
         a SELECT id FROM t WHERE id = 15 FOR UPDATE; b? INSERT INTO t VALUES (15, 15, 15, 0)
         a COMMIT""",
+    "missing unique values": """
+        a UPDATE t SET v = 1 WHERE u = 15; a DELETE FROM t WHERE id IN (16, 17)
+        b? INSERT INTO t VALUES (16, 16, 15, 0); a COMMIT""",
     "rows that a scan rejected": """
         a UPDATE t SET v = 1 WHERE v + id = 10; b? UPDATE t SET v = 2 WHERE id = 30; a COMMIT""",
 }
@@ -153,8 +159,6 @@ def run_scenario(endpoint: Endpoint, scenario: str, level: str) -> dict[str, Any
 def test_interleaving(oracle: Endpoint, subject: Endpoint, name: str, level: str) -> None:
     scenario = (SCENARIOS | GAP_SCENARIOS)[name]
     expected = run_scenario(oracle, scenario, level)
-    if name == "missing row":  # A known difference: tenantdb locks the key at either level.
-        scenario = scenario.replace("b?", "b!")
     assert run_scenario(subject, scenario, level) == expected
 
 

@@ -43,11 +43,8 @@ bool TableReader::read_rows(Continuation consume) {
     case AccessPath::Method::kScan:
       return locks_only_matches() ? scan_and_lock_matches(consume) : scan_range({}, consume);
     case AccessPath::Method::kUniqueLookup:
-      return !build_lookup_key(source_, *path_.index, path_.equalities, execution_, key_) ||
-             read_unique_key(key_, consume);
     case AccessPath::Method::kLookup:
-      return !build_lookup_key(source_, *path_.index, path_.equalities, execution_, key_) ||
-             scan_range({key_, txn::get_prefix_end(key_)}, consume);
+      return look_up_rows(consume);
     case AccessPath::Method::kRanges:
       return read_ranges(consume);
     case AccessPath::Method::kRangeUnion:
@@ -58,10 +55,26 @@ bool TableReader::read_rows(Continuation consume) {
   return read_matches(consume);
 }
 
-bool TableReader::locks_only_matches() const {
+// A key that converts with a warning, as in id = '1x', fails a strict write only if a row has it.
+bool TableReader::look_up_rows(Continuation consume) {
+  if (!build_lookup_key(source_, *path_.index, path_.equalities, execution_, key_)) return true;
+  const auto read_key = [this](Continuation accept) {
+    return path_.method == AccessPath::Method::kUniqueLookup
+               ? read_unique_key(key_, accept)
+               : scan_range({key_, txn::get_prefix_end(key_)}, accept);
+  };
+  if (execution_.diagnostics->count() == 0 || !execution_.are_warnings_errors) [[likely]]
+    return read_key(consume);
+  return read_key([&] { return !execution_.are_all_true(step_.key_filters) || consume(); });
+}
+
+bool TableReader::locks_without_gaps() const {
   return options_.lock != txn::LockMode::kNone &&
-         execution_.statement().isolation == txn::Isolation::kReadCommitted &&
-         path_.index->is_row_space && !step_.filters.empty() &&
+         execution_.statement().isolation == txn::Isolation::kReadCommitted;
+}
+
+bool TableReader::locks_only_matches() const {
+  return locks_without_gaps() && path_.index->is_row_space && !step_.filters.empty() &&
          std::ranges::count(step_.filters, Volatility::kPerCall, &Expression::volatility) == 0;
 }
 
@@ -145,7 +158,10 @@ bool TableReader::read_row_keys(std::span<const std::string_view> row_keys, Cont
 }
 
 bool TableReader::read_unique_key(std::string_view key, Continuation consume) {
-  if (is_cursor_corrected_) return scan_range({key, txn::get_prefix_end(key)}, consume);
+  // Unlike a point read, a cursor does not lock a key that is absent.
+  if (is_cursor_corrected_ || locks_without_gaps()) {
+    return scan_range({key, txn::get_prefix_end(key)}, consume);
+  }
   const auto value = read_value(space_, key, entry_buffer_);
   return !value || !load_entry(key, *value) || consume();
 }

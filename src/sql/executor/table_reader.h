@@ -18,6 +18,8 @@ class TableReader {
   bool read_rows(Continuation consume);
 
  private:
+  bool look_up_rows(Continuation consume);
+  bool locks_without_gaps() const;
   bool locks_only_matches() const;
   bool scan_and_lock_matches(Continuation consume);
   bool read_ranges(Continuation consume);

@@ -342,7 +342,7 @@ Type get_concatenation_type(const Call& call) {
   return call.get_string_result(1 << 20);
 }
 Type get_json_type(const Call& call) {
-  return get_json_result(call);
+  return get_json_result(call, call.size());
 }
 
 constexpr auto kOther = AggregateKind::kOther;

@@ -87,7 +87,7 @@ Value add_time(const Arguments& arguments, int sign, bool is_timestamp) {
   } else {
     const CivilTime start = unpack_datetime(get_packed_datetime(*result, arguments.context));
     const auto sum = add_microseconds(start, microseconds);
-    if (!sum || !check_complete_date(start, arguments.context)) return {};
+    if (!sum) return {};
     *result = {TypeId::kDatetime, *sum};
   }
   result->scale = 0;

@@ -10,10 +10,10 @@ void add_warning(const Arguments& arguments, ErrorNumber number, std::string_vie
 
 }  // namespace
 
-Type get_json_result(const Call& call, TypeId id) {
+Type get_json_result(const Call& call, std::size_t argument_count, TypeId id) {
   Type type = make_string_type(id, get_default_collation(Charset::kUtf8mb4));
   type.coercibility = Coercibility::kLiteral;
-  for (const Type& source : call.get_types()) {
+  for (const Type& source : call.get_types(0, argument_count)) {
     if (source.get_charset() == Charset::kBinary || source.coercibility >= type.coercibility)
       continue;
     type.coercibility = source.coercibility;

@@ -9,8 +9,9 @@ namespace tenantdb::sql {
 inline constexpr FunctionOptions kJsonOptions = {.accepts_null = true,
                                                  .charset = Charset::kUtf8mb4};
 
-// A document or plain text in utf8mb4, with the collation of the least coercible argument.
-Type get_json_result(const Call& call, TypeId id = TypeId::kJson);
+// A document or plain text in utf8mb4, with the collation of the least coercible of the first
+// `argument_count` arguments. A function that reads or edits one document counts only that.
+Type get_json_result(const Call& call, std::size_t argument_count = 1, TypeId id = TypeId::kJson);
 
 // Both return nothing for NULL, and warn about malformed text.
 JsonNode* read_document(const Arguments& arguments, std::size_t index);

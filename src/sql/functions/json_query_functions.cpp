@@ -254,7 +254,7 @@ Value search_strings(const Arguments& arguments) {
 
 template <Evaluate Function, TypeId Id = TypeId::kJson>
 ExpressionPtr build_text(const Call& call) {
-  Type type = get_json_result(call, Id);
+  Type type = get_json_result(call, 1, Id);
   type.is_extracted_json = call.name == "json_extract";
   return call.build(type, Function, kJsonOptions);
 }

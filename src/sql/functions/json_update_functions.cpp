@@ -35,7 +35,7 @@ ExpressionPtr build_container(const Call& call) {
   const bool is_object = call.name == "json_object";
   if (is_object && call.size() % 2 != 0) throw_wrong_argument_count(call.name);
   return call.build(
-      get_json_result(call),
+      get_json_result(call, call.size()),
       [is_object](const Arguments& arguments) { return create_container(arguments, is_object); },
       kJsonOptions);
 }
@@ -191,7 +191,7 @@ void merge_patch(JsonNode& target, JsonNode& patch, EvaluationContext& context) 
 template <void (*Merge)(JsonNode&, JsonNode&, EvaluationContext&)>
 ExpressionPtr build_merge(const Call& call) {
   return call.build(
-      get_json_result(call),
+      get_json_result(call, call.size()),
       [](const Arguments& arguments) {
         JsonNode* root = read_document(arguments, 0);
         for (std::size_t index = 1; index < arguments.size(); ++index) {

@@ -98,11 +98,20 @@ ExpressionPtr build_find_in_set(const Call& call) {
       {.charset = call.get_type(1).get_charset()});
 }
 
+// As in MariaDB, a NULL replacement goes unnoticed if the needle is empty, or is absent from a text
+// whose collation is binary or single-byte.
 Value replace_text(const Arguments& arguments) {
+  if (arguments.is_null(0) || arguments.is_null(1)) return {};
   const std::string_view text = arguments.get_text(0);
   const std::string_view needle = arguments.get_text(1);
-  const std::string_view replacement = arguments.get_text(2);
   if (needle.empty()) return Value::from_string(text);
+  if (arguments.is_null(2)) {
+    const bool searches_first =
+        !is_utf8(arguments.charset) || arguments.node.type().collation->weights == nullptr;
+    return searches_first && find_bytes(text, needle, 0) == kNotFound ? Value::from_string(text)
+                                                                      : Value();
+  }
+  const std::string_view replacement = arguments.get_text(2);
   std::string result;
   std::size_t start = 0;
   for (std::size_t match = 0; (match = find_bytes(text, needle, start)) != kNotFound;) {
@@ -117,7 +126,7 @@ ExpressionPtr build_replace(const Call& call) {
   call.get_comparison_collation();
   const std::uint64_t length = std::uint64_t{call.get_type(0).get_display_length()} *
                                std::max(call.get_type(2).get_display_length(), 1U);
-  return call.build(call.get_string_result(length), replace_text);
+  return call.build(call.get_string_result(length), replace_text, {.accepts_null = true});
 }
 
 Value get_substring_by_delimiter(const Arguments& arguments) {
