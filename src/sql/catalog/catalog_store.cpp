@@ -53,6 +53,12 @@ void CatalogStore::erase_database(const Database& database) {
   write_entry(kSystemDatabase, make_key(kDatabaseKeyPrefix, database.name), std::nullopt);
 }
 
+void CatalogStore::lock_table_name(const Database& database, std::string_view name) {
+  std::string buffer;
+  get_or_throw(transaction_.get(get_catalog_space(database.id), make_key(kTableKeyPrefix, name),
+                                buffer, read_options_));
+}
+
 TablePtr CatalogStore::find_table(const Database& database, std::string_view name) {
   std::string buffer;
   const auto value = get_or_throw(transaction_.get(

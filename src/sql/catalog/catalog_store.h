@@ -24,6 +24,8 @@ class CatalogStore {
   // Also removes its tables' references to parents in other databases, but drops no data.
   void erase_database(const Database& database);
 
+  // Takes only the lock on the name, of those that find_table() takes.
+  void lock_table_name(const Database& database, std::string_view name);
   TablePtr find_table(const Database& database, std::string_view name);  // Null if absent.
   std::vector<TablePtr> list_tables(const Database& database);           // Ordered by name.
   // The tables whose foreign keys name `parent_table`, which need not exist.

@@ -42,6 +42,7 @@ struct ColumnDefinition {
   bool is_declared_stored = false;
   std::string check_expression;
   std::string comment;
+  bool is_invisible = false;  // A statement uses it only by naming it.
 
   bool is_generated() const { return !generated_expression.empty(); }
 };
@@ -135,7 +136,7 @@ struct QualifiedName {
   std::string database;
   std::string name;
 
-  bool operator==(const QualifiedName&) const = default;
+  auto operator<=>(const QualifiedName&) const = default;
 };
 
 // A table or view of one database.

@@ -283,9 +283,10 @@ void rename_view(SchemaChange& change, const Table& old_view, const QualifiedNam
 
 ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& statement) {
   SchemaChange change(context, statement);
-  TablePtr table = change.get_target(
-      context.resolve_table(statement.name),
-      statement.is_index_statement ? kIndexPrivilege : kAlterPrivilege, statement.if_exists);
+  TablePtr table =
+      change.get_target(context.resolve_table(statement.name),
+                        statement.is_index_statement ? kIndexPrivilege : kAlterPrivilege,
+                        statement.if_exists, statement.changes);
   if (table == nullptr) {
     return {};
   }

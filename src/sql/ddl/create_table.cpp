@@ -25,8 +25,9 @@ class TableCreation {
   ExecutionResult run(std::span<const Value> parameters) {
     validate_name(name_.name, "table", ErrorNumber::kWrongTableName);
     const Database database = statement_.is_temporary ? open_temporary_database() : open_database();
-    const TablePtr existing =
-        statement_.is_temporary ? change_.find_temporary_table(name_) : change_.lock_target(name_);
+    const TablePtr existing = statement_.is_temporary
+                                  ? change_.find_temporary_table(name_)
+                                  : change_.lock_target(name_, statement_.elements);
     if (existing != nullptr &&
         (!statement_.or_replace || existing->definition->kind != TableKind::kBase)) {
       context_.report_failure(statement_.if_not_exists, ErrorNumber::kTableExists,

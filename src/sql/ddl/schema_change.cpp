@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/ddl/foreign_keys.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -9,6 +10,23 @@ namespace {
 
 bool is_base_table(const Table* table) {
   return table != nullptr && table->definition->kind == TableKind::kBase;
+}
+
+void lock_names(txn::Transaction& transaction, const std::set<QualifiedName>& names) {
+  for (const QualifiedName& name : names) {
+    if (const auto database =
+            CatalogStore(transaction, txn::LockMode::kShared).find_database(name.database)) {
+      CatalogStore(transaction, txn::LockMode::kExclusive).lock_table_name(*database, name.name);
+    }
+  }
+}
+
+TablePtr find_locked_table(txn::Transaction& transaction, const QualifiedName& name) {
+  const std::optional<Database> database =
+      CatalogStore(transaction, txn::LockMode::kShared).find_database(name.database);
+  return database
+             ? CatalogStore(transaction, txn::LockMode::kExclusive).find_table(*database, name.name)
+             : nullptr;
 }
 
 }  // namespace
@@ -81,7 +99,7 @@ TablePtr SchemaChange::find_temporary_table(const QualifiedName& name) const {
 }
 
 // A session under LOCK TABLES may need the name, so its end is awaited first, holding nothing.
-TablePtr SchemaChange::lock_name(const QualifiedName& name) {
+void SchemaChange::wait_for_lock_tables(const QualifiedName& name) {
   get_transaction();
   if (const Table* cached = context_.get_catalog().find_table(name.database, name.name);
       is_base_table(cached)) {
@@ -89,8 +107,34 @@ TablePtr SchemaChange::lock_name(const QualifiedName& name) {
       get_or_throw(transaction.lock_space(cached->get_row_space(), txn::SpaceLockMode::kMetadata));
     });
   }
-  const std::optional<Database> database = find_database(name.database);
-  return database ? get_store().find_table(*database, name.name) : nullptr;
+}
+
+TablePtr SchemaChange::lock_name(const QualifiedName& name) {
+  wait_for_lock_tables(name);
+  return find_locked_table(get_transaction(), name);
+}
+
+// A table's links are known only once its name is locked. Each attempt therefore locks `names` in a
+// batch, and releases them if it finds further links. The statement shares the batch's lock group,
+// so it takes over the final set without a wait.
+void SchemaChange::lock_linked_names(const QualifiedName& name, std::set<QualifiedName> names) {
+  txn::Transaction& statement_transaction = get_transaction();
+  for (bool is_complete = false; !is_complete;) {
+    context_.get_transactions().run_batch([&](txn::Transaction& batch) {
+      lock_names(batch, names);
+      const std::size_t locked_count = names.size();
+      if (const TablePtr table = find_locked_table(batch, name)) {
+        names.insert(table->child_tables.begin(), table->child_tables.end());
+        for (const ForeignKeyDefinition& foreign_key : table->definition->foreign_keys) {
+          names.insert(get_parent_name(name.database, foreign_key));
+        }
+      }
+      is_complete = names.size() == locked_count;
+      if (is_complete) {
+        lock_names(statement_transaction, names);
+      }
+    });
+  }
 }
 
 TablePtr SchemaChange::lock_table(const QualifiedName& name) {
@@ -101,7 +145,8 @@ TablePtr SchemaChange::lock_table(const QualifiedName& name) {
   return table;
 }
 
-TablePtr SchemaChange::lock_target(const QualifiedName& name) {
+TablePtr SchemaChange::lock_target(const QualifiedName& name,
+                                   std::span<const ast::TableChange> changes) {
   bool is_locked = false;
   bool is_writable = table_locks_.empty();
   for (const TableLock& lock : table_locks_) {
@@ -111,17 +156,27 @@ TablePtr SchemaChange::lock_target(const QualifiedName& name) {
   if (!is_writable) {
     throw_table_lock_error(name.name, is_locked);
   }
-  return lock_name(name);
+  std::set<QualifiedName> names{name};
+  for (const ast::TableChange& change : changes) {
+    // A parent in another database is locked later, after the check of the login's privileges.
+    const ast::TableName* parent = change.foreign_key ? &change.foreign_key->parent : nullptr;
+    if (parent != nullptr && (parent->database.empty() || parent->database == name.database)) {
+      names.insert({name.database, std::string(parent->name)});
+    }
+  }
+  wait_for_lock_tables(name);
+  lock_linked_names(name, std::move(names));
+  return find_locked_table(get_transaction(), name);
 }
 
-TablePtr SchemaChange::get_target(const QualifiedName& name, Privileges privileges,
-                                  bool if_exists) {
+TablePtr SchemaChange::get_target(const QualifiedName& name, Privileges privileges, bool if_exists,
+                                  std::span<const ast::TableChange> changes) {
   get_transaction();
   if (TablePtr table = find_temporary_table(name)) {
     return table;
   }
   context_.require_table_privileges(name.database, name.name, privileges);
-  TablePtr table = lock_target(name);
+  TablePtr table = lock_target(name, changes);
   if (table == nullptr) {
     context_.report_failure(if_exists, ErrorNumber::kNoSuchTable,
                             fmt::format("Table '{}.{}' doesn't exist", name.database, name.name));

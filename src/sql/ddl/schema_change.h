@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <set>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -14,7 +15,8 @@ namespace tenantdb::sql {
 // the session, before commit(). Methods throw SqlError.
 //
 // A table is locked in steps, each as late as possible: its name, against other DDL; against
-// writers, while its rows are copied; and against readers, when its entry is replaced.
+// writers, while its rows are copied; and against readers, when its entry is replaced. The names of
+// its foreign key parents and children are locked together with its own, in ascending order.
 class SchemaChange {
  public:
   SchemaChange(SessionContext& context, const ast::Statement& statement);
@@ -35,11 +37,13 @@ class SchemaChange {
   TablePtr lock_name(const QualifiedName& name);
   // As lock_name(), and excludes writers.
   TablePtr lock_table(const QualifiedName& name);
-  // As lock_name(), for a table that the statement names, which LOCK TABLES must cover.
-  TablePtr lock_target(const QualifiedName& name);
+  // As lock_name(), for a table that the statement names, which LOCK TABLES must cover. `changes`
+  // are the statement's clauses, which may add foreign keys.
+  TablePtr lock_target(const QualifiedName& name, std::span<const ast::TableChange> changes = {});
   // Returns the temporary table of that name, or else checks `privileges` and locks the target.
   // With `if_exists`, a missing table gives a note and null.
-  TablePtr get_target(const QualifiedName& name, Privileges privileges, bool if_exists = false);
+  TablePtr get_target(const QualifiedName& name, Privileges privileges, bool if_exists = false,
+                      std::span<const ast::TableChange> changes = {});
 
   // A table without a definition or spaces.
   Table make_table(const Database& database) const;
@@ -62,6 +66,9 @@ class SchemaChange {
   void commit();
 
  private:
+  void wait_for_lock_tables(const QualifiedName& name);
+  void lock_linked_names(const QualifiedName& name, std::set<QualifiedName> names);
+
   SessionContext& context_;
   std::string_view statement_text_;
   txn::Transaction* transaction_ = nullptr;

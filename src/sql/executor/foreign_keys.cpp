@@ -20,6 +20,15 @@ bool has_changed(const ColumnList& columns, std::span<const Value> old_row,
          });
 }
 
+// A referenced column is always in an index, so other updates need not lock the children.
+bool may_affect_children(const Table& table, std::span<const Value> old_row,
+                         std::span<const Value> new_row) {
+  return new_row.empty() ||
+         std::ranges::any_of(table.definition->indexes, [&](const IndexDefinition& index) {
+           return TableWriter::has_changed(index, old_row, new_row);
+         });
+}
+
 bool has_null(const ColumnList& columns, std::span<const Value> row) {
   return std::ranges::any_of(columns, [&](std::uint32_t column) { return row[column].is_null(); });
 }
@@ -107,7 +116,7 @@ ForeignKeyEnforcer::ForeignKeyEnforcer(const Table& table, Execution& execution,
 ForeignKeyEnforcer::~ForeignKeyEnforcer() = default;
 
 void ForeignKeyEnforcer::enforce(std::span<const Value> old_row, std::span<const Value> new_row) {
-  if (!old_row.empty()) {
+  if (!old_row.empty() && may_affect_children(table_, old_row, new_row)) {
     if (!child_links_) open_child_links();
     for (const std::unique_ptr<Link>& link : *child_links_) {
       enforce_on_children(*link, old_row, new_row);
