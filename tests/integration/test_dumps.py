@@ -1,5 +1,6 @@
 """Dumps travel between MariaDB, MySQL and tenantdb without a changed row or definition."""
 
+import json
 import re
 import subprocess
 import threading
@@ -87,6 +88,18 @@ def test_mysql_dump(source: Tenant, account: Account, mariadb: MariaDb) -> None:
     destination = Tenant.create_in_mariadb(mariadb)
     import_dump(destination, re.sub(rb"DEFINER=`\S+`", b"", create_dump(tenant)))
     assert read_rows(destination) == read_rows(source)
+
+
+def test_mysql_dump_of_varied_schema(account: Account) -> None:
+    """mysql_varied.json has the rows of each table and view, as read_rows() got them from MySQL."""
+    tenant = Tenant.create_in_account(account)
+    import_dump(tenant, (DUMPS / "mysql_varied.sql").read_bytes())
+    assert read_rows(tenant) == json.loads((DUMPS / "mysql_varied.json").read_text())
+    assert tenant.execute(
+        "INSERT INTO keyless VALUES (7)", "INSERT INTO users (email) VALUES ('new@x')",
+        "SELECT my_row_id, LENGTH(uuid) FROM keyless, users WHERE a = 7 AND email = 'new@x'",
+    ) == [(3, 16)]
+    account.verify()
 
 
 @pytest.mark.parametrize("convert", [

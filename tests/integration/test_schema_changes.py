@@ -19,7 +19,6 @@ UNSUPPORTED_STATEMENTS = [
     "CREATE EVENT x ON SCHEDULE EVERY 1 DAY DO SELECT 1",
     "CREATE TABLE x (a INT) PARTITION BY HASH (a)",
     "CREATE TABLE x (a POINT)",
-    "CREATE TABLE x (a INT INVISIBLE, b INT)",
     "CREATE TABLE x (a INT) WITH SYSTEM VERSIONING",
     "CREATE VIEW x AS SELECT a FROM t WITH CHECK OPTION",
     "CREATE TABLE x (a CHAR(1) CHARSET cp1251)",
@@ -116,6 +115,33 @@ def test_table_moves_between_databases_atomically(account: Account) -> None:
         query_rows(connection, "DROP DATABASE a")
         query_rows(connection, "DELETE FROM b.p")
     account.verify()
+
+
+@pytest.mark.parametrize("has_writers", [False, True])
+def test_alterations_of_linked_tables_do_not_deadlock(account: Account, has_writers: bool) -> None:
+    tenant = Tenant.create_in_account(account)
+    tenant.execute(
+        "CREATE TABLE m_parent (id INT PRIMARY KEY, n INT)", "INSERT INTO m_parent VALUES (1, 0)",
+        *(f"CREATE TABLE {name} (id INT, n INT, FOREIGN KEY (id) REFERENCES m_parent (id))"
+          for name in ("a_child", "z_child")),
+        "CREATE TABLE b_optional (id INT, n INT)",
+    )
+    scripts = [
+        [f"ALTER TABLE {name} ADD x INT", f"CREATE INDEX i ON {name} (x)",
+         f"ALTER TABLE {name} MODIFY x CHAR(1)", f"ALTER TABLE {name} DROP x"]
+        for name in ("m_parent", "a_child", "z_child")
+    ] + [
+        ["ALTER TABLE b_optional ADD CONSTRAINT f FOREIGN KEY (id) REFERENCES m_parent (id)",
+         "ALTER TABLE b_optional DROP FOREIGN KEY f"],
+        ["CREATE TABLE c_new (id INT REFERENCES m_parent (id))", "TRUNCATE c_new",
+         "DROP TABLE c_new"],
+    ]
+    if has_writers:
+        scripts += [["UPDATE m_parent SET n = n + 1"] * 4] + [
+            [f"INSERT INTO {name} (id) VALUES (1)", f"DELETE FROM {name}"] * 2
+            for name in ("a_child", "z_child", "b_optional")]
+    with ThreadPoolExecutor(len(scripts)) as pool:
+        list(pool.map(lambda script: tenant.execute(*script * 40), scripts))
 
 
 def test_alterations_lose_no_write_during_moves(account: Account) -> None:

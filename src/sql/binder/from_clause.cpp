@@ -135,7 +135,8 @@ Relation StatementBinder::bind_using(const ast::Join& syntax, const Relation& ou
                              return are_names_equal(listed, name);
                            });
     const NamedColumn* partner = is_listed ? find_join_column(inner, name) : nullptr;
-    if (partner == nullptr) {
+    if (partner == nullptr ||
+        (syntax.is_natural && (column->is_invisible || partner->is_invisible))) {
       others.push_back(column);
       continue;
     }
@@ -234,8 +235,9 @@ NamedTable& StatementBinder::name_table_columns(std::uint32_t reference, Slot fi
     ResultColumn description = describe_column(table, column);
     description.type.is_nullable |= is_nullable;
     auto node = std::make_shared<SlotNode>(first_slot + column, description.type);
-    named.columns.push_back(
-        {std::move(description), std::move(node), ColumnOrigin{reference, column, first_slot}});
+    named.columns.push_back({std::move(description), std::move(node),
+                             ColumnOrigin{reference, column, first_slot},
+                             table.definition->columns[column].is_invisible});
   }
   return named;
 }

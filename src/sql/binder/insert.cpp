@@ -71,7 +71,9 @@ void StatementBinder::bind_insert_columns(const ast::InsertStatement& statement,
     add(get_column(*name, relation, Clause::kInsert));
   if (statement.columns.empty() &&
       (statement.query != nullptr || !statement.rows.front().empty())) {
-    for (const NamedColumn* column : relation.columns) add(*column);
+    for (const NamedColumn* column : relation.columns) {
+      if (!column->is_invisible) add(*column);
+    }
   }
   for (std::uint32_t column = 0; column < is_listed.size(); ++column) {
     if (!is_listed[column] && !definition.columns[column].is_generated()) {

@@ -23,6 +23,7 @@ struct NamedColumn {
   ResultColumn description;
   ExpressionPtr expression;
   std::optional<ColumnOrigin> origin;
+  bool is_invisible = false;  // To `*`, NATURAL JOIN and an INSERT without a column list.
 };
 
 // A table, view or derived table in FROM.

@@ -108,6 +108,7 @@ void StatementBinder::list_items(ast::List<ast::SelectItem> items, Scope& scope)
 
 void StatementBinder::expand_star(const ast::Star& star, Scope& scope) {
   const auto add = [&](const NamedColumn& column) {
+    if (column.is_invisible) return;
     scope.items.push_back(
         {.output = {column.description, nullptr, column.origin}, .column = &column});
   };

@@ -61,6 +61,7 @@ void encode_column(const ColumnDefinition& column, stored::Column& message) {
   message.set_is_declared_stored(column.is_declared_stored);
   message.set_check_expression(column.check_expression);
   message.set_comment(column.comment);
+  message.set_is_invisible(column.is_invisible);
 }
 
 ColumnDefinition decode_column(const stored::Column& message) {
@@ -77,7 +78,8 @@ ColumnDefinition decode_column(const stored::Column& message) {
           .generated_expression = message.generated_expression(),
           .is_declared_stored = message.is_declared_stored(),
           .check_expression = message.check_expression(),
-          .comment = message.comment()};
+          .comment = message.comment(),
+          .is_invisible = message.is_invisible()};
 }
 
 void encode_index(const IndexDefinition& index, stored::Index& message) {

@@ -262,6 +262,7 @@ ColumnDefinition make_column(SessionContext& context, const ast::ColumnDefinitio
   validate_column_type(column.type, column.name);
   column.type.is_nullable = syntax.is_auto_increment || syntax.is_nullable.value_or(true);
   column.comment = syntax.comment;
+  column.is_invisible = syntax.is_invisible;
   if (syntax.generated_value != nullptr) {
     column.generated_expression = print_table_expression(context, *syntax.generated_value);
     column.is_declared_stored = syntax.is_stored;

@@ -294,6 +294,9 @@ void TableEditor::validate_columns() const {
     throw_error(ErrorNumber::kCannotRemoveAllColumns,
                 "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
   }
+  if (std::ranges::all_of(definition_.columns, &ColumnDefinition::is_invisible)) {
+    throw_error(ErrorNumber::kTableMustHaveColumns, "A table must have at least 1 visible column");
+  }
   if (definition_.columns.size() > kMaxColumnCount) {
     throw_error(ErrorNumber::kTooManyColumns, "Too many columns; max {} allowed", kMaxColumnCount);
   }

@@ -191,6 +191,11 @@ void TableEditor::add_foreign_key(const Change& change) {
 
 void TableEditor::add_check(const Change& change) {
   std::string name(change.check->name);
+  if (change.check->condition == nullptr) {
+    return context_.add_note(
+        ErrorNumber::kNotSupported,
+        fmt::format("CHECK constraint '{}' is NOT ENFORCED and is not kept", name));
+  }
   if (has_named(definition_.checks, name)) {
     return context_.report_failure(change.is_conditional, ErrorNumber::kDuplicateConstraintName,
                                    fmt::format("Duplicate CHECK constraint name '{}'", name));

@@ -26,10 +26,10 @@ class LiteralExpression final : public Expression {
 
 // Built-in functions of MariaDB or MySQL that are error 1235, where an unknown name is 1305.
 constexpr std::string_view kUnsupportedFunctions =
-    " add_months any_value benchmark bin_to_uuid chr compress crc32c decode des_decrypt des_encrypt"
+    " add_months benchmark chr compress crc32c decode des_decrypt des_encrypt"
     " encode encrypt extractvalue is_ipv4_compat is_ipv4_mapped json_detailed json_normalize"
     " json_pretty lastval load_file name_const natural_sort_key nextval old_password point setval"
-    " sformat sys_guid to_char uncompress uncompressed_length updatexml uuid_short uuid_to_bin"
+    " sformat sys_guid to_char uncompress uncompressed_length updatexml uuid_short"
     " weight_string ";
 
 [[noreturn]] void throw_unknown_function(const std::string& name) {

@@ -179,6 +179,7 @@ constexpr FunctionDefinition kFunctions[] = {
     {"nvl2", 3, 3, build_nvl2},
     {"nullif", 2, 2, build_nullif},
     {"ifnull,nvl", 2, 2, build_coalesce},
+    {"any_value", 1, 1, build_coalesce},
     {"coalesce", 1, kVariadic, build_coalesce},
     {"greatest,least", 2, kVariadic, build_extremum},
     {"interval", 2, kVariadic, build_interval},

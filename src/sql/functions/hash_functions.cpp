@@ -1,7 +1,10 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/rand.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/crc.hpp>
 #include <memory>
@@ -128,14 +131,65 @@ ExpressionPtr build_random_bytes(const Call& call) {
                     {.volatility = Volatility::kPerCall});
 }
 
+constexpr std::size_t kUuidBytes = 16;
+constexpr std::array<std::size_t, 4> kUuidDashOffsets = {8, 13, 18, 23};
+
+Value format_uuid(std::string_view bytes, const Arguments& arguments) {
+  std::string text = format_hex(bytes);
+  for (std::size_t offset : kUuidDashOffsets) text.insert(offset, 1, '-');
+  return arguments.make_string(text);
+}
+
+// Accepts 32 hexadecimal digits, or the form with dashes, which may be in braces.
+std::optional<std::string> parse_uuid(std::string_view text) {
+  constexpr std::size_t kDashedLength = 2 * kUuidBytes + kUuidDashOffsets.size();
+  if (text.size() == kDashedLength + 2 && text.front() == '{' && text.back() == '}') {
+    text = text.substr(1, kDashedLength);
+  }
+  std::string digits(text.substr(0, kDashedLength + 1));
+  if (text.size() == kDashedLength &&
+      std::ranges::all_of(kUuidDashOffsets,
+                          [&](std::size_t offset) { return text[offset] == '-'; })) {
+    std::erase(digits, '-');
+  }
+  if (digits.size() != 2 * kUuidBytes || !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+    return std::nullopt;
+  }
+  return absl::HexStringToBytes(digits);
+}
+
+// With a true second argument, the binary form starts with the most significant time field.
+Value convert_uuid(const Arguments& arguments, bool is_to_binary) {
+  if (arguments.is_null(0)) return {};
+  const std::string_view input = arguments.get_bytes(0);
+  std::string bytes = is_to_binary ? parse_uuid(input).value_or("") : std::string(input);
+  if (bytes.size() != kUuidBytes) {
+    throw_error(ErrorNumber::kWrongValueForFunction, "Incorrect string value: '{}' for function {}",
+                describe_value(arguments.values[0], arguments.get_type(0), arguments.context),
+                is_to_binary ? "uuid_to_bin" : "bin_to_uuid");
+  }
+  if (arguments.size() > 1 && !arguments.is_null(1) && arguments.get_integer(1) != 0) {
+    bytes.replace(0, 8,
+                  is_to_binary ? bytes.substr(6, 2) + bytes.substr(4, 2) + bytes.substr(0, 4)
+                               : bytes.substr(4, 4) + bytes.substr(2, 2) + bytes.substr(0, 2));
+  }
+  return is_to_binary ? arguments.make_string(bytes) : format_uuid(bytes, arguments);
+}
+
+ExpressionPtr build_uuid_conversion(const Call& call) {
+  const bool is_to_binary = call.name == "uuid_to_bin";
+  return call.build(
+      is_to_binary ? get_binary_result(kUuidBytes) : call.get_ascii_result(36),
+      [is_to_binary](const Arguments& arguments) { return convert_uuid(arguments, is_to_binary); },
+      {.accepts_null = true});
+}
+
 // Version 4, which reveals nothing about the server.
 Value generate_uuid(const Arguments& arguments) {
-  std::string bytes = generate_random_bytes(16);
+  std::string bytes = generate_random_bytes(kUuidBytes);
   bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);
   bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);
-  std::string text = format_hex(bytes);
-  for (std::size_t offset : {8, 13, 18, 23}) text.insert(offset, 1, '-');
-  return arguments.make_string(text);
+  return format_uuid(bytes, arguments);
 }
 
 ExpressionPtr build_uuid(const Call& call) {
@@ -151,6 +205,7 @@ constexpr FunctionDefinition kFunctions[] = {
     {"aes_encrypt,aes_decrypt", 2, 2, build_aes},
     {"random_bytes", 1, 1, build_random_bytes},
     {"uuid", 0, 0, build_uuid},
+    {"uuid_to_bin,bin_to_uuid", 1, 2, build_uuid_conversion},
 };
 
 }  // namespace

@@ -42,6 +42,7 @@ struct ColumnDefinition {
   const Expression* generated_value = nullptr;
   bool is_stored = false;
   const Expression* check = nullptr;
+  bool is_invisible = false;
 };
 
 struct KeyPart {
@@ -72,7 +73,7 @@ struct ForeignKeyDefinition {
 
 struct CheckDefinition {
   std::string_view name;
-  const Expression* condition = nullptr;
+  const Expression* condition = nullptr;  // Null if NOT ENFORCED.
 };
 
 // Options that only tune another engine's files, such as KEY_BLOCK_SIZE, leave no trace.

@@ -174,6 +174,19 @@ const Expression* parse_trim(TokenStream& tokens, const char* start, std::string
   return finish_call(tokens, start, name, {parse_expression(tokens), first});
 }
 
+// MySQL prints every JSON_VALUE in a view with a RETURNING clause, which is a cast.
+const Expression* parse_json_value(TokenStream& tokens, const char* start, std::string_view name) {
+  auto& call = tokens.create<ast::Call>();
+  call.name = name;
+  call.arguments = tokens.read_list(parse_expression);
+  if (tokens.accept("RETURNING")) {
+    const Expression* operand = finish_expression(tokens, call, start);
+    return finish_conversion(tokens, start, operand, parse_cast_type(tokens));
+  }
+  tokens.expect(")");
+  return finish_expression(tokens, call, start);
+}
+
 const Expression* parse_inserted_value(TokenStream& tokens, const char* start, std::string_view) {
   return finish_call(tokens, start, "values", {parse_column(tokens)});
 }
@@ -274,6 +287,7 @@ constexpr auto kSpecialFunctions = std::to_array<SpecialFunction>({
     {"GET_FORMAT", parse_get_format},
     {"IF", parse_plain_call},
     {"INSERT", parse_plain_call},
+    {"JSON_VALUE", parse_json_value},
     {"LEFT", parse_plain_call},
     {"MID", parse_substring},
     {"MOD", parse_plain_call},

@@ -56,6 +56,12 @@ bool is_supported_version(std::uint32_t version, bool is_mariadb_comment) {
   return version <= kServerVersionId && (is_mariadb_comment || version < 50700 || version > 99999);
 }
 
+// The clauses in mysqldump's comments for MySQL 8 that change what statements on a table do.
+bool is_required_mysql_clause(std::string_view comment) {
+  return comment.starts_with("/*!80016 NOT ENFORCED */") ||
+         comment.starts_with("/*!80023 INVISIBLE */");
+}
+
 char decode_escape(char byte) {
   switch (byte) {
     case '0':
@@ -195,7 +201,8 @@ bool Lexer::skip_or_enter_block_comment() {
       version = version * 10 + (peek_byte(marker_size + digit_count) - '0');
     }
     const bool has_version = digit_count >= 5;
-    if (!has_version || is_supported_version(version, is_mariadb_comment)) {
+    if (!has_version || is_supported_version(version, is_mariadb_comment) ||
+        is_required_mysql_clause({position_, end_})) {
       position_ += marker_size + (has_version ? digit_count : 0);
       is_in_executable_comment_ = true;
       return true;

@@ -16,11 +16,11 @@ const ast::Expression* parse_parenthesized_expression(TokenStream& tokens) {
   return expression;
 }
 
-// After CHECK.
+// After CHECK. Returns null for MySQL's NOT ENFORCED, which constrains nothing.
 const ast::Expression* parse_check(TokenStream& tokens) {
   const ast::Expression* condition = parse_parenthesized_expression(tokens);
-  if (tokens.is_at("NOT", "ENFORCED")) {
-    throw_not_supported("CHECK constraints that are NOT ENFORCED");
+  if (tokens.accept("NOT", "ENFORCED")) {
+    return nullptr;
   }
   tokens.accept("ENFORCED");
   return condition;
@@ -174,7 +174,11 @@ class ColumnParser {
   }
 
   bool try_parse_annotation() {
-    tokens_.reject_any({"INVISIBLE", "COMPRESSED", "SRID"}, "column attribute ");
+    tokens_.reject_any({"COMPRESSED", "SRID"}, "column attribute ");
+    if (tokens_.accept("INVISIBLE")) {
+      column_.is_invisible = true;
+      return true;
+    }
     if (tokens_.accept("COMMENT")) {
       column_.comment = tokens_.read_string();
       return true;

@@ -78,14 +78,16 @@ class TableFormatter {
   std::string quote(std::string_view name) const { return quote_identifier(name, quote_); }
 
   std::string format_value_attributes(const ColumnDefinition& column) const {
+    const std::string_view visibility = column.is_invisible ? " INVISIBLE" : "";
     if (column.is_generated()) {
-      return fmt::format(" GENERATED ALWAYS AS ({}) {}", column.generated_expression,
-                         column.is_declared_stored ? "STORED" : "VIRTUAL");
+      return fmt::format(" GENERATED ALWAYS AS ({}) {}{}", column.generated_expression,
+                         column.is_declared_stored ? "STORED" : "VIRTUAL", visibility);
     }
     const Type& type = column.type;
     std::string text = !type.is_nullable               ? " NOT NULL"
                        : type.id == TypeId::kTimestamp ? " NULL"
                                                        : "";
+    text += visibility;
     const std::optional<std::string> value =
         format_default(column, context_.get_variables().time_zone);
     if (value || type.is_nullable) {

@@ -65,7 +65,7 @@ std::string_view get_key_label(const TableDefinition& definition, std::uint32_t 
   return label;
 }
 
-std::string get_extra(const ColumnDefinition& column) {
+std::string describe_value_source(const ColumnDefinition& column) {
   if (column.is_generated()) {
     return column.is_declared_stored ? "STORED GENERATED" : "VIRTUAL GENERATED";
   }
@@ -73,6 +73,11 @@ std::string get_extra(const ColumnDefinition& column) {
     return "on update " + format_current_timestamp(column.type);
   }
   return column.is_auto_increment ? "auto_increment" : "";
+}
+
+std::string get_extra(const ColumnDefinition& column) {
+  const std::string source = describe_value_source(column);
+  return source + (!column.is_invisible ? "" : source.empty() ? "INVISIBLE" : ", INVISIBLE");
 }
 
 std::optional<std::uint64_t> get_numeric_precision(const Type& type) {
