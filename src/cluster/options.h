@@ -15,7 +15,7 @@ struct ClusterOptions {
   // The number of servers over which a server spreads its accounts' standbys.
   std::size_t peer_count = 8;
 
-  Duration heartbeat_interval = 50ms;
+  Duration heartbeat_interval = 100ms;
   // How long an owner may serve after sending a heartbeat that its standby answered.
   Duration lease_duration = 800ms;
   // An owner removes a standby that has been silent, or has left a record unacknowledged, for this

@@ -12,7 +12,7 @@
 
 namespace tenantdb::cluster {
 
-inline constexpr Duration kRouteHeartbeatInterval = 100ms;
+inline constexpr Duration kRouteHeartbeatInterval = 200ms;
 
 // The serving end of OwnerWatcher: tells the routers that use this server's accounts where they go.
 // Thread-safe. Only serve_watcher() suspends.
