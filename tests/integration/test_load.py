@@ -4,6 +4,7 @@ import re
 import shlex
 import subprocess
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -62,10 +63,14 @@ def test_restart_under_load_keeps_logs_of_2500_databases_exact(make_cluster):
     )
     accounts = [Account(cluster, f"shop{index}", PASSWORD) for index in range(250)]
 
+    def map_accounts(function):
+        with ThreadPoolExecutor(8) as executor:
+            return list(executor.map(function, accounts))
+
     def read_positions():
         return Counter({
             database["name"]: database["position"]
-            for account in accounts for database in account.get_status()["databases"]
+            for status in map_accounts(Account.get_status) for database in status["databases"]
         })
 
     first_positions = read_positions()
@@ -82,8 +87,7 @@ def test_restart_under_load_keeps_logs_of_2500_databases_exact(make_cluster):
     for name, expected in report["databases"].items():
         unacknowledged_count = logged_counts[name] - expected["acknowledged_commits"]
         assert 0 <= unacknowledged_count <= expected["unknown_commits"], name
-    for account in accounts:
-        account.verify()
+    map_accounts(Account.verify)
 
 
 def test_commits_sync_the_wal_once_per_group_and_no_other_file(make_cluster, tmp_path):
