@@ -15,7 +15,7 @@ from faults.workload import RoundResult, Workload
 from harness import Cluster
 from soak.background_load import BackgroundLoad
 from soak.resources import (
-    DEFAULT_GROWTH_LIMITS, Sample, check_growth, compute_medians, sample_resources
+    DEFAULT_GROWTH_LIMITS, Sample, check_growth, compute_minima, sample_resources
 )
 
 # These are never killed, so that no restart hides a leak. They are still paused and partitioned.
@@ -23,7 +23,7 @@ SPARED_SERVERS = ["s0", "s1"]
 KINDS = [kind for kind in ALL_FAULTS if kind not in ("kill_two_servers", "kill_everything")]
 # Small enough that caches and change logs reach their limits in the first third of a run.
 SETTINGS = {
-    "storage.block_cache": "16MiB", "storage.row_cache": "8MiB", "storage.checkpoint_size": "32MiB",
+    "storage.block_cache": "16MiB", "storage.row_cache": "2MiB", "storage.checkpoint_size": "32MiB",
     "storage.wal_segment_size": "4MiB", "change_log.retention_size": "16MiB",
     "change_log.segment_size": "1MiB",
 }
@@ -107,8 +107,8 @@ def main() -> None:
     limits = {name: getattr(arguments, f"max_growth_{name}") for name in DEFAULT_GROWTH_LIMITS}
     for server, server_samples in samples.items():
         for resource in limits:
-            medians = compute_medians(server_samples, resource)
-            print(f"{server} {resource} by third:", *(f"{value:.1f}" for value in medians))
+            minima = compute_minima(server_samples, resource)
+            print(f"{server} {resource} minima:", *(f"{value:.1f}" for value in minima))
         violations += [f"{server}: {text}" for text in check_growth(server_samples, limits)]
     print(*violations[:50], f"violations: {len(violations)}", sep="\n")
     sys.exit(1 if violations else 0)

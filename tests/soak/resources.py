@@ -1,14 +1,13 @@
 """Samples the resources of a process, and detects their growth."""
 
 import os
-import statistics
 from contextlib import suppress
 from pathlib import Path
 from typing import Iterator
 
 MEBIBYTE = 2**20
 Sample = dict[str, float]
-# The allowed rise of each resource's median, from the middle third of a run to the last.
+# The allowed rise of each resource's minimum, from the middle third of a run to the last.
 DEFAULT_GROWTH_LIMITS = {"memory_mib": 16, "descriptors": 8, "disk_mib": 32}
 
 
@@ -30,11 +29,14 @@ def sample_resources(pid: int, data_directory: Path) -> Sample:
     }
 
 
-def compute_medians(samples: list[Sample], resource: str) -> list[float]:
-    """Returns the median of each third. Requires: at least three samples."""
+def compute_minima(samples: list[Sample], resource: str) -> list[float]:
+    """Returns the minimum of each third, which a leak raises and a burst of load does not.
+
+    Requires: at least three samples.
+    """
     values = [sample[resource] for sample in samples]
     return [
-        statistics.median(values[index * len(values) // 3:(index + 1) * len(values) // 3])
+        min(values[index * len(values) // 3:(index + 1) * len(values) // 3])
         for index in range(3)
     ]
 
@@ -42,6 +44,6 @@ def compute_medians(samples: list[Sample], resource: str) -> list[float]:
 def check_growth(samples: list[Sample], limits: Sample) -> Iterator[str]:
     """Ignores the first third, in which caches and change logs fill."""
     for resource, limit in limits.items():
-        _, middle, last = compute_medians(samples, resource)
+        _, middle, last = compute_minima(samples, resource)
         if last - middle > limit:
             yield f"{resource} grew from {middle:.1f} to {last:.1f}: limit={limit}"
