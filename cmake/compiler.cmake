@@ -18,6 +18,7 @@ endif()
 add_link_options(-fuse-ld=mold)
 
 if(TENANTDB_SANITIZERS)
-  add_compile_options(-fsanitize=${TENANTDB_SANITIZERS} -fno-sanitize-recover=undefined)
+  # Instrumented code compiles much more slowly at -O2, and its stack traces are less exact.
+  add_compile_options(-O1 -fsanitize=${TENANTDB_SANITIZERS} -fno-sanitize-recover=undefined)
   add_link_options(-fsanitize=${TENANTDB_SANITIZERS})
 endif()
