@@ -2,12 +2,15 @@
 
 #include <list>
 
+#include "base/coding.h"
+#include "cluster/router.h"
 #include "mysql/context.h"
 #include "mysql/forwarding.h"
 #include "mysql/gateway/client_connection.h"
 #include "mysql/owner/forwarded_session.h"
 #include "mysql/protocol/replies.h"
 #include "net/stream_server.h"
+#include "txn/account.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -30,8 +33,9 @@ class Server::Implementation {
     context_.rpc.register_stream_handler(
         std::string(kSessionMethod),
         [this](net::RpcStream& stream) { return serve_forwarded_session(context_, stream); });
-    context_.rpc.register_call_handler(std::string(kPingMethod),
-                                       [](std::string_view) { return std::string(); });
+    context_.rpc.register_call_handler(std::string(kPingMethod), [this](std::string_view request) {
+      return answer_ping(request);
+    });
   }
 
   Result<std::vector<std::string>> start() {
@@ -75,6 +79,19 @@ class Server::Implementation {
   }
 
  private:
+  // A server that was replaced while it was cut off holds its commits until it learns of that. It
+  // has no lease, so its answer comes too late, and the gateway stops waiting for them.
+  std::string answer_ping(std::string_view request) {
+    const auto account = context_.router.get_local_account(
+        ByteReader(request).read_fixed<AccountId>(), context_.runtime.now());
+    if (account) {
+      if (const auto transactions = (*account)->get_transactions()) {
+        std::ignore = (*transactions)->check_ownership();
+      }
+    }
+    return {};
+  }
+
   void serve_connection(net::Stream& socket) {
     if (++connection_count_ <= context_.options.max_connections) {
       context_.counters.increment(&ServerStatistics::accepted_connection_count);

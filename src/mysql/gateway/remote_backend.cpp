@@ -1,5 +1,7 @@
 #include "mysql/gateway/remote_backend.h"
 
+#include "base/coding.h"
+
 namespace tenantdb::mysql {
 namespace {
 
@@ -69,7 +71,9 @@ bool RemoteBackend::is_owner_lost() {
   if (const auto route = account_.get_route(now); route && (*route)->server == route_->server) {
     return false;
   }
-  return !context_.rpc.call(route_->peer_address, net::Lane::kControl, kPingMethod, {},
+  std::string request;
+  append_fixed(request, account_.get_account_id());
+  return !context_.rpc.call(route_->peer_address, net::Lane::kControl, kPingMethod, request,
                             now + context_.options.owner_ping_timeout);
 }
 
