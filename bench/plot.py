@@ -6,8 +6,8 @@ import statistics
 from pathlib import Path
 from typing import Any
 
-import matplotlib.pyplot as pyplot  # type: ignore
-from matplotlib.ticker import ScalarFormatter  # type: ignore
+import matplotlib.pyplot as pyplot
+from matplotlib.ticker import ScalarFormatter
 
 TIMELINE_STEP_MS = 5
 BUCKET_STEP_COUNT = 4

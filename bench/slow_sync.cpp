@@ -21,6 +21,10 @@ int sync_with_delay(int system_call, int descriptor) {
 
 }  // namespace
 
-extern "C" int fsync(int fd) { return sync_with_delay(SYS_fsync, fd); }
+extern "C" int fsync(int fd) {
+  return sync_with_delay(SYS_fsync, fd);
+}
 
-extern "C" int fdatasync(int fildes) { return sync_with_delay(SYS_fdatasync, fildes); }
+extern "C" int fdatasync(int fildes) {
+  return sync_with_delay(SYS_fdatasync, fildes);
+}

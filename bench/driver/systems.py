@@ -16,6 +16,9 @@ from harness.load import PASSWORD, Group, create_accounts, list_account_names
 from harness.polling import wait_until
 from harness.sql import query_rows
 
+# Added to a peer's limited buffer pool, to match what tenantdb's memtables add to its caches.
+WRITE_BUFFER_BYTES = 512 << 20
+
 
 @dataclass(frozen=True)
 class Environment:
@@ -98,7 +101,9 @@ class TunedPeer(System):
     def __init__(self, environment: Environment, copies: int, mysqld_path: str = "") -> None:
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-        cache_bytes = environment.cache_bytes or min(8 << 30, memory_bytes // 4)
+        cache_bytes = min(8 << 30, memory_bytes // 4)
+        if environment.cache_bytes:
+            cache_bytes = environment.cache_bytes + WRITE_BUFFER_BYTES
         options = [
             "--log-bin=binlog", "--binlog-format=ROW", "--sync-binlog=1",
             "--innodb-flush-log-at-trx-commit=1", "--innodb-flush-method=O_DIRECT",
