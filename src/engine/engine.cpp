@@ -66,7 +66,7 @@ class LayeredEngine final : public Engine {
   // Blocks.
   Result<void> load() {
     Generation::Layers layers{.active = std::make_shared<Memtable>(),
-                              .cache_owner = resources_.row_cache.allocate_owner_id()};
+                              .cache_owner = resources_.row_cache.create_owner()};
     TDB_ASSIGN(const bool has_data, has_database(resources_.file_system, directory_));
     if (has_data) {
       TDB_ASSIGN(instance_, Instance::open(resources_, directory_, Instance::Mode::kReadOnly));
@@ -112,7 +112,7 @@ class LayeredEngine final : public Engine {
               to_number(staged_sequence_.load()), to_number(layers.disk_sequence));
     TDB_ASSIGN(layers.disk, write_to_disk(sequence, metadata, fill));
     layers.disk_sequence = sequence;
-    layers.cache_owner = resources_.row_cache.allocate_owner_id();
+    layers.cache_owner = resources_.row_cache.create_owner();
     install_generation(std::move(layers));
     return {};
   }
@@ -274,7 +274,7 @@ class LayeredEngine final : public Engine {
   Result<void> flush_frozen_memtable(std::string_view metadata) {
     Generation::Layers layers = generation_->layers;
     if (layers.frozen->get_newest_tombstone() != nullptr) {
-      layers.cache_owner = resources_.row_cache.allocate_owner_id();
+      layers.cache_owner = resources_.row_cache.create_owner();
     }
     TDB_ASSIGN(layers.disk, write_to_disk(layers.frozen_sequence, metadata, [&](Writer& writer) {
                  write_frozen_memtable(layers, writer);
@@ -302,7 +302,7 @@ class LayeredEngine final : public Engine {
       const Memtable::Version& version = *iterator.get_version();
       if (version.get_number() >= memtable.find_tombstone(iterator.get_key(), max_number)) {
         writer.write(iterator.get_key(), version.get_value());
-        resources_.row_cache.update(layers.cache_owner, version.get_node().get_hashed_key(),
+        resources_.row_cache.update(layers.cache_owner.id, version.get_node().get_hashed_key(),
                                     layers.frozen_sequence, version.get_value());
       }
     }

@@ -34,7 +34,7 @@ void CompactionLimiter::wake_waiters() {
 
 SharedResources::SharedResources(Runtime& runtime, FileSystem& file_system,
                                  const EnvironmentOptions& options)
-    : row_cache(options.row_cache_bytes),
+    : row_cache(runtime, options.row_cache_bytes),
       range_cache(runtime, options.range_cache_bytes),
       runtime(runtime),
       file_system(file_system),

@@ -24,7 +24,7 @@ struct Generation {
     Sequence frozen_sequence{};                // Later commits in `frozen` are also in `active`.
     std::shared_ptr<const DiskSnapshot> disk;  // Null before the first flush.
     Sequence disk_sequence{};
-    RowCache::OwnerId cache_owner{};
+    RowCache::Owner cache_owner;
   };
 
   Generation(SharedResources& resources, Layers layers)

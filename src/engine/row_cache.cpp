@@ -1,9 +1,10 @@
 #include "engine/row_cache.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstdlib>
 #include <memory>
 #include <mutex>
 #include <new>
@@ -18,6 +19,9 @@ namespace {
 constexpr int kWayCount = 7;
 constexpr std::size_t kExpectedEntryBytes = 160;
 constexpr std::size_t kMaxRowBytes = std::size_t{16} << 10;
+// A sweep visits the whole table, so it waits until this fraction of the owners has been released,
+// and until the entries take this fraction of the table's size.
+constexpr std::size_t kSweepDivisor = 8;
 
 // Never 0, which marks an empty way.
 std::uint8_t get_tag(HashedKey key) {
@@ -80,18 +84,22 @@ struct alignas(64) RowCache::Set {
   }
 };
 
-RowCache::RowCache(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {
+RowCache::RowCache(Runtime& runtime, std::size_t capacity_bytes, Duration sweep_delay)
+    : runtime_(runtime),
+      capacity_bytes_(capacity_bytes),
+      sweep_delay_(sweep_delay),
+      tasks_(runtime) {
   const std::size_t set_count = std::bit_ceil(capacity_bytes / kExpectedEntryBytes / kWayCount);
-  // calloc leaves fresh pages untouched, so an idle server does not pay for the table.
-  std::size_t byte_count = (set_count + 1) * sizeof(Set);
-  memory_ = std::calloc(byte_count, 1);
-  TDB_CHECK(memory_ != nullptr, "cannot allocate the row cache: bytes={}", byte_count);
-  void* start = memory_;
-  sets_ = {static_cast<Set*>(std::align(alignof(Set), set_count * sizeof(Set), start, byte_count)),
-           set_count};
+  // The pages stay untouched until they are used, so an idle server does not pay for the table.
+  void* memory = mmap(nullptr, set_count * sizeof(Set), PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  TDB_CHECK(memory != MAP_FAILED, "cannot allocate the row cache: set_count={}", set_count);
+  sets_ = {static_cast<Set*>(memory), set_count};
 }
 
 RowCache::~RowCache() {
+  is_stopping_.set();
+  tasks_.join();
   for (std::size_t index = 0; get_used_bytes() > 0; ++index) {
     for (int way = 0; way < kWayCount; ++way) {
       if (sets_[index].entries[way] != nullptr) {
@@ -99,7 +107,53 @@ RowCache::~RowCache() {
       }
     }
   }
-  std::free(memory_);
+  munmap(sets_.data(), sets_.size_bytes());
+}
+
+RowCache::Owner RowCache::create_owner() {
+  std::unique_lock lock(owners_mutex_);
+  const OwnerId id{++last_owner_id_};
+  owners_.insert(id);
+  lock.unlock();
+  return {id, std::shared_ptr<void>(nullptr, [this, id](void*) { release_owner(id); })};
+}
+
+void RowCache::release_owner(OwnerId owner) {
+  const std::lock_guard guard(owners_mutex_);
+  owners_.erase(owner);
+  if (++released_count_ > owners_.size() / kSweepDivisor &&
+      get_used_bytes() > sets_.size_bytes() / kSweepDivisor &&
+      !std::exchange(is_sweep_scheduled_, true)) {
+    tasks_.spawn("sweep row cache", [this] {
+      if (!is_stopping_.wait_until(runtime_.now() + sweep_delay_)) {
+        runtime_.run_blocking([this] { sweep_released_entries(); });
+      }
+    });
+  }
+}
+
+void RowCache::sweep_released_entries() {
+  std::unique_lock lock(owners_mutex_);
+  const absl::btree_set<OwnerId> owners = owners_;
+  const OwnerId last_owner{last_owner_id_};
+  released_count_ = 0;
+  is_sweep_scheduled_ = false;
+  ++running_sweep_count_;
+  lock.unlock();
+  for (Set& set : sets_) {
+    const std::lock_guard guard(set.lock);
+    for (int way = 0; way < kWayCount; ++way) {
+      const Entry* entry = set.entries[way];
+      if (entry != nullptr && entry->owner <= last_owner && !owners.contains(entry->owner)) {
+        replace_entry(set, way, nullptr);
+      }
+    }
+  }
+  lock.lock();
+  // Without an owner or another sweep, nothing can be using the table.
+  if (--running_sweep_count_ == 0 && owners_.empty() && get_used_bytes() == 0) {
+    madvise(sets_.data(), sets_.size_bytes(), MADV_DONTNEED);
+  }
 }
 
 RowCache::Set& RowCache::get_set(OwnerId owner, HashedKey key) {

@@ -1,16 +1,21 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/sync.h"
+#include "base/task_group.h"
 #include "engine/hashed_key.h"
 
 namespace tenantdb::engine {
@@ -24,10 +29,17 @@ class RowCache {
  public:
   enum class OwnerId : std::uint64_t {};
 
-  explicit RowCache(std::size_t capacity_bytes);
+  // The functions below require that a copy of the Owner exists. A background sweep frees its
+  // entries some time after the last copy is destroyed.
+  struct Owner {
+    OwnerId id{};
+    std::shared_ptr<void> registration;
+  };
+
+  RowCache(Runtime& runtime, std::size_t capacity_bytes, Duration sweep_delay = 5s);
   ~RowCache();
 
-  OwnerId allocate_owner_id() { return OwnerId{++last_owner_id_}; }
+  Owner create_owner();
 
   // Copies the value as of `flushed_sequence` into `value` if it is cached.
   bool find(OwnerId owner, HashedKey key, Sequence flushed_sequence, std::string& value);
@@ -48,13 +60,25 @@ class RowCache {
   // Requires: the set's lock. A null `entry` empties the way.
   void replace_entry(Set& set, int way, Entry* entry);
   void evict_excess();
+  void release_owner(OwnerId owner);
+  // Blocks.
+  void sweep_released_entries();
 
+  Runtime& runtime_;
   const std::size_t capacity_bytes_;
-  void* memory_;
+  const Duration sweep_delay_;
   std::span<Set> sets_;
-  std::atomic<std::uint64_t> last_owner_id_ = 0;
   alignas(64) std::atomic<std::size_t> used_bytes_ = 0;
   std::atomic<std::size_t> clock_hand_ = 0;
+
+  std::mutex owners_mutex_;  // Guards the five members below.
+  absl::btree_set<OwnerId> owners_;
+  std::uint64_t last_owner_id_ = 0;
+  std::size_t released_count_ = 0;  // Since the last sweep began.
+  bool is_sweep_scheduled_ = false;
+  std::size_t running_sweep_count_ = 0;
+  Event is_stopping_;
+  TaskGroup tasks_;
 };
 
 }  // namespace tenantdb::engine

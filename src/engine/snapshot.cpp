@@ -169,7 +169,7 @@ Result<Snapshot::Lookup> get_from_disk(const Generation& generation, HashedKey k
   if (layers.disk == nullptr) {
     return Snapshot::Lookup{};
   }
-  if (!cache.find(layers.cache_owner, key, layers.disk_sequence, buffer)) {
+  if (!cache.find(layers.cache_owner.id, key, layers.disk_sequence, buffer)) {
     TDB_ASSIGN(const bool exists,
                table_prefix_size == 0
                    ? layers.disk->get(key.bytes, buffer)
@@ -177,7 +177,7 @@ Result<Snapshot::Lookup> get_from_disk(const Generation& generation, HashedKey k
     if (!exists) {
       return Snapshot::Lookup{};
     }
-    cache.insert(layers.cache_owner, key, layers.disk_sequence, buffer,
+    cache.insert(layers.cache_owner.id, key, layers.disk_sequence, buffer,
                  [&] { return is_cacheable && generation.is_current; });
   }
   return Snapshot::Lookup{.value = buffer};

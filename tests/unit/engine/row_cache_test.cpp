@@ -1,0 +1,58 @@
+#include "engine/row_cache.h"
+
+#include <gtest/gtest.h>
+
+#include "base/system_runtime.h"
+
+namespace tenantdb::engine {
+namespace {
+
+constexpr int kRowCount = 500;
+
+class RowCacheTest : public testing::Test {
+ protected:
+  void insert_rows(const RowCache::Owner& owner) {
+    for (int index = 0; index < kRowCount; ++index) {
+      cache_.insert(owner.id, hash_key(std::to_string(index), 0), Sequence{1}, "value",
+                    [] { return true; });
+    }
+  }
+
+  int count_rows(const RowCache::Owner& owner) {
+    int row_count = 0;
+    std::string value;
+    for (int index = 0; index < kRowCount; ++index) {
+      row_count += cache_.find(owner.id, hash_key(std::to_string(index), 0), Sequence{1}, value);
+    }
+    return row_count;
+  }
+
+  bool wait_until_used_bytes(std::size_t expected_bytes) {
+    const TimePoint deadline = runtime_.now() + 30s;
+    while (cache_.get_used_bytes() != expected_bytes && runtime_.now() < deadline) {
+      runtime_.sleep_for(1ms);
+    }
+    return cache_.get_used_bytes() == expected_bytes;
+  }
+
+  SystemRuntime runtime_{1};
+  RowCache cache_{runtime_, 1 << 20, /*sweep_delay=*/1ms};
+};
+
+TEST_F(RowCacheTest, SweepFreesOnlyTheEntriesOfReleasedOwners) {
+  RowCache::Owner kept = cache_.create_owner();
+  insert_rows(kept);
+  const std::size_t kept_bytes = cache_.get_used_bytes();
+  insert_rows(cache_.create_owner());
+  ASSERT_TRUE(wait_until_used_bytes(kept_bytes));
+  EXPECT_EQ(count_rows(kept), kRowCount);
+
+  kept = {};
+  ASSERT_TRUE(wait_until_used_bytes(0));
+  const RowCache::Owner next = cache_.create_owner();
+  insert_rows(next);
+  EXPECT_EQ(count_rows(next), kRowCount);
+}
+
+}  // namespace
+}  // namespace tenantdb::engine
