@@ -10,12 +10,14 @@
 
 #include "base/check.h"
 #include "base/fiber.h"
+#include "base/prefetch.h"
 #include "base/wake_batch.h"
 
 namespace tenantdb {
 namespace {
 
 constexpr Duration kTimeSlice = 100us;
+constexpr std::size_t kMaxBurstLength = 32;
 
 thread_local constinit EventLoop* current_loop = nullptr;
 
@@ -62,6 +64,11 @@ class EventLoop::FiberTask final : public Task {
       loop_.preempted_.push_back(this);
       suspend();
     }
+  }
+
+  void join_burst() {
+    loop_.burst_.push_back(this);
+    suspend();
   }
 
   void expire_deadline() {
@@ -113,6 +120,12 @@ EventLoop* EventLoop::get_current() {
   return current_loop;
 }
 
+void EventLoop::wait_for_burst() {
+  if (current_loop != nullptr && current_loop->is_burst_open_) {
+    static_cast<FiberTask&>(get_current_task()).join_burst();
+  }
+}
+
 void EventLoop::spawn_fiber(TaskFunction function) {
   ++fiber_count_;
   schedule_task(*new FiberTask(*this, std::move(function)));  // Deleted by run_task().
@@ -150,18 +163,39 @@ void EventLoop::run_loop() {
     collect_remote_work();
     fire_timers();
     batch.swap(ready_);
-    if (!preempted_.empty()) {
-      batch.push_back(preempted_.front());
-      preempted_.pop_front();
-    }
-    for (FiberTask* task : batch) {
-      run_task(*task);
-    }
+    const bool has_preempted_task = !preempted_.empty();
+    run_batch(batch);
     batch.clear();
+    if (has_preempted_task) {
+      FiberTask& task = *preempted_.front();
+      preempted_.pop_front();
+      run_task(task);
+    }
 
     const std::lock_guard guard(remote_lock_);
     if (is_stopping_ && get_fiber_count() == 0) {
       return;
+    }
+  }
+}
+
+// With hundreds of fibers, each resumes with cache and TLB misses, which the prefetches overlap.
+void EventLoop::run_batch(std::span<FiberTask* const> tasks) {
+  for (std::size_t index = 0; index < tasks.size(); ++index) {
+    const bool is_last = index + 1 == tasks.size();
+    if (index + 2 < tasks.size()) {
+      prefetch_range(tasks[index + 2], sizeof(FiberTask));
+    }
+    if (!is_last) {
+      tasks[index + 1]->fiber.prefetch_stack();
+    }
+    is_burst_open_ = !is_last && (index + 1) % kMaxBurstLength != 0;
+    run_task(*tasks[index]);
+    if (!is_burst_open_) {
+      for (FiberTask* task : burst_) {
+        run_task(*task);
+      }
+      burst_.clear();
     }
   }
 }
@@ -202,6 +236,9 @@ void EventLoop::poll_descriptors() {
       epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_argument, nullptr);
   TDB_CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2: {}", std::strerror(errno));
   watch_count_.load(std::memory_order_acquire);
+  for (int index = 0; index < event_count; ++index) {
+    __builtin_prefetch(events[index].data.ptr);
+  }
   for (int index = 0; index < event_count; ++index) {
     if (auto* observer = static_cast<ReadinessObserver*>(events[index].data.ptr)) {
       observer->handle_events(events[index].events);

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <span>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -33,6 +34,9 @@ class EventLoop {
 
   // nullptr on a plain thread.
   static EventLoop* get_current();
+  // Lets a few fibers that are already runnable reach their own call, and then continues with them
+  // back to back. Returns at once if there are none, and outside event loops.
+  static void wait_for_burst();
 
   std::size_t get_index() const { return index_; }
   ThreadKind get_thread_kind() const { return thread_kind_; }
@@ -47,6 +51,7 @@ class EventLoop {
   class FiberTask;
 
   void run_loop();
+  void run_batch(std::span<FiberTask* const> tasks);
   void run_task(FiberTask& task);
   void schedule_task(FiberTask& task);
   void collect_remote_work();
@@ -63,6 +68,8 @@ class EventLoop {
 
   // Used by the loop's thread only.
   std::vector<FiberTask*> ready_;
+  std::vector<FiberTask*> burst_;  // In wait_for_burst().
+  bool is_burst_open_ = false;
   // Fibers that used up their time slice. One of them runs per iteration, so that any number of
   // long computations delays a short request by at most one slice.
   std::deque<FiberTask*> preempted_;

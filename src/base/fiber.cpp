@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "base/sync.h"
 
 // Sanitizers must be told of stack switches. These symbols are null unless one is linked.
@@ -168,7 +169,17 @@ bool Fiber::resume() {
   return !context_->has_returned;
 }
 
+void Fiber::prefetch_stack() const {
+  constexpr std::size_t kCallerBytes = 1536;
+  constexpr std::size_t kCalleeBytes = 2560;
+  prefetch_range(context_.get(), sizeof(Context));
+  if (suspended_frame_ != nullptr) {
+    prefetch_range(suspended_frame_ - kCalleeBytes, kCalleeBytes + kCallerBytes);
+  }
+}
+
 void Fiber::suspend() {
+  suspended_frame_ = static_cast<const char*>(__builtin_frame_address(0));
   switch_stack(context_->fiber, context_->scheduler, nullptr, /*is_final=*/false);
 }
 

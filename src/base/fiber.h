@@ -21,6 +21,8 @@ class Fiber {
   bool resume();
   // Returns to the caller of resume(). Requires: called on this fiber.
   void suspend();
+  // Prefetches what resume() and the code after it will touch first.
+  void prefetch_stack() const;
 
   // Frees the pooled stacks that no fiber has used since the previous call. It is separate from the
   // destructor so that a thousand fibers can end at once without stalling their event loops.
@@ -29,6 +31,7 @@ class Fiber {
  private:
   struct Context;
   std::unique_ptr<Context> context_;
+  const char* suspended_frame_ = nullptr;
 };
 
 }  // namespace tenantdb

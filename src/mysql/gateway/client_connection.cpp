@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/event_loop.h"
 #include "mysql/gateway/authenticator.h"
 #include "mysql/gateway/client_channel.h"
 #include "mysql/gateway/routed_session.h"
@@ -36,6 +37,8 @@ class ClientConnection {
       if (!handle_command(ByteReader(*packet))) {
         session_.reset();
       }
+      // Consecutive sends find the kernel's code cached, and wake a local peer less often.
+      EventLoop::wait_for_burst();
     }
   }
 

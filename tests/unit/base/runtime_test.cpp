@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <thread>
 
+#include "base/event_loop.h"
 #include "base/sync.h"
 #include "base/system_runtime.h"
 #include "base/task_group.h"
@@ -109,6 +110,27 @@ TEST_F(RuntimeTest, OnlyBulkWorkRunsAtALowerPriority) {
         placement);
     tasks_.join();
   }
+}
+
+TEST_F(RuntimeTest, BurstContinuesFibersTogetherAndBoundsTheirWait) {
+  constexpr int kFiberCount = 100;
+  int started_count = 0;
+  std::vector<int> started_counts;  // As each fiber saw it after its wait.
+  tasks_.spawn("parent", [&] {
+    for (int index = 0; index < kFiberCount; ++index) {
+      const auto wait = [&] {
+        ++started_count;
+        EventLoop::wait_for_burst();
+        started_counts.push_back(started_count);
+      };
+      tasks_.spawn("wait", wait, Placement::kCurrentLoop);
+    }
+  });
+  EventLoop::wait_for_burst();  // Returns on a plain thread.
+  tasks_.join();
+  ASSERT_EQ(started_counts.size(), kFiberCount);
+  EXPECT_GT(started_counts.front(), 1);
+  EXPECT_LT(started_counts.front(), kFiberCount);
 }
 
 TEST_F(RuntimeTest, LongComputationYieldsToOtherFibers) {
