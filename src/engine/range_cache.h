@@ -59,6 +59,10 @@ class RangeCache {
     std::shared_ptr<const Page> find_covering_page(std::string_view key) const;
     // Does nothing if another page overlaps it.
     void insert(std::shared_ptr<const Page> page);
+    // Whether insert() would evict nothing.
+    bool has_capacity_for(const Page& page) const {
+      return cache_.get_used_bytes() + page.get_memory_bytes() <= cache_.capacity_bytes_;
+    }
 
    private:
     friend class RangeCache;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t kMinPageBytes = std::size_t{8} << 10;
 constexpr std::size_t kMaxPageBytes = std::size_t{256} << 10;
-// One scan adds at most this much to the range cache, so that it cannot flush the cache.
+// Beyond this much, a scan fills only free space in the range cache, so that it cannot flush it.
 constexpr std::size_t kMaxCachedBytesPerScan = std::size_t{16} << 20;
 constexpr std::string_view kLowestKey("\0", 1);  // Above kStateKey.
 
@@ -46,7 +46,7 @@ Result<std::shared_ptr<const Page>> DiskCursor::load_page() {
   TDB_ASSIGN(std::shared_ptr<const Page> page,
              snapshot_->read_page({gap.view(), direction_, max_bytes}, kind_));
   uncached_bytes_ += page->bytes.size();
-  if (uncached_bytes_ <= kMaxCachedBytesPerScan) {
+  if (uncached_bytes_ <= kMaxCachedBytesPerScan || snapshot_->get_pages().has_capacity_for(*page)) {
     snapshot_->get_pages().insert(page);
   }
   return page;
