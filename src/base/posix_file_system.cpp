@@ -2,6 +2,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -14,6 +15,7 @@
 
 #include "base/descriptor.h"
 #include "base/file_system.h"
+#include "base/page_cache_reader.h"
 
 namespace tenantdb {
 namespace {
@@ -38,7 +40,7 @@ Result<void> check_return_value(long value, const char* operation, const std::st
   return {};
 }
 
-class PosixFile final : public File {
+class PosixFile final : public File, public PageCacheReader {
  public:
   PosixFile(Descriptor descriptor, std::string path)
       : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
@@ -55,6 +57,11 @@ class PosixFile final : public File {
       total += count;
     }
     return total;
+  }
+
+  bool try_read_at(std::uint64_t offset, std::span<char> buffer) override {
+    const iovec vector{buffer.data(), buffer.size()};
+    return preadv2(descriptor_.get(), &vector, 1, offset, RWF_NOWAIT) == std::ssize(buffer);
   }
 
   Result<void> write_at(std::uint64_t offset, std::string_view data) override {

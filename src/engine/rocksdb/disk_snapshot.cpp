@@ -78,12 +78,13 @@ DiskSnapshot::~DiskSnapshot() {
 Result<bool> DiskSnapshot::get(std::string_view key, std::string& value) const {
   rocksdb::ReadOptions options;
   options.snapshot = snapshot_;
-  options.read_tier = rocksdb::kBlockCacheTier;
-  if (const rocksdb::Status status = instance_->get_db().Get(options, key, &value);
-      status.ok() || status.IsNotFound()) {
-    return status.ok();
+  {
+    const NonBlockingReadScope scope;
+    const rocksdb::Status status = instance_->get_db().Get(options, key, &value);
+    if (!scope.has_refused_read() && (status.ok() || status.IsNotFound())) {
+      return status.ok();
+    }
   }
-  options.read_tier = rocksdb::kReadAllTier;
   return read_from_disk(instance_->get_resources(),
                         [&] { return instance_->read_value(options, key, value); });
 }

@@ -26,8 +26,9 @@ struct PageRequest {
   std::size_t max_bytes;
 };
 
-// The contents of an Instance after one flush. Reads first try the block cache on the calling
-// thread, and suspend for Runtime::run_blocking only if that fails. Thread-safe.
+// The contents of an Instance after one flush. Reads first try the block cache, and point reads
+// also the page cache, on the calling thread. They suspend for Runtime::run_blocking only if that
+// fails. Thread-safe.
 class DiskSnapshot {
  public:
   explicit DiskSnapshot(std::shared_ptr<Instance> instance);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/log.h"
+#include "base/page_cache_reader.h"
 #include "engine/rocksdb/sst_tail.h"
 
 namespace tenantdb::engine {
@@ -18,6 +19,16 @@ using rocksdb::Slice;
 
 // Large files are written back in steps, so that their final sync does not delay the WAL's.
 constexpr std::uint64_t kWriteBackBytes = std::uint64_t{1} << 20;
+// A larger block takes too long to copy and decompress on an event loop.
+constexpr std::size_t kMaxNonBlockingReadBytes = std::size_t{64} << 10;
+
+enum class ReadMode : std::uint8_t { kBlocking, kNonBlocking, kRefused };
+thread_local constinit ReadMode read_mode = ReadMode::kBlocking;
+
+IOStatus refuse_read() {
+  read_mode = ReadMode::kRefused;
+  return IOStatus::IOError();
+}
 
 template <typename T>
 IOStatus to_status(const Result<T>& result) {
@@ -80,15 +91,24 @@ class SequentialFile final : public rocksdb::FSSequentialFile {
 
 class RandomAccessFile : public rocksdb::FSRandomAccessFile {
  public:
-  explicit RandomAccessFile(OpenFile file) : file_(std::move(file)) {}
+  explicit RandomAccessFile(OpenFile file)
+      : file_(std::move(file)), page_cache_(dynamic_cast<PageCacheReader*>(file_.file.get())) {}
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions&, Slice* slice, char* scratch,
                 IODebugContext*) const override {
-    return file_.read(offset, {scratch, size}, slice);
+    if (read_mode == ReadMode::kBlocking) {
+      return file_.read(offset, {scratch, size}, slice);
+    }
+    const bool is_read = read_mode == ReadMode::kNonBlocking && page_cache_ != nullptr &&
+                         size <= kMaxNonBlockingReadBytes &&
+                         page_cache_->try_read_at(offset, {scratch, size});
+    *slice = Slice(scratch, is_read ? size : 0);
+    return is_read ? IOStatus::OK() : refuse_read();
   }
 
  private:
   OpenFile file_;
+  PageCacheReader* const page_cache_;  // May be null.
 };
 
 // After a failed read of the file that it ingests, RocksDB 7.8 dereferences an invalid iterator.
@@ -204,6 +224,9 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext*) override {
+    if (read_mode != ReadMode::kBlocking) {
+      return refuse_read();
+    }
     if (path.ends_with(kStagingSuffix)) {
       return open_file<StagingFile>(path, OpenMode::kRead, *file, runtime_);
     }
@@ -343,6 +366,18 @@ std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(Runtime& runtime,
                                                               FileSystem& file_system,
                                                               FileAccessState& state) {
   return std::make_shared<FileSystemAdapter>(runtime, file_system, state);
+}
+
+NonBlockingReadScope::NonBlockingReadScope() {
+  read_mode = ReadMode::kNonBlocking;
+}
+
+NonBlockingReadScope::~NonBlockingReadScope() {
+  read_mode = ReadMode::kBlocking;
+}
+
+bool NonBlockingReadScope::has_refused_read() const {
+  return read_mode == ReadMode::kRefused;
 }
 
 Result<void> to_result(const rocksdb::Status& status, std::string_view directory) {

@@ -29,6 +29,18 @@ std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(Runtime& runtime,
                                                               FileSystem& file_system,
                                                               FileAccessState& state);
 
+// While it exists, this thread's SST reads fail instead of waiting for the disk. Such a failure
+// does not affect the FileAccessState. The task must not suspend meanwhile.
+class NonBlockingReadScope {
+ public:
+  NonBlockingReadScope();
+  NonBlockingReadScope(const NonBlockingReadScope&) = delete;
+  ~NonBlockingReadScope();
+
+  // If so, discard the operation's result, because RocksDB hides some read errors.
+  bool has_refused_read() const;
+};
+
 Result<void> to_result(const rocksdb::Status& status, std::string_view directory);
 
 }  // namespace tenantdb::engine

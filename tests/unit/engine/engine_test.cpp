@@ -203,6 +203,33 @@ TEST_F(EngineTest, NoDamagedSstByteChangesAnAnswerOrEndsTheProcess) {
   }
 }
 
+TEST_F(EngineTest, PointReadsOfUncachedBlocksReturnTheValueOrReportDamage) {
+  constexpr int kRowCount = 3000;
+  const auto make_value = [](int index) {
+    // Some blocks are too large to be read on an event loop.
+    return std::string(index % 1000 == 999 ? 20 << 20 : 100, 'x') + std::to_string(index);
+  };
+  for (int index = 0; index < kRowCount; ++index) {
+    engine_->publish(stage_write(fmt::format("{:08}", index), make_value(index)));
+  }
+  flush_published();
+  const std::vector<SnapshotFile> files = engine_->create_snapshot_files(root_ + "/copy")->files;
+  const auto copy = Engine::open(environment_, root_ + "/copy").value();
+  invert_byte(root_ + "/copy/" + files.front().name, 100);
+  int damaged_count = 0;
+  std::string buffer;
+  for (int index = kRowCount - 1; index >= 0; --index) {
+    const auto lookup = copy->get_snapshot().get(fmt::format("{:08}", index), buffer);
+    if (lookup.has_error(ErrorCode::kCorruption)) {
+      ++damaged_count;
+    } else {
+      ASSERT_TRUE(lookup.ok() && lookup->value == make_value(index)) << index;
+    }
+  }
+  EXPECT_GT(damaged_count, 0);
+  EXPECT_LT(damaged_count, kRowCount / 10);
+}
+
 TEST_F(EngineTest, BulkScanNeverSkipsADamagedBlock) {
   std::mt19937_64 random(1);
   const auto write_rows = [&](Writer& writer) {
