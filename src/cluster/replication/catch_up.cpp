@@ -20,6 +20,15 @@ constexpr Duration kTailInterval = 20ms;
 constexpr Duration kRequestTimeout = 60s;
 constexpr Duration kInstallTimeout = 2h;
 
+// The caller runs on the loop of a replication link, and the snapshot's flush computes for long.
+Result<std::unique_ptr<txn::FileSnapshot>> create_snapshot(Runtime& runtime,
+                                                           txn::Account& account) {
+  Result<std::unique_ptr<txn::FileSnapshot>> snapshot = std::unique_ptr<txn::FileSnapshot>();
+  TaskGroup(runtime).spawn(
+      "snapshot", [&] { snapshot = account.create_snapshot(); }, Placement::kBulkLoop);
+  return snapshot;
+}
+
 }  // namespace
 
 CatchUp::CatchUp(ReplicationContext& context, txn::Account& account, FeedStreams& streams,
@@ -73,7 +82,7 @@ Result<void> CatchUp::create_copy() {
   progress_.total_bytes = size_estimate;
   Result<TransferScheduler::Slot> slot = admit_transfer(size_estimate);
   Result<std::unique_ptr<txn::FileSnapshot>> snapshot =
-      slot.ok() ? account_.create_snapshot() : slot.error();
+      slot.ok() ? create_snapshot(context_.runtime, account_) : slot.error();
   if (!snapshot.ok()) {
     progress_.snapshot_bytes.set_size(0);
     return snapshot.error();

@@ -30,7 +30,8 @@ void JobQueue::start() {
 
 void JobQueue::spawn_runner_if_needed() {
   if (!is_stopped_ && !jobs_.empty() && !std::exchange(has_runner_, true)) {
-    tasks_.spawn("compaction", [this] { run_jobs(); });
+    tasks_.spawn(
+        "compaction", [this] { run_jobs(); }, Placement::kBulkLoop);
   }
 }
 
