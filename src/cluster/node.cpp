@@ -126,9 +126,9 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
   TDB_ASSIGN(const ServerRecord record,
              retry_until(deadline, [&] { return registration.register_server(); }));
   replication.is_draining = record.draining;
-  replication.store.set_quarantine_handler([this](txn::CopyKey key) {
+  replication.store.set_damage_handler([this](txn::CopyKey key) {
     if (const auto controller = controllers.find_controller(key.account)) {
-      controller->handle_quarantine();
+      controller->handle_damage();
     }
   });
   TDB_TRY(retry_until(deadline, [&] { return load_controllers(record.disk_rolled_back); }));
@@ -187,7 +187,7 @@ Result<void> Node::Implementation::load_controllers(bool is_disk_rolled_back) {
 void Node::Implementation::stop() {
   context.stopped.set();
   moves.stop();
-  replication.store.set_quarantine_handler([](txn::CopyKey) {});
+  replication.store.set_damage_handler([](txn::CopyKey) {});
   replica_service.stop();
   wake_controllers();
   links.stop();

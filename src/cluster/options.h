@@ -21,6 +21,9 @@ struct ClusterOptions {
   // An owner removes a standby that has been silent, or has left a record unacknowledged, for this
   // long. Below `lease_duration`, so that the owner wins when the two cannot reach each other.
   Duration standby_timeout = 600ms;
+  // A disk counts as hung while one WAL write, of at most 4 MiB, has lasted this long. Far above
+  // any sync of a disk that is merely overloaded, where a failover would only move the load.
+  Duration disk_timeout = 5s;
   // How long an owner waits for a lost standby to return before it copies to another server.
   Duration rebuild_delay = 10s;
   // The timeout of one directory request.

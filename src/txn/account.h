@@ -238,10 +238,13 @@ class Account {
 
   // Damage.
 
-  // Stops serving and replay until the copy is deleted or the store is reopened. Its files and its
+  // Stops serving and replay until the copy is deleted, also across restarts. Its files and its
   // unapplied commits are kept.
   virtual void quarantine(Error reason) = 0;
   virtual std::optional<Error> get_quarantine_reason() const = 0;
+  // The first damage that a read has found in the change logs. The data is intact, so the copy
+  // keeps serving.
+  virtual std::optional<Error> get_log_damage() const = 0;
 };
 
 }  // namespace tenantdb::txn

@@ -106,6 +106,8 @@ class Store {
 
   virtual StoreIdentity get_identity() const = 0;
   virtual Lsn get_durable_lsn() const = 0;
+  // How long the WAL's current write has been waiting for the disk. Never blocks.
+  virtual Duration get_wal_write_delay() const = 0;
   // Visits every copy.
   virtual StoreStatistics get_statistics() const = 0;
 
@@ -118,9 +120,9 @@ class Store {
   virtual std::shared_ptr<Account> find_copy(CopyKey key) const = 0;
   // Ascending by key.
   virtual std::vector<std::shared_ptr<Account>> list_copies() const = 0;
-  // `handler` runs on a task of its own whenever a copy is quarantined. Replacing it waits for
-  // running calls.
-  virtual void set_quarantine_handler(std::function<void(CopyKey)> handler) = 0;
+  // `handler` runs on a task of its own whenever a copy is quarantined, or its change logs are
+  // first found damaged. Replacing it waits for running calls.
+  virtual void set_damage_handler(std::function<void(CopyKey)> handler) = 0;
 
   // kNoSpace if fewer than `byte_count` bytes are usable.
   virtual Result<std::unique_ptr<DiskReservation>> reserve_disk(std::uint64_t byte_count) = 0;

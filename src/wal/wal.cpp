@@ -79,6 +79,11 @@ void Wal::limit_share(const DurabilityListener& listener, std::size_t byte_count
   }
 }
 
+Duration Wal::get_write_delay() const {
+  const TimePoint now = runtime_.now();
+  return now - std::min(now, write_start_time_.load(std::memory_order_relaxed));
+}
+
 void Wal::release_before(Lsn lsn) {
   segments_->release_before(to_number(lsn) / options_.segment_bytes);
 }
@@ -158,7 +163,9 @@ Result<void> Wal::write_entries(std::string_view entries) {
         options_.segment_bytes - end_offset_ % options_.segment_bytes;
     const std::size_t group_bytes = std::min<std::size_t>(segment_room, kMaxGroupBytes);
     const std::string_view payload = entries.substr(0, group_bytes - sizeof(GroupHeader));
+    write_start_time_.store(runtime_.now(), std::memory_order_relaxed);
     TDB_TRY(write_group(payload, is_continuation));
+    write_start_time_.store(kNoDeadline, std::memory_order_relaxed);
     entries.remove_prefix(payload.size());
   }
   return {};

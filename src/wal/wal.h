@@ -68,6 +68,8 @@ class Wal {
 
   // An entry boundary; every entry before it is durable.
   Lsn get_durable_lsn() const { return durable_lsn_.load(std::memory_order_acquire); }
+  // How long the current group has been waiting for the disk; zero between groups. Lock-free.
+  Duration get_write_delay() const;
   // Lets the space before `lsn` be reused. Requires: no later open starts before `lsn`.
   void release_before(Lsn lsn);
   WalStatistics get_statistics() const;
@@ -97,6 +99,7 @@ class Wal {
   const WalOptions options_;
   const std::unique_ptr<SegmentPool> segments_;
   std::atomic<Lsn> durable_lsn_;
+  std::atomic<TimePoint> write_start_time_ = kNoDeadline;
 
   // Used by the writer only.
   std::uint64_t end_offset_;

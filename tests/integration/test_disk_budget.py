@@ -1,4 +1,4 @@
-"""Many simultaneous moves off and onto a small file system."""
+"""Servers on small file systems."""
 
 import os
 import subprocess
@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import pymysql
 import pytest
 
 from harness import Account
@@ -27,10 +28,10 @@ SETTINGS = {
 
 
 @contextmanager
-def mount_small_file_system(directory):
+def mount_small_file_system(directory, byte_count=FILE_SYSTEM_BYTES):
     directory.mkdir(exist_ok=True)
     subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", f"size={FILE_SYSTEM_BYTES}", "small", directory], check=True
+        ["mount", "-t", "tmpfs", "-o", f"size={byte_count}", "small", directory], check=True
     )
     try:
         yield
@@ -108,3 +109,36 @@ def test_fifty_moves_stay_within_the_budget_and_fail_no_commit(make_cluster):
             assert account.get_owner() == "s0"
             account.verify()
         cluster.stop(force=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
+def test_server_starts_on_a_full_disk(make_cluster):
+    cluster = make_cluster(start=False, server_count=2, copies=1)
+    server = cluster.servers[0]
+    with mount_small_file_system(server.data_directory, 512 * MIB):
+        cluster.start()
+        accounts = [cluster.create_account(server=server.name) for _ in range(2)]
+        for account in accounts:
+            account.execute(
+                "CREATE DATABASE d", "CREATE TABLE d.t (n INT)", "INSERT INTO d.t VALUES (1)"
+            )
+        reserve_path = server.data_directory / "reserve"
+        wait_until(reserve_path.exists)
+        server.kill()
+        filler_path = server.data_directory / "filler"
+        with open(filler_path, "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, measure_available_bytes(server.data_directory))
+        assert measure_available_bytes(server.data_directory) == 0
+
+        server.start()
+        for account in accounts:
+            assert account.execute("SELECT n FROM d.t") == [(1,)]
+        with pytest.raises(pymysql.Error, match="disk is nearly full"):
+            accounts[0].execute("INSERT INTO d.t VALUES (2)")
+        accounts[0].move_to("s1")
+        accounts[0].execute("INSERT INTO d.t VALUES (2)")
+
+        filler_path.unlink()
+        wait_until(reserve_path.exists)
+        accounts[1].execute("INSERT INTO d.t VALUES (2)")
+        assert all(account.verify()["match"] for account in accounts)

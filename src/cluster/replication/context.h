@@ -39,6 +39,16 @@ struct ReplicationContext {
   std::atomic<bool> is_handing_over = false;  // Before a planned stop.
   std::atomic<std::uint64_t> sent_bytes = 0;
 
+  // Fails while this server's disk hangs. The server then exchanges no heartbeats, removes no
+  // standby and takes over no account, so the other copies proceed as if it were cut off.
+  Result<void> check_disk() const {
+    if (const Duration delay = store.get_wal_write_delay(); delay > options.disk_timeout) {
+      return make_error(ErrorCode::kUnavailable, "the disk hangs: server={} wal_write_ms={:.0f}",
+                        identity.name, to_milliseconds(delay));
+    }
+    return {};
+  }
+
   // Fails with kPermissionDenied while this server takes no further copies or accounts.
   Result<void> check_admission() const {
     if (is_draining || is_handing_over) {

@@ -110,6 +110,9 @@ Error OutgoingLinks::exchange_heartbeats(const std::string& server, const std::s
   request.set_server(context_.identity.name);
   TimePoint answer_time = runtime.now();
   for (;;) {
+    if (const Result<void> disk = context_.check_disk(); !disk.ok()) {
+      return disk.error();
+    }
     const TimePoint send_time = runtime.now();
     const TimePoint deadline = answer_time + options.standby_timeout;
     wire::HeartbeatReply reply;

@@ -78,6 +78,7 @@ Result<void> ReplicaService::serve_heartbeats(net::RpcStream& stream) {
   for (;;) {
     wire::Heartbeat heartbeat;
     TDB_TRY(receive_message(stream, heartbeat, context_.runtime.now() + kReceiveTimeout));
+    TDB_TRY(context_.check_disk());
     wire::HeartbeatReply reply;
     if (const auto link = find_link(heartbeat.server(), LinkId{heartbeat.link_id()})) {
       TDB_ASSIGN(const Duration lease, link->grant_lease());

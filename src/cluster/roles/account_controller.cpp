@@ -69,7 +69,7 @@ void AccountController::observe_record(AccountRecord record) {
   post([this, record = std::move(record)] { record_.observe(record); });
 }
 
-void AccountController::handle_quarantine() {
+void AccountController::handle_damage() {
   post([this] {
     if (account_ && account_->get_quarantine_reason()) {
       TDB_PROBE("cluster.copy_damaged");

@@ -41,7 +41,7 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   void observe_record(AccountRecord record) override;
   void handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
                      AccountRecord record, wire::Attach attach);
-  void handle_quarantine();
+  void handle_damage();
 
   // The operator's commands; see Node.
   Result<void> start_move(const std::string& destination);

@@ -168,8 +168,9 @@ OwnerView OwnerRole::make_view() {
     view.promotion = is_reached ? PromotionState::kReached : PromotionState::kWaiting;
   }
   const bool is_standby_ready = view.standby == ReplicaState::kReady;
-  view.must_leave = context_.replication.is_draining ||
-                    (context_.replication.is_handing_over && is_standby_ready);
+  // A copy with a damaged change log is rebuilt once it is the standby.
+  const bool prefers_standby = context_.replication.is_handing_over || account_->get_log_damage();
+  view.must_leave = context_.replication.is_draining || (prefers_standby && is_standby_ready);
   if (is_serving_ && is_standby_ready && view.copy_count > 1 && !view.has_move &&
       !record_->candidate) {
     view.is_standby_misplaced = standby->get_status().is_peer_draining || is_standby_misplaced();
@@ -263,6 +264,7 @@ Result<void> OwnerRole::drop_standby() {
   if (record_->revision != revision) {
     return {};
   }
+  TDB_TRY(context_.replication.check_disk());
   TDB_TRY(record_.update(remove_standby(*record_)));
   TDB_PROBE("cluster.standby_removed");
   ++context_.standby_removal_count;

@@ -40,6 +40,13 @@ TimePoint ReplicaRole::step() {
     fence_.reset();
   }
   if (is_attached()) {
+    // Such a copy can still take over, so it is given up only while there is an owner to copy from.
+    if (const std::optional<Error> damage = account_ ? account_->get_log_damage() : std::nullopt) {
+      if (!feed_->get_current_sequence()) {
+        return context_.now() + kMinPollInterval;
+      }
+      account_->quarantine(*damage);
+    }
     return kNoDeadline;
   }
   close_feed();
@@ -65,6 +72,7 @@ TimePoint ReplicaRole::step() {
 }
 
 Result<void> ReplicaRole::take_over() {
+  TDB_TRY(context_.replication.check_disk());
   const std::string previous_owner = record_->owner.server;
   fence_.reset();
   TDB_TRY(record_.update(promote_standby(*record_)));

@@ -3,7 +3,7 @@
 #include "base/coding.h"
 #include "base/log.h"
 #include "base/probe.h"
-#include "changelog/log_readers.h"
+#include "txn/store/quarantine_file.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -302,8 +302,7 @@ Result<std::unique_ptr<CommitStream>> AccountCopy::open_stream(Sequence after, S
 
 Result<std::unique_ptr<changelog::Reader>> AccountCopy::open_log(DatabaseId database,
                                                                  LogPosition first) {
-  TDB_ASSIGN(const auto storage, storage_manager_.open());
-  return changelog::open_database_reader(storage->share_logs(), database, first);
+  return txn::open_log(get_history(), database, first);
 }
 
 std::unique_ptr<RetentionPin> AccountCopy::pin_history(Sequence after) {
@@ -324,7 +323,7 @@ Result<AccountContents> AccountCopy::verify_contents() {
   TDB_ASSIGN(const auto storage, storage_manager_.open());
   const std::unique_ptr<RetentionPin> pin = pin_history(Sequence{0});
   TDB_ASSIGN(AccountContents contents, storage_manager_.report_corruption(storage->verify_data()));
-  TDB_TRY(storage->verify_logs());
+  TDB_TRY(storage_manager_.report_log_damage(storage->verify_logs()));
   return contents;
 }
 
@@ -351,7 +350,15 @@ void AccountCopy::quarantine(Error reason) {
   TDB_PROBE("store.account_quarantined");
   log_error("{}: copy={}", error.message, get_copy_name(key_));
   become_replica();
-  context_.on_quarantine(key_);
+  context_.on_damage(key_);
+  context_.tasks.spawn_thread(
+      "quarantine", [self = shared_from_this(), reason = std::move(reason)] {
+        if (const Result<void> result =
+                write_quarantine_file(self->context_.file_system, self->get_directory(), reason);
+            !result.ok()) {
+          log_warning("a restart will lift the quarantine: {}", result.error().message);
+        }
+      });
 }
 
 std::optional<Error> AccountCopy::get_quarantine_reason() const {

@@ -50,7 +50,8 @@ class HistoryReader {
         }
         TDB_TRY(begin_log_run());
       }
-      TDB_ASSIGN(const std::optional<changelog::Record> record, logs_->read_next());
+      TDB_ASSIGN(const std::optional<changelog::Record> record,
+                 storage_manager_.report_log_damage(logs_->read_next()));
       if (!record.has_value()) {
         if (std::exchange(log_run_bytes_, 0) == kLogRunBytes) {
           return make_error(ErrorCode::kCorruption, "the history has a gap: sequence={}",
@@ -130,6 +131,20 @@ class HistoryStream final : public CommitStream {
   HistoryReader reader_;
 };
 
+class DamageReportingReader final : public changelog::Reader {
+ public:
+  DamageReportingReader(History history, std::unique_ptr<changelog::Reader> reader)
+      : history_(std::move(history)), reader_(std::move(reader)) {}
+
+  Result<std::optional<changelog::Record>> read_next() override {
+    return history_.storage_manager.report_log_damage(reader_->read_next());
+  }
+
+ private:
+  const History history_;
+  const std::unique_ptr<changelog::Reader> reader_;
+};
+
 class LinkedSnapshot final : public FileSnapshot {
  public:
   LinkedSnapshot(ScratchSpace::Path directory, AccountStorage::LinkedFiles linked,
@@ -185,6 +200,13 @@ Result<std::unique_ptr<CommitStream>> open_stream(const History& history, Sequen
     TDB_TRY(storage->get_logs().seek_after(after));
   }
   return stream;
+}
+
+Result<std::unique_ptr<changelog::Reader>> open_log(const History& history, DatabaseId database,
+                                                    LogPosition first) {
+  TDB_ASSIGN(const auto storage, history.storage_manager.open());
+  TDB_ASSIGN(auto reader, changelog::open_database_reader(storage->share_logs(), database, first));
+  return std::make_unique<DamageReportingReader>(history, std::move(reader));
 }
 
 std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after) {

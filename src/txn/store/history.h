@@ -21,6 +21,8 @@ struct History {
 Result<Head> find_head(const History& history, Sequence sequence);
 Result<std::unique_ptr<CommitStream>> open_stream(const History& history, Sequence after,
                                                   StreamEnd end);
+Result<std::unique_ptr<changelog::Reader>> open_log(const History& history, DatabaseId database,
+                                                    LogPosition first);
 std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after);
 Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "base/task_group.h"
 #include "txn/store/queue_reader.h"
@@ -30,6 +31,7 @@ StorageManager::StorageManager(StoreContext& context, AccountLog& log, CopyKey k
                                std::function<void(const Error&)> on_corruption)
     : context_(context),
       log_(log),
+      key_(key),
       directory_(get_copy_directory(context.options, key)),
       on_corruption_(std::move(on_corruption)),
       closed_summary_(summary) {}
@@ -129,6 +131,23 @@ void StorageManager::release() {
   set_storage(nullptr);
   const std::lock_guard guard(lock_);
   closed_summary_ = summary;
+}
+
+std::optional<Error> StorageManager::get_log_damage() const {
+  const std::lock_guard guard(lock_);
+  return log_damage_;
+}
+
+void StorageManager::record_log_damage(const Error& error) {
+  {
+    const std::lock_guard guard(lock_);
+    if (log_damage_) {
+      return;
+    }
+    log_damage_ = error;
+  }
+  log_error("{}: copy={}", error.message, get_copy_name(key_));
+  context_.on_damage(key_);
 }
 
 changelog::RetentionPolicy StorageManager::get_retention_policy() const {

@@ -51,7 +51,18 @@ class StorageManager {
     return result;
   }
 
+  // The same for a read of the change logs, whose damage does not stop the copy.
+  template <typename T>
+  Result<T> report_log_damage(Result<T> result) {
+    if (result.has_error(ErrorCode::kCorruption)) {
+      record_log_damage(result.error());
+    }
+    return result;
+  }
+  std::optional<Error> get_log_damage() const;
+
  private:
+  void record_log_damage(const Error& error);
   changelog::RetentionPolicy get_retention_policy() const;
   Result<std::shared_ptr<AccountStorage>> open_files();
   Result<void> adopt_head(Head head);
@@ -59,6 +70,7 @@ class StorageManager {
 
   StoreContext& context_;
   AccountLog& log_;
+  const CopyKey key_;
   const std::string directory_;
   const std::function<void(const Error&)> on_corruption_;
   std::atomic<bool> is_used_ = false;
@@ -68,6 +80,7 @@ class StorageManager {
   // Guarded by `lock_`.
   std::shared_ptr<AccountStorage> storage_;
   StorageSummary closed_summary_;
+  std::optional<Error> log_damage_;
 };
 
 }  // namespace tenantdb::txn

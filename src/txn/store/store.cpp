@@ -8,7 +8,9 @@
 #include "txn/replay.h"
 #include "txn/store/checkpointer.h"
 #include "txn/store/copy_table.h"
+#include "txn/store/quarantine_file.h"
 #include "txn/store/recovery.h"
+#include "txn/store/reserve_file.h"
 #include "txn/store/scratch_replay.h"
 
 namespace tenantdb::txn {
@@ -33,6 +35,7 @@ class LocalStore final : public Store {
         file_system_(file_system),
         options_(std::move(options)),
         scratch_(file_system, options_.directory + "/spool", runtime.generate_random()),
+        reserve_file_(file_system, options_),
         environment_(runtime, file_system, options_.engine),
         tasks_(runtime) {}
   ~LocalStore() override { stop(); }
@@ -42,8 +45,15 @@ class LocalStore final : public Store {
     std::vector<RecoveredCopy> recovered;
     TDB_TRY(runtime_.run_blocking([&]() -> Result<void> {
       TDB_TRY(lock_directory());
+      TDB_TRY(reserve_file_.release_if_disk_is_full());
       TDB_ASSIGN(checkpoint, begin_incarnation());
       TDB_ASSIGN(recovered, recover_wal(checkpoint));
+      for (RecoveredCopy& copy : recovered) {
+        const std::string directory = get_copy_directory(options_, copy.image.key);
+        if (const std::optional<Error> reason = read_quarantine_file(file_system_, directory)) {
+          copy.damage = *reason;
+        }
+      }
       TDB_TRY(queue_unused_files(checkpoint, recovered));
       disk_budget_.emplace(*wal_, options_.min_free_bytes, checkpoint.lsn);
       return measure_disk();
@@ -51,7 +61,7 @@ class LocalStore final : public Store {
     identity_ = {checkpoint.store_id, checkpoint.incarnation, wal_->get_durable_lsn()};
     context_.reset(new StoreContext{runtime_, file_system_, options_, *wal_, environment_, scratch_,
                                     *disk_budget_, tasks_,
-                                    [this](CopyKey key) { report_quarantine(key); }});
+                                    [this](CopyKey key) { report_damage(key); }});
     checkpointer_.emplace(*context_, copies_, std::move(checkpoint));
 
     for (RecoveredCopy& copy : recovered) {
@@ -84,6 +94,7 @@ class LocalStore final : public Store {
   Result<void> run_checkpoint() override { return checkpointer_->run_now(); }
   StoreIdentity get_identity() const override { return identity_; }
   Lsn get_durable_lsn() const override { return wal_->get_durable_lsn(); }
+  Duration get_wal_write_delay() const override { return wal_->get_write_delay(); }
 
   StoreStatistics get_statistics() const override {
     const wal::WalStatistics wal = wal_->get_statistics();
@@ -140,9 +151,9 @@ class LocalStore final : public Store {
     return {copies.begin(), copies.end()};
   }
 
-  void set_quarantine_handler(std::function<void(CopyKey)> handler) override {
+  void set_damage_handler(std::function<void(CopyKey)> handler) override {
     const std::lock_guard guard(handler_mutex_);
-    quarantine_handler_ = std::move(handler);
+    damage_handler_ = std::move(handler);
   }
 
   Result<std::unique_ptr<DiskReservation>> reserve_disk(std::uint64_t byte_count) override {
@@ -248,6 +259,7 @@ class LocalStore final : public Store {
   void start_maintenance() {
     repeat("disk-space", kMaintenanceInterval, Placement::kOwnThread, [this] {
       std::ignore = measure_disk();  // The last measurement stays in use.
+      reserve_file_.create_if_missing(disk_budget_->get_usable_bytes());
     });
     repeat("checkpoint", kMaintenanceInterval, Placement::kAnyLoop,
            [this] { checkpointer_->run_if_due(); });
@@ -277,11 +289,11 @@ class LocalStore final : public Store {
         placement);
   }
 
-  void report_quarantine(CopyKey key) {
-    tasks_.spawn("quarantine", [this, key] {
+  void report_damage(CopyKey key) {
+    tasks_.spawn("report-damage", [this, key] {
       const std::lock_guard guard(handler_mutex_);
-      if (quarantine_handler_) {
-        quarantine_handler_(key);
+      if (damage_handler_) {
+        damage_handler_(key);
       }
     });
   }
@@ -292,6 +304,7 @@ class LocalStore final : public Store {
   std::unique_ptr<File> lock_file_;
   StoreIdentity identity_;
   ScratchSpace scratch_;
+  ReserveFile reserve_file_;
   engine::Environment environment_;
   std::unique_ptr<wal::Wal> wal_;
   std::optional<DiskBudget> disk_budget_;
@@ -300,7 +313,7 @@ class LocalStore final : public Store {
   std::optional<Checkpointer> checkpointer_;
 
   Mutex handler_mutex_;
-  std::function<void(CopyKey)> quarantine_handler_;  // Guarded by `handler_mutex_`.
+  std::function<void(CopyKey)> damage_handler_;  // Guarded by `handler_mutex_`.
   Mutex stop_mutex_;
   Event stop_requested_;
   TaskGroup tasks_;

@@ -27,7 +27,7 @@ struct StoreContext {
   ScratchSpace& scratch;
   DiskBudget& disk_budget;
   TaskGroup& tasks;
-  std::function<void(CopyKey)> on_quarantine;
+  std::function<void(CopyKey)> on_damage;
   std::atomic<bool> is_stopping = false;
   // What each account may retain so that all of them stay within the change log budget.
   std::atomic<std::uint64_t> max_account_log_bytes = std::numeric_limits<std::uint64_t>::max();

@@ -99,6 +99,67 @@ TEST(FailoverTest, PlannedStopCausesNoError) {
   });
 }
 
+// Each sync of the server's disk takes 1 ms times the disk's factor.
+Scenario make_fixed_sync_scenario(std::size_t server_count) {
+  Scenario scenario = make_scripted_scenario(server_count, 2);
+  scenario.disk.min_sync_time = scenario.disk.max_sync_time = 1ms;
+  return scenario;
+}
+
+TEST(FailoverTest, OwnerWhoseDiskHangsIsReplacedAndRejoins) {
+  ScriptedCluster::run(make_fixed_sync_scenario(2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.create_account("idle", "s0");
+    cluster.create_account("remote", "s1");
+    Writer writer(cluster, "shop", 50ms);
+    cluster.root.sleep_for(1s);
+    Disk& disk = cluster.get_machine("s0").get_disk();
+    disk.set_sync_time_factor(60'000);
+    cluster.root.sleep_for(30s);
+    writer.stop();
+    EXPECT_LT(writer.get_longest_stall(), cluster.scenario.cluster.disk_timeout + 2s);
+    for (const char* account : {"shop", "idle", "remote"}) {
+      EXPECT_EQ(cluster.get_record(account).owner.server, "s1") << account;
+      EXPECT_FALSE(cluster.get_record(account).standby) << account;
+    }
+    disk.set_sync_time_factor(1);
+    for (const char* account : {"shop", "idle", "remote"}) {
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled(account); }, 90s)) << account;
+    }
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+TEST(FailoverTest, OwnerWithASlowDiskIsNotReplaced) {
+  ScriptedCluster::run(make_fixed_sync_scenario(2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const cluster::AccountRecord record = cluster.get_record("shop");
+    Writer writer(cluster, "shop", 500ms);
+    cluster.get_machine("s0").get_disk().set_sync_time_factor(4000);
+    cluster.root.sleep_for(60s);
+    writer.stop();
+    EXPECT_EQ(cluster.get_record("shop").epoch, record.epoch);
+    EXPECT_EQ(writer.get_error_count(), 0);
+  });
+}
+
+TEST(FailoverTest, AccountServesAgainAfterAllDisksHaveHung) {
+  ScriptedCluster::run(make_fixed_sync_scenario(2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    Writer writer(cluster, "shop", 500ms);
+    for (const int factor : {20'000, 1}) {
+      for (Machine& machine : cluster.machines) {
+        machine.get_disk().set_sync_time_factor(factor);
+      }
+      cluster.root.sleep_for(15s);
+    }
+    writer.stop();
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled("shop"); }));
+    EXPECT_TRUE(cluster.insert_key("shop", "after").ok());
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
 TEST(FailoverTest, DamagedCopyIsRebuiltFromTheOther) {
   ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");

@@ -3,6 +3,7 @@
 namespace tenantdb::txn {
 namespace {
 
+using testing::EndsWith;
 using testing::HasSubstr;
 
 constexpr std::uint64_t kMebibyte = 1 << 20;
@@ -131,9 +132,29 @@ TEST_F(DiskTest, ADamagedChangeLogIsNamedAndNeverShipped) {
   invert_byte(server.find_files("2-1.log").front(), 100);
 
   const auto stream = account.open_stream(Sequence{0}, StreamEnd::kSequenced).value();
+  EXPECT_FALSE(account.get_log_damage());
   EXPECT_THAT(read_stream(*stream).error().message, HasSubstr("2-1.log offset=0"));
+  EXPECT_THAT(account.get_log_damage().value().message, HasSubstr("2-1.log"));
   EXPECT_TRUE(account.verify_contents().has_error(ErrorCode::kCorruption));
   EXPECT_TRUE(commit_row(account, "new").ok());
+}
+
+TEST_F(DiskTest, AQuarantineLastsUntilItsFileIsRemoved) {
+  TestServer server(runtime_);
+  commit_rows(server.create_owner(), "key", 5);
+  server.create_owner(kOtherKey);
+  server.get_copy().quarantine({ErrorCode::kCorruption, "injected"});
+  for (int count = 0; count < 2; ++count) {
+    server.restart().value();
+    EXPECT_THAT(server.get_copy().get_quarantine_reason().value().message, EndsWith("d: injected"));
+    EXPECT_FALSE(server.get_copy(kOtherKey).get_quarantine_reason());
+    server.get_store().run_checkpoint().value();
+  }
+  server.crash();
+  std::filesystem::remove(server.find_files("quarantine").at(0));
+  Account& account = server.restart_as_owner();
+  EXPECT_TRUE(commit_row(account, "new").ok());
+  EXPECT_EQ(read_rows(account).size(), 6);
 }
 
 TEST_F(DiskTest, ADamagedEngineFileQuarantinesOnlyItsAccount) {

@@ -164,7 +164,7 @@ TEST_F(RecoveryTest, QuarantinesFilesThatAreBehindTheCheckpoint) {
 
   server_.restart().value();
   Event reported;
-  server_.get_store().set_quarantine_handler([&](CopyKey) { reported.set(); });
+  server_.get_store().set_damage_handler([&](CopyKey) { reported.set(); });
   server_.get_copy().become_owner({}).value();
   EXPECT_TRUE(commit_row(server_.get_copy(), "key").has_error(ErrorCode::kCorruption));
   EXPECT_TRUE(reported.wait_until(get_deadline()));

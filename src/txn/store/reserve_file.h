@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/file_system.h"
+#include "txn/store.h"
+
+namespace tenantdb::txn {
+
+// Holds the disk space that a start needs to rewrite the checkpoint file and to open accounts, in
+// case another program fills the disk. Used by one task at a time. Its functions block.
+class ReserveFile {
+ public:
+  ReserveFile(FileSystem& file_system, const StoreOptions& options);
+
+  // Requires: the store has not written anything yet.
+  Result<void> release_if_disk_is_full();
+  // Takes the space only if `usable_bytes` leaves as much again. A later call repeats a failure.
+  void create_if_missing(std::int64_t usable_bytes);
+
+ private:
+  Result<void> allocate_file();
+
+  FileSystem& file_system_;
+  const std::string path_;
+  const std::uint64_t byte_count_;
+  bool is_allocated_ = false;
+};
+
+}  // namespace tenantdb::txn
