@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "engine/snapshot.h"
+#include "sql/catalog/annotation.h"
 #include "txn/transaction_manager.h"
 
 // Access to an account's SQL-level contents without a session. No function throws. Those that take
@@ -69,6 +70,9 @@ struct RowChange {
 class ChangeDecoder {
  public:
   static std::unique_ptr<ChangeDecoder> create(engine::Snapshot snapshot, DatabaseId database);
+  // For a dropped database, from the annotation of its last commit.
+  static Result<std::unique_ptr<ChangeDecoder>> create(const DroppedDatabase& dropped,
+                                                       DatabaseId database);
   virtual ~ChangeDecoder() = default;
 
   // Returns nullopt for a mutation that is not a table's row, such as an index entry. The images
@@ -77,8 +81,6 @@ class ChangeDecoder {
       Sequence sequence, SpaceId space, std::optional<std::string_view> before,
       std::optional<std::string_view> after) = 0;
 };
-
-// The annotation of a DDL commit is its statement as UTF-8, without passwords.
 
 // Checks that every index of the database holds exactly the entries that its table's rows imply.
 // A mismatch is kCorruption, and names the table and the index.

@@ -99,6 +99,29 @@ def test_log_lines(shop: Account) -> None:
     assert "\x1b" not in shop.cluster.run("log", "show", f"{shop.name}/shop").stdout
 
 
+def test_log_of_a_dropped_database(shop: Account) -> None:
+    insert_orders(shop, range(2))
+    shop.execute("ALTER TABLE shop.orders DROP COLUMN code", "UPDATE shop.orders SET state = 'x'")
+    log = shop.read_change_log("shop")
+    shop.execute("DROP DATABASE shop")
+    shop.move_to("s1")
+    *earlier, drop = shop.read_change_log("shop")
+    assert earlier == log and len(log[-1]["changes"]) == 2
+    assert (drop["ddl"], drop["databases"]) == ("DROP DATABASE shop", ["shop"])
+    assert shop.read_change_log("shop", "--from", 6, "--to", 6) == log[-1:]
+
+    restored = Account(shop.cluster, f"{shop.name}-r", shop.password)
+    shop.cluster.run("restore", restored.name, "--from-account", shop.name,
+                     "--to-sequence", drop["sequence"] - 1)
+    assert list_orders(restored) == [0, 1]
+
+    for statements in (["CREATE DATABASE shop"], ["DROP DATABASE shop"]):
+        shop.execute(*statements)
+        assert shop.read_change_log("shop")[0]["sequence"] > drop["sequence"]
+    result = shop.cluster.run("log", "show", f"{shop.name}/other", check=False)
+    assert result.returncode == 1 and "no such database" in result.stderr
+
+
 def test_large_commit_is_one_line(shop: Account) -> None:
     rows = ",".join(f"({number}, REPEAT('x', 5000), NULL)" for number in range(4000))
     shop.execute(f"INSERT INTO shop.orders VALUES {rows}")
@@ -151,6 +174,12 @@ def test_history_that_retention_has_removed(make_cluster: MakeCluster, tmp_path:
     assert cluster.run("restore", "r", "--snapshot", tmp_path / "old", check=False).returncode == 1
     cluster.run("restore", "r", "--snapshot", tmp_path / "old", "--no-replay")
 
+    # A dropped database's rows are decoded although the commit that created the table is gone.
+    insert_orders(shop, range(200, 201))
+    shop.execute("DROP DATABASE shop")
+    insertion, _ = shop.read_change_log("shop", "--from", 203)
+    assert insertion["changes"][0]["after"] == {"id": "200", "state": "new", "code": None}
+
 
 def test_verify_under_load(shop: Account, tmp_path: Path) -> None:
     path = tmp_path / "snapshot"
@@ -169,8 +198,8 @@ def test_verify_under_load(shop: Account, tmp_path: Path) -> None:
 @pytest.mark.parametrize("server, pattern", [
     ("s0", "engine/*.sst"), ("s0", "log/1-*.log"), ("s1", "engine/*.sst"), ("s1", "log/1-*.log"),
 ])
-def test_verify_fails_on_a_damaged_file(make_cluster: MakeCluster, server: str,
-                                        pattern: str) -> None:
+def test_damaged_file_is_found_and_repaired(make_cluster: MakeCluster, server: str,
+                                            pattern: str) -> None:
     cluster = make_cluster(server_count=2)
     shop = create_shop(cluster.create_account(server="s0"))
     shop.execute(*(
@@ -187,6 +216,16 @@ def test_verify_fails_on_a_damaged_file(make_cluster: MakeCluster, server: str,
     assert result.returncode == 1
     copies = json.loads(result.stdout)["copies"]
     assert [copy["server"] for copy in copies if copy["result"] == "mismatch"] == [server]
+
+    # The damaged copy is rebuilt from the other, with the whole history.
+    def is_repaired() -> bool:
+        report = json.loads(cluster.run("verify", shop.name, "--json", check=False).stdout or "{}")
+        return [(copy["result"], copy.get("origin")) for copy in report.get("copies", [])] == [
+            ("match", "empty")
+        ] * 2
+
+    wait_until(is_repaired)
+    assert len(shop.read_change_log("shop")) == 502
 
 
 def test_verify_fails_on_well_formed_data_of_another_history(make_cluster: MakeCluster) -> None:

@@ -37,4 +37,7 @@ json::value encode_optional(const std::optional<T>& value) {
   return value ? json::value(*value) : json::value();
 }
 
+// The first byte of each line of "log/read".
+enum class LogLineKind : char { kCommitStart = 'S', kChange = 'C', kCommitEnd = 'E' };
+
 }  // namespace tenantdb::server

@@ -25,7 +25,59 @@ json::value encode_image(const std::optional<sql::RowChange::Image>& image) {
   return row;
 }
 
-// Writes a commit's line piece by piece, so that memory does not grow with the commit's size.
+// Reads the annotation of the commit that dropped `database`. kNotFound once retention has removed
+// it.
+Result<sql::DroppedDatabase> read_dropped_database(txn::Account& account,
+                                                   const txn::DatabaseStatus& database) {
+  TDB_ASSIGN(const auto reader, account.open_log(database.id, database.position));
+  TDB_ASSIGN(const auto record, reader->read_next());
+  std::optional<sql::DroppedDatabase> dropped;
+  if (record) {
+    TDB_TRY(record->visit_mutations([&](const changelog::Mutation& mutation) -> Result<void> {
+      if (mutation.kind == changelog::Mutation::Kind::kAnnotation) {
+        TDB_ASSIGN(sql::CommitAnnotation annotation, sql::decode_annotation(mutation.annotation));
+        dropped = std::move(annotation.dropped_database);
+      }
+      return {};
+    }));
+  }
+  if (!dropped) {
+    return make_error(ErrorCode::kNotFound, "the database has been dropped: database_id={}",
+                      to_number(database.id));
+  }
+  return std::move(*dropped);
+}
+
+Result<txn::DatabaseStatus> get_database_status(txn::Account& account, DatabaseId database) {
+  TDB_ASSIGN(const txn::AccountContents contents, account.get_contents());
+  const auto status = std::ranges::find(contents.databases, database, &txn::DatabaseStatus::id);
+  if (status == contents.databases.end()) {
+    return make_error(ErrorCode::kNotFound, "no such database: database_id={}",
+                      to_number(database));
+  }
+  return *status;
+}
+
+Result<txn::DatabaseStatus> find_database(txn::Account& account, std::string_view name) {
+  TDB_ASSIGN(const engine::Snapshot snapshot, account.get_snapshot());
+  TDB_ASSIGN(const auto names, sql::list_databases(snapshot));
+  if (const auto found = std::ranges::find(names, name, &sql::DatabaseName::name);
+      found != names.end()) {
+    return get_database_status(account, found->id);
+  }
+  TDB_ASSIGN(const txn::AccountContents contents, account.get_contents());
+  for (auto status = contents.databases.rbegin(); status != contents.databases.rend(); ++status) {
+    if (status->is_dropped && status->oldest_position <= status->position) {
+      TDB_ASSIGN(const sql::DroppedDatabase dropped, read_dropped_database(account, *status));
+      if (dropped.name == name) {
+        return *status;
+      }
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "no such database: name={}", name);
+}
+
+// Writes a commit line by line, so that memory does not grow with the commit's size.
 class CommitFormatter {
  public:
   CommitFormatter(txn::Account& account, DatabaseId database, std::string& output)
@@ -36,42 +88,55 @@ class CommitFormatter {
       TDB_TRY(refresh_decoder());
     }
     if (last_header_ && last_header_->position != record.header.position) {
-      finish_line();
+      finish_commit();
     }
     if (!last_header_) {
-      start_line(record);
+      start_commit(record);
     }
     last_header_ = record.header;
     return record.visit_mutations([this](const auto& mutation) { return add_mutation(mutation); });
   }
 
   // Requires: all of the commit's records have been added.
-  void finish_line() {
+  void finish_commit() {
     if (!last_header_) {
       return;
     }
-    output_ += fmt::format(R"(],"checksum":"{}")", last_header_->checksum.to_string());
+    json::object end{{"checksum", last_header_->checksum.to_string()}};
     if (!statement_.empty()) {
-      output_ += R"(,"ddl":)" + json::serialize(json::string_view(statement_));
+      end["ddl"] = statement_;
     }
-    output_ += "}\n";
+    add_line(LogLineKind::kCommitEnd, end);
     last_header_.reset();
     statement_.clear();
   }
 
  private:
+  void add_line(LogLineKind kind, const json::object& fields) {
+    output_ += static_cast<char>(kind);
+    output_ += json::serialize(fields);
+    output_ += '\n';
+  }
+
   Result<void> refresh_decoder() {
     TDB_ASSIGN(const engine::Snapshot snapshot, account_.get_snapshot());
     TDB_ASSIGN(const auto databases, sql::list_databases(snapshot));
     for (const sql::DatabaseName& database : databases) {
       database_names_[database.id] = database.name;
     }
-    decoder_ = sql::ChangeDecoder::create(snapshot, database_);
     decoder_sequence_ = snapshot.get_sequence();
+    if (std::ranges::count(databases, database_, &sql::DatabaseName::id) != 0) {
+      decoder_ = sql::ChangeDecoder::create(snapshot, database_);
+      return {};
+    }
+    TDB_ASSIGN(const txn::DatabaseStatus status, get_database_status(account_, database_));
+    TDB_ASSIGN(const sql::DroppedDatabase dropped, read_dropped_database(account_, status));
+    database_names_[database_] = dropped.name;
+    TDB_ASSIGN(decoder_, sql::ChangeDecoder::create(dropped, database_));
     return {};
   }
 
-  void start_line(const changelog::Record& record) {
+  void start_commit(const changelog::Record& record) {
     json::array names;
     for (const DatabaseId id : record.get_databases()) {
       if (const auto entry = database_names_.find(id); entry != database_names_.end()) {
@@ -81,17 +146,18 @@ class CommitFormatter {
       }
     }
     const changelog::RecordHeader& header = record.header;
-    output_ += fmt::format(R"({{"position":{},"sequence":{},"transaction_id":"{:016x}",)"
-                           R"("time":"{}","databases":{},"changes":[)",
-                           to_number(header.position), to_number(header.sequence),
-                           to_number(header.transaction_id), format_time(header.time),
-                           json::serialize(names));
-    change_separator_ = "";
+    add_line(LogLineKind::kCommitStart,
+             {{"position", to_number(header.position)},
+              {"sequence", to_number(header.sequence)},
+              {"transaction_id", fmt::format("{:016x}", to_number(header.transaction_id))},
+              {"time", format_time(header.time)},
+              {"databases", std::move(names)}});
   }
 
   Result<void> add_mutation(const changelog::Mutation& mutation) {
     if (mutation.kind == changelog::Mutation::Kind::kAnnotation) {
-      statement_ = mutation.annotation;
+      TDB_ASSIGN(sql::CommitAnnotation annotation, sql::decode_annotation(mutation.annotation));
+      statement_ = std::move(annotation.statement);
     }
     if (mutation.kind != changelog::Mutation::Kind::kWrite) {
       return {};
@@ -100,11 +166,10 @@ class CommitFormatter {
                                                             mutation.before, mutation.after));
     if (change) {
       const char* operation = !change->before ? "insert" : change->after ? "update" : "delete";
-      output_ += std::exchange(change_separator_, ",");
-      output_ += json::serialize(json::object{{"table", change->table},
-                                              {"op", operation},
-                                              {"before", encode_image(change->before)},
-                                              {"after", encode_image(change->after)}});
+      add_line(LogLineKind::kChange, {{"table", change->table},
+                                      {"op", operation},
+                                      {"before", encode_image(change->before)},
+                                      {"after", encode_image(change->after)}});
     }
     return {};
   }
@@ -115,9 +180,8 @@ class CommitFormatter {
   std::unique_ptr<sql::ChangeDecoder> decoder_;
   Sequence decoder_sequence_{};
   absl::flat_hash_map<DatabaseId, std::string> database_names_;
-  std::optional<changelog::RecordHeader> last_header_;  // Of the open line.
+  std::optional<changelog::RecordHeader> last_header_;  // Of the unfinished commit.
   std::string statement_;
-  const char* change_separator_ = "";
 };
 
 // Sends the commits that `reader` has now. Returns whether position `last` has been sent.
@@ -128,7 +192,7 @@ Result<bool> send_available_commits(changelog::Reader& reader, CommitFormatter& 
     TDB_ASSIGN(const auto record, reader.read_next());
     has_reached_last |= record && record->header.position >= last;
     if (!record || record->header.position > last) {
-      formatter.finish_line();
+      formatter.finish_commit();
       TDB_TRY(request.write_output(std::exchange(output, {})));
       return has_reached_last;
     }
@@ -150,6 +214,16 @@ Result<void> check_database_exists(txn::Account& account, DatabaseId database) {
 }
 
 }  // namespace
+
+OperationResult find_change_log(const ServerParts& server, Request& request) {
+  const json::object& parameters = request.get_parameters();
+  TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, get_text(parameters, "account")));
+  TDB_ASSIGN(const txn::DatabaseStatus status,
+             find_database(*copy.account, get_text(parameters, "database")));
+  return json::object{{"id", to_number(status.id)},
+                      {"position", to_number(status.position)},
+                      {"oldest_position", to_number(status.oldest_position)}};
+}
 
 // Waits for commits up to position "to". Ends with kNotOwner when the account moves away.
 OperationResult export_change_log(const ServerParts& server, Request& request) {

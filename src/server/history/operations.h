@@ -5,7 +5,11 @@
 // The admin operations on an account's change logs and snapshots.
 namespace tenantdb::server {
 
-// Streams one JSON line for each commit of one database.
+// Returns the identifier and the positions of the database with a name or, if there is none, of the
+// one that was dropped last under that name and still has a change log.
+OperationResult find_change_log(const ServerParts& server, Request& request);
+// Streams one database's commits, each as a start line, a line for each change, and an end line. A
+// line is a LogLineKind and a JSON object. A repeated request gives a commit the same lines.
 OperationResult export_change_log(const ServerParts& server, Request& request);
 // Streams a snapshot archive.
 OperationResult export_snapshot(const ServerParts& server, Request& request);

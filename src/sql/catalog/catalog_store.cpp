@@ -74,6 +74,19 @@ std::vector<TablePtr> CatalogStore::list_tables(const Database& database) {
   return tables;
 }
 
+std::optional<std::vector<std::string>> CatalogStore::list_table_versions(const Database& database,
+                                                                          std::size_t max_bytes) {
+  std::vector<std::string> versions;
+  std::size_t byte_count = 0;
+  scan_prefix(transaction_, database.id, kTableVersionKeyPrefix, read_options_,
+              [&](const txn::Cursor& cursor) {
+                byte_count += cursor.value().size();
+                if (byte_count <= max_bytes) versions.emplace_back(cursor.value());
+              });
+  if (byte_count > max_bytes) return std::nullopt;
+  return versions;
+}
+
 std::vector<QualifiedName> CatalogStore::list_child_tables(const Database& database,
                                                            std::string_view parent_table) {
   std::vector<QualifiedName> children;

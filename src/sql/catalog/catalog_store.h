@@ -28,6 +28,9 @@ class CatalogStore {
   void lock_table_name(const Database& database, std::string_view name);
   TablePtr find_table(const Database& database, std::string_view name);  // Null if absent.
   std::vector<TablePtr> list_tables(const Database& database);           // Ordered by name.
+  // The retained versions of all tables, in stored form; nullopt if they exceed `max_bytes`.
+  std::optional<std::vector<std::string>> list_table_versions(const Database& database,
+                                                              std::size_t max_bytes);
   // The tables whose foreign keys name `parent_table`, which need not exist.
   std::vector<QualifiedName> list_child_tables(const Database& database,
                                                std::string_view parent_table);

@@ -13,7 +13,6 @@ namespace tenantdb::sql {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
-constexpr char kVersionKeyPrefix = 'v';
 constexpr char kChildKeyPrefix = 'r';
 
 void require(bool condition, std::string_view subject) {
@@ -232,7 +231,7 @@ TableDefinitionPtr intern_definition(const TableDefinition& definition) {
 }
 
 std::string make_table_versions_prefix(SpaceId row_space) {
-  std::string key(1, kVersionKeyPrefix);
+  std::string key(kTableVersionKeyPrefix);
   append_big_endian(key, to_number(row_space));
   return key;
 }

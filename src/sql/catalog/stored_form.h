@@ -14,6 +14,8 @@ namespace tenantdb::sql {
 inline constexpr std::string_view kDatabaseKeyPrefix = "d";
 // In each other database: the name follows.
 inline constexpr std::string_view kTableKeyPrefix = "t";
+// In each other database: a row space and a version follow.
+inline constexpr std::string_view kTableVersionKeyPrefix = "v";
 // In each other database: a row space follows.
 inline constexpr std::string_view kPendingSpacesKeyPrefix = "p";
 

@@ -6,6 +6,9 @@
 namespace tenantdb::sql {
 namespace {
 
+// The definitions of about 20,000 tables. They go into one change log record.
+constexpr std::size_t kMaxDroppedDefinitionBytes = std::size_t{16} << 20;
+
 void require_no_table_locks(const SessionContext& context) {
   if (!context.get_settings().table_locks.empty()) {
     throw_error(ErrorNumber::kLockOrActiveTransaction,
@@ -23,6 +26,8 @@ std::uint64_t remove_database(SchemaChange& change, const Database& database) {
       return child.database == database.name;
     });
   }
+  change.annotate_drop(database.id, {database.name, change.get_store().list_table_versions(
+                                                        database, kMaxDroppedDefinitionBytes)});
   change.get_store().erase_database(database);
   get_or_throw(change.get_transaction().drop_database(database.id));
   change.annotate(kSystemDatabase);

@@ -278,14 +278,15 @@ void SchemaChange::transfer_table_locks(const Table& old_table, const Table* new
 }
 
 void SchemaChange::commit() {
-  if (!annotated_databases_.empty()) {
+  if (!annotations_.empty()) {
     const Charset charset = context_.get_variables().client_charset;
     const std::string_view text =
         convert_charset(statement_text_, charset == Charset::kLatin1 ? charset : Charset::kBinary,
                         Charset::kUtf8mb4, context_.get_arena())
             .text;
-    for (const DatabaseId database : annotated_databases_) {
-      get_or_throw(get_transaction().set_annotation(database, text));
+    for (auto& [database, annotation] : annotations_) {
+      annotation.statement = text;
+      get_or_throw(get_transaction().set_annotation(database, encode_annotation(annotation)));
     }
     context_.get_transactions().note_base_table_write();
   }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "sql/catalog/annotation.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/session/session_context.h"
 
@@ -62,7 +64,10 @@ class SchemaChange {
   void transfer_table_locks(const Table& old_table, const Table* new_table);
 
   // Records the statement's text in the database's change log.
-  void annotate(DatabaseId database) { annotated_databases_.insert(database); }
+  void annotate(DatabaseId database) { annotations_.try_emplace(database); }
+  void annotate_drop(DatabaseId database, DroppedDatabase dropped) {
+    annotations_[database].dropped_database = std::move(dropped);
+  }
   void commit();
 
  private:
@@ -72,7 +77,7 @@ class SchemaChange {
   SessionContext& context_;
   std::string_view statement_text_;
   txn::Transaction* transaction_ = nullptr;
-  std::set<DatabaseId> annotated_databases_;
+  std::map<DatabaseId, CommitAnnotation> annotations_;
   std::vector<TablePtr> temporary_tables_;
   std::vector<TableLock> table_locks_;
   bool changes_session_ = false;

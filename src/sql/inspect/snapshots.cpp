@@ -41,10 +41,19 @@ std::vector<Table> read_tables(const engine::Snapshot& snapshot, DatabaseId data
   return tables;
 }
 
-class SnapshotChangeDecoder final : public ChangeDecoder {
+class TableChangeDecoder final : public ChangeDecoder {
  public:
-  SnapshotChangeDecoder(engine::Snapshot snapshot, DatabaseId database)
+  TableChangeDecoder(engine::Snapshot snapshot, DatabaseId database)
       : snapshot_(std::move(snapshot)), database_(database) {}
+  TableChangeDecoder(const std::vector<std::string>& table_versions, DatabaseId database)
+      : database_(database) {
+    for (const std::string& bytes : table_versions) {
+      Table table = decode_table(bytes, {.id = database});
+      const SpaceId row_space = table.row_space;
+      versions_[row_space].push_back(std::move(table));
+      yield_if_due();
+    }
+  }
 
   Result<std::optional<RowChange>> decode_mutation(Sequence sequence, SpaceId space,
                                                    std::optional<std::string_view> before,
@@ -66,10 +75,11 @@ class SnapshotChangeDecoder final : public ChangeDecoder {
   const std::vector<Table>& get_versions(SpaceId space) {
     auto entry = versions_.find(space);
     if (entry == versions_.end()) {
-      entry =
-          versions_
-              .emplace(space, read_tables(snapshot_, database_, make_table_versions_prefix(space)))
-              .first;
+      std::vector<Table> versions;
+      if (snapshot_) {
+        versions = read_tables(*snapshot_, database_, make_table_versions_prefix(space));
+      }
+      entry = versions_.emplace(space, std::move(versions)).first;
     }
     return entry->second;
   }
@@ -102,7 +112,7 @@ class SnapshotChangeDecoder final : public ChangeDecoder {
     return image;
   }
 
-  const engine::Snapshot snapshot_;
+  const std::optional<engine::Snapshot> snapshot_;  // Without one, `versions_` is complete.
   const DatabaseId database_;
   std::map<SpaceId, std::vector<Table>> versions_;
   Arena arena_;
@@ -112,7 +122,19 @@ class SnapshotChangeDecoder final : public ChangeDecoder {
 
 std::unique_ptr<ChangeDecoder> ChangeDecoder::create(engine::Snapshot snapshot,
                                                      DatabaseId database) {
-  return std::make_unique<SnapshotChangeDecoder>(std::move(snapshot), database);
+  return std::make_unique<TableChangeDecoder>(std::move(snapshot), database);
+}
+
+Result<std::unique_ptr<ChangeDecoder>> ChangeDecoder::create(const DroppedDatabase& dropped,
+                                                             DatabaseId database) {
+  if (!dropped.table_versions) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the dropped database had too many table definitions to keep: name={}",
+                      dropped.name);
+  }
+  return catch_errors([&]() -> std::unique_ptr<ChangeDecoder> {
+    return std::make_unique<TableChangeDecoder>(*dropped.table_versions, database);
+  });
 }
 
 Result<std::vector<std::string>> list_login_names(const engine::Snapshot& snapshot) {
