@@ -66,16 +66,20 @@ void bind_limit_settings(Settings& settings, Configuration& configuration) {
   sql::SqlOptions& options = configuration.sql;
   settings.add_integer("limits.connections", options.max_connections, 1, kMaxCount,
                        "The default for the most connections of one account.");
-  settings.add_duration("limits.statement_time", options.max_statement_time, 0s,
-                        "The default for the longest statement; 0 removes the limit.");
+  settings.add_duration(
+      "limits.statement_time", options.max_statement_time, 0s,
+      "The default for the longest statement; 0 removes the limit. It restarts with each MiB of "
+      "the result, and does not apply to ALTER TABLE and the like.");
   settings.add_byte_count("limits.query_memory", options.max_query_memory_bytes, kMiB,
-                          "The default for the most memory of one statement.");
+                          "The default for the most memory of one statement. An account's "
+                          "statements together may use eight times as much.");
   settings.add_byte_count("limits.storage", options.max_storage_bytes, 0,
                           "The default for one account's rows and indexes, uncompressed; 0 removes "
                           "the limit.");
   settings.add_byte_count("limits.transaction_size",
                           configuration.store.transactions.max_write_set_bytes, kMiB,
-                          "The most bytes that one transaction may write.");
+                          "The most bytes that one transaction may write. An account's open "
+                          "transactions and sorts together may spill twice as much to disk.");
 }
 
 void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {
@@ -126,6 +130,9 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
                         "long a failover takes. Use one value on all servers.");
   settings.add_duration("replication.standby_timeout", options.standby_timeout, 10ms,
                         "An owner removes a standby that is silent for this long.");
+  settings.add_duration("replication.disk_timeout", options.disk_timeout, 100ms,
+                        "Standbys take over from a server on which one WAL write, of at most 4 "
+                        "MiB, takes this long.");
   settings.add_duration("replication.rebuild_delay", options.rebuild_delay, 0s,
                         "How long an owner waits for a lost standby before it copies elsewhere.");
   settings.add_duration("replication.directory_timeout", options.directory_timeout, 10ms,
@@ -165,7 +172,7 @@ Result<void> check_endpoint(const std::string& section, const Endpoint& endpoint
 
 Result<void> check_server_settings(const Configuration& configuration) {
   TDB_TRY(require_setting("name", configuration.name));
-  TDB_TRY(cluster::validate_name("name", configuration.name));
+  TDB_TRY(cluster::validate_name("server", configuration.name));
   TDB_TRY(require_setting("data_directory", configuration.store.directory));
   TDB_TRY(check_endpoint("rpc", configuration.rpc_endpoint));
   TDB_TRY(check_endpoint("admin", configuration.admin_endpoint));

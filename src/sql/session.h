@@ -22,7 +22,7 @@ struct SqlOptions {
   std::uint64_t max_allowed_packet = std::uint64_t{64} << 20;
   std::uint64_t max_connections = 1000;
   std::uint64_t wait_timeout_seconds = 28800;
-  Duration max_statement_time{};  // Zero means no limit.
+  Duration max_statement_time = std::chrono::minutes(10);  // Zero means no limit.
   std::uint64_t max_query_memory_bytes = std::uint64_t{256} << 20;
   std::uint64_t max_storage_bytes = std::uint64_t{100} << 30;  // Zero means no limit.
 };

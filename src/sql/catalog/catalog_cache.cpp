@@ -10,6 +10,7 @@ namespace {
 constexpr std::string_view kDatabaseScope("\0", 1);
 
 struct CatalogAttachment final : txn::Attachment {
+  AccountMemory account_memory = 0;
   std::mutex mutex;
   std::shared_ptr<CatalogCache> cache;  // Guarded by `mutex`.
 };
@@ -21,8 +22,8 @@ std::shared_ptr<CatalogCache> CatalogCache::get_current(txn::TransactionManager&
       transactions.get_attachment([] { return std::make_unique<CatalogAttachment>(); }));
   const std::lock_guard lock(attachment.mutex);
   if (!attachment.cache || !attachment.cache->is_current()) {
-    attachment.cache =
-        std::make_shared<CatalogCache>(transactions, transactions.get_catalog_version());
+    attachment.cache = std::make_shared<CatalogCache>(
+        transactions, transactions.get_catalog_version(), attachment.account_memory);
   }
   return attachment.cache;
 }

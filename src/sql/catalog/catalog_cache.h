@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "sql/catalog/definitions.h"
+#include "sql/types/arena.h"
 #include "txn/transaction_manager.h"
 
 namespace tenantdb::sql {
@@ -22,9 +23,12 @@ class CatalogCache {
   // Returns the cache of the newest version. Uses the manager's attachment.
   static std::shared_ptr<CatalogCache> get_current(txn::TransactionManager& transactions);
 
-  CatalogCache(txn::TransactionManager& transactions, Sequence version)
-      : transactions_(transactions), version_(version) {}
+  CatalogCache(txn::TransactionManager& transactions, Sequence version,
+               AccountMemory& account_memory)
+      : transactions_(transactions), version_(version), account_memory_(account_memory) {}
 
+  // The same for all versions. It lives as long as the transaction manager.
+  AccountMemory& get_account_memory() const { return account_memory_; }
   Sequence version() const { return version_; }
   bool is_current() const { return transactions_.get_catalog_version() == version_; }
 
@@ -55,6 +59,7 @@ class CatalogCache {
 
   txn::TransactionManager& transactions_;
   const Sequence version_;
+  AccountMemory& account_memory_;
   std::mutex mutex_;
   absl::flat_hash_map<Key, OwnedEntry> entries_;  // Guarded by `mutex_`.
 };

@@ -17,7 +17,7 @@ namespace tenantdb::sql {
 class OperatorMemory {
  public:
   explicit OperatorMemory(Execution& execution)
-      : execution_(execution), arena_(execution.get_memory_limit()) {}
+      : execution_(execution), arena_(execution.statement().memory_limit) {}
   ~OperatorMemory() { execution_.adjust_memory(-static_cast<std::ptrdiff_t>(charged_bytes_)); }
 
   Arena& arena() { return arena_; }

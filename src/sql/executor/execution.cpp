@@ -47,8 +47,8 @@ Execution::Execution(const Plan& plan, std::span<const Table* const> tables,
       start_mark_(workspace.statement_arena.get_mark()) {
   arena = &workspace.row_arena;
   statement_arena = &workspace.statement_arena;
-  arena->set_byte_limit(statement.max_memory_bytes);
-  statement_arena->set_byte_limit(statement.max_memory_bytes);
+  arena->set_limit(statement.memory_limit);
+  statement_arena->set_limit(statement.memory_limit);
   diagnostics = &statement.diagnostics;
   time_zone = statement.time_zone;
   sql_mode = statement.typing.sql_mode;
@@ -81,11 +81,11 @@ txn::ReadOptions Execution::get_read_options(std::uint32_t reference) const {
 
 void Execution::adjust_memory(std::ptrdiff_t byte_count) {
   memory_bytes_ += static_cast<std::uint64_t>(byte_count);
-  if (byte_count > 0 && memory_bytes_ > statement_.max_memory_bytes) {
+  if (byte_count > 0 && memory_bytes_ > get_memory_limit()) {
     throw_error(
         ErrorNumber::kOutOfMemory,
         "Out of memory: the statement needs more than {} bytes to sort, group or buffer rows",
-        statement_.max_memory_bytes);
+        get_memory_limit());
   }
 }
 

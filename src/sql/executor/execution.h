@@ -83,7 +83,7 @@ class Execution final : public PlanContext {
                             txn::KeyRange range) override;
   double estimate_rows_per_key(const Source& source, const IndexOption& index,
                                std::size_t part_count) override;
-  std::uint64_t get_memory_limit() const override { return statement_.max_memory_bytes; }
+  std::uint64_t get_memory_limit() const override { return statement_.memory_limit.byte_count; }
 
  private:
   const Plan& plan_;

@@ -16,7 +16,7 @@ namespace tenantdb::sql {
 
 // A result set that waits for the end of its statement.
 struct Executor::DeferredRows {
-  explicit DeferredRows(std::size_t byte_limit) : arena(byte_limit) {}
+  explicit DeferredRows(MemoryLimit limit) : arena(limit) {}
 
   void append(std::span<const Value> row) {
     Value* copy = arena.create_array<Value>(row.size()).data();
@@ -190,7 +190,7 @@ const ExecutionResult& Executor::run_plan(const PlanPtr& plan, Preparation& prep
                             preparation.resolver.get_default_database()};
   deferred_rows_.reset();
   if (result_.has_deferred_rows) {
-    auto deferred = std::make_unique<DeferredRows>(context.max_memory_bytes);
+    auto deferred = std::make_unique<DeferredRows>(context.memory_limit);
     deferred->plan = plan;
     deferred->format = format;
     const auto defer_row = [&](std::span<const Value> row) {

@@ -88,7 +88,7 @@ struct StatementContext {
   std::uint64_t auto_increment_increment = 1;
   std::uint64_t auto_increment_offset = 1;
   std::uint64_t select_limit = std::numeric_limits<std::uint64_t>::max();  // @@sql_select_limit
-  std::uint64_t max_memory_bytes = std::uint64_t{256} << 20;
+  MemoryLimit memory_limit{std::size_t{256} << 20};
 };
 
 }  // namespace tenantdb::sql

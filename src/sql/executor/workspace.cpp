@@ -34,6 +34,9 @@ std::string& Workspace::acquire_buffer() {
 void Workspace::reset() {
   statement_arena.reset();
   row_arena.reset();
+  // The next statement may be another account's.
+  statement_arena.set_limit({});
+  row_arena.set_limit({});
   for (std::size_t index = 0; index < used_buffer_count_; ++index) {
     buffers_[index].clear();
     if (buffers_[index].capacity() > kMaxKeptBufferBytes) buffers_[index].shrink_to_fit();

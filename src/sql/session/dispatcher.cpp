@@ -137,6 +137,7 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
       result_ = run_show(context_, statement.as<ast::Show>(), parameters, sink);
       return;
     case Kind::kMaintainTable:
+      context_.lift_account_time_limit();
       result_ = maintain_tables(context_, statement.as<ast::MaintainTable>(), sink);
       return;
     case Kind::kCreateTable:
@@ -159,6 +160,7 @@ void Dispatcher::run_schema_change(const ast::Statement& statement) {
   if (statement.parameter_count != 0) {
     throw_not_supported("parameters in this statement");
   }
+  context_.lift_account_time_limit();
   switch (statement.kind) {
     case Kind::kCreateDatabase:
       result_.affected_rows = create_database(context_, statement.as<ast::CreateDatabase>());

@@ -12,13 +12,19 @@ namespace tenantdb::sql {
 namespace {
 
 constexpr std::size_t kMaxMessageLength = 511;
+// Each time this much of a result has been sent, the account's time limit restarts.
+constexpr std::size_t kProgressBytes = std::size_t{1} << 20;
 
-// Notices whether a statement has sent a row, after which it cannot run again.
+// Notices whether a statement has sent a row, after which it cannot run again, and reports the
+// progress of a large result.
 class TrackingSink final : public ResultSink {
  public:
+  explicit TrackingSink(SessionContext& context) : context_(context) {}
+
   void start_statement(ResultSink* target) {
     target_ = target;
     has_sent_row_ = false;
+    unreported_bytes_ = 0;
   }
   bool has_sent_row() const { return has_sent_row_; }
 
@@ -28,9 +34,18 @@ class TrackingSink final : public ResultSink {
   void send_row(std::span<const Value> row) override {
     has_sent_row_ = true;
     target_->send_row(row);
+    for (const Value value : row) {
+      unreported_bytes_ += sizeof(Value) + value.get_external_bytes().size();
+    }
+    if (unreported_bytes_ >= kProgressBytes) [[unlikely]] {
+      unreported_bytes_ = 0;
+      context_.restart_account_time_limit();
+    }
   }
 
  private:
+  SessionContext& context_;
+  std::size_t unreported_bytes_ = 0;
   ResultSink* target_ = nullptr;
   bool has_sent_row_ = false;
 };
@@ -38,7 +53,9 @@ class TrackingSink final : public ResultSink {
 class LocalSession final : public Session {
  public:
   LocalSession(Dependencies dependencies, SessionIdentity identity)
-      : context_(std::move(dependencies), std::move(identity)), dispatcher_(context_) {}
+      : context_(std::move(dependencies), std::move(identity)),
+        dispatcher_(context_),
+        sink_(context_) {}
 
   const Reply& execute(std::string_view text, bool allows_multiple, ResultSink& sink) override {
     return run_statement(&sink, text, [&] {

@@ -77,7 +77,7 @@ void SessionContext::start_statement() {
   if (catalog_ == nullptr || !catalog_->is_current()) [[unlikely]] {
     load_catalog();
   }
-  arena_.set_byte_limit(get_memory_limit());
+  arena_.set_limit(get_memory_limit());
   apply_limits();
 }
 
@@ -96,14 +96,24 @@ void SessionContext::apply_limits() {
   start_time_ = variables.fixed_time != Duration::zero()
                     ? variables.fixed_time / 1us
                     : runtime_.get_wall_time().time_since_epoch().count();
-  // A session can shorten its account's limit, but not extend it.
-  Duration limit = limits_->max_statement_time.value_or(options_.max_statement_time);
-  if (variables.max_statement_time != Duration::zero() &&
-      (limit == Duration::zero() || variables.max_statement_time < limit)) {
-    limit = variables.max_statement_time;
-  }
-  deadline_ = limit != Duration::zero() ? runtime_.now() + limit : kNoDeadline;
+  session_deadline_ = compute_deadline(variables.max_statement_time);
+  restart_account_time_limit();
   set_lock_timeout(variables.row_lock_timeout_seconds);
+}
+
+TimePoint SessionContext::compute_deadline(Duration limit) const {
+  return limit != Duration::zero() ? runtime_.now() + limit : kNoDeadline;
+}
+
+void SessionContext::restart_account_time_limit() {
+  deadline_ =
+      std::min(session_deadline_,
+               compute_deadline(limits_->max_statement_time.value_or(options_.max_statement_time)));
+}
+
+void SessionContext::lift_account_time_limit() {
+  deadline_ = session_deadline_;
+  set_lock_timeout(get_variables().row_lock_timeout_seconds);
 }
 
 void SessionContext::set_lock_timeout(std::uint64_t seconds) {
@@ -177,8 +187,9 @@ Dialect SessionContext::get_dialect() const {
           .charset = get_variables().client_charset};
 }
 
-std::uint64_t SessionContext::get_memory_limit() const {
-  return limits_->max_query_memory_bytes.value_or(options_.max_query_memory_bytes);
+MemoryLimit SessionContext::get_memory_limit() const {
+  return {limits_->max_query_memory_bytes.value_or(options_.max_query_memory_bytes),
+          &catalog_->get_account_memory()};
 }
 
 StatementContext SessionContext::make_statement_context() {
@@ -206,7 +217,7 @@ StatementContext SessionContext::make_statement_context() {
       .auto_increment_increment = variables.auto_increment_increment,
       .auto_increment_offset = variables.auto_increment_offset,
       .select_limit = variables.select_limit,
-      .max_memory_bytes = get_memory_limit(),
+      .memory_limit = get_memory_limit(),
   };
 }
 

@@ -64,6 +64,11 @@ class SessionContext final : public StatementHost, public SessionAccess {
   void start_statement();
   // Computes the deadline and the lock timeout. Call it again after their variables have changed.
   void apply_limits();
+  // The account's time limit ends runaway statements, so it restarts when the client has received
+  // more of a large result, and is lifted for work that the size of the tables bounds. The
+  // session's own max_statement_time always applies.
+  void restart_account_time_limit();
+  void lift_account_time_limit();
   // Parses and resolves names as the session did when it prepared `statement`.
   void adopt_environment(const PreparedStatement& statement);
   // Restores what the statement has changed in the session, so that it can run again elsewhere.
@@ -170,7 +175,8 @@ class SessionContext final : public StatementHost, public SessionAccess {
                                   Privileges privileges);
   void check_table_lock(std::string_view database, std::string_view name, std::string_view alias,
                         std::uint8_t access) const;
-  std::uint64_t get_memory_limit() const;
+  MemoryLimit get_memory_limit() const;
+  TimePoint compute_deadline(Duration limit) const;
   Duration limit_to_deadline(Duration timeout) const;
 
   Runtime& runtime_;
@@ -194,6 +200,7 @@ class SessionContext final : public StatementHost, public SessionAccess {
   std::atomic<bool> is_cancelled_ = false;
   std::int64_t start_time_ = 0;
   TimePoint deadline_ = kNoDeadline;
+  TimePoint session_deadline_ = kNoDeadline;
   std::optional<std::string_view> database_override_;
   std::optional<SqlMode> sql_mode_override_;
   StatementTable statement_table_;

@@ -15,7 +15,8 @@ constexpr std::size_t kMaxSpareSize = 16384;
 
 struct Arena::Block {
   Block* previous;
-  std::size_t size;  // Includes this header.
+  std::size_t size;               // Includes this header.
+  AccountMemory* account_memory;  // Where it is counted, if anywhere.
 
   char* get_end() { return reinterpret_cast<char*>(this) + size; }
 };
@@ -26,9 +27,10 @@ Arena::~Arena() {
 }
 
 void Arena::add_block(std::size_t minimum_size) {
-  if (minimum_size > byte_limit_ - std::min(allocated_bytes_, byte_limit_)) {
+  if (minimum_size > limit_.byte_count - std::min(allocated_bytes_, limit_.byte_count)) {
     throw_error(ErrorNumber::kOutOfMemory,
-                "Out of memory: the statement needs more than its limit of {} bytes", byte_limit_);
+                "Out of memory: the statement needs more than its limit of {} bytes",
+                limit_.byte_count);
   }
   const std::size_t required_size = minimum_size + sizeof(Block);
   Block* block = nullptr;
@@ -37,12 +39,27 @@ void Arena::add_block(std::size_t minimum_size) {
   } else {
     const std::size_t size =
         std::max(required_size, std::clamp(allocated_bytes_, kMinBlockSize, kMaxGrowthSize));
-    block = new (::operator new(size)) Block{nullptr, size};
+    block = allocate_block(size);
   }
   block->previous = std::exchange(block_, block);
   allocated_bytes_ += block->size;
   cursor_ = reinterpret_cast<char*>(block + 1);
   end_ = block->get_end();
+}
+
+// Small blocks are not counted, so ordinary statements are never refused and share no state.
+Arena::Block* Arena::allocate_block(std::size_t size) const {
+  AccountMemory* account_memory = size > kMaxSpareSize ? limit_.account_memory : nullptr;
+  auto* block = new (::operator new(size)) Block{nullptr, size, account_memory};
+  if (account_memory != nullptr &&
+      (*account_memory += size) / MemoryLimit::kAccountFactor > limit_.byte_count) {
+    *account_memory -= size;
+    ::operator delete(block);
+    throw_error(ErrorNumber::kOutOfMemory,
+                "Out of memory: the account's statements together need more than {} bytes",
+                MemoryLimit::kAccountFactor * limit_.byte_count);
+  }
+  return block;
 }
 
 void Arena::release_after(const Mark& mark) {
@@ -53,6 +70,7 @@ void Arena::release_after(const Mark& mark) {
   while (block_ != mark.block) {
     Block* block = std::exchange(block_, block_->previous);
     allocated_bytes_ -= block->size;
+    if (block->account_memory != nullptr) *block->account_memory -= block->size;
     if (block->size <= kMaxSpareSize && (!spare_block_ || block->size > spare_block_->size)) {
       std::swap(block, spare_block_);
     }

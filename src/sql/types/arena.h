@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -12,22 +13,31 @@
 
 namespace tenantdb::sql {
 
+// The bytes that all statements of one account hold in large arena blocks.
+using AccountMemory = std::atomic<std::size_t>;
+
+struct MemoryLimit {
+  // An account's statements together may hold this many times `byte_count`.
+  static constexpr std::size_t kAccountFactor = 8;
+
+  std::size_t byte_count = std::size_t{1} << 30;
+  AccountMemory* account_memory = nullptr;  // If set, it must outlive the allocations.
+};
+
 // A bump allocator. Not thread-safe. Allocates nothing until first used. Throws error 1037 when it
-// would hold more than `byte_limit`.
+// would exceed its limit, or its account's.
 class Arena {
   struct Block;
   struct Finalizer;
 
  public:
-  static constexpr std::size_t kDefaultByteLimit = std::size_t{1} << 30;
-
   struct Mark {
     Block* block = nullptr;
     char* cursor = nullptr;
     Finalizer* finalizer = nullptr;
   };
 
-  explicit Arena(std::size_t byte_limit = kDefaultByteLimit) : byte_limit_(byte_limit) {}
+  explicit Arena(MemoryLimit limit = {}) : limit_(limit) {}
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
   ~Arena();
@@ -80,7 +90,7 @@ class Arena {
   void reset() { rewind({}); }
 
   std::size_t allocated_bytes() const { return allocated_bytes_; }
-  void set_byte_limit(std::size_t byte_limit) { byte_limit_ = byte_limit; }
+  void set_limit(MemoryLimit limit) { limit_ = limit; }
 
  private:
   struct Finalizer {
@@ -90,6 +100,7 @@ class Arena {
   };
 
   void add_block(std::size_t minimum_size);
+  Block* allocate_block(std::size_t size) const;
   void release_after(const Mark& mark);
 
   char* cursor_ = nullptr;
@@ -98,7 +109,7 @@ class Arena {
   Block* spare_block_ = nullptr;
   Finalizer* finalizers_ = nullptr;
   std::size_t allocated_bytes_ = 0;
-  std::size_t byte_limit_;
+  MemoryLimit limit_;
 };
 
 }  // namespace tenantdb::sql

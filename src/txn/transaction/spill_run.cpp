@@ -78,12 +78,13 @@ KeyChange get_net_change(const Memtable::Version& version) {
 }
 
 Result<std::shared_ptr<SpillFile>> SpillFile::create(Runtime& runtime, FileSystem& file_system,
-                                                     const std::string& directory) {
+                                                     const std::string& directory,
+                                                     TotalBytes total_bytes) {
   const std::string path = fmt::format("{}/spill-{:016x}", directory, runtime.generate_random());
   return runtime.run_blocking([&]() -> Result<std::shared_ptr<SpillFile>> {
     TDB_ASSIGN(auto file, file_system.open_file(path, {.mode = OpenMode::kTruncate}));
     TDB_TRY(file_system.remove_path(path));
-    return std::make_shared<SpillFile>(SpillFile{runtime, std::move(file)});
+    return std::make_shared<SpillFile>(runtime, std::move(file), std::move(total_bytes));
   });
 }
 
@@ -122,6 +123,7 @@ Result<void> SpillRun::append_block(Block block, std::string_view contents) {
   block.checksum = XXH3_64bits(contents.data(), contents.size());
   TDB_TRY(file_->file->write_at(block.offset, contents));
   file_->size += block.size;
+  *file_->total_bytes += block.size;
   blocks_.push_back(std::move(block));
   return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -29,11 +30,19 @@ KeyChange get_net_change(const engine::Memtable::Version& version);
 
 // The temporary file that holds all of one write set's runs. It has no name and is never synced.
 struct SpillFile {
+  // The size of all of an account's spill files.
+  using TotalBytes = std::shared_ptr<std::atomic<std::uint64_t>>;
+
   static Result<std::shared_ptr<SpillFile>> create(Runtime& runtime, FileSystem& file_system,
-                                                   const std::string& directory);
+                                                   const std::string& directory,
+                                                   TotalBytes total_bytes);
+  SpillFile(Runtime& runtime, std::unique_ptr<File> file, TotalBytes total_bytes)
+      : runtime(runtime), file(std::move(file)), total_bytes(std::move(total_bytes)) {}
+  ~SpillFile() { *total_bytes -= size; }
 
   Runtime& runtime;
   std::unique_ptr<File> file;
+  const TotalBytes total_bytes;
   std::uint64_t size = 0;
 };
 

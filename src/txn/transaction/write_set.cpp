@@ -31,9 +31,17 @@ void WriteSet::add_to_memtable(std::string_view key, Image before, Image after) 
 
 Result<void> WriteSet::spill() {
   TDB_PROBE("txn.write_set_spilled");
+  // Each connection can have a transaction, so their own limit would not protect the disk.
+  if (const std::uint64_t total_bytes = *environment_.spilled_bytes;
+      total_bytes / 2 > environment_.limits.max_write_set_bytes) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the account's open transactions and sorts are too large together: "
+                      "spilled_bytes={} limit_bytes={}",
+                      total_bytes, 2 * environment_.limits.max_write_set_bytes);
+  }
   if (file_ == nullptr) {
     TDB_ASSIGN(file_, SpillFile::create(environment_.runtime, environment_.file_system,
-                                        environment_.spill_directory));
+                                        environment_.spill_directory, environment_.spilled_bytes));
   }
   TDB_ASSIGN(auto contents, SpillRun::write(file_, *view_.memtable));
   std::vector<Run> runs = is_spilled() ? *view_.runs : std::vector<Run>();

@@ -24,6 +24,7 @@ struct WriteSetEnvironment {
   std::string spill_directory;
   TransactionLimits limits;
   std::uint64_t hash_seed = 0;
+  SpillFile::TotalBytes spilled_bytes = std::make_shared<std::atomic<std::uint64_t>>();
 };
 
 // A transaction's uncommitted writes, by engine key: a memtable, and the runs that earlier

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "sql/error.h"
 
 namespace tenantdb::sql {
@@ -22,11 +24,26 @@ TEST(ArenaTest, RewindDestroysOnlyLaterObjects) {
 }
 
 TEST(ArenaTest, RefusesToExceedItsLimit) {
-  Arena arena(100'000);
+  Arena arena({100'000});
   arena.allocate(60'000);
   EXPECT_THROW(arena.allocate(60'000), SqlError);
   arena.reset();
   EXPECT_NE(arena.allocate(60'000), nullptr);
+}
+
+TEST(ArenaTest, ArenasOfOneAccountShareALimit) {
+  AccountMemory account_memory = 0;
+  const MemoryLimit limit{100'000, &account_memory};
+  std::deque<Arena> arenas;
+  for (int count = 0; count < 8; ++count) arenas.emplace_back(limit).allocate(99'000);
+  Arena last(limit);
+  EXPECT_THROW(last.allocate(90'000), SqlError);
+  EXPECT_NE(last.allocate(8000), nullptr);
+  arenas.pop_back();
+  EXPECT_NE(last.allocate(90'000), nullptr);
+  arenas.clear();
+  last.reset();
+  EXPECT_EQ(account_memory, 0);
 }
 
 }  // namespace

@@ -119,6 +119,20 @@ TEST_F(IsolationTest, WriteSetLimitIsEnforced) {
       write(*begin(), "a", std::string(1000, 'x')).has_error(ErrorCode::kResourceExhausted));
 }
 
+TEST_F(IsolationTest, SpillFilesOfAnAccountShareALimit) {
+  limits_.write_set_memory_bytes = 1000;
+  limits_.max_write_set_bytes = 100'000;
+  manager_ = create_manager();
+  const std::string value(90'000, 'x');
+  std::vector<std::unique_ptr<Transaction>> transactions;
+  for (const char* key : {"a", "b", "c"}) {
+    EXPECT_TRUE(write(*transactions.emplace_back(begin()), key, value).ok());
+  }
+  EXPECT_TRUE(write(*begin(), "d", value).has_error(ErrorCode::kResourceExhausted));
+  transactions.pop_back();
+  EXPECT_TRUE(write(*begin(), "d", value).ok());
+}
+
 TEST_F(IsolationTest, SpilledWritesAndSavepointsMatchAnOrderedMap) {
   std::mt19937 random(1);
   const auto draw_key = [&] { return std::to_string(random() % 600); };

@@ -1,0 +1,84 @@
+"""The per-account limits on time and memory stop runaway work, and spare dumps and ALTERs."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pymysql
+import pytest
+
+from harness import Account, query_rows, run_tenantdb, wait_until
+from harness.sql import get_error_number
+
+OUT_OF_MEMORY_ERROR = 1037
+STATEMENT_TIMEOUT_ERROR = 1969
+RUNAWAY_QUERY = "SELECT SUM(a.id ^ b.id ^ c.id) AS total FROM t a, t b, t c"
+
+
+@pytest.fixture
+def shop(account: Account) -> Account:
+    """The table d.t has 4,096 rows of 10 kB."""
+    account.execute(
+        "CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY, body TEXT)",
+        "INSERT INTO t VALUES (0, REPEAT('x', 10000))",
+        *(f"INSERT INTO t SELECT id + {1 << bit}, body FROM t" for bit in range(12)),
+    )
+    return account
+
+
+def set_limits(account: Account, *arguments: str) -> None:
+    account.cluster.run("account", "limits", account.name, *arguments)
+
+
+def test_every_limit_has_a_default() -> None:
+    section = run_tenantdb("default-config").stdout.partition("[limits]")[2].partition("\n[")[0]
+    assert "#statement_time = " in section and '= "0"' not in section
+
+
+def test_time_limit_ends_runaway_statements(shop: Account) -> None:
+    set_limits(shop, "--statement-time", "200ms")
+    with shop.connect("d") as connection:
+        for statement in [
+            RUNAWAY_QUERY, f"CREATE TABLE u {RUNAWAY_QUERY}", "SELECT id, SLEEP(0.1) FROM t",
+            f"SET STATEMENT max_statement_time = 1000 FOR {RUNAWAY_QUERY}",
+        ]:
+            assert get_error_number(connection, statement) == STATEMENT_TIMEOUT_ERROR, statement
+
+
+def test_time_limit_spares_a_result_that_keeps_flowing(shop: Account) -> None:
+    set_limits(shop, "--statement-time", "2s")
+    query = "SELECT body, SLEEP(0.001) FROM t"  # Over 4 s, and about 0.1 s for each MiB.
+    with shop.connect("d") as connection:
+        assert len(query_rows(connection, query)) == 4096
+        limited_query = f"SET STATEMENT max_statement_time = 1 FOR {query}"
+        assert get_error_number(connection, limited_query) == STATEMENT_TIMEOUT_ERROR
+
+
+def test_time_limit_spares_schema_changes(shop: Account) -> None:
+    with shop.connect("d") as holder, ThreadPoolExecutor() as pool:
+        query_rows(holder, "LOCK TABLES t WRITE")
+        set_limits(shop, "--statement-time", "500ms")
+        change = pool.submit(shop.execute, "ALTER TABLE d.t MODIFY id BIGINT")
+        time.sleep(1.5)
+        assert not change.done()
+        query_rows(holder, "UNLOCK TABLES")
+        change.result()
+
+
+def test_statements_of_an_account_share_a_memory_limit(shop: Account) -> None:
+    """Each statement holds 3 of its 4 MiB while it waits, and the account has 32 MiB."""
+    set_limits(shop, "--query-memory", "4MiB")
+    statement = "SELECT REPEAT(body, 300), GET_LOCK('gate', 60) FROM t LIMIT 1"
+    neighbour = shop.cluster.create_account(server="s0")
+    with ThreadPoolExecutor(16) as pool:
+        with shop.connect("d") as holder:
+            query_rows(holder, "DO GET_LOCK('gate', 0)")
+            runs = [pool.submit(shop.execute, statement, database="d") for _ in range(16)]
+            wait_until(lambda: sum(run.done() for run in runs) >= 6)
+            assert query_rows(holder, "SELECT id FROM t WHERE id = 1") == [(1,)]
+            assert len(neighbour.execute("SELECT REPEAT('x', 3000000)")[0][0]) == 3_000_000
+        errors = [run.exception() for run in runs]
+    assert None in errors
+    for error in filter(None, errors):
+        assert isinstance(error, pymysql.Error) and error.args[0] == OUT_OF_MEMORY_ERROR
+        assert "together" in error.args[1]
+    shop.execute(statement, database="d")
