@@ -75,6 +75,23 @@ def test_admin_api_and_etcd_require_the_clusters_credentials(
                 send_request(port, context, target, body)
 
 
+def test_gateway_and_etcd_peer_ports_require_the_clusters_credentials(
+    make_cluster: MakeCluster, foreign_certificates: Path
+) -> None:
+    cluster = make_cluster(server_count=1, gateway_count=1)
+    etcd_command = Path(f"/proc/{cluster.etcd_members[0].pid}/cmdline").read_text()
+    match = re.search(r"listen-peer-urls=https://127.0.0.1:(\d+)", etcd_command)
+    assert match
+    for port, target in (
+        (cluster.gateways[0].get_port("admin.listen"), "/metrics"), (int(match[1]), "/members"),
+    ):
+        own_context = make_tls_context(cluster.directory / "certificates")
+        assert send_request(port, own_context, target)[0] == 200
+        for context in (None, make_tls_context(None), make_tls_context(foreign_certificates)):
+            with pytest.raises((OSError, http.client.HTTPException)):
+                send_request(port, context, target)
+
+
 def test_peer_rpc_requires_the_clusters_credentials(
     cluster: Cluster, foreign_certificates: Path
 ) -> None:
@@ -170,6 +187,14 @@ def test_invalid_configuration_is_refused_by_name(
     configuration_path.write_text(f"{configuration_path.read_text()}{addition}\n")
     result = run_tenantdb("server", "--config", configuration_path, check=False)
     assert result.returncode == 1 and message in result.stderr
+
+
+def test_check_reads_the_certificate_for_clients(configuration_path: Path) -> None:
+    result = run_tenantdb(
+        "server", "--config", configuration_path, "--check", "--set=sql.certificate=missing.pem",
+        "--set=sql.private_key=missing.key", check=False,
+    )
+    assert result.returncode == 1 and "missing.pem" in result.stderr
 
 
 def test_flags_override_the_file(configuration_path: Path) -> None:

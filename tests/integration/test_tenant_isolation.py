@@ -1,10 +1,12 @@
 """A login reaches nothing of another account, even one on the same server."""
 
+from typing import Callable
+
 import pymysql
 import pytest
 
 from harness import Account, Cluster, query_rows, query_value
-from harness.sql import open_connection
+from harness.sql import get_error_number, open_connection
 
 SECRET = "neighbours_secret"
 
@@ -43,6 +45,16 @@ def test_statements_cannot_name_another_account(
             (f"USE {SECRET}", [1049]),
             (f"SELECT * FROM {table}", [1049, 1146]),
             (f"INSERT INTO {table} VALUES ('x')", [1049, 1146]),
+            (f"UPDATE {table} SET {SECRET} = 'x'", [1049, 1146]),
+            (f"DELETE FROM {table}", [1049, 1146]),
+            (f"TRUNCATE TABLE {table}", [1049, 1146]),
+            (f"ALTER TABLE {table} ADD COLUMN extra INT", [1049, 1146]),
+            (f"DROP TABLE {table}", [1049, 1051]),
+            (f"LOCK TABLES {table} WRITE", [1049, 1146]),
+            (f"CREATE TABLE {SECRET}.extra (id INT)", [1049]),
+            (f"SHOW TABLES FROM {SECRET}", [1049]),
+            (f"GRANT SELECT ON *.* TO {neighbour.name}", [1133, 1396]),
+            (f"SET PASSWORD FOR {neighbour.name} = PASSWORD('changed')", [1133, 1396]),
             (f"SHOW CREATE TABLE {table}", [1049, 1146]),
             (f"DROP DATABASE {SECRET}", [1008]),
             (f"SELECT * FROM `../{neighbour.name}/shop`.items", [1049, 1146, 1102]),
@@ -129,6 +141,52 @@ def test_names_that_look_like_paths_stay_text(account: Account) -> None:
     assert {database["name"] for database in account.get_status()["databases"]} >= set(names)
     assert "\x1b" not in account.cluster.run("account", "show", account.name).stdout
     assert list(account.cluster.directory.parent.rglob("*escaped*")) == []
+
+
+def test_login_and_account_names_that_look_like_paths(cluster: Cluster, account: Account) -> None:
+    login = f"../{account.name}/escaped"
+    account.execute(f"CREATE USER '{login}' IDENTIFIED BY 'x'")
+    with open_connection(cluster.get_server("s1").sql_port, login, "x") as connection:
+        assert query_value(connection, "SELECT CURRENT_USER()") == f"{login}@%"
+    for name in ["../escaped", f"../accounts/{account.name}", f"{account.name}/../{account.name}"]:
+        for arguments in [
+            ["account", "create", name], ["account", "drop", name], ["move", name, "--to", "s1"],
+            ["move", account.name, "--to", name], ["restore", name, "--from-account", account.name],
+        ]:
+            assert cluster.run(*arguments, check=False).returncode == 1, arguments
+        with pytest.raises(pymysql.Error, match="1045"):
+            open_connection(cluster.get_server("s1").sql_port, name, account.password)
+    assert account.get_owner() == "s0"
+    assert list(cluster.directory.parent.rglob("*escaped*")) == []
+
+
+def test_no_password_reaches_a_gateways_log_or_a_data_file(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    """The data files include the WAL, the change logs and etcd's database."""
+    cluster = make_cluster(server_count=2, gateway_count=1, settings={
+        "log.level": "debug", "sql.slow_query_threshold": "1us",
+    })
+    password = "distinctive_password"
+    account = cluster.create_account(server="s0", password=password)
+    with account.connect(server="g0") as connection:
+        for statement, expected_error in [
+            (f"CREATE USER extra IDENTIFIED BY '{password}'", None),
+            (f'ALTER USER extra IDENTIFIED BY "{password}"', None),
+            (f"SET PASSWORD FOR extra = PASSWORD('{password}')", None),
+            (f"GRANT SELECT ON *.* TO extra IDENTIFIED BY '{password}'", None),
+            (f"/*!50000 ALTER USER extra IDENTIFIED BY '{password}' */", None),
+            (f"EXECUTE IMMEDIATE 'ALTER USER extra IDENTIFIED BY ''{password}'''", None),
+            (f"CREATE USER extra IDENTIFIED BY '{password}'", 1396),
+            (f"CREATE USER other IDENTIFIED BY '{password}", 1064),
+            (f"CREATE USER other IDENTIFIED BY {password}", 1064),
+        ]:
+            assert get_error_number(connection, statement) == expected_error, statement
+        account.move_to("s1")
+    cluster.stop()
+    assert "CREATE USER extra" in cluster.get_server("s0").read_log()
+    paths = [path for path in cluster.directory.rglob("*") if path.is_file()]
+    assert [path for path in paths if password.encode() in path.read_bytes()] == []
 
 
 def test_no_password_reaches_a_log(cluster: Cluster) -> None:

@@ -20,6 +20,9 @@ Result<void> run_process(Context& context, const ProcessOptions& options) {
              server::load_configuration(options.kind, options.path, options.assignments));
   if (options.only_checks) {
     TDB_TRY(net::TlsContext::load(configuration.access.tls));
+    if (!configuration.sql_tls.certificate.empty()) {
+      TDB_TRY(net::TlsContext::load(configuration.sql_tls));
+    }
     print_result(context, {{"valid", true}}, "The configuration is valid.");
     return {};
   }

@@ -1,5 +1,7 @@
 #include "mysql/owner/slow_query.h"
 
+#include <absl/strings/match.h>
+
 #include "sql/parser/lexer.h"
 
 namespace tenantdb::mysql {
@@ -10,6 +12,7 @@ std::string redact_statement(std::string_view text, const sql::SessionStatus& st
   sql::Lexer lexer(text, {.no_backslash_escapes = status.has_no_backslash_escapes});
   std::string redacted;
   const char* previous_end = nullptr;
+  bool is_in_credentials = false;  // A mistyped statement may have a password without quotes.
   while (redacted.size() < kMaxBytes) {
     const sql::Token token = lexer.read_token();
     if (token.type == sql::TokenType::kEnd || token.type == sql::TokenType::kInvalid) {
@@ -18,8 +21,12 @@ std::string redact_statement(std::string_view text, const sql::SessionStatus& st
     if (previous_end != nullptr && token.text.data() != previous_end) {
       redacted.push_back(' ');
     }
-    const bool is_literal = token.type >= sql::TokenType::kInteger;
-    redacted.append(is_literal ? "?" : token.text.substr(0, kMaxBytes - redacted.size()));
+    const absl::string_view word(token.text.data(), token.text.size());
+    is_in_credentials &= word != ";";
+    const bool is_hidden = token.type >= sql::TokenType::kInteger ||
+                           (is_in_credentials && !absl::EqualsIgnoreCase(word, "BY"));
+    is_in_credentials |= absl::EqualsIgnoreCase(word, "IDENTIFIED");
+    redacted.append(is_hidden ? "?" : token.text.substr(0, kMaxBytes - redacted.size()));
     previous_end = token.text.data() + token.text.size();
   }
   return redacted;

@@ -10,6 +10,8 @@ TEST(RedactStatement, RemovesLiteralsAndComments) {
             "SELECT f(a.b, ?, ?) FROM `t`");
   EXPECT_EQ(redact_statement(R"(DO 1; CREATE USER a IDENTIFIED BY "se\"cret")", {}),
             "DO ?; CREATE USER a IDENTIFIED BY ?");
+  EXPECT_EQ(redact_statement("ALTER USER a IDENTIFIED BY secret; DO b", {}),
+            "ALTER USER a IDENTIFIED BY ?; DO b");
   EXPECT_EQ(redact_statement("SELECT 'unterminated secret", {}), "SELECT");
   EXPECT_EQ(redact_statement("SELECT " + std::string(5000, 'a'), {}).size(), 1024);
 }
