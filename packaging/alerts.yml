@@ -31,6 +31,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "WAL syncs on {{ $labels.instance }} average over 20 ms"}
+      - alert: TenantdbDiskHangs
+        expr: tenantdb_wal_write_delay_seconds > 5
+        labels: {severity: critical}
+        annotations: {summary: "A WAL write on {{ $labels.instance }} has lasted {{ $value }} s"}
       - alert: TenantdbFailover
         expr: increase(tenantdb_failovers_total[10m]) > 0
         labels: {severity: warning}

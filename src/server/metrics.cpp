@@ -104,6 +104,9 @@ std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
   metrics.add_counter("tenantdb_wal_syncs_total", "WAL syncs.", statistics.wal_sync_count);
   metrics.add_counter("tenantdb_wal_sync_seconds_total", "Time in WAL writes and syncs.",
                       to_seconds(statistics.wal_sync_time));
+  metrics.add_gauge("tenantdb_wal_write_delay_seconds",
+                    "How long the current WAL write has lasted.",
+                    to_seconds(statistics.wal_write_delay));
   metrics.add_counter("tenantdb_wal_written_bytes_total", "Bytes written to the WAL.",
                       statistics.wal_written_bytes);
   metrics.add_gauge("tenantdb_wal_recovery_bytes", "WAL bytes since the last checkpoint.",

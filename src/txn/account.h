@@ -245,6 +245,8 @@ class Account {
   // The first damage that a read has found in the change logs. The data is intact, so the copy
   // keeps serving.
   virtual std::optional<Error> get_log_damage() const = 0;
+  // Removes every change log segment that is neither pinned nor still being written.
+  virtual Result<void> discard_history() = 0;
 };
 
 }  // namespace tenantdb::txn

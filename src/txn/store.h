@@ -78,6 +78,7 @@ struct StoreStatistics {
   std::uint64_t wal_sync_count = 0;
   std::uint64_t wal_written_bytes = 0;
   Duration wal_sync_time{};  // The total time of writes and syncs.
+  Duration wal_write_delay{};
   std::uint64_t wal_bytes_since_checkpoint = 0;
   std::uint64_t checkpoint_count = 0;
   std::uint64_t log_bytes = 0;

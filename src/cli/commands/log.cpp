@@ -15,6 +15,11 @@ struct LogOptions {
   bool follows = false;
 };
 
+struct DiscardOptions {
+  std::string account;
+  bool accepts_loss = false;
+};
+
 Result<void> read_from_owner(const ClusterClient& cluster, const cluster::AccountRecord& account,
                              json::object parameters, LogPrinter& printer) {
   TDB_ASSIGN(const cluster::AccountRecord record, cluster.get_account(account.name));
@@ -69,11 +74,31 @@ Result<void> run_show(Context& context, const LogOptions& options) {
   return {};
 }
 
+Result<void> run_discard(Context& context, const DiscardOptions& options) {
+  if (!options.accepts_loss) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no restore can replay discarded commits; pass --accept-history-loss");
+  }
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_ASSIGN(const OwnerResponse response, cluster->call_owner(options.account, {"log/discard"}));
+  print_result(
+      context, response.body,
+      fmt::format("Discarded the change logs of {} on {}, except for {} in use.", options.account,
+                  response.record.owner.server,
+                  format_cell(response.body.at("retained_bytes"), CellFormat::kByteCount)));
+  return {};
+}
+
 }  // namespace
 
 void add_log_commands(Command root) {
-  Command show = root.add_subcommand("log", "Read change logs")
-                     .add_subcommand("show", "Print a database's commits");
+  Command log = root.add_subcommand("log", "Read or discard change logs");
+  Command discard = log.add_subcommand("discard", "Remove an account's damaged change logs");
+  DiscardOptions& discard_options = discard.set_action(run_discard);
+  discard.add_parameter("ACCOUNT", discard_options.account, "The account's name").set_required();
+  discard.add_flag("--accept-history-loss", discard_options.accepts_loss, "Required");
+
+  Command show = log.add_subcommand("show", "Print a database's commits");
   LogOptions& options = show.set_action(run_show);
   show.add_parameter("DATABASE", options.path, "ACCOUNT/DATABASE").set_required();
   show.add_parameter("--from", options.first, "The first position; by default the oldest retained");

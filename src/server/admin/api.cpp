@@ -25,6 +25,7 @@ constexpr Operation kOperations[] = {
     {"account/verify", verify_copy, true},
     {"copies/list", list_copies},
     {"history/hash", find_history_hash},
+    {"log/discard", discard_change_logs, true},
     {"log/find", find_change_log},
     {"log/read", export_change_log},
     {"move/cancel", cancel_move, true},

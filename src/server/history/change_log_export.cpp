@@ -225,6 +225,13 @@ OperationResult find_change_log(const ServerParts& server, Request& request) {
                       {"oldest_position", to_number(status.oldest_position)}};
 }
 
+OperationResult discard_change_logs(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(const LocalCopy copy,
+             get_owned_copy(server, get_text(request.get_parameters(), "account")));
+  TDB_TRY(copy.account->discard_history());
+  return json::object{{"retained_bytes", copy.account->get_statistics().log_bytes}};
+}
+
 // Waits for commits up to position "to". Ends with kNotOwner when the account moves away.
 OperationResult export_change_log(const ServerParts& server, Request& request) {
   const json::object& parameters = request.get_parameters();

@@ -11,6 +11,8 @@ OperationResult find_change_log(const ServerParts& server, Request& request);
 // Streams one database's commits, each as a start line, a line for each change, and an end line. A
 // line is a LogLineKind and a JSON object. A repeated request gives a commit the same lines.
 OperationResult export_change_log(const ServerParts& server, Request& request);
+// Removes the owner's retained history, so that a damaged change log no longer prevents a copy.
+OperationResult discard_change_logs(const ServerParts& server, Request& request);
 // Streams a snapshot archive.
 OperationResult export_snapshot(const ServerParts& server, Request& request);
 // Creates an account from an attached snapshot archive, a local account's change logs, or both.

@@ -85,6 +85,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   void quarantine(Error reason) override;
   std::optional<Error> get_quarantine_reason() const override;
   std::optional<Error> get_log_damage() const override { return storage_manager_.get_log_damage(); }
+  Result<void> discard_history() override { return storage_manager_.discard_history(); }
 
  private:
   History get_history() { return {context_, log_, storage_manager_, shared_from_this()}; }

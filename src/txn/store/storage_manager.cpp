@@ -165,6 +165,14 @@ Result<void> StorageManager::flush() {
                             : report_corruption(storage->flush(get_retention_policy()));
 }
 
+Result<void> StorageManager::discard_history() {
+  TDB_ASSIGN(const auto storage, open());
+  TDB_TRY(flush());  // Retention removes only flushed commits.
+  changelog::RetentionPolicy policy = get_retention_policy();
+  policy.max_total_bytes = 0;
+  return report_corruption(storage->flush(policy));
+}
+
 bool StorageManager::is_retention_due() const {
   const changelog::RetentionPolicy policy = get_retention_policy();
   const StorageSummary summary = get_summary();

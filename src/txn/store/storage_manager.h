@@ -37,6 +37,7 @@ class StorageManager {
   // Applies retention too. Does nothing if the storage is closed.
   Result<void> flush();
   bool is_retention_due() const;
+  Result<void> discard_history();
 
   Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name);
   Result<void> sync_snapshot_directories();  // Blocks.

@@ -103,6 +103,7 @@ class LocalStore final : public Store {
         .wal_sync_count = wal.sync_count,
         .wal_written_bytes = wal.written_bytes,
         .wal_sync_time = wal.sync_time,
+        .wal_write_delay = get_wal_write_delay(),
         .wal_bytes_since_checkpoint = disk_budget_->get_wal_bytes_since_checkpoint(),
         .checkpoint_count = checkpointer_->get_checkpoint_count(),
         .disk_total_bytes = disk_budget_->get_total_bytes(),
