@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/catalog/annotation.h"
 #include "sql/parser/printer.h"
 #include "sql/session/session_context.h"
 #include "sql/storage_error.h"
@@ -190,7 +191,8 @@ class LoginChange {
       store_.put_logins(name, logins);
       annotation += ' ' + quote_identifier(name);
     }
-    get_or_throw(transaction_.set_annotation(kSystemDatabase, annotation));
+    get_or_throw(
+        transaction_.set_annotation(kSystemDatabase, encode_annotation({std::move(annotation)})));
     context_.get_transactions().commit();
   }
 

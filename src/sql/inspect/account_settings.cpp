@@ -16,7 +16,8 @@ Result<void> change_system_database(txn::TransactionManager& transactions,
   TDB_TRY(transaction->begin_statement({}));
   LoginStore store(*transaction, txn::LockMode::kExclusive);
   TDB_TRY(catch_errors([&] { change(store); }));
-  TDB_TRY(transaction->set_annotation(kSystemDatabase, annotation));
+  TDB_TRY(
+      transaction->set_annotation(kSystemDatabase, encode_annotation({std::string(annotation)})));
   return transaction->commit();
 }
 
