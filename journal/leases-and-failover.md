@@ -65,4 +65,5 @@ a single run with two. Both servers shared one disk. The standby's files are as 
 
 ## Not solved
 
-An owner whose disk hangs without an error still sends heartbeats, so it is not replaced.
+An owner whose disk hangs without an error kept sending heartbeats, and so was not replaced.
+[operations.md](operations.md#a-hung-disk) has the fix.

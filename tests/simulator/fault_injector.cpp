@@ -274,7 +274,7 @@ void FaultInjector::verify_all_copies() {
       }
     });
   }
-  // A quarantine does not survive a restart, so the repair has to finish before the next one.
+  // Lets the quarantines become durable before the next power loss.
   world_.root.sleep_for(1s);
 }
 
@@ -282,7 +282,7 @@ void FaultInjector::undo_faults() {
   if (has_damaged_file_) {
     verify_all_copies();
   }
-  // A copy that an I/O error has quarantined may stay so until its server restarts.
+  // A copy that an I/O error has stopped may stay so until its server restarts.
   const bool needs_restart = world_.scenario.has_fault(Fault::kDiskErrors);
   for (Machine& machine : world_.machines) {
     machine.clear_trigger();

@@ -1,0 +1,81 @@
+# Limits, failing disks and installation
+
+## Default limits
+
+Statements had no time limit, and the other limits applied to one statement or one transaction, so
+1,000 connections multiplied them: 256 GiB of query memory and 16 TiB of spill files.
+
+| Option for the time limit | Outcome |
+|---|---|
+| One fixed time for every statement | Rejected: any value that ends a runaway join also ends the dump or the `ALTER` of a large table. |
+| Exempt a `SELECT` of one table | Rejected: `SELECT SLEEP(9) FROM t` qualifies, and a dump of a view does not. |
+| Restart at each row sent | Rejected: one tiny row every few minutes would keep a statement alive. |
+| Restart at each MiB sent, and exempt DDL | Chosen. A client that reads a result could as well send new statements, so the restart gives it nothing more. `CREATE TABLE … SELECT` is not exempt, because table sizes do not bound it. |
+
+Ten minutes is a judgement, not a measurement. The limit ends forgotten statements; it does not
+share the CPU, which the scheduler does.
+
+An account's statements together may hold eight times the limit of one, which is 32 sorts at their
+spill threshold. Only arena blocks above 16 KiB are counted, so a point statement touches no shared
+counter and is never refused. Workspaces are pooled across accounts, so they forget the counter when
+they are released.
+
+Still not counted for the account: hash tables' bucket arrays, write sets below their 8 MiB spill
+threshold, and user variables (32 MiB for each session). Spill files are bounded by a setting, not
+by the disk's free space, and `limits.storage` does not scale down with a small disk.
+
+## A hung disk
+
+Heartbeats never touch the disk, so an owner whose WAL write never returned kept its lease.
+
+| Option | Outcome |
+|---|---|
+| End the process, as after a failed sync | Rejected: a short outage of shared storage would restart every server, and a thread in an uninterruptible wait keeps the process's lock on the data directory. |
+| Stop renewing the lease only | Rejected on reading: the owner sees a silent standby after 600 ms and removes it, before the standby's 900 ms are over. |
+| Stop heartbeats in both directions, remove no standby, take over nothing | Chosen. To the others it is a partition, which the protocol already handles. |
+
+The timer covers one group of at most 4 MiB, and the wait for its segment. Simulated, a disk with
+4 s for every sync causes no failover in 60 s, and a hung one is replaced within 7 s. The 5 s exceed
+P3's 2 s on purpose: a standby that takes over an overloaded disk's accounts has to rebuild their
+copies, which adds load. A disk that hangs only on reads, or while nothing commits, is not detected.
+
+## Damage
+
+A quarantine is a file in the copy's directory rather than a WAL entry, so that an operator who has
+repaired the only copy can lift it.
+
+Quarantining an owner for a damaged change log would be a failover, with rolled back transactions,
+although its data is intact. It moves the account to its standby instead, and is quarantined and
+rebuilt as the standby. Fetching only the damaged segment would copy less, but the two copies need
+not cut their segments alike. With no intact copy, every transfer fails its check. Dropping the
+history automatically would lose intact commits too, so that is the command `log discard`.
+
+## A full disk
+
+A start rewrites `checkpoint`, and RocksDB writes a new manifest for each account that it opens, so
+rewriting `checkpoint` in place would not have been enough to serve reads. A reserve file covers
+both. It is released only at a start: while the server runs, the program that fills the disk would
+take that space too. If it does so after the start, a second start still fails.
+
+## The log of a dropped database
+
+Rows are decoded with table definitions, which the drop removes. Rebuilding them from the log fails
+in the usual case, where retention has removed the `CREATE TABLE`. Keeping them in the system
+database would grow without bound. They go into the drop's own commit, which expires last.
+
+## The deployment guide
+
+It was followed on four Debian 12 containers with systemd, as a user with `sudo`: two servers and
+the operator's machine from the package, and one server from `cmake --install`, both built from a
+clone. Four clients of a gateway inserted 43,704 rows during four moves and a `systemctl restart` of
+the owner, with no error and no missing row. `verify`, `snapshot create`, `restore`, the restart
+after SIGKILL, `drain`, `remove-server` and `apt purge` worked.
+
+| Did not work as written | Change |
+|---|---|
+| A source install has no `/usr/share/tenantdb`, no user and no configuration | The guide has the commands |
+| Appending the settings to the installed file repeats its section headers | The guide says to replace it |
+| `localhost` makes clients use `/run/mysqld/mysqld.sock`, not the gateway | The guide says `127.0.0.1`, and how to take over that socket |
+
+Of 29 variants of a configuration file, in encoding, line ends and spelling, 13 were accepted and 16
+refused with the setting or the line. `--check` prints no values, so a misread would not have shown.
