@@ -12,8 +12,7 @@ KEY_ERRORS = {1062, 1451, 1452}
 CONVERSION_ERRORS = {1062, 1264, 1265, 1292, 1406}
 ZERO_DATE_AND_NULL = re.compile(r"(\w+\.\w+)(?= (=|<=>) '0000-00-00'.*\1 IS NULL| IS NULL.*\1 "
                                 r"(=|<=>) '0000-00-00')")
-INCOMPLETE_DATE = re.compile(rb"0$|\d{4}-(00|\d\d-00|02-30)")
-DATE_FUNCTIONS = ("DATE_FORMAT", "EXTRACT", "CONVERT_TZ", "TIMEDIFF", "GREATEST({T}", "LEAST({T}")
+ZERO_MONTH = re.compile(rb"(?!0000)\d{4}-00")
 BYTE_FUNCTIONS = (
     "HEX({s}", "UNHEX(HEX", "LENGTH", "ASCII", "ORD", "CRC32", "MD5", "SHA2", "TO_BASE64",
     "AES_ENCRYPT", "CAST({s} AS BINARY",
@@ -45,9 +44,9 @@ def explain_row(statement: Statement, expected: Row, actual: Row) -> Optional[st
         return "negative zero"
     if template.startswith("STR_TO_DATE") and (result, actual[0]) == (b"2020-02-30", None):
         return "STR_TO_DATE of February 30"
-    if template.startswith(DATE_FUNCTIONS) and any(
-            INCOMPLETE_DATE.match(operand or b"") for operand in operands):
-        return "calendar arithmetic on an incomplete date"
+    if template.startswith(("DATE_FORMAT", "EXTRACT")) and any(
+            ZERO_MONTH.match(operand or b"") for operand in operands):
+        return "week of a date in month 0"
     if template.startswith(INTEGER_ARGUMENT_FUNCTIONS) and any(map(is_beyond_32_bits, operands)):
         return "integer argument beyond 32 bits"
     if actual[0] and result == encode_twice(actual[0]) != actual[0]:

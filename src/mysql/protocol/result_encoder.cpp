@@ -173,10 +173,11 @@ void ResultEncoder::append_binary_value(std::string& output, sql::Value value,
       return append_fixed(output, static_cast<std::uint32_t>(value.as_unsigned()));
     case FieldType::kLongLong:
       return append_fixed(output, value.as_unsigned());
+    // Adding zero turns -0.0 into 0.0, as in MariaDB and in the text protocol.
     case FieldType::kFloat:
-      return append_fixed(output, static_cast<float>(value.as_double()));
+      return append_fixed(output, static_cast<float>(value.as_double()) + 0.0F);
     case FieldType::kDouble:
-      return append_fixed(output, value.as_double());
+      return append_fixed(output, value.as_double() + 0.0);
     case FieldType::kDate:
     case FieldType::kDateTime:
     case FieldType::kTimestamp:

@@ -330,6 +330,7 @@ Type get_sum_type(const Call& call) {
 Type get_extremum_type(const Call& call) {
   Type type = make_nullable(call.get_type(0));
   type.is_zerofill = type.is_hex_literal = type.is_boolean = type.is_extracted_json = false;
+  type.is_temporal_text = false;
   return type;
 }
 

@@ -30,6 +30,12 @@ std::optional<CivilTime> add_months(CivilTime time, __int128 amount) {
   return time;
 }
 
+Type get_temporal_text_result(const Call& call) {
+  Type type = call.get_ascii_result(26);
+  type.is_temporal_text = true;
+  return type;
+}
+
 // A string argument gives a string result, whose form follows the argument's.
 Value make_temporal_result(const ParsedTemporal& result, const Arguments& arguments) {
   if (!arguments.node.type().is_string()) {
@@ -106,7 +112,7 @@ ExpressionPtr build_add_time(const Call& call) {
   const Type type =
       first.is_temporal() || is_timestamp
           ? make_nullable(get_temporal_result(is_time ? TypeId::kTime : TypeId::kDatetime, scale))
-          : call.get_ascii_result(26);
+          : get_temporal_text_result(call);
   return call.build(
       type, [sign = call.name == "subtime" ? -1 : 1, is_timestamp](const Arguments& arguments) {
         return add_time(arguments, sign, is_timestamp);
@@ -254,7 +260,7 @@ ExpressionPtr ExpressionFactory::make_date_add(ExpressionPtr date, ExpressionPtr
   if (unit == IntervalUnit::kSecond) {
     scale = std::min(get_numeric_scale(call.get_type(1)), kMaxFractionDigits);
   }
-  Type type = call.get_ascii_result(26);
+  Type type = get_temporal_text_result(call);
   if (source.is_temporal()) {
     const bool keeps_type = source.id == TypeId::kTime ||
                             (source.id == TypeId::kDate && fields.last <= IntervalFields::kDay);

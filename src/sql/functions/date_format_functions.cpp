@@ -30,7 +30,7 @@ std::optional<std::string> format_time(const CivilTime& time, std::string_view f
 std::optional<std::string> format_specifier(const CivilTime& time, char specifier) {
   const auto pad = [](int number, int width = 2) { return fmt::format("{:0{}}", number, width); };
   if ((contains("Mb", specifier) && time.month == 0) ||
-      (contains("WawjUuVvXx", specifier) && time.month == 0 && time.year == 0)) {
+      (contains("Wawj", specifier) && time.month == 0 && time.year == 0)) {
     return std::nullopt;
   }
   switch (specifier) {

@@ -66,6 +66,14 @@ ExpressionPtr build_week(const Call& call) {
              {.accepts_null = true});
 }
 
+// Unlike WEEK, this accepts an incomplete date.
+ExpressionPtr build_extracted_week(const Call& call) {
+  return convert_temporal_arguments(call, TypeId::kDatetime)
+      .build(make_nullable(get_integer_result()), [](const Arguments& arguments) {
+        return Value::from_integer(get_week(arguments.get_civil_time(0), 0).week);
+      });
+}
+
 ExpressionPtr build_day_name(const Call& call) {
   return convert_temporal_arguments(call, TypeId::kDatetime)
       .build(call.get_ascii_result(9), [](const Arguments& arguments) {
@@ -147,7 +155,8 @@ constexpr FunctionDefinition kFunctions[] = {
 }  // namespace
 
 ExpressionPtr ExpressionFactory::make_extract(IntervalUnit unit, ExpressionPtr date) const {
-  if (unit == IntervalUnit::kWeek) return make_call("week", {std::move(date)});
+  if (unit == IntervalUnit::kWeek)
+    return build_extracted_week({*this, "extract", {std::move(date)}});
   if (unit == IntervalUnit::kQuarter) return make_call("quarter", {std::move(date)});
   return make_function(make_nullable(get_integer_result(18)), {std::move(date)},
                        [fields = get_interval_fields(unit)](const Arguments& arguments) {

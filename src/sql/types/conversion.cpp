@@ -38,6 +38,15 @@ Value get_numeric_text(Value value, const Type& type) {
   return Value::from_string(json == "true" ? "1" : "0");
 }
 
+// The same for a double or a decimal, which reads 2021-01-24 from DATE_ADD as 20210124.
+Value get_fractional_text(Value value, const Type& type, Arena& arena) {
+  if (!type.is_temporal_text) return get_numeric_text(value, type);
+  std::string digits(value.as_string().starts_with('-') ? "-" : "");
+  std::ranges::copy_if(value.as_string(), std::back_inserter(digits),
+                       [](char byte) { return byte != '-' && byte != ':' && byte != ' '; });
+  return Value::from_string(arena.copy(digits));
+}
+
 // Unlike an assignment, this stops at a decimal point or an exponent.
 __int128 parse_integer_prefix(Value value, const Type& type, const ConversionContext& context) {
   std::string_view rest = ascii::skip_spaces(value.as_string());
@@ -114,7 +123,7 @@ __int128 to_integer(Value value, const Type& type, const ConversionContext& cont
 
 double to_double(Value value, const Type& type, const ConversionContext& context) {
   if (!is_numeric_text(value, type)) return get_approximation(to_number(value, type, context));
-  value = get_numeric_text(value, type);
+  value = get_fractional_text(value, type, *context.arena);
   const ParsedDouble parsed = parse_double(value.as_string());
   check_consumed("DOUBLE", parsed.has_overflowed ? 0 : parsed.length, value, type, context);
   return parsed.number;
@@ -123,7 +132,7 @@ double to_double(Value value, const Type& type, const ConversionContext& context
 Decimal to_decimal(Value value, const Type& type, const ConversionContext& context) {
   if (value.kind() == ValueKind::kDouble) return Decimal::from_double(value.as_double());
   if (!is_numeric_text(value, type)) return to_number(value, type, context).as_decimal();
-  value = get_numeric_text(value, type);
+  value = get_fractional_text(value, type, *context.arena);
   const Decimal::ParseResult parsed = Decimal::parse(value.as_string());
   check_consumed("DECIMAL", parsed.has_overflowed ? 0 : parsed.length, value, type, context);
   return parsed.number;

@@ -63,6 +63,7 @@ struct Type {
   bool is_hex_literal = false;  // 0x41: a binary string that is an integer where one is expected.
   bool is_boolean = false;      // A condition, which JSON functions write as true or false.
   bool is_extracted_json = false;    // JSON_EXTRACT, which compares and converts without quotes.
+  bool is_temporal_text = false;     // DATE_ADD of a string, which is a date or time as a number.
   bool hides_zero_fraction = false;  // A DATETIME(6) that is printed without ".000000".
   Coercibility coercibility = Coercibility::kImplicit;
   std::uint8_t scale = 0;  // Fractional digits of a number or of seconds.
