@@ -30,6 +30,7 @@ def main() -> int:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=100, help="number of seeds")
     parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--prepared", action="store_true", help="use the binary protocol")
     parser.add_argument("--show-known", action="store_true", help="print known differences too")
     parser.add_argument("--mysqld", type=Path, help="MySQL's server, to ask about each difference")
     arguments = parser.parse_args()
@@ -37,7 +38,7 @@ def main() -> int:
     total = Report()
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="differential-")))
-        run = partial(run_seed, *start_servers(stack, directory))
+        run = partial(run_seed, *start_servers(stack, directory), is_prepared=arguments.prepared)
         if arguments.mysqld:
             mysql = stack.enter_context(closing(MySqlServer(arguments.mysqld, directory / "mysql")))
             run = partial(run, mysql_socket=mysql.socket_path)

@@ -4,6 +4,7 @@ import getpass
 import subprocess
 from dataclasses import replace
 from pathlib import Path
+from typing import Callable
 
 import pymysql
 
@@ -60,8 +61,10 @@ def copy_table(source: Connection, target: Connection, name: str) -> None:
         target.query(f"INSERT IGNORE INTO {name} VALUES ({', '.join(values)})")
 
 
-def run_on_copy(socket_path: Path, source: Connection, sql: str) -> Outcome:
-    """Runs `sql` on a copy of the tables and settings that the session `source` sees."""
+def run_on_copy(
+    socket_path: Path, source: Connection, run: Callable[[Connection], Outcome]
+) -> Outcome:
+    """Calls `run` on a copy of the tables and settings that the session `source` sees."""
     database, time_zone, sql_mode = ((value or b"").decode() for value in run_statement(
         source, "SELECT DATABASE(), @@time_zone, @@sql_mode").rows[0])
     with connect(socket_path) as target:
@@ -70,11 +73,10 @@ def run_on_copy(socket_path: Path, source: Connection, sql: str) -> Outcome:
         target.query("SET NAMES utf8mb4 COLLATE utf8mb4_general_ci, timestamp = 1700000000.25, "
                      f"sql_mode = 'ALLOW_INVALID_DATES', time_zone = '{time_zone}'")
         for (name,) in run_statement(source, "SHOW TABLES").rows:
-            if name and name.decode() in sql:
-                copy_table(source, target, name.decode())
+            copy_table(source, target, (name or b"").decode())
         modes = (mode for mode in sql_mode.split(",") if mode != "NO_AUTO_CREATE_USER")
         target.query(f"SET sql_mode = '{','.join(modes)}'")
-        outcome = run_statement(target, sql)
+        outcome = run(target)
         target.query(f"DROP DATABASE {database}")
     return outcome
 

@@ -44,22 +44,32 @@ def get_type_family(field: Any) -> str:
     return TYPE_FAMILIES.get(field.type_code, string_family)
 
 
+def make_error_outcome(error: pymysql.Error) -> Outcome:
+    """Raises `error` if it comes from the client, as for a lost connection."""
+    if FIRST_CLIENT_ERROR <= error.args[0] <= LAST_CLIENT_ERROR:
+        raise error
+    return Outcome(*error.args)
+
+
+def make_result_outcome(
+    fields: list[Any], rows: tuple[Row, ...], warning_count: int = 0
+) -> Outcome:
+    return Outcome(
+        type_families=tuple(map(get_type_family, fields)), rows=rows, warning_count=warning_count,
+        metadata=tuple((field.type_code, field.length, field.flags & COMPARED_FLAGS)
+                       for field in fields))
+
+
 def run_statement(connection: Connection, sql: str) -> Outcome:
-    """`connection` must return undecoded bytes. A lost connection raises an exception."""
+    """`connection` must return undecoded bytes."""
     try:
         connection.query(sql.encode())
     except pymysql.Error as error:
-        if FIRST_CLIENT_ERROR <= error.args[0] <= LAST_CLIENT_ERROR:
-            raise
-        return Outcome(*error.args)
+        return make_error_outcome(error)
     result = connection._result  # type: ignore[attr-defined]
     if result.rows is None:
         return Outcome(affected_row_count=result.affected_rows, warning_count=result.warning_count)
-    return Outcome(
-        type_families=tuple(map(get_type_family, result.fields)), rows=result.rows,
-        warning_count=result.warning_count,
-        metadata=tuple((field.type_code, field.length, field.flags & COMPARED_FLAGS)
-                       for field in result.fields))
+    return make_result_outcome(result.fields, result.rows, result.warning_count)
 
 
 def fold_text(value: bytes) -> bytes:

@@ -12,6 +12,7 @@ from typing import Iterator, Optional
 from differential.arbiter import get_verdict, run_on_copy
 from differential.known_differences import explain_difference
 from differential.outcome import Outcome, find_difference, run_statement
+from differential.prepared import run_prepared
 from differential.queries import QueryGenerator
 from differential.relations import RelationGenerator
 from differential.schema import Table, generate_collation, generate_table
@@ -104,11 +105,12 @@ def generate_statements(seed: int) -> Iterator[Statement]:
 
 class SeedRunner:
     def __init__(self, seed: int, oracle: Connection, subject: Connection,
-                 mysql_socket: Optional[Path] = None) -> None:
+                 mysql_socket: Optional[Path] = None, is_prepared: bool = False) -> None:
         self._seed = seed
         self._oracle = oracle
         self._subject = subject
         self._mysql_socket = mysql_socket
+        self._run_sql = run_prepared if is_prepared else run_statement
         self.report = Report()
 
     def run(self) -> None:
@@ -132,7 +134,8 @@ class SeedRunner:
         statement = mismatch.statement
         if not self._mysql_socket or not statement.sql.startswith(("SELECT", "WITH")):
             return "MySQL was not asked"
-        outcome = run_on_copy(self._mysql_socket, self._oracle, statement.sql)
+        outcome = run_on_copy(self._mysql_socket, self._oracle,
+                              lambda copy: self._run_sql(copy, statement.sql))
         return get_verdict(statement, outcome, mismatch.expected, mismatch.actual)
 
     def _classify_mismatch(self, statement: Statement) -> tuple[Optional[Mismatch], Optional[str]]:
@@ -147,9 +150,9 @@ class SeedRunner:
 
     def _find_mismatch(self, *statements: Statement) -> Optional[Mismatch]:
         for statement in statements:
-            expected = run_statement(self._oracle,
+            expected = self._run_sql(self._oracle,
                                      statement.sql.replace(SCAN_MARKER, "OR RAND() < 0"))
-            actual = run_statement(self._subject, statement.sql)
+            actual = self._run_sql(self._subject, statement.sql)
             self.report.error_count += expected.error_number is not None
             self.report.row_count += len(expected.rows)
             if statement.on_success and expected.error_number is None:
@@ -163,7 +166,7 @@ class SeedRunner:
         if {mismatch.expected.error_number, mismatch.actual.error_number} != {None, OVERFLOW_ERROR}:
             return False
         agreeing = takewhile(lambda reduction: reduction is not mismatch.statement, reductions)
-        return any(run_statement(self._oracle, reduction.sql).error_number == OVERFLOW_ERROR
+        return any(self._run_sql(self._oracle, reduction.sql).error_number == OVERFLOW_ERROR
                    for reduction in agreeing)
 
     def _explain(self, mismatch: Mismatch) -> Optional[str]:
@@ -177,9 +180,12 @@ class SeedRunner:
                 "MariaDB agrees on stored operands": statement.equivalent_sql,
             }
             for explanation, sql in alternatives.items():
-                if sql and not find_difference(statement, run_statement(self._oracle, sql),
+                if sql and not find_difference(statement, self._run_sql(self._oracle, sql),
                                                mismatch.actual):
                     return explanation
+            if self._run_sql is run_prepared and not find_difference(
+                    statement, run_statement(self._oracle, statement.sql), mismatch.actual):
+                return "MariaDB agrees in the text protocol"
         return explain_difference(statement, mismatch.expected, mismatch.actual)
 
 
@@ -200,9 +206,9 @@ def open_databases(
 
 
 def run_seed(oracle: Endpoint, subject: Endpoint, seed: int,
-             mysql_socket: Optional[Path] = None) -> Report:
+             mysql_socket: Optional[Path] = None, is_prepared: bool = False) -> Report:
     with open_databases(oracle, subject, f"differential_{seed}") as connections:
-        runner = SeedRunner(seed, *connections, mysql_socket)
+        runner = SeedRunner(seed, *connections, mysql_socket, is_prepared)
         try:
             runner.run()
         except Exception as error:

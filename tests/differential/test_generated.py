@@ -16,6 +16,12 @@ def test_seed(oracle: Endpoint, subject: Endpoint, seed: int) -> None:
     assert [str(difference) for difference in run_seed(oracle, subject, seed).differences] == []
 
 
+@pytest.mark.parametrize("seed", range(20, 27))
+def test_seed_with_prepared_statements(oracle: Endpoint, subject: Endpoint, seed: int) -> None:
+    report = run_seed(oracle, subject, seed, is_prepared=True)
+    assert [str(difference) for difference in report.differences] == []
+
+
 @pytest.mark.parametrize("actual", [
     replace(RESULT, error_number=1064),
     replace(RESULT, affected_row_count=1),
@@ -32,9 +38,12 @@ def test_difference_is_detected(actual: Outcome) -> None:
     assert find_difference(statement, RESULT, actual) is not None
 
 
-def test_changed_semantics_are_detected(oracle: Endpoint, subject: Endpoint) -> None:
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_changed_semantics_are_detected(
+    oracle: Endpoint, subject: Endpoint, is_prepared: bool
+) -> None:
     with open_databases(oracle, subject, "changed_semantics") as connections:
         connections[0].query("SET div_precision_increment = 5")
-        runner = SeedRunner(0, *connections)
+        runner = SeedRunner(0, *connections, is_prepared=is_prepared)
         runner.run()
     assert runner.report.differences
