@@ -1,6 +1,9 @@
 #include "engine/range_cache.h"
 
 #include <algorithm>
+#include <array>
+
+#include "base/coding.h"
 
 namespace tenantdb::engine {
 namespace {
@@ -33,6 +36,12 @@ std::vector<Page::Entry>::const_iterator Page::find_entry(std::string_view key) 
 std::size_t Page::get_memory_bytes() const {
   return sizeof(Page) + range.lower.capacity() + range.upper.capacity() + bytes.capacity() +
          entries.capacity() * sizeof(Entry);
+}
+
+RangeCache::Index::Bound::Bound(std::string_view key) : bytes(key) {
+  std::array<char, sizeof prefix> padded{};
+  key.copy(padded.data(), padded.size());
+  prefix = load_big_endian<std::uint64_t>(padded.data());
 }
 
 RangeCache::Index::Index(RangeCache& cache) : cache_(cache) {
@@ -73,7 +82,7 @@ std::shared_ptr<const Page> RangeCache::Index::find(KeyRange range, Direction di
     range.lower = std::max<std::string_view>(range.lower, page->range.upper);
   }
   gap.lower = range.lower;
-  gap.upper = next == pages_.end() ? range.upper : std::min(range.upper, next->first);
+  gap.upper = next == pages_.end() ? range.upper : std::min(range.upper, next->first.bytes);
   return nullptr;
 }
 
@@ -88,7 +97,7 @@ std::shared_ptr<const Page> RangeCache::Index::find_covering_page(std::string_vi
 void RangeCache::Index::insert(std::shared_ptr<const Page> page) {
   {
     const std::lock_guard guard(mutex_);
-    const auto next = pages_.lower_bound(page->range.upper);
+    const auto next = pages_.lower_bound(Bound(page->range.upper));
     if (next != pages_.begin() && std::prev(next)->second->range.upper > page->range.lower) {
       return;
     }
@@ -101,7 +110,7 @@ void RangeCache::Index::insert(std::shared_ptr<const Page> page) {
 
 void RangeCache::Index::evict_some_pages() {
   const std::lock_guard guard(mutex_);
-  auto entry = pages_.lower_bound(clock_hand_);
+  auto entry = pages_.lower_bound(Bound(clock_hand_));
   for (std::size_t count = pages_.size() / kEvictionDivisor + 1; count > 0 && entry != pages_.end();
        --count) {
     if (entry->second->is_referenced.exchange(false, std::memory_order_relaxed)) {
@@ -111,7 +120,7 @@ void RangeCache::Index::evict_some_pages() {
       entry = pages_.erase(entry);
     }
   }
-  clock_hand_ = entry == pages_.end() ? std::string_view() : entry->first;
+  clock_hand_ = entry == pages_.end() ? std::string_view() : entry->first.bytes;
 }
 
 void RangeCache::evict_excess() {

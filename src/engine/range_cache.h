@@ -67,13 +67,24 @@ class RangeCache {
    private:
     friend class RangeCache;
 
+    // A view of a key. Most comparisons are decided by `prefix`, without a cache miss.
+    struct Bound {
+      Bound(std::string_view key);
+      bool operator<(const Bound& other) const {
+        return prefix != other.prefix ? prefix < other.prefix : bytes < other.bytes;
+      }
+
+      std::uint64_t prefix;  // The first eight bytes, big-endian and padded with zeros.
+      std::string_view bytes;
+    };
+
     void evict_some_pages();
     void add_used_bytes(std::ptrdiff_t byte_count);
 
     RangeCache& cache_;
     std::list<Index*>::iterator position_;
     mutable std::shared_mutex mutex_;
-    absl::btree_map<std::string_view, std::shared_ptr<const Page>> pages_;  // By lower bound.
+    absl::btree_map<Bound, std::shared_ptr<const Page>> pages_;  // By lower bound.
     std::size_t used_bytes_ = 0;
     std::string clock_hand_;
   };
