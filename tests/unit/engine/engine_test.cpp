@@ -9,6 +9,7 @@
 
 #include "base/system_runtime.h"
 #include "base/task_group.h"
+#include "engine/shared_resources.h"
 #include "support/temporary_directory.h"
 
 namespace tenantdb::engine {
@@ -231,6 +232,11 @@ TEST_F(EngineTest, PointReadsOfUncachedBlocksReturnTheValueOrReportDamage) {
 }
 
 TEST_F(EngineTest, BulkScanNeverSkipsADamagedBlock) {
+  // A compaction would replace the files that the test damages.
+  SharedResources& resources = environment_.get_resources();
+  for (std::size_t count = 0; count < resources.options.max_concurrent_compactions; ++count) {
+    ASSERT_TRUE(resources.compaction_limiter.acquire(/*cancelled=*/false));
+  }
   std::mt19937_64 random(1);
   const auto write_rows = [&](Writer& writer) {
     for (int index = 0; index < 6000; ++index) {
