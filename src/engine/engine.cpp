@@ -298,12 +298,14 @@ class LayeredEngine final : public Engine {
     }
     MemtableIterator iterator;
     iterator.seek(&memtable, {}, Direction::kForward, max_number);
-    for (; iterator.get_version() != nullptr; iterator.advance()) {
-      const Memtable::Version& version = *iterator.get_version();
-      if (version.get_number() >= memtable.find_tombstone(iterator.get_key(), max_number)) {
-        writer.write(iterator.get_key(), version.get_value());
-        resources_.row_cache.update(layers.cache_owner.id, version.get_node().get_hashed_key(),
-                                    layers.frozen_sequence, version.get_value());
+    while (const Memtable::Version* version = iterator.get_version()) {
+      const HashedKey key = version->get_node().get_hashed_key();
+      resources_.row_cache.prefetch_set(layers.cache_owner.id, key);
+      iterator.advance();  // Its cache misses overlap with the prefetch.
+      if (version->get_number() >= memtable.find_tombstone(key.bytes, max_number)) {
+        writer.write(key.bytes, version->get_value());
+        resources_.row_cache.update(layers.cache_owner.id, key, layers.frozen_sequence,
+                                    version->get_value());
       }
     }
   }

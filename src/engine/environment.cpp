@@ -34,13 +34,14 @@ void CompactionLimiter::wake_waiters() {
 
 SharedResources::SharedResources(Runtime& runtime, FileSystem& file_system,
                                  const EnvironmentOptions& options)
-    : row_cache(runtime, options.row_cache_bytes),
+    : block_cache(rocksdb::NewLRUCache(options.block_cache_bytes)),
+      // With no account open, the blocks would only duplicate the page cache.
+      row_cache(runtime, options.row_cache_bytes, [this] { block_cache->EraseUnRefEntries(); }),
       range_cache(runtime, options.range_cache_bytes),
       runtime(runtime),
       file_system(file_system),
       options(options),
       hash_seed(runtime.generate_random()),
-      block_cache(rocksdb::NewLRUCache(options.block_cache_bytes)),
       flush_permits(options.max_concurrent_flushes),
       compaction_limiter(options.max_concurrent_compactions) {}
 

@@ -84,9 +84,11 @@ struct alignas(64) RowCache::Set {
   }
 };
 
-RowCache::RowCache(Runtime& runtime, std::size_t capacity_bytes, Duration sweep_delay)
+RowCache::RowCache(Runtime& runtime, std::size_t capacity_bytes, std::function<void()> on_unused,
+                   Duration sweep_delay)
     : runtime_(runtime),
       capacity_bytes_(capacity_bytes),
+      on_unused_(std::move(on_unused)),
       sweep_delay_(sweep_delay),
       tasks_(runtime) {
   const std::size_t set_count = std::bit_ceil(capacity_bytes / kExpectedEntryBytes / kWayCount);
@@ -153,12 +155,18 @@ void RowCache::sweep_released_entries() {
   // Without an owner or another sweep, nothing can be using the table.
   if (--running_sweep_count_ == 0 && owners_.empty() && get_used_bytes() == 0) {
     madvise(sets_.data(), sets_.size_bytes(), MADV_DONTNEED);
+    lock.unlock();
+    on_unused_();
   }
 }
 
 RowCache::Set& RowCache::get_set(OwnerId owner, HashedKey key) {
   constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
   return sets_[(key.hash + to_number(owner) * kGoldenRatio) & (sets_.size() - 1)];
+}
+
+void RowCache::prefetch_set(OwnerId owner, HashedKey key) {
+  __builtin_prefetch(&get_set(owner, key));
 }
 
 void RowCache::replace_entry(Set& set, int way, Entry* entry) {

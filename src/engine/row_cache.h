@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -36,7 +37,9 @@ class RowCache {
     std::shared_ptr<void> registration;
   };
 
-  RowCache(Runtime& runtime, std::size_t capacity_bytes, Duration sweep_delay = 5s);
+  // `on_unused` runs after a sweep that leaves no owner, and may block.
+  RowCache(Runtime& runtime, std::size_t capacity_bytes, std::function<void()> on_unused,
+           Duration sweep_delay = 5s);
   ~RowCache();
 
   Owner create_owner();
@@ -49,6 +52,8 @@ class RowCache {
   // Replaces or removes the key's entry, if it has one.
   void update(OwnerId owner, HashedKey key, Sequence flushed_sequence,
               std::optional<std::string_view> value);
+
+  void prefetch_set(OwnerId owner, HashedKey key);
 
   std::size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
 
@@ -66,6 +71,7 @@ class RowCache {
 
   Runtime& runtime_;
   const std::size_t capacity_bytes_;
+  const std::function<void()> on_unused_;
   const Duration sweep_delay_;
   std::span<Set> sets_;
   alignas(64) std::atomic<std::size_t> used_bytes_ = 0;

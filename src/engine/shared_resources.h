@@ -36,13 +36,13 @@ class CompactionLimiter {
 struct SharedResources {
   SharedResources(Runtime& runtime, FileSystem& file_system, const EnvironmentOptions& options);
 
+  const std::shared_ptr<rocksdb::Cache> block_cache;
   RowCache row_cache;
   RangeCache range_cache;
   Runtime& runtime;
   FileSystem& file_system;
   const EnvironmentOptions options;
   const std::uint64_t hash_seed;
-  const std::shared_ptr<rocksdb::Cache> block_cache;
 
   alignas(64) Semaphore flush_permits;
   CompactionLimiter compaction_limiter;

@@ -36,7 +36,8 @@ class RowCacheTest : public testing::Test {
   }
 
   SystemRuntime runtime_{1};
-  RowCache cache_{runtime_, 1 << 20, /*sweep_delay=*/1ms};
+  Event is_unused_;
+  RowCache cache_{runtime_, 1 << 20, [this] { is_unused_.set(); }, /*sweep_delay=*/1ms};
 };
 
 TEST_F(RowCacheTest, SweepFreesOnlyTheEntriesOfReleasedOwners) {
@@ -46,9 +47,11 @@ TEST_F(RowCacheTest, SweepFreesOnlyTheEntriesOfReleasedOwners) {
   insert_rows(cache_.create_owner());
   ASSERT_TRUE(wait_until_used_bytes(kept_bytes));
   EXPECT_EQ(count_rows(kept), kRowCount);
+  EXPECT_FALSE(is_unused_.is_set());
 
   kept = {};
-  ASSERT_TRUE(wait_until_used_bytes(0));
+  ASSERT_TRUE(is_unused_.wait_until(runtime_.now() + 30s));
+  EXPECT_EQ(cache_.get_used_bytes(), 0);
   const RowCache::Owner next = cache_.create_owner();
   insert_rows(next);
   EXPECT_EQ(count_rows(next), kRowCount);
