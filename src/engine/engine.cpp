@@ -272,8 +272,10 @@ class LayeredEngine final : public Engine {
   }
 
   Result<void> flush_frozen_memtable(std::string_view metadata) {
-    Generation::Layers layers = generation_->layers;
-    if (layers.frozen->get_newest_tombstone() != nullptr) {
+    const Generation::Layers previous = generation_->layers;
+    Generation::Layers layers = previous;
+    const bool has_tombstones = layers.frozen->get_newest_tombstone() != nullptr;
+    if (has_tombstones) {
       layers.cache_owner = resources_.row_cache.create_owner();
     }
     TDB_ASSIGN(layers.disk, write_to_disk(layers.frozen_sequence, metadata, [&](Writer& writer) {
@@ -283,7 +285,21 @@ class LayeredEngine final : public Engine {
     layers.disk_sequence = layers.frozen_sequence;
     layers.frozen.reset();
     install_generation(std::move(layers));
+    if (previous.disk != nullptr && !has_tombstones) {
+      keep_unchanged_pages(previous);
+    }
     return {};
+  }
+
+  // Moves the cached pages in which the last flush wrote no key to the new flushed state.
+  void keep_unchanged_pages(const Generation::Layers& previous) {
+    MemtableIterator iterator;
+    generation_->layers.disk->get_pages().adopt_pages(
+        previous.disk->get_pages(), [&](KeyRange range) {
+          iterator.seek(previous.frozen.get(), range, Direction::kForward,
+                        to_number(previous.frozen_sequence));
+          return iterator.get_version() == nullptr;
+        });
   }
 
   // Writes only the newest version of each key, and brings the row cache up to date with it.

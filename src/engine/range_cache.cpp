@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/coding.h"
 
@@ -106,6 +107,18 @@ void RangeCache::Index::insert(std::shared_ptr<const Page> page) {
     pages_.emplace_hint(next, lower, std::move(page));
   }
   cache_.evict_excess();
+}
+
+void RangeCache::Index::adopt_pages(Index& source, absl::FunctionRef<bool(KeyRange)> is_unchanged) {
+  std::unique_lock lock(source.mutex_);
+  const auto pages = std::exchange(source.pages_, {});
+  source.add_used_bytes(-source.used_bytes_);
+  lock.unlock();
+  for (const auto& [lower, page] : pages) {
+    if (is_unchanged(page->range.view())) {
+      insert(page);
+    }
+  }
 }
 
 void RangeCache::Index::evict_some_pages() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstddef>
@@ -59,6 +60,8 @@ class RangeCache {
     std::shared_ptr<const Page> find_covering_page(std::string_view key) const;
     // Does nothing if another page overlaps it.
     void insert(std::shared_ptr<const Page> page);
+    // Empties `source`, and inserts those of its pages whose range `is_unchanged` accepts.
+    void adopt_pages(Index& source, absl::FunctionRef<bool(KeyRange)> is_unchanged);
     // Whether insert() would evict nothing.
     bool has_capacity_for(const Page& page) const {
       return cache_.get_used_bytes() + page.get_memory_bytes() <= cache_.capacity_bytes_;

@@ -124,6 +124,23 @@ TEST_F(EngineTest, CompactionKeepsTheFirstFlushWhileItsSnapshotIsHeld) {
   EXPECT_EQ(read_contents(engine_->get_snapshot()), (Contents{{"a", "1"}}));
 }
 
+TEST_F(EngineTest, FlushKeepsOnlyTheCachedPagesThatItDoesNotChange) {
+  const auto scan_table = [&](KeyRange range) {
+    return scan_range(engine_->get_snapshot(), range, Direction::kForward, ScanKind::kInteractive);
+  };
+  stage_write("a1", "old");
+  engine_->publish(stage_write("b1", "old"));
+  flush_published();
+  scan_table({"a", "b"});
+  const std::uint64_t first_page_bytes = environment_.get_statistics().range_cache_bytes;
+  ASSERT_GT(first_page_bytes, 0);
+  scan_table({"b", "c"});
+  engine_->publish(stage_write("b2", "new"));
+  flush_published();
+  EXPECT_EQ(environment_.get_statistics().range_cache_bytes, first_page_bytes);
+  EXPECT_EQ(scan_table({"a", "c"}), (Entries{{"a1", "old"}, {"b1", "old"}, {"b2", "new"}}));
+}
+
 TEST_F(EngineTest, FailedIngestionLeavesNothingVisible) {
   const auto write_rows = [](Writer& writer) {
     for (int index = 0; index < 20'000; ++index) {
