@@ -25,7 +25,7 @@ class Client:
     """Keeps its connection after an error reply, as an application does."""
 
     def __init__(self, account: Account, member: str, kind: str) -> None:
-        self._account, self._member, self.kind = account, member, kind
+        self._account, self.member, self.kind = account, member, kind
         self._random = random.Random(member + kind)
         self._connection: Any = None
         self._variable = 0
@@ -34,8 +34,8 @@ class Client:
 
     def run_until(self, stop_event: threading.Event) -> None:
         while not stop_event.wait(PAUSE_SECONDS.get(self.kind, 0.01)):
-            token = f"{self._member}-{self.kind}-{len(self.history)}"
-            operation = Operation(self.kind, token, self._member, time.monotonic())
+            token = f"{self.member}-{self.kind}-{len(self.history)}"
+            operation = Operation(self.kind, token, self.member, time.monotonic())
             try:
                 self._connection = self._connection or self._open_session()
                 getattr(self, f"run_{self.kind}")(operation)
@@ -186,7 +186,7 @@ class Client:
     def _open_session(self) -> Any:
         self._statement = ""
         connection = self._account.connect(
-            "checking", self._member, client_flag=pymysql.constants.CLIENT.MULTI_STATEMENTS
+            "checking", self.member, client_flag=pymysql.constants.CLIENT.MULTI_STATEMENTS
         )
         query_rows(connection, "PREPARE withdraw FROM 'UPDATE balance SET amount = amount - ?'")
         query_rows(connection, "SET @variable = 0")
@@ -231,7 +231,7 @@ class BinaryClient(Client):
 
     def _open_session(self) -> Any:
         with convert_socket_errors(), ExitStack() as stack:
-            port = self._account.cluster.get_member(self._member).sql_port
+            port = self._account.cluster.get_member(self.member).sql_port
             connection = stack.enter_context(RawClient(port))
             check_reply(connection.greeting)
             check_reply(connection.log_in(self._account.name, self._account.password, "checking"))

@@ -5,8 +5,9 @@ import time
 from typing import Optional
 
 from faults.admin import wait_until_healthy
-from faults.injector import FaultInjector
+from faults.injector import MULTIPLE_FAULTS, FaultInjector
 from harness import Account, Cluster, Server
+from histories.clients import Client, wait_for_progress
 
 # Faults that hit the account's owner or the destination just as a move starts.
 CUTOVER_FAULTS = ["kill_owner", "pause_owner", "restart_owner", "kill_destination"]
@@ -21,8 +22,11 @@ class AccountInjector(FaultInjector):
         self._generator = random.Random(seed)
         self._target: Optional[Server] = None
 
-    def inject_fault(self, account: Account, kind: str) -> Server:
-        """Returns the server that it aimed at, once the cluster is healthy again."""
+    def inject_fault(self, account: Account, kind: str, writer: Client) -> Server:
+        """Returns the server that it aimed at, once the cluster is healthy again.
+
+        A single fault of tests/faults lasts until `writer`, a client of the gateway, has committed.
+        """
         cluster, name = account.cluster, account.name
         owner = cluster.get_server(account.get_owner())
         destination = self._generator.choice([s for s in cluster.servers if s is not owner])
@@ -37,12 +41,12 @@ class AccountInjector(FaultInjector):
         else:
             move = cluster.spawn("move", name, "--to", destination.name)
             time.sleep(self._generator.uniform(0, 0.06))
-            self._disturb_move(account, kind, self._target)
+            self._disturb_move(account, kind, self._target, writer)
             move.communicate()
         wait_until_healthy(cluster.directory)
         return self._target
 
-    def _disturb_move(self, account: Account, kind: str, target: Server) -> None:
+    def _disturb_move(self, account: Account, kind: str, target: Server, writer: Client) -> None:
         if kind == "cancel_move":  # Fails if the move has not started, or has completed.
             account.cluster.run("moves", "cancel", account.name, check=False)
         elif kind == "pause_owner":
@@ -56,6 +60,8 @@ class AccountInjector(FaultInjector):
         else:
             with getattr(self, kind.replace("destination", "server"))():
                 time.sleep(FAULT_SECONDS)
+                if kind not in MULTIPLE_FAULTS:
+                    wait_for_progress([writer])
 
     def _choose_server(self) -> Optional[Server]:
         return self._target

@@ -21,6 +21,7 @@ from typing import Any, Callable, Iterator
 import pytest
 
 from faults.admin import wait_until_healthy
+from faults.injector import MULTIPLE_FAULTS
 from harness import Account, Cluster, wait_until
 from histories.checker import find_longest_stalls, find_violations
 from histories.clients import create_clients, create_schema, run_clients, wait_for_progress
@@ -37,7 +38,6 @@ SCENARIOS = {
                 "cut_link", "isolate_etcd"],
     "single_copy": [*CUTOVER_FAULTS, "cancel_move", "drain_owner"],
 }
-UNBOUNDED_FAULTS = ["stop_etcd", "kill_everything"]
 SERVER_NAMES = ["s0", "s1", "s2"]
 CLONE_NEWNET = 0x40000000
 
@@ -68,7 +68,7 @@ def describe_fault(kind: str, start: float, target: str, copy_count: int) -> Fau
         affected_members = []
     elif kind == "terminate_owner":
         affected_members = [target]
-    if kind in UNBOUNDED_FAULTS or (copy_count == 1 and kind in CUTOVER_FAULTS):
+    if kind in MULTIPLE_FAULTS or (copy_count == 1 and kind in CUTOVER_FAULTS):
         stalled_members = members
     elif kind == "cut_link":
         stalled_members = [member for member in members if member != GATEWAY]
@@ -105,6 +105,7 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
     destinations = itertools.cycle(SERVER_NAMES)
     snapshot_path = cluster.directory / "snapshot"
     clients, generator, faults = create_clients(account), random.Random(seed), []
+    (writer,) = (client for client in clients if (client.member, client.kind) == (GATEWAY, "plain"))
     with run_clients(clients):
         wait_for_progress(clients)
         snapshot = cluster.run_json("snapshot", "create", account.name, "--output", snapshot_path)
@@ -115,7 +116,7 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
             for kind in SCENARIOS[scenario]:
                 wait_until_healthy(cluster.directory)
                 start = time.monotonic()
-                target = injector.inject_fault(account, kind)
+                target = injector.inject_fault(account, kind, writer)
                 wait_for_progress(clients)
                 faults.append(describe_fault(kind, start, target.name, copy_count))
 
