@@ -71,6 +71,18 @@ class Client:
         self._insert_next_value(operation)
         operation.replies["RELEASE_LOCK"] = (1, self._query("SELECT RELEASE_LOCK('mutex')"))
 
+    def run_lock_exchange(self, operation: Operation) -> None:
+        """A statement that a move interrupts must release and acquire each lock once."""
+        self._execute(f"DO GET_LOCK('{self.member}', 100)")
+        operation.replies["exchange"] = (2, self._query(
+            f"SELECT RELEASE_LOCK('{self.member}') + GET_LOCK('exchange', 100)"
+        ))
+        self._pause()
+        self._execute("DO RELEASE_LOCK('exchange')")
+        operation.replies["is still held"] = (
+            0, self._query("SELECT IS_USED_LOCK('exchange') <=> CONNECTION_ID()")
+        )
+
     def run_table_lock(self, operation: Operation) -> None:
         self._execute("LOCK TABLES table_lock WRITE")
         self._insert_next_value(operation)
@@ -268,7 +280,7 @@ def create_clients(account: Account) -> list[Client]:
     servers = [server.name for server in account.cluster.servers]
     paired_kinds = [
         *(kind for kind in WRITE_KINDS if kind not in ("plain", "spilled")),
-        "snapshot", "temporary_table", "warning",
+        "snapshot", "temporary_table", "warning", "lock_exchange",
     ]
     placements = [
         *((member, kind) for kind, server in zip(paired_kinds, itertools.cycle(servers))
