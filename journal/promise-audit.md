@@ -1,71 +1,118 @@
 # Audit of the promises
 
-The problem: `tests/faults` checks P1 to P5 with one workload, but the manuals promise more, above
-all about what a session keeps. This audit lists the promises, reviews that checker, and adds a
-second history check with another workload, `tests/integration/test_session_histories.py`.
+The problem: `tests/faults` checks P1 to P5 with one workload, but the design and the manuals promise
+more, above all about what a session keeps. A model that wrote none of the product listed the promises,
+recorded client histories under faults, and checked them. The check is
+`tests/integration/test_session_histories.py`, with its clients and checker in `tests/histories/`.
 
-It found no lost, repeated or uncommitted write. It found two stalls, which are fixed, and wrong
-answers about named locks in a statement that a move interrupts (findings 3 and 4).
+No run found a lost, repeated or uncommitted write. The audits found three stalls, an error during
+partitions and wrong answers about named locks; all are fixed. [The assumptions](assumptions-etcd-mysql.md)
+about etcd and the protocol have their own entry.
 
-## The second check
+## The check
 
-Seventeen clients of one account, connected to a gateway and to the servers, record each operation.
-They keep their connection after an error reply. A round has 21 move commands and then five faults:
-SIGTERM of the owner; and, as a move starts, a kill, a pause and an immediate restart of the owner,
-and a kill of the destination. `log show --follow` runs throughout. There are two copies and one etcd
-member. Each run ends by planting 13 violations in its own record, and each must be reported.
+Thirty clients of one account, connected to a gateway and to the three servers, record each operation.
+They keep their connection after an error reply. A round has 21 move commands and then a scenario's
+faults, most of which hit the owner just as a move starts. `log show --follow` runs throughout.
 
-| Commit | Runs × rounds | Operations in each run | Violations |
+| Scenario | Faults |
+|---|---|
+| `process` | SIGTERM, kill, pause and immediate restart of the owner; kill of the destination; cancel; drain |
+| `storage` | A longer pause; empty disk; old disk; kill or pause of an etcd member; all of etcd; every server and etcd |
+| `network` | The owner loses all packets, those it sends, or those it receives; the destination, one link or an etcd member is cut off. The gateway still reaches every server. |
+| `single_copy` | Those of `process` without SIGTERM, with one copy |
+
+The `process` scenario ends by planting 20 violations in its own record, one for each message of the
+checker, and each must be reported. The bound on stalls and the progress during a fault both failed on
+the real defect of finding 5.
+
+## Results
+
+Earlier runs, one round each unless noted, on a machine with a load average of 30 to 130:
+
+| Commit | Runs | Operations | Result |
 |---|---|---|---|
-| `c0291e9` | 1 × 1, with 30 moves and no SIGTERM | Not recorded | 0 |
-| `c0291e9` | 3 × 4 | Stopped at 170 s, before the check | Unknown; the logs showed finding 1 |
-| `23ca0bd` | 2 × 4 | 35,910 and 35,821 | 0 |
-| `9061a2f` | 2 × 3 | 26,062 and 25,486 | 0 |
-| `04344bd` | 2 × 2 | 18,809 and 18,625 | 0; it missed finding 4 |
-
-The stopped runs were slow because the DDL client's index builds wrote about 500 MiB of change log,
-which the moves copied. That client now pauses for 300 ms instead of 50 ms.
+| `23ca0bd`, `9061a2f`, `04344bd` | Six of 2 to 4 rounds; 17 clients, process faults only | 160,713 | Clean; missed finding 4 |
+| `8602d3f` | `process`, `storage`, `network` | 78,000 | Findings 5 and 6. One false report: an autocommit insert into a temporary table may be disconnected, as the manual says. |
+| `8bd485a` | `storage`; `process`, 2 rounds | 71,000 | Clean |
+| `1df2157` | `single_copy`, `network` | 37,000 | Findings 5 and 6 |
+| `1670d24` | `process`, `storage`, `single_copy` | 77,000 | Clean |
+| `e0f598d` | `process`, `network` twice; `tests/faults` | 48,000 and 268,000 | Finding 5; `tests/faults` was clean |
+| `88b412d` | `process`, `storage`, `network` | 80,000 | Clean |
 
 ## Promises
 
-| Promise | Source | How this audit checked it |
+"Other tests" means that no history covers the promise: the named tests do, and this audit did not
+review them.
+
+| Promise | Source | Check |
 |---|---|---|
-| P1: an acknowledged commit survives, in data and log | Architecture | Each acknowledged token has exactly one row and one log entry. Process kills only, no power loss. |
-| P1: nothing uncommitted is in a log | Architecture | No row for a failed operation; the log followed during the faults equals the final log |
-| P2: no gaps; replay reproduces the data | Architecture, storage | Positions; logged inserts against the tables; `verify`. Real-time order: not checked. |
-| P3: one writer | Architecture | Races for unique keys and for values that only a lock protects |
-| P3: a stall of at most 2 s | Architecture | Not asserted. Slow-query logs and separate reproductions: findings 1 and 2. |
-| P4: reads see acknowledged writes | Architecture, transactions | Each snapshot holds at least the transfers acknowledged before it |
-| P5: both logs or neither | Architecture | Both databases log the same sequences; the balances sum to 0 in each snapshot |
-| A move causes no client error | Moves | Outside faults, only the workload's own conflicts are accepted; finding 4 |
+| P1: an acknowledged commit survives, in data and log | Design | Each acknowledged token has one row and one log entry |
+| P1: nothing uncommitted is in a log | Design | No row for a failed operation or without one; the log followed during the faults equals the final log |
+| P2: no gaps, commit order, exact replay | Design | Positions; sequences against real time; logged inserts against the tables; `verify` |
+| P3: one writer | Design | Races for unique keys and for values that only a lock protects |
+| P3: a cutover or single failure stalls writes for at most 2 s | Design, operations | Each client's longest single insert. Clients of the failed server itself are exempt. |
+| P4: reads see acknowledged writes, also at a former owner | Design, replication | Each snapshot holds the transfers acknowledged before it |
+| P5: both logs or neither | Design | Both databases log the same sequences; balances sum to 0 in each snapshot |
+| A move, a cancel and a drain cause no client error | README, moves | Only the workload's own conflicts are accepted |
+| Nor does the loss of one or all etcd members | Operations | The same. Commits during the outage: `tests/faults`. |
 | A planned restart causes no error at other servers and gateways | Operations | The same, during SIGTERM |
+| An empty or old disk catches up before it answers | Replication | All checks, after each at the owner |
+| A gateway follows a failover while the old owner stays cut off | Clients | The fault lasts until the gateway's client has committed |
 | A move carries write sets, savepoints and snapshots | Transactions | Transfers with `ROLLBACK TO`; snapshots open for up to 0.5 s |
-| A move carries named, table and gap locks | Clients, transactions | Mutual exclusion under each; findings 1, 3 and 4 |
-| A move keeps variables, prepared statements, last insert id and temporary tables | Clients | Each reply against the client's model. SQL `PREPARE` only. |
+| `READ COMMITTED` has a snapshot per statement, and sees its own writes | Transactions | A second read in the transaction |
+| A spilled transaction is atomic, and a move waits for it | Transactions | Updates of 5 MiB of rows; versions are 1, 2, 3 |
+| A move carries named, table and gap locks | Clients | Mutual exclusion under each |
+| An interrupted statement takes and releases each named lock once | Clients | Replies of a statement that does both |
+| A move keeps variables, prepared statements, last insert id, warnings and temporary tables | Clients | Each reply against the client's model |
+| The same for binary prepared statements and pending long data | Clients | A token sent in two pieces |
 | A multi-statement command runs each statement once | Clients | The inserted value of a variable, and one row for each command |
-| Error 1213 means rollback; an unknown outcome is a disconnect | Clients | Only a disconnect during a commit may leave an unacknowledged row |
+| Error 1213 means rollback; a fault causes no other error | Clients | No row after it |
+| A gateway disconnects only if a commit is in doubt | Clients | The statement in flight at each disconnect |
 | A failover keeps variables and prepared statements, and reports lost locks | Clients | Clients continue on the same connection, under the checks above |
 | No reply depends on a commit that is then lost | Transactions | Each error 1062 has a committed row |
+| DDL is atomic, and a move only delays it | SQL | Index builds beside inserts; each acknowledged statement is logged once, and no failed one; `verify` |
 | `log show --follow` continues across moves and failovers | Command line | Equal to the final log |
-| DDL under load, moves and faults | Transactions | Index builds beside inserts; `verify` |
-| Pending long data, warnings, binary prepared statements | Clients | Not checked |
-| Spilled transactions, `READ COMMITTED`, lock escalation | Transactions | Not checked |
-| Partitions, etcd failures, old or empty disks, one copy, failover times | Replication | Not checked; `tests/faults` covers them |
-| Torn writes, corruption, disk space, retention, one sync per group | Storage | Not checked |
-| Drain, cancel, move budgets, backup, restore, account limits, credentials | Moves, operations | Not checked |
+| A snapshot under load, restored to a sequence, gives that state | Operations | Equal to the log's prefix, at a random sequence |
+| Updates have right before images; unmoved neighbours see no error in a move | Design | `tests/faults`, run beside this check |
+| Commits survive power loss; torn writes; recovery under a second crash | Storage | **Not in these histories:** SIGKILL keeps the page cache. Other tests: the simulator, and [runs on machines](fault-testing.md). |
+| Damage quarantines one copy; a hung or full disk; retention; one sync per group | Storage, operations | Other tests: unit tests, the simulator, `test_history.py`, `test_load.py` |
+| Move budgets, limits that move with the account, `rebalance`, `account recover` | Moves, operations | Other tests: `test_disk_budget.py`, `test_fleet.py`, `test_placement.py` |
+| Isolation of accounts, credentials, no password in a log | Design, operations | Other tests: `test_tenant_isolation.py`, `test_server_process.py` |
+| SQL agrees with MariaDB or gets error 1235; dumps import | SQL | Other tests: `tests/differential`, `test_dumps.py` |
+| Deletes, foreign keys and lock escalation during faults; clock drift | Transactions, replication | Not checked here |
+| Targets T1 to T10 | Design | Measured in [Performance](../docs/performance.md); not audited |
 
-## What `tests/faults` can miss
+A write that waits for a lock is not bound by 2 s. A lock of a client whose own server is cut off lasts
+until the partition heals or the 5 s resume timeout ends; the longest operation seen took 5.08 s.
 
-- It accepts any error at any time and then reconnects. So it misses errors caused by a move, and
-  whatever a session does after an error.
-- Its stall is the gap between any two acknowledged writes of an account. A client that waits for a
-  leaked lock is hidden by the others, and `make test` sets no `--max-stall`. The second check does
-  not bound stalls either; `test_sessions.py` covers the two that were found.
-- It reads the change logs only at the end, so it misses a record that was shown and then discarded.
-- Its workload has no delete, DDL, savepoint, auto-increment or session state.
-- A round passes even if every move fails.
-- SIGKILL keeps the page cache, so a missing sync passes. Only the simulator, or a run on machines
-  that lose power, can show one. The second check has the same limit.
+## Did the slower DDL client hide a fault?
+
+No. Its pause had been raised from 50 to 300 ms after three runs of four rounds were stopped at 170 s.
+At 50 ms, that test passed four rounds in 145 s at `8602d3f`. Six rounds at `1df2157` gave:
+
+| Round | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Largest copy, MiB | 0 | 16 | 99 | 294 | 634 | 1,053 |
+| Its move, s | 0.06 | 0.19 | 0.50 | 1.12 | 1.72 | 2.93 |
+| Longest write pause, ms | 9 | 11 | 10 | 30 | 5 | 20 |
+| Longest operation during the moves, s | 0.54 | 0.51 | 0.49 | 0.59 | 0.73 | 0.65 |
+
+Each index build logs the whole index, so the history grows quadratically, and a move copies it. Moves
+stay linear in its size, and no client or DDL statement starves. The six-round run failed its four
+comparisons with the log, because the 1 GiB retention had removed the start: `oldest_position` was
+20,066, the remaining positions had no gap, and `verify` matched. The pause is 50 ms again.
+
+The cost is real for operators: 4.5 MB of data had 1.2 GB of history, and repeated index builds shorten
+the time that `restore` can reach.
+
+## The change of `tests/faults`
+
+The first audit found that it accepted any error, measured stalls per account only, and passed if every
+move failed. `ec1dc8d` closes all three. Read against its parent, it is at least as strict: the safety
+checks, limits and durations are unchanged, and the account's gap is still measured with no exemption.
+Its new per-client bound exempts increments for 5 s after a kill, which is the documented resume
+timeout. A seed now picks other targets than before, because two generators became one.
 
 ## Findings
 
@@ -87,8 +134,8 @@ An idle session follows its account after 100 to 200 ms. If the client disconnec
 ended the carried transaction. The next request for its row, table or named lock waited 4.99 to
 5.00 s; it now waits at most 0.01 s, because the gateway resumes the session before it closes it.
 
-By the code, the timeout still applies if the client disconnects before its gateway learns of the
-switch, or if the gateway dies then, and each further move restarts it. Neither was measured.
+The timeout still applies if the client disconnects before its gateway learns of the switch, or if the
+gateway dies then. Each further move restarted it, until `b800ca0`.
 
 The eight regression cases for both findings in `test_sessions.py` fail without the fixes.
 
@@ -106,8 +153,8 @@ The eight regression cases for both findings in `test_sessions.py` fail without 
 The result was the same without the two earlier fixes. The export held the named locks' counts as they
 were, not as of the statement's start, and the statement then ran again. Finding 4 has the fix.
 
-Still open: a release runs twice. If `SELECT RELEASE_LOCK('a'), GET_LOCK('b', 100)` waits during a
-move, it returns NULL instead of 1 for `a`.
+Until `50b05c5`, a release ran twice. If `SELECT RELEASE_LOCK('a'), GET_LOCK('b', 100)` waited
+during a move, it returned NULL instead of 1 for `a`.
 
 ### 4. A fix of finding 3 disconnected `SELECT GET_LOCK` (`4244926`; fixed)
 
@@ -118,3 +165,20 @@ error 2013 at `04344bd`, and succeeds at `9061a2f`. Twelve clients that repeated
 
 The fix was reverted, and applied again with such a statement's rows held back until it ends, as those
 of locking reads are. Twelve such clients then ran 16,562 cycles through 300 moves without an error.
+
+### 5. A gateway waited for a replaced owner for the whole partition (fixed in `88b412d`)
+
+A gateway left a former owner to finish as long as it answered a ping, for the sake of long reads after
+a move. An owner cut off from its standby and etcd answers too, while its commits wait without end. The
+standby had taken over after 0.9 s, and the gateway knew it. `tests/faults` missed this because its
+clients connect to servers, which the partition also separates from the owner.
+
+| The gateway's longest write, in a partition | Before | After |
+|---|---|---|
+| Of 2.5 s, nine times before and three after | 2.55 to 2.99 s | 1.31 to 1.51 s |
+| That lasts until the write ends | Over 60 s | The same as above |
+
+### 6. An owner without a lease answered with error 1030 (fixed in `b800ca0`)
+
+Reads at a cut-off owner failed after 1 s, about ten times in each `network` run, where the manual says
+that they run again or get error 1213. The stricter `tests/faults` found it at the same time.
