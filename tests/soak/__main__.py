@@ -3,6 +3,7 @@
 import argparse
 import csv
 import itertools
+import os
 import signal
 import sys
 import time
@@ -27,6 +28,8 @@ SETTINGS = {
     "storage.wal_segment_size": "4MiB", "change_log.retention_size": "16MiB",
     "change_log.segment_size": "1MiB",
 }
+# Free pages must return to the kernel within --idle-seconds, or they would hide a leak.
+ALLOCATOR_OPTIONS = "dirty_decay_ms:2000"
 MINIMUM_ROUND_COUNT = 3
 
 
@@ -95,6 +98,7 @@ def main() -> None:
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the cluster.
     arguments.directory.mkdir(parents=True)
+    os.environ.setdefault("MALLOC_CONF", ALLOCATOR_OPTIONS)
     if any(kind in NETWORK_FAULTS for kind in arguments.kinds):
         enable_private_loopback()
     with closing(
