@@ -103,7 +103,7 @@ cache, even an empty one. Now a scan may also fill free space. Milliseconds for 
 
 Each flush also emptied the account's range cache, so one write anywhere sent the next scan back to
 RocksDB. Pages in which a flush writes no key now survive it; that change was not timed. A table
-larger than the range cache still scans at the speed of the "before" row's second column.
+larger than the range cache was not measured, and should still take about 1.2 µs per uncached row.
 
 ## Memory after load
 
