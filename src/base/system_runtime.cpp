@@ -17,7 +17,7 @@ namespace tenantdb {
 namespace {
 
 constexpr Duration kStackTrimInterval = 5s;
-constexpr std::size_t kLoopsPerBulkLoop = 4;
+constexpr std::size_t kLoopsPerBulkLoop = 2;
 
 std::size_t count_usable_cpus() {
   cpu_set_t cpus;

@@ -39,7 +39,7 @@ struct ClusterOptions {
   Duration move_stall_timeout = 60s;
 
   // Snapshot transfers that a server sends, and that it receives, at a time. Others queue.
-  std::size_t max_transfer_count = 4;
+  std::size_t max_transfer_count = 6;
   // The bytes that snapshots and change log tails of outgoing transfers may pin on this server.
   // A quarter of the file system applies instead if that is less.
   std::uint64_t pinned_bytes_budget = std::uint64_t{64} << 30;
