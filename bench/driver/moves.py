@@ -74,7 +74,8 @@ def measure_moves(options: Options) -> Figures:
         options.environment.directory.parent, options.scale_count(1 << 30)
     )
     figures["verified_commits"] = logged
-    return summarize_moves(report) | summarize_first_writes(log) | summarize_steps(log) | figures
+    figures |= summarize_first_writes(log) | summarize_steps(log, "mover")
+    return summarize_moves(report) | figures
 
 
 def summarize_first_writes(log: str) -> Figures:
@@ -94,10 +95,10 @@ def summarize_first_writes(log: str) -> Figures:
     }
 
 
-def summarize_steps(log: str) -> Figures:
+def summarize_steps(log: str, account_prefix: str) -> Figures:
     """Returns the median time of each step of a copy and of a switch, from the servers' logs."""
     samples: dict[str, list[float]] = {}
-    for line in re.findall(r"(?:copied a snapshot|switched): account=mover0 (.*)", log):
+    for line in re.findall(rf"(?:copied a snapshot|switched): account={account_prefix}(.*)", log):
         for name, value in re.findall(r"(\w+_ms)=([0-9.]+)", line):
             samples.setdefault(f"step_{name}", []).append(float(value))
     return {name: statistics.median(values) for name, values in samples.items()}
@@ -139,9 +140,10 @@ def measure_drain(options: Options) -> Figures:
             duration=0, event_interval=3,
         )
         clients = report["groups"]["shop"]
+        log = "".join(server.read_log() for server in system.cluster.servers)
         return {
             "duration_ms": report["events"][0]["duration_ms"],
             "stall_max_ms": clients["event_stalls_ms"][0],
             "p99_ms": clients["event_latency_ms"]["p99"],
             "no_drain_p99_ms": clients["latency_ms"]["p99"],
-        }
+        } | summarize_steps(log, "shop")
