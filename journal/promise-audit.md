@@ -17,10 +17,10 @@ faults, most of which hit the owner just as a move starts. `log show --follow` r
 
 | Scenario | Faults |
 |---|---|
-| `process` | SIGTERM, kill, pause and immediate restart of the owner; kill of the destination; cancel; drain |
+| `process` | SIGTERM, kill, pause and immediate restart of the owner; kill of the destination; cancel; drain; a damaged change log at the owner |
 | `storage` | A longer pause; empty disk; old disk; kill or pause of an etcd member; all of etcd; every server and etcd |
 | `network` | The owner loses all packets, those it sends, or those it receives; the destination, one link or an etcd member is cut off. The gateway still reaches every server. |
-| `single_copy` | Those of `process` without SIGTERM, with one copy |
+| `single_copy` | Those of `process` without SIGTERM and damage, with one copy |
 
 The `process` scenario ends by planting 20 violations in its own record, one for each message of the
 checker, and each must be reported. The bound on stalls and the progress during a fault both failed on
@@ -39,6 +39,7 @@ Earlier runs, one round each unless noted, on a machine with a load average of 3
 | `1670d24` | `process`, `storage`, `single_copy` | 77,000 | Clean |
 | `e0f598d` | `process`, `network` twice; `tests/faults` | 48,000 and 268,000 | Finding 5; `tests/faults` was clean |
 | `88b412d` | `process`, `storage`, `network` | 80,000 | Clean |
+| `2ffc44f` | All four; `process` again with 1 and 2 rounds | 205,000 | Clean |
 
 ## Promises
 
@@ -58,6 +59,7 @@ review them.
 | Nor does the loss of one or all etcd members | Operations | The same. Commits during the outage: `tests/faults`. |
 | A planned restart causes no error at other servers and gateways | Operations | The same, during SIGTERM |
 | An empty or old disk catches up before it answers | Replication | All checks, after each at the owner |
+| A damaged change log is found and rebuilt while the account serves | Operations | `verify` fails and later passes; no client error; the final log is complete |
 | A gateway follows a failover while the old owner stays cut off | Clients | The fault lasts until the gateway's client has committed |
 | A move carries write sets, savepoints and snapshots | Transactions | Transfers with `ROLLBACK TO`; snapshots open for up to 0.5 s |
 | `READ COMMITTED` has a snapshot per statement, and sees its own writes | Transactions | A second read in the transaction |
@@ -76,15 +78,16 @@ review them.
 | A snapshot under load, restored to a sequence, gives that state | Operations | Equal to the log's prefix, at a random sequence |
 | Updates have right before images; unmoved neighbours see no error in a move | Design | `tests/faults`, run beside this check |
 | Commits survive power loss; torn writes; recovery under a second crash | Storage | **Not in these histories:** SIGKILL keeps the page cache. Other tests: the simulator, and [runs on machines](fault-testing.md). |
-| Damage quarantines one copy; a hung or full disk; retention; one sync per group | Storage, operations | Other tests: unit tests, the simulator, `test_history.py`, `test_load.py` |
-| Move budgets, limits that move with the account, `rebalance`, `account recover` | Moves, operations | Other tests: `test_disk_budget.py`, `test_fleet.py`, `test_placement.py` |
+| A damaged data file quarantines one copy; a hung or full disk; retention; one sync per group | Storage, operations | Other tests: unit tests, the simulator, `test_history.py`, `test_load.py` |
+| Move budgets, default limits, limits that move with the account, `rebalance`, `account recover` | Moves, operations | Other tests: `test_disk_budget.py`, `test_fleet.py`, `test_placement.py` |
 | Isolation of accounts, credentials, no password in a log | Design, operations | Other tests: `test_tenant_isolation.py`, `test_server_process.py` |
 | SQL agrees with MariaDB or gets error 1235; dumps import | SQL | Other tests: `tests/differential`, `test_dumps.py` |
 | Deletes, foreign keys and lock escalation during faults; clock drift | Transactions, replication | Not checked here |
 | Targets T1 to T10 | Design | Measured in [Performance](../docs/performance.md); not audited |
 
 A write that waits for a lock is not bound by 2 s. A lock of a client whose own server is cut off lasts
-until the partition heals or the 5 s resume timeout ends; the longest operation seen took 5.08 s.
+until the partition heals or the 5 s resume timeout ends. The longest operation seen, a gap lock in a
+`network` run, took 5.08 s.
 
 ## Did the slower DDL client hide a fault?
 

@@ -6,14 +6,25 @@ from typing import Optional
 
 from faults.admin import wait_until_healthy
 from faults.injector import MULTIPLE_FAULTS, FaultInjector
-from harness import Account, Cluster, Server
+from harness import Account, Cluster, CommandError, Server, wait_until
 from histories.clients import Client, wait_for_progress
 
 # Faults that hit the account's owner or the destination just as a move starts.
 CUTOVER_FAULTS = ["kill_owner", "pause_owner", "restart_owner", "kill_destination"]
 # These may delay clients, but cause no error.
-HARMLESS_FAULTS = ["cancel_move", "drain_owner", "kill_etcd", "pause_etcd", "isolate_etcd"]
+HARMLESS_FAULTS = [
+    "cancel_move", "drain_owner", "damage_log", "kill_etcd", "pause_etcd", "isolate_etcd"
+]
 FAULT_SECONDS = 2.5  # Longer than the stall that the manual allows.
+
+
+def damage_change_log(server: Server) -> None:
+    """Inverts a byte in the first record of the first database. Requires: it has been flushed."""
+    (path,) = server.data_directory.glob("accounts/*/log/1-1.log")
+    with path.open("r+b") as segment:
+        first_byte = segment.read(1)
+        segment.seek(0)
+        segment.write(bytes([first_byte[0] ^ 0xFF]))
 
 
 class AccountInjector(FaultInjector):
@@ -38,6 +49,10 @@ class AccountInjector(FaultInjector):
             cluster.run("drain", owner.name)
             assert account.get_owner() != owner.name
             cluster.run("drain", owner.name, "--cancel")
+        elif kind == "damage_log":
+            damage_change_log(owner)
+            assert cluster.run("verify", name, check=False).returncode == 1
+            wait_until(account.verify, "the damaged copy is rebuilt", ignored=(CommandError,))
         else:
             move = cluster.spawn("move", name, "--to", destination.name)
             time.sleep(self._generator.uniform(0, 0.06))

@@ -31,7 +31,7 @@ from histories.record import GATEWAY, WRITE_KINDS, Fault, Record, Rows
 
 # Except for cut_link, a fault of tests/faults that needs one server hits the owner.
 SCENARIOS = {
-    "process": ["terminate_owner", *CUTOVER_FAULTS, "cancel_move", "drain_owner"],
+    "process": ["terminate_owner", *CUTOVER_FAULTS, "cancel_move", "drain_owner", "damage_log"],
     "storage": ["pause_server", "erase_disk", "restore_disk", "kill_etcd", "pause_etcd",
                 "stop_etcd", "kill_everything"],
     "network": ["isolate_server", "mute_server", "deafen_server", "isolate_destination",
