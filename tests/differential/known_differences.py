@@ -69,8 +69,9 @@ def explain_difference(statement: Statement, expected: Outcome, actual: Outcome)
     errors = {expected.error_number, actual.error_number}
     if errors <= KEY_ERRORS or (statement.category == "alter" and errors <= CONVERSION_ERRORS):
         return "several errors apply"
+    excess_count = expected.affected_row_count - actual.affected_row_count
     if (errors == {None} and "ON DUPLICATE KEY" in statement.sql and statement.category == "insert"
-            and expected.affected_row_count - actual.affected_row_count in (1, 2)):
+            and 0 < excess_count <= statement.sql.count("), (") + 1):  # At most 1 per row.
         return "upsert that assigns NULL to NULL"
     if not statement.checks and expected.error_number in COLLATION_ERRORS:
         return "lossless mix of collations"

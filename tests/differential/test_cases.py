@@ -19,8 +19,10 @@ CASES = {
         SELECT COLLATION(CONCAT(g, l)), COERCIBILITY(g), CHARSET(1), COLLATION(CONCAT(g, u)) FROM t
         SELECT 'a' COLLATE latin1_bin; INSERT INTO t (l) VALUES ('日')""",
     "collation of JSON": """
-        CREATE TABLE t (b TEXT COLLATE utf8mb4_bin); INSERT INTO t VALUES ('A')
+        CREATE TABLE t (b TEXT COLLATE utf8mb4_bin, g TEXT); INSERT INTO t VALUES ('A', 'A')
+        SELECT COLLATION(JSON_ARRAY(g, b)), COLLATION(JSON_ARRAY('a', JSON_QUOTE(g))) FROM t
         SELECT JSON_SEARCH(JSON_INSERT('{}', '$.a', b), 'all', 'a') FROM t
+        SELECT JSON_UNQUOTE('null') = JSON_TYPE('null'), JSON_TYPE('null') = 'null'
         SELECT JSON_SEARCH('"a"', 'one', b) FROM t
         SELECT COLLATION(JSON_ARRAY(1, b)), COLLATION(JSON_MERGE('1', JSON_ARRAY(b))) FROM t""",
     "string functions": r"""
@@ -43,6 +45,7 @@ CASES = {
         SELECT 1 UNION SELECT '1'; CREATE TABLE t (i BIGINT, d DECIMAL(20,2), f FLOAT, s TEXT)
         INSERT INTO t VALUES (9223372036854775807, 1.005, 0.1, '10'), (1, 2, 0.2, '9')
         SELECT SUM(i), AVG(i), MIN(d), SUM(f = 0.1), SUM(s > 9) FROM t
+        SELECT 1000000000000000.00000000 UNION SELECT ROUND(0.1e0, 3)
         INSERT INTO t (i) VALUES (1/0)""",
     "dates": """
         CREATE TABLE t (d DATE NOT NULL, s TIMESTAMP NULL); INSERT INTO t (d) VALUES ('2020-1-2')

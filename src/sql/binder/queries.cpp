@@ -1,7 +1,9 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/expression/call.h"
 #include "sql/planner/analyzer.h"
+#include "sql/types/numeric.h"
 
 // The forms of query other than a single SELECT.
 namespace tenantdb::sql {
@@ -33,8 +35,9 @@ ExpressionPtr convert_operand_column(const ExpressionFactory& factory, Expressio
                                      const Type& type) {
   column = factory.make_conversion(std::move(column), type);
   if (type.id != TypeId::kDouble || type.scale == kFloatingScale) return column;
-  return factory.make_call(
-      "round", {std::move(column), factory.make_literal(Value::from_integer(type.scale))});
+  return make_function(type, {std::move(column)}, [scale = type.scale](const Arguments& arguments) {
+    return Value::from_double(round_fraction(arguments.get_double(0), scale));
+  });
 }
 
 }  // namespace

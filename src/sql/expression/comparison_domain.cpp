@@ -141,7 +141,7 @@ Value convert_operand_value(Value value, const Type& type, const Type& domain,
   }
   const Value converted = convert_value(value, type, domain, context);
   if (domain.id == TypeId::kDouble && domain.scale < kFloatingScale) {
-    return Value::from_double(round_double(converted.as_double(), domain.scale, false));
+    return Value::from_double(round_fraction(converted.as_double(), domain.scale));
   }
   return converted;
 }

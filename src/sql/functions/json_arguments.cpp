@@ -1,5 +1,7 @@
 #include "sql/functions/json_arguments.h"
 
+#include <algorithm>
+
 namespace tenantdb::sql {
 namespace {
 
@@ -11,17 +13,16 @@ void add_warning(const Arguments& arguments, ErrorNumber number, std::string_vie
 }  // namespace
 
 Type get_json_result(const Call& call, std::size_t argument_count, TypeId id) {
+  std::vector<Type> sources = call.get_types(0, argument_count);
+  std::erase_if(sources,
+                [](const Type& source) { return source.get_charset() == Charset::kBinary; });
+  const auto [collation, coercibility] = unify_collations(sources, call.name, false);
   Type type = make_string_type(id, get_default_collation(Charset::kUtf8mb4));
-  type.coercibility = Coercibility::kLiteral;
-  for (const Type& source : call.get_types(0, argument_count)) {
-    if (source.get_charset() == Charset::kBinary || source.coercibility >= type.coercibility)
-      continue;
-    type.coercibility = source.coercibility;
-    if (source.get_charset() == Charset::kUtf8mb4) {
-      type.collation = source.collation;
-    } else if (source.collation->is_case_sensitive()) {
-      type.collation = &get_bin_collation(Charset::kUtf8mb4);
-    }
+  type.coercibility = std::min(coercibility, Coercibility::kLiteral);
+  if (collation != nullptr && collation->charset == Charset::kUtf8mb4) {
+    type.collation = collation;
+  } else if (collation != nullptr && collation->is_case_sensitive()) {
+    type.collation = &get_bin_collation(Charset::kUtf8mb4);
   }
   return type;
 }

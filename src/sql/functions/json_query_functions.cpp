@@ -272,9 +272,7 @@ ExpressionPtr build_unquote(const Call& call) {
 }
 
 ExpressionPtr build_kind_name(const Call& call) {
-  Type type = call.get_ascii_result(12);
-  type.coercibility = Coercibility::kSystemConstant;
-  return call.build(type, get_kind_name, kJsonOptions);
+  return call.build(call.get_ascii_result(12), get_kind_name, kJsonOptions);
 }
 
 constexpr FunctionDefinition kFunctions[] = {

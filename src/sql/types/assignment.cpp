@@ -153,7 +153,7 @@ class Assignment {
     if (to_.scale < kFloatingScale) {
       const double factor = std::pow(10.0, to_.scale);
       maximum = std::min(maximum, std::pow(10.0, to_.length - to_.scale) - 1 / factor);
-      number = std::floor(number) + std::rint((number - std::floor(number)) * factor) / factor;
+      number = round_fraction(number, to_.scale);
     }
     const double minimum = to_.is_unsigned ? 0 : -maximum;
     if (parsed.has_overflowed || number < minimum || number > maximum ||

@@ -83,6 +83,11 @@ double round_double(double number, int scale, bool truncates) {
   return scale < 0 ? rounded * factor : rounded / factor;
 }
 
+double round_fraction(double number, int scale) {
+  const double factor = std::pow(10.0, scale);
+  return std::floor(number) + std::rint((number - std::floor(number)) * factor) / factor;
+}
+
 ParsedDouble parse_double(std::string_view text) {
   std::string_view rest = ascii::skip_spaces(text);
   const bool is_negative = ascii::consume(rest, '-');

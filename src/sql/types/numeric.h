@@ -64,6 +64,8 @@ double get_approximation(Value number);
 __int128 round_to_integer(double number);
 // `scale` may be negative.
 double round_double(double number, int scale, bool truncates);
+// As a DOUBLE(M,D) column stores it. Unlike round_double(), this keeps the integer part exact.
+double round_fraction(double number, int scale);
 
 struct ParsedDouble {
   double number = 0;
