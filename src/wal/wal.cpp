@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::size_t kMaxGroupBytes = std::size_t{4} << 20;
 constexpr Duration kBufferIdleTimeout = 5s;
+// A writer behind a hung disk must get to learn that its account has failed over.
+constexpr Duration kMaxShareWait = 5s;
 
 }  // namespace
 
@@ -72,10 +74,11 @@ void Wal::limit_share(const DurabilityListener& listener, std::size_t byte_count
   if (listener.batch_bytes_.load(std::memory_order_relaxed) < byte_count) {
     return;
   }
+  const TimePoint deadline = runtime_.now() + kMaxShareWait;
   const std::lock_guard guard(lock_);
   while (listener.batch_number_ == open_batch_number_ && listener.batch_bytes_ >= byte_count &&
-         !is_stopping_) {
-    share_waiters_.wait(lock_, kNoDeadline);
+         !is_stopping_ && runtime_.now() < deadline) {
+    share_waiters_.wait(lock_, deadline);
   }
 }
 

@@ -9,6 +9,10 @@
 namespace tenantdb::txn {
 namespace {
 
+// A former owner's last commits wait for its own sync, unless that has lasted this long. Their
+// clients can then reconnect to the new owner.
+constexpr Duration kHungWriteDelay = 5s;
+constexpr Duration kHungWritePollInterval = 100ms;
 // Applied records stay in memory up to this size, for streams that lag.
 constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{4} << 20;
 
@@ -329,6 +333,15 @@ Result<void> AccountLog::wait_for_commit(Sequence sequence, const Term& term) {
             ErrorCode::kOutcomeUnknown, "the commit's outcome is unknown: sequence={}: {}",
             to_number(sequence),
             health_.ok() ? "the account's owner has changed" : health_.error().message);
+      }
+      if (!term.is_active && sequence > progress_.durable) {
+        if (context_.wal.get_write_delay() > kHungWriteDelay) {
+          return make_error(ErrorCode::kOutcomeUnknown,
+                            "the commit's outcome is unknown: sequence={}: the disk hangs",
+                            to_number(sequence));
+        }
+        progress_waiters_.wait(lock_, context_.runtime.now() + kHungWritePollInterval);
+        continue;
       }
       const auto earlier =
           std::find_if(committers_.rbegin(), committers_.rend(),

@@ -115,9 +115,13 @@ TEST(FailoverTest, OwnerWhoseDiskHangsIsReplacedAndRejoins) {
     cluster.root.sleep_for(1s);
     Disk& disk = cluster.get_machine("s0").get_disk();
     disk.set_sync_time_factor(60'000);
-    cluster.root.sleep_for(30s);
+    const TimePoint hang_time = cluster.root.now();
+    const Duration failover_time = cluster.scenario.cluster.disk_timeout + 2s;
+    EXPECT_TRUE(cluster.insert_key("shop", "in flight").has_error(ErrorCode::kOutcomeUnknown));
+    EXPECT_LT(cluster.root.now() - hang_time, failover_time);
+    cluster.root.sleep_for(20s);
     writer.stop();
-    EXPECT_LT(writer.get_longest_stall(), cluster.scenario.cluster.disk_timeout + 2s);
+    EXPECT_LT(writer.get_longest_stall(), failover_time);
     for (const char* account : {"shop", "idle", "remote"}) {
       EXPECT_EQ(cluster.get_record(account).owner.server, "s1") << account;
       EXPECT_FALSE(cluster.get_record(account).standby) << account;
