@@ -20,9 +20,12 @@ spill threshold. Only arena blocks above 16 KiB are counted, so a point statemen
 counter and is never refused. Workspaces are pooled across accounts, so they forget the counter when
 they are released.
 
-Still not counted for the account: hash tables' bucket arrays, write sets below their 8 MiB spill
-threshold, and user variables (32 MiB for each session). Spill files are bounded by a setting, not
-by the disk's free space, and `limits.storage` does not scale down with a small disk.
+User variables, at 32 MiB for each session, count too. Still not counted: hash tables' bucket arrays,
+write sets below their 8 MiB spill threshold, and variables that a moved session brought along,
+until it assigns a large one.
+
+The default of 100 GiB protected no disk smaller than that. Data now gets at most half of the disk
+and an account's spill files an eighth, beside the change logs' quarter.
 
 ## A hung disk
 
@@ -33,6 +36,13 @@ Heartbeats never touch the disk, so an owner whose WAL write never returned kept
 | End the process, as after a failed sync | Rejected: a short outage of shared storage would restart every server, and a thread in an uninterruptible wait keeps the process's lock on the data directory. |
 | Stop renewing the lease only | Rejected on reading: the owner sees a silent standby after 600 ms and removes it, before the standby's 900 ms are over. |
 | Stop heartbeats in both directions, remove no standby, take over nothing | Chosen. To the others it is a partition, which the protocol already handles. |
+
+The simulated test passed, but `fsfreeze` on a real ext4 showed a gap: the standby took over, and the
+commits in flight waited for the whole freeze of 15 s. The standby had acknowledged them, so they
+counted as decided and waited for the local sync. The test's open-loop writer had hidden that. They
+now end with an unknown outcome, and the test checks one such commit. In the same freeze, clients
+of the frozen server, of the standby and of a gateway then each lost one connection, wrote again
+after 6.0 s, and missed none of 3,710 acknowledged rows (one run).
 
 The timer covers one group of at most 4 MiB, and the wait for its segment. Simulated, a disk with
 4 s for every sync causes no failover in 60 s, and a hung one is replaced within 7 s. The 5 s exceed

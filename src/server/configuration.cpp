@@ -74,12 +74,12 @@ void bind_limit_settings(Settings& settings, Configuration& configuration) {
                           "The default for the most memory of one statement. An account's "
                           "statements together may use eight times as much.");
   settings.add_byte_count("limits.storage", options.max_storage_bytes, 0,
-                          "The default for one account's rows and indexes, uncompressed; 0 removes "
-                          "the limit.");
-  settings.add_byte_count("limits.transaction_size",
-                          configuration.store.transactions.max_write_set_bytes, kMiB,
-                          "The most bytes that one transaction may write. An account's open "
-                          "transactions and sorts together may spill twice as much to disk.");
+                          "The default for one account's rows and indexes, uncompressed, or half "
+                          "of the file system if that is less; 0 removes the limit.");
+  settings.add_byte_count(
+      "limits.transaction_size", configuration.store.transactions.max_write_set_bytes, kMiB,
+      "The most bytes that one transaction may write, or 1/16 of the file system if that is less. "
+      "An account's open transactions and sorts together may spill twice as much to disk.");
 }
 
 void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {

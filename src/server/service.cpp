@@ -119,8 +119,13 @@ Result<void> Service::create_mysql_server() {
   const mysql::Server::Dependencies dependencies{runtime_, access_->get_plain_network(), *rpc_,
                                                  node_ ? node_->get_router() : *gateway_router_,
                                                  node_.get()};
-  mysql_server_ =
-      std::make_unique<mysql::Server>(dependencies, std::move(options), configuration_.sql);
+  sql::SqlOptions sql_options = configuration_.sql;
+  if (store_) {
+    // With the shares of the change logs and of spill files, one account cannot fill the disk.
+    sql_options.max_storage_bytes =
+        std::min(sql_options.max_storage_bytes, store_->get_statistics().disk_total_bytes / 2);
+  }
+  mysql_server_ = std::make_unique<mysql::Server>(dependencies, std::move(options), sql_options);
   return {};
 }
 

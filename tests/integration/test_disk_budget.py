@@ -142,3 +142,18 @@ def test_server_starts_on_a_full_disk(make_cluster):
         wait_until(reserve_path.exists)
         accounts[1].execute("INSERT INTO d.t VALUES (2)")
         assert all(account.verify()["match"] for account in accounts)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
+def test_default_limits_keep_one_account_from_filling_a_small_disk(make_cluster):
+    cluster = make_cluster(start=False, server_count=1, settings={"storage.wal_segment_size": MIB})
+    with mount_small_file_system(cluster.servers[0].data_directory, 256 * MIB):
+        cluster.start()
+        account, neighbour = cluster.create_account(), cluster.create_account()
+        account.execute("CREATE DATABASE d", "CREATE TABLE d.t (body LONGBLOB)")
+        insertion = "INSERT INTO d.t VALUES (REPEAT('x', 1000000))"
+        with pytest.raises(pymysql.Error, match="transaction is too large"):
+            account.execute("BEGIN", *[insertion] * 20)
+        with pytest.raises(pymysql.Error, match=f"quota.*{128 * MIB}"):
+            account.execute(*[insertion] * 200)
+        neighbour.execute("CREATE DATABASE d")

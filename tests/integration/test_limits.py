@@ -7,7 +7,7 @@ import pymysql
 import pytest
 
 from harness import Account, query_rows, run_tenantdb, wait_until
-from harness.sql import get_error_number
+from harness.sql import Connection, get_error_number
 
 OUT_OF_MEMORY_ERROR = 1037
 STATEMENT_TIMEOUT_ERROR = 1969
@@ -82,3 +82,23 @@ def test_statements_of_an_account_share_a_memory_limit(shop: Account) -> None:
         assert isinstance(error, pymysql.Error) and error.args[0] == OUT_OF_MEMORY_ERROR
         assert "together" in error.args[1]
     shop.execute(statement, database="d")
+
+
+def test_user_variables_count_toward_the_accounts_memory(account: Account) -> None:
+    set_limits(account, "--query-memory", "4MiB")
+
+    def count_stored_variables(connection: Connection) -> int:
+        statements = (f"SET @v{index} = REPEAT('x', 1000000)" for index in range(20))
+        errors = [get_error_number(connection, statement) for statement in statements]
+        assert set(errors) <= {None, OUT_OF_MEMORY_ERROR}
+        return errors.count(None)
+
+    with account.connect() as second:
+        with account.connect() as first:
+            assert count_stored_variables(first) == 20
+            assert 5 < count_stored_variables(second) < 14
+            query_rows(first, "SET " + ", ".join(f"@v{index} = NULL" for index in range(20)))
+            assert count_stored_variables(second) == 20
+            assert count_stored_variables(first) < 14
+        with account.connect() as third:
+            wait_until(lambda: count_stored_variables(third) > 5)

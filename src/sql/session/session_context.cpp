@@ -63,6 +63,7 @@ void SessionContext::apply_handshake_collation() {
 void SessionContext::reset() {
   transactions_.reset();
   change_settings() = {.database = std::move(settings_.database)};
+  set_settings_charge(0);
   apply_handshake_collation();
   progress_ = {};
 }
@@ -156,6 +157,10 @@ void SessionContext::end_statement() {
       settings_.temporary_tables.empty() && settings_.table_locks.empty()) {
     transactions_.release_session_transaction();
   }
+  if (settings_charge_ != 0 &&
+      std::exchange(charged_version_, settings_version_) != settings_version_) {
+    set_settings_charge(count_settings_bytes());
+  }
   arena_.reset();
   database_override_.reset();
   sql_mode_override_.reset();
@@ -232,22 +237,37 @@ TypedValue SessionContext::evaluate(const ast::Expression& expression,
   return result;
 }
 
-// Small values are bounded by their number, which spares most assignments the sum.
-void SessionContext::require_settings_space(std::size_t byte_count) const {
-  if (byte_count <= kSmallValueBytes) {
-    return;
-  }
+std::size_t SessionContext::count_settings_bytes() const {
+  std::size_t byte_count = 0;
   for (const auto& entry : settings_.user_variables) {
     byte_count += entry.second.value.get().get_external_bytes().size();
   }
   for (const auto& entry : settings_.prepared_statements) {
     byte_count += entry.second.text.size();
   }
-  if (byte_count > kMaxSettingsBytes) {
+  return byte_count;
+}
+
+void SessionContext::set_settings_charge(std::size_t byte_count) {
+  if (byte_count != settings_charge_) {
+    catalog_->get_account_memory() += byte_count - std::exchange(settings_charge_, byte_count);
+  }
+}
+
+// Small values are bounded by their number, which spares most assignments the sum.
+void SessionContext::require_settings_space(std::size_t byte_count) {
+  if (byte_count <= kSmallValueBytes) {
+    return;
+  }
+  const std::size_t total_bytes = count_settings_bytes() + byte_count;
+  if (total_bytes > kMaxSettingsBytes) {
     throw_error(ErrorNumber::kUserLimitReached,
                 "A session's user variables and named prepared statements can hold {} bytes",
                 kMaxSettingsBytes);
   }
+  charge_account_memory(get_memory_limit(), byte_count);
+  settings_charge_ += byte_count;
+  set_settings_charge(total_bytes);
 }
 
 TypedValue SessionContext::get_user_variable(std::string_view name) {

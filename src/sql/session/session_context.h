@@ -38,6 +38,7 @@ class SessionContext final : public StatementHost, public SessionAccess {
   using TableObserver = std::function<void(std::string_view database, std::string_view name)>;
 
   SessionContext(Session::Dependencies dependencies, SessionIdentity identity);
+  ~SessionContext() override { set_settings_charge(0); }
 
   // State.
 
@@ -116,7 +117,7 @@ class SessionContext final : public StatementHost, public SessionAccess {
   void set_table_observer(TableObserver observer) { table_observer_ = std::move(observer); }
 
   // Throws unless user variables and named statements have room for `byte_count` more bytes.
-  void require_settings_space(std::size_t byte_count) const;
+  void require_settings_space(std::size_t byte_count);
 
   // Access control. After the login has been dropped, each check fails with error 1045.
 
@@ -176,6 +177,8 @@ class SessionContext final : public StatementHost, public SessionAccess {
   void check_table_lock(std::string_view database, std::string_view name, std::string_view alias,
                         std::uint8_t access) const;
   MemoryLimit get_memory_limit() const;
+  std::size_t count_settings_bytes() const;
+  void set_settings_charge(std::size_t byte_count);
   TimePoint compute_deadline(Duration limit) const;
   Duration limit_to_deadline(Duration timeout) const;
 
@@ -185,6 +188,9 @@ class SessionContext final : public StatementHost, public SessionAccess {
   const SessionIdentity identity_;
   SessionSettings settings_;
   std::uint64_t settings_version_ = 0;
+  // What `settings_` counts in the account's memory, from its first large value on.
+  std::size_t settings_charge_ = 0;
+  std::uint64_t charged_version_ = 0;
   SessionProgress progress_;
   TransactionControl transactions_;
   Executor executor_;

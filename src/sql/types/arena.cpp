@@ -13,6 +13,15 @@ constexpr std::size_t kMaxSpareSize = 16384;
 
 }  // namespace
 
+void charge_account_memory(const MemoryLimit& limit, std::size_t byte_count) {
+  if ((*limit.account_memory += byte_count) / MemoryLimit::kAccountFactor > limit.byte_count) {
+    *limit.account_memory -= byte_count;
+    throw_error(ErrorNumber::kOutOfMemory,
+                "Out of memory: the account's sessions together need more than {} bytes",
+                MemoryLimit::kAccountFactor * limit.byte_count);
+  }
+}
+
 struct Arena::Block {
   Block* previous;
   std::size_t size;               // Includes this header.
@@ -50,16 +59,10 @@ void Arena::add_block(std::size_t minimum_size) {
 // Small blocks are not counted, so ordinary statements are never refused and share no state.
 Arena::Block* Arena::allocate_block(std::size_t size) const {
   AccountMemory* account_memory = size > kMaxSpareSize ? limit_.account_memory : nullptr;
-  auto* block = new (::operator new(size)) Block{nullptr, size, account_memory};
-  if (account_memory != nullptr &&
-      (*account_memory += size) / MemoryLimit::kAccountFactor > limit_.byte_count) {
-    *account_memory -= size;
-    ::operator delete(block);
-    throw_error(ErrorNumber::kOutOfMemory,
-                "Out of memory: the account's statements together need more than {} bytes",
-                MemoryLimit::kAccountFactor * limit_.byte_count);
-  }
-  return block;
+  const auto release = [](void* memory) { ::operator delete(memory); };
+  std::unique_ptr<void, decltype(release)> memory(::operator new(size));
+  if (account_memory != nullptr) charge_account_memory(limit_, size);
+  return new (memory.release()) Block{nullptr, size, account_memory};
 }
 
 void Arena::release_after(const Mark& mark) {

@@ -13,7 +13,7 @@
 
 namespace tenantdb::sql {
 
-// The bytes that all statements of one account hold in large arena blocks.
+// The bytes that all sessions of one account hold in large arena blocks and user variables.
 using AccountMemory = std::atomic<std::size_t>;
 
 struct MemoryLimit {
@@ -23,6 +23,9 @@ struct MemoryLimit {
   std::size_t byte_count = std::size_t{1} << 30;
   AccountMemory* account_memory = nullptr;  // If set, it must outlive the allocations.
 };
+
+// Adds `byte_count` to limit.account_memory, or throws error 1037 if that has no room.
+void charge_account_memory(const MemoryLimit& limit, std::size_t byte_count);
 
 // A bump allocator. Not thread-safe. Allocates nothing until first used. Throws error 1037 when it
 // would exceed its limit, or its account's.

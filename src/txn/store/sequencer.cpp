@@ -42,6 +42,10 @@ struct Sequencer::QueuedCommit {
 std::shared_ptr<Sequencer> Sequencer::create(Dependencies dependencies) {
   const auto sequencer = std::make_shared<Sequencer>(std::move(dependencies));
   StoreContext& context = sequencer->context_;
+  TransactionLimits limits = context.options.transactions;
+  // An account's spill files, at twice this, then take at most an eighth of the disk.
+  limits.max_write_set_bytes =
+      std::min(limits.max_write_set_bytes, context.disk_budget.get_total_bytes() / 16);
   sequencer->transactions_ =
       TransactionManager::create({.runtime = context.runtime,
                                   .file_system = context.file_system,
@@ -49,7 +53,7 @@ std::shared_ptr<Sequencer> Sequencer::create(Dependencies dependencies) {
                                   .engine = sequencer->storage_->get_engine(),
                                   .pipeline = *sequencer,
                                   .keep_alive = sequencer,
-                                  .limits = context.options.transactions});
+                                  .limits = limits});
   return sequencer;
 }
 
