@@ -58,6 +58,9 @@ host. Neither has that of syncing a transfer's small files in batches: on a satu
 drain took 4.0 and 3.6 s before and 4.9 and 4.0 s after. It stays because it saves a round trip for each
 file. With it, `bench/run drain` emptied a standard server in 8.2 s, with a longest stall of 71 ms.
 
+Later traces showed that the copy delayed clients mostly by CPU time, not through the disk, and that
+pacing was replaced: see [the stall of a move](move-stall.md).
+
 ## Faults at each step
 
 `tests/simulator/tests/cutover_test.cpp` injects a fault at each message and each directory write of
@@ -79,5 +82,5 @@ unknown. It now lets them finish.
 - **A cutover without the CAS in the pause.** If the destination is first published as the standby, the
   two copies could swap roles under a lease and write the record afterwards. That saves about 2.5 ms,
   but gives up the rule that only a CAS grants ownership, while the copy costs far more.
-- **A limit on simultaneous fences.** A drain switches all accounts to their standbys at once, and their
-  directory writes queue: pauses of up to 67 ms were seen on a saturated host.
+- **A limit on simultaneous fences.** A drain switched all accounts to their standbys at once, and their
+  directory writes queued, with pauses of up to 67 ms. It now [spaces them](move-stall.md#drain) instead.

@@ -63,3 +63,44 @@ in the scratch space. We removed 384 MiB beside three writers of 4 KiB synced bl
 The truncations stay, in steps of 2 MiB, because they also cover compactions and retention. This ext4 has
 no journal and discards inside `ftruncate`. One with a journal discards at its next commit, so each step
 is now synced; that case is not measured. A new snapshot still waits for the removals queued before it.
+
+## On an idle machine
+
+One run each of `e0b8a81`, at full scale with 8 CPUs a server. It has the changes above that were kept.
+
+| Run | Stall: median (worst) | Without a move | Pause | Import | Fence to first write | Neighbours' p99, in and between moves |
+|---|---|---|---|---|---|---|
+| Before (`c0291e9`), 20 moves | 22.7 (39.8) | 10.5 (20.9) | 2.9 | | | 7.5, 5.0 |
+| 25 moves | 17.6 (40.7) | 9.8 (21.3) | 2.9 | 0.13 | 8.2 | 8.1, 4.9 |
+| 12 moves, 1,000 connections, 600 open transactions | 29.2 (52.7) | 9.1 (28.2) | 9.5 | 5.7 | 20.5 | 10.7, 5.4 |
+
+The median fell by a fifth and the worst case did not move. The longest transaction in a second without
+any move already reaches 20 ms, so the target needs a shorter tail of ordinary commits too. The move
+took 1.40 s for 776 MB, against 1.16 s for 734 MB.
+[Performance](../docs/performance.md) has the final figures.
+
+## Drain
+
+The same build drained a standard server in 10.4 s, against 8.2 s earlier, with a longest stall of
+66 ms. Its moves started 4 ms apart, which did not shorten that stall (71 ms before). The switches end
+within 1.5 s. The rest is 250 copies of 17 MB for new standbys, and a third of each is its snapshot and
+install, in which it sends nothing. In busy runs, which saturated the 14 CPUs:
+
+| Bulk loops for 6 CPUs | `moves.max_transfers` | Duration, s |
+|---|---|---|
+| 2 | 4 | 14.4, 13.3 |
+| 3 | 4 | 11.5 |
+| 3 | 6 | 11.3 |
+
+The defaults are now one bulk loop per two CPUs, and 6 transfers.
+
+## Rooflines
+
+| Path | Limit | Measured on the idle machine | The difference |
+|---|---|---|---|
+| Fence to first write | About 4 ms: a directory write (2.0), an attach (0.9), and one commit on two servers (about 1) | 8.2 ms | In a busy trace: about 1 ms for the catalog, 1 ms for the first insert, which seeks the table's last key, the transaction's other round trips, and a commit of 2–3 ms under load |
+| The same with 600 open transactions | The same, if their state were sent before the fence | 20.5 ms | Each adds about 20 µs to the export, transfer and import |
+| Copy | 1,692 MB/s, the disk's direct write rate | 569 MB/s | Snapshot 75 ms and verification 146 ms of 1,397. Four streams each wait for one chunk of 256 KiB, and the pacer yields to the WALs on the same disk. |
+
+Not built: loading the catalog on the destination during the probes, and sending open transactions
+ahead of the fence.
