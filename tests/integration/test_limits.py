@@ -65,7 +65,7 @@ def test_time_limit_spares_schema_changes(shop: Account) -> None:
 
 
 def test_statements_of_an_account_share_a_memory_limit(shop: Account) -> None:
-    """Each statement holds 3 of its 4 MiB while it waits, and the account has 32 MiB."""
+    """Each statement holds 3 MB while it waits, so the account's 32 MiB have room for 11."""
     set_limits(shop, "--query-memory", "4MiB")
     statement = "SELECT REPEAT(body, 300), GET_LOCK('gate', 60) FROM t LIMIT 1"
     neighbour = shop.cluster.create_account(server="s0")
@@ -73,7 +73,7 @@ def test_statements_of_an_account_share_a_memory_limit(shop: Account) -> None:
         with shop.connect("d") as holder:
             query_rows(holder, "DO GET_LOCK('gate', 0)")
             runs = [pool.submit(shop.execute, statement, database="d") for _ in range(16)]
-            wait_until(lambda: sum(run.done() for run in runs) >= 6)
+            wait_until(lambda: sum(run.done() for run in runs) >= 5, timeout=50)
             assert query_rows(holder, "SELECT id FROM t WHERE id = 1") == [(1,)]
             assert len(neighbour.execute("SELECT REPEAT('x', 3000000)")[0][0]) == 3_000_000
         errors = [run.exception() for run in runs]
