@@ -110,6 +110,11 @@ def test_commits_sync_the_wal_once_per_group_and_no_other_file(make_cluster, tmp
     synced_paths = [path for name, path in calls if name != "pwrite64"]
     wal_write_count = sum(name == "pwrite64" and "/wal/" in path for name, path in calls)
     commit_count = sum(entry["acknowledged_commits"] for entry in report["databases"].values())
+    # The server records the creation of the accounts once, up to 5 s later.
+    data_directory = cluster.servers[0].data_directory
+    for path in (data_directory / "directory_revision.tmp", data_directory):
+        if str(path) in synced_paths:
+            synced_paths.remove(str(path))
     assert [path for path in synced_paths if "/wal" not in path] == []
     assert 0 < len(synced_paths) <= wal_write_count
     assert len(synced_paths) < commit_count
