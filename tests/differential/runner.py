@@ -21,6 +21,8 @@ from differential.writes import WriteGenerator, check_definition
 from harness.sql import Connection, open_connection
 
 OVERFLOW_ERROR = 1690
+# MySQL gets a copy of MariaDB's tables, so it cannot judge a write or the rows after one.
+NOT_ASKED = "MySQL was not asked"
 TABLE_COUNT = 3
 STATEMENTS_PER_SEED = 500
 TABLE_REFERENCE = re.compile(r"(FROM|JOIN) \(?t\d( a\d+)?")
@@ -125,7 +127,7 @@ class SeedRunner:
                 differences = self.report.known_differences if rule else self.report.differences
                 differences.append(Difference(
                     self._seed, index, rule or shown.category, shown.sql, mismatch.description,
-                    self._ask_mysql(mismatch)))
+                    NOT_ASKED if statement.checks else self._ask_mysql(mismatch)))
                 if statement.checks and not rule:
                     return
 
@@ -133,7 +135,7 @@ class SeedRunner:
         """The verdict is evidence for the reader; it never makes a difference pass."""
         statement = mismatch.statement
         if not self._mysql_socket or not statement.sql.startswith(("SELECT", "WITH")):
-            return "MySQL was not asked"
+            return NOT_ASKED
         outcome = run_on_copy(self._mysql_socket, self._oracle,
                               lambda copy: self._run_sql(copy, statement.sql))
         return get_verdict(statement, outcome, mismatch.expected, mismatch.actual)

@@ -77,6 +77,11 @@ CASES = {
         REPLACE INTO t (id, s) VALUES (2, 'abc'); INSERT INTO t (s) VALUES ('abd'); BEGIN
         INSERT INTO t (id) VALUES (0); ROLLBACK; BEGIN; INSERT INTO t (id) VALUES (0)
         CREATE INDEX a ON t (a); ROLLBACK; SELECT * FROM t; SELECT (SELECT id FROM t)""",
+    "upsert that conflicts with two rows": """
+        CREATE TABLE t (id INT PRIMARY KEY, s TEXT UNIQUE, n INT)
+        INSERT INTO t VALUES (1, 'a', 0), (2, 'b', 0)
+        INSERT INTO t VALUES (1, 'b', 0), (1, 'c', 0) ON DUPLICATE KEY UPDATE n = n + 1
+        SELECT * FROM t ORDER BY id""",
     "bad operands in strict writes": """
         CREATE TABLE t (id INT PRIMARY KEY, n INT, j JSON); INSERT INTO t VALUES (1, 0, '{}')
         UPDATE t SET n = 1 WHERE n = 'abc'; UPDATE t SET j = JSON_SET('x', '$.a', 1)

@@ -25,6 +25,7 @@ class InsertRunner {
     }
     if (execution.plan().is_ignore && plan.on_duplicate_key.empty())
       editor_.writer().share_duplicate_locks();
+    if (!plan.on_duplicate_key.empty()) editor_.writer().check_long_keys_first();
     if (plan.row_count == 1 && !execution.plan().is_ignore) editor_.reject_nulls();
     if (plan.row_count == 1) editor_.reject_failed_checks();
   }

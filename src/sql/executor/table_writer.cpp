@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "sql/catalog/long_keys.h"
 #include "sql/executor/stale_entries.h"
 #include "sql/executor/table_reader.h"
 #include "sql/storage_error.h"
@@ -31,6 +32,11 @@ TableWriter::TableWriter(const Table& table, Execution& execution)
       read_buffer_(execution.acquire_buffer()) {}
 
 std::optional<TableWriter::Conflict> TableWriter::insert_row(std::span<const Value> row) {
+  for (std::uint32_t index = 0; checks_long_keys_first_ && index < definition_.indexes.size();
+       ++index) {
+    if (!is_long_unique_key(definition_, definition_.indexes[index])) continue;
+    if (const auto conflict = find_index_conflict(index, row, {})) return conflict;
+  }
   row_key_.clear();
   if (definition_.has_primary_key()) {
     append_index_key(row_key_, definition_, definition_.indexes.front(), row);

@@ -30,6 +30,8 @@ class TableWriter {
 
   // Declares that the caller will not change a row with which a write conflicts.
   void share_duplicate_locks() { shares_duplicate_locks_ = !table_.is_temporary(); }
+  // Of several rows that conflict, makes insert_row() report the one that MariaDB's upsert updates.
+  void check_long_keys_first() { checks_long_keys_first_ = true; }
 
   std::optional<Conflict> insert_row(std::span<const Value> row);
   std::optional<Conflict> update_row(const StoredRow& old_row, std::span<const Value> row);
@@ -68,6 +70,7 @@ class TableWriter {
   std::string& entry_value_;
   std::string& read_buffer_;
   bool shares_duplicate_locks_ = false;
+  bool checks_long_keys_first_ = false;
 };
 
 }  // namespace tenantdb::sql

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/catalog/long_keys.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/session/session_context.h"
@@ -115,12 +116,7 @@ class TableFormatter {
 
   std::string format_index(const IndexDefinition& index) const {
     constexpr std::array kKeywords{"PRIMARY KEY", "UNIQUE KEY ", "KEY ", "FULLTEXT KEY "};
-    // MariaDB implements a unique key on a whole TEXT or BLOB column with a hash.
-    const bool is_hashed = index.kind == IndexKind::kUnique &&
-                           std::ranges::any_of(index.parts, [&](const KeyPart& part) {
-                             return part.prefix_length == 0 &&
-                                    definition_.columns[part.column_index].type.is_large_object();
-                           });
+    const bool is_hashed = is_long_unique_key(definition_, index);
     std::vector<std::string> parts;
     for (const KeyPart& part : index.parts) {
       parts.push_back(quote(definition_.columns[part.column_index].name) +
