@@ -75,11 +75,23 @@ name. An online build holds the name while writers run, which reverses the order
 `LOCK TABLES … WRITE` and `ALTER` beside a build ended in a deadlock, so the build also holds the table's
 metadata lock, and `LOCK TABLES` waits for it.
 
-## Known weakness
+## Tables that foreign keys link
 
-For 10 s, three sessions altered a parent and a child table at random while four wrote to both. No write
-failed, and `CHECK TABLE` and `verify` passed, but 325 of 1,912 DDL statements ended with error 1213. The
-likely cause, not confirmed, is that each side locks the other's catalog entries after its own.
+For 10 s, three sessions altered a parent and a child table at random while four wrote to both, and 325
+of 1,912 DDL statements ended with error 1213. Each side locked the other's catalog entries after its own.
+
+| Option | Judgement |
+|---|---|
+| Repeat the statement after a deadlock | Repeats a copy of any size; not built |
+| One lock per database | Serializes unrelated tables; not built |
+| Lock the linked names in order, taking the links from the catalog cache | A concurrent `ADD FOREIGN KEY` makes the set stale; not built |
+| Lock them in order, read the links under those locks, and start again if the set grew | Chosen |
+
+With five DDL sessions and four writers, the order alone left no failure in 1,700 DDL statements, but 25
+of 1,600 writes got error 1213. An `UPDATE` of the parent locked every child table, and so waited behind
+an alteration that waited for a child's writer, which waited for the parent's row. An update that
+changes no indexed column now leaves the children alone, and the same load had no failure. The price is
+that a long alteration of one child delays DDL on its siblings.
 
 ## Not built
 

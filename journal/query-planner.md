@@ -44,6 +44,17 @@ Each change by itself, in one process, on a similar site:
 A scan of wide rows remains slower than InnoDB's, which took 31 to 46 ms for those posts. A quarter
 of our time copies rows out of RocksDB's blocks, and most of the rest is RocksDB's work per block.
 
+## Grouping and DISTINCT on disk
+
+Both failed with error 1037 at the memory limit. Now the hash table stops growing at a quarter of it.
+Rows of keys in the table are still handled there; the others go to the store that large sorts use, and
+are aggregated one group at a time and merged in key order. Spilling partial aggregates instead would
+write less, but every accumulator would need a stored form and a merge. `DISTINCT` sorts its surviving
+rows by arrival again, because an index may have supplied the `ORDER BY`.
+
+With the threshold temporarily set to one key, 61,320 generated statements showed no difference from
+MariaDB. The speed of the spilled path was not measured.
+
 ## Checking
 
 Random joins, outer joins, subqueries and groupings over random indexes were first compared with
