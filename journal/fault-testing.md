@@ -73,3 +73,24 @@ reconnecting and catching up on machines that then managed only 17,800 commits/s
 
 Erasing two disks and restoring two from images 12 s old, on separate machines under the fault
 test's workload, lost nothing. The longest stall was 1.23 s, and two copies returned unattended.
+
+## Stricter rules for errors, moves and stalls
+
+The test used to accept any client error, measured stalls only per account, counted a move to the
+current owner as completed, would have passed if every move failed, and restarted a process that had
+crashed by itself together with the one that it had killed. `availability.py` now holds the rules in
+[the manual](../docs/fault-testing.md#checks). A second model, which had not written the change,
+compared it with the old test and found it at least as strict. A given seed now picks other targets.
+
+Its first round, on code that had passed hundreds of faults, found two defects. Both are fixed in
+`b800ca0`.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| 14 reads on a partitioned owner failed with error 1030 | After 1 s without a lease, the store reported an error that SQL passed on. The manual says that the gateway holds the command. | It reports "not the owner", and a session does not resume there without a lease |
+| All increments of one account waited for over 15 s after a kill, while its inserts went on | A move had carried a transaction whose gateway then died. Each further move gave it a new 5 s to be resumed. | A move carries the remaining time |
+
+Such a transaction still holds its locks for 5 s, so a kill within about 200 ms after a move can stall
+other writers of those rows for that long. A shorter timeout would instead roll back the transaction
+of a session that is finishing a long read on the former owner, without any fault. The checker
+allows this documented wait for increments only.

@@ -1,0 +1,27 @@
+# Soak
+
+## Problem
+
+The fault test kills every server within a minute, so it cannot show a leak.
+[The soak](../docs/fault-testing.md#soak) spares two of the three servers.
+
+## Choosing the measure
+
+- Samples are taken between rounds, when the same three accounts exist on the same owners.
+- The first version compared medians. Resident memory followed the throughput, and so the load on the
+  shared machine: one server read 70.9 MiB and, two minutes later, 42.0 MiB. Disk use alternates
+  between two levels, 16 MiB apart. A leak raises the minimum and these do not, so it compares minima.
+- The first run's minima rose by about 5 MiB in ten minutes. Heap profiles (jemalloc, about 100 per
+  server, taking each call site's minimum per quarter of the run) showed only the block cache and the
+  row cache filling. The row cache was too large to fill in the first third, so it went from 8 to
+  2 MiB.
+- The limits detect a leak of about 1.6 MiB, one descriptor or 3.2 MiB of disk a minute. A smaller
+  one passes. etcd is not sampled.
+
+## Runs
+
+All ran on tmpfs, on 18 CPUs shared with compilers at load averages of 50 to 130.
+
+| Commit | Rounds; faults; moves; commits | `s0`, `s1`: minima by third | Result |
+|---|---|---|---|
+| `8602d3f` | 46; 184; 5,272; 2.9 million | Memory 37, 42, 47 and 36, 43, 45 MiB; descriptors 56, 54, 56 and 54, 56, 56; disk 51, 64, 64 and 48, 61, 64 MiB | Growth within the limits. 98 violations, from [the two defects](fault-testing.md#stricter-rules-for-errors-moves-and-stalls) that the stricter checks found. |
