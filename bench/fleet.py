@@ -141,7 +141,8 @@ def measure_load(
 ) -> Any:
     admin_addresses = [server["admin_address"] for server in servers]
     names = list_account_names(group)
-    owners = {row["name"]: row["server"] for row in api.run_command("account", "list")["accounts"]}
+    accounts = api.run_command("account", "list")["accounts"] if arguments.moves else []
+    owners = {account["name"]: account["server"] for account in accounts}
     sql_addresses = dict(zip(names, itertools.cycle(group["addresses"])))
     idle_addresses = dict(zip(list_idle_names(arguments), itertools.cycle(group["addresses"])))
     time.sleep(max(0, arguments.start_time - time.time()))
@@ -171,7 +172,7 @@ def measure_load(
     map_in_threads(lambda name: api.run_command("verify", name), sample)
     return {
         "server_count": len(servers),
-        "account_count": len(owners),
+        "account_count": sum(server["owner_count"] for server in servers),
         "commits_per_second": round(clients["operations_per_second"]),
         "commit_ms": {key: round(clients["latency_ms"][key], 2) for key in ("p50", "p99", "max")},
         "visit_count": len(visitors.latencies_ms),
