@@ -87,5 +87,8 @@ after SIGKILL, `drain`, `remove-server` and `apt purge` worked.
 | Appending the settings to the installed file repeats its section headers | The guide says to replace it |
 | `localhost` makes clients use `/run/mysqld/mysqld.sock`, not the gateway | The guide says `127.0.0.1`, and how to take over that socket |
 
+The corrected guide's blocks were then run again with the package of 5e702e9, with the units started
+at boot: 29,308 inserts through `localhost` during four moves, with no error and no missing row.
+
 Of 29 variants of a configuration file, in encoding, line ends and spelling, 13 were accepted and 16
 refused with the setting or the line. `--check` prints no values, so a misread would not have shown.
