@@ -12,6 +12,9 @@ constexpr double kThrottleShare = 0.8;
 constexpr Duration kSampleInterval = 50ms;
 // Of the best rate so far. Slow syncs may have another cause, which must not stop the transfers.
 constexpr double kMinRateShare = 0.3;
+// A sample may hold only a few small files. At their rate, the next chunk would delay every
+// transfer of the server by minutes.
+constexpr double kMinRate = 8 << 20;
 constexpr double kUnlimitedRate = 8e9;
 constexpr double kSlowDownFactor = 0.7;
 constexpr double kSpeedUpFactor = 1.25;
@@ -23,6 +26,10 @@ TransferScheduler::Slot make_slot(Semaphore& slots) {
 }
 
 }  // namespace
+
+double reduce_transfer_rate(double actual_rate, double peak_rate) {
+  return std::max({kMinRate, kMinRateShare * peak_rate, kSlowDownFactor * actual_rate});
+}
 
 TransferScheduler::TransferScheduler(Runtime& runtime, txn::Store& store,
                                      const ClusterOptions& options)
@@ -118,8 +125,7 @@ void TransferScheduler::adjust_rate(TimePoint now) {
     }
   } else if (idle_sync_latency_ > Duration::zero() &&
              latency > 2 * idle_sync_latency_ + latency_allowance_) {
-    rate_ =
-        std::min(max_rate_, std::max(kMinRateShare * peak_rate_, kSlowDownFactor * actual_rate));
+    rate_ = std::min(max_rate_, reduce_transfer_rate(actual_rate, peak_rate_));
   } else {
     rate_ = std::min(max_rate_, kSpeedUpFactor * rate_);
   }

@@ -17,6 +17,9 @@ namespace tenantdb::cluster {
 // How close the bytes pinned by transfers are to their budget.
 enum class DiskPressure : std::uint8_t { kNormal, kThrottleWriters, kAbortTransfers };
 
+// The rate limit after a sample with slow WAL syncs. All rates are in bytes per second.
+double reduce_transfer_rate(double actual_rate, double peak_rate);
+
 // Bounds what snapshot transfers cost a server's other tenants: their number, the bytes that they
 // pin and their rate. Thread-safe.
 class TransferScheduler {
