@@ -66,7 +66,8 @@ is now synced; that case is not measured. A new snapshot still waits for the rem
 
 ## On an idle machine
 
-One run each of `e0b8a81`, at full scale with 8 CPUs a server. It has the changes above that were kept.
+One run each of `e0b8a81`, at full scale with 8 CPUs a server. It has the changes above that were kept, but not those
+of the last table under [Drain](#drain).
 
 | Run | Stall: median (worst) | Without a move | Pause | Import | Fence to first write | Neighbours' p99, in and between moves |
 |---|---|---|---|---|---|---|
@@ -93,6 +94,29 @@ install, in which it sends nothing. In busy runs, which saturated the 14 CPUs:
 | 3 | 6 | 11.3 |
 
 The defaults are now one bulk loop per two CPUs, and 6 transfers.
+
+## Large accounts
+
+One run each on the busy machine, with 40 databases, one copy and 30% of the standard rates. Source and
+destination share the disk. No client saw an error, and `verify` passed. The last row is
+`bench/run move --copies 1 --scale 0.3 --mover-megabytes 47000 --moves 1 --repeats 1 --cpus 6`, at `f0b7913`.
+
+| Data and history | Duration | Rate; disk, MB/s | Stall, ms | Pause, ms | Peak memory: source (before), destination, MiB |
+|---|---|---|---|---|---|
+| 5.2 GB, two moves | 8.3 s | 621; 1,098 | 16 and 28 | 3.1 | 680 (466), 141 |
+| 29.6 GB | 73.7 s | 401; 1,027 | 63 | 2.6 | 948 (635), 327 |
+
+The large move **misses both targets**: it ran at 39% of the disk's rate, and 9 of its 74 seconds had a
+transaction over 20 ms. Its fence to first write took 26.5 ms, and its neighbours' p99 rose from 2.6 to
+7.4 ms. Memory rose by about 320 MiB on each side for 29.6 GB, and by 140–210 MiB for 5.2 GB. It includes
+the commits of a longer run; we did not break it down.
+
+Turning the pacer off (`moves.latency_allowance = "100ms"`) left a standard move at 686 MB/s, so the depth
+of the device queue probably limits the rate. We did not raise it, because WAL syncs wait in that queue.
+
+A last busy run of the final build, at a load average over 100, had stalls of 37 ms at the median and
+115 ms at worst (13 and 22 without a move), and drained in 13.5 s. On saturated CPUs a move still costs
+its clients far more than 20 ms.
 
 ## Rooflines
 
