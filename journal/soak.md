@@ -15,8 +15,10 @@ The fault test kills every server within a minute, so it cannot show a leak.
   server, taking each call site's minimum per quarter of the run) showed only the block cache and the
   row cache filling. The row cache was too large to fill in the first third, so it went from 8 to
   2 MiB.
-- The limits detect a leak of about 1.6 MiB, one descriptor or 3.2 MiB of disk a minute. A smaller
-  one passes. etcd is not sampled.
+- A review found that the minimum of the last third misses growth that starts within it. The check
+  now takes the last ninth, which is never lower.
+- The limits detect a steady leak of about 1 MiB, half a descriptor or 2 MiB of disk a minute. A
+  smaller one passes. etcd is not sampled.
 
 ## Runs
 

@@ -51,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
         help="the wait before each sample, in which the allocator returns free pages")
     for resource, limit in DEFAULT_GROWTH_LIMITS.items():
         add(f"--max-growth-{resource.replace('_', '-')}", type=float, default=limit, metavar="N",
-            help="from the middle third of the run to the last")
+            help="from the middle third of the run to the last ninth")
     return parser.parse_args()
 
 

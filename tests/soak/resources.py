@@ -7,7 +7,7 @@ from typing import Iterator
 
 MEBIBYTE = 2**20
 Sample = dict[str, float]
-# The allowed rise of each resource's minimum, from the middle third of a run to the last.
+# The allowed rise of each resource's minimum, from the middle third of a run to its end.
 DEFAULT_GROWTH_LIMITS = {"memory_mib": 16, "descriptors": 8, "disk_mib": 32}
 
 
@@ -42,8 +42,9 @@ def compute_minima(samples: list[Sample], resource: str) -> list[float]:
 
 
 def check_growth(samples: list[Sample], limits: Sample) -> Iterator[str]:
-    """Ignores the first third, in which caches and change logs fill."""
+    """Compares the last ninth with the middle third. In the first, caches and change logs fill."""
     for resource, limit in limits.items():
-        _, middle, last = compute_minima(samples, resource)
+        middle = compute_minima(samples, resource)[1]
+        last = min(sample[resource] for sample in samples[8 * len(samples) // 9:])
         if last - middle > limit:
             yield f"{resource} grew from {middle:.1f} to {last:.1f}: limit={limit}"

@@ -40,3 +40,8 @@ def test_leak_in_this_process_is_detected(tmp_path, leaked_resource):
             samples.append(sample_resources(os.getpid(), tmp_path))
     detected = [text.split()[0] for text in check_growth(samples, DEFAULT_GROWTH_LIMITS)]
     assert detected == ([leaked_resource] if leaked_resource else [])
+
+
+def test_growth_that_starts_in_the_last_third_is_detected():
+    samples = [{"memory_mib": value} for value in [100] * 7 + [200, 300]]
+    assert list(check_growth(samples, {"memory_mib": 16}))
