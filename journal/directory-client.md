@@ -53,7 +53,8 @@ that hop. One member, alternating runs of 6 s:
 gRPC stays; commit `a90795d` has the JSON client. What remains is mostly etcd's sync. A connection
 carries one call at a time and connections are pooled, so a large listing never delays a CAS.
 
-Under a whole fleet, these resends can overload etcd; see [fleet.md](fleet.md).
+Under a whole fleet these resends overloaded etcd, so their delay now follows the measured latency;
+see [fleet.md](fleet.md).
 
 ## What did not help
 

@@ -1,6 +1,8 @@
-# A fleet of 408 servers and a million databases
+# A fleet of 400 servers and a million databases
 
-## Setup
+[Fleet performance](../docs/fleet-performance.md) has the current figures.
+
+## Setup of the first runs
 
 `bench/fleet.py` on virtual machines: 34 with 4 cores and 12 servers each (one event loop, a 64 MiB
 block cache, the machine as the zone), three with 4 cores for etcd, and one with 8 cores for all
@@ -44,10 +46,9 @@ sustained itself. A single client ([directory-client.md](directory-client.md)) c
 
 Now a timeout cancels only its HTTP/2 stream, and a process makes one handshake at a time with each
 member, which it completes even if the request has expired. With that, the count of abandoned
-handshakes stopped rising under the overload below. **The loss of a machine has not been repeated
-with this change.**
+handshakes stopped rising under the overload below.
 
-## Starting everything at once: still open
+## Starting everything at once: etcd collapsed again
 
 All servers were then killed and started together with the new client. None of those sampled was
 ready after two minutes. Every server reads and confirms about 490 records, 200,000 in all, and etcd
@@ -62,3 +63,84 @@ The cause is the same in both cases: fixed short timeouts and resends multiply t
 etcd is slow. The client needs admission control that all of a process's requests share: a window of
 outstanding requests and a resend delay that follow the measured latency, with cutovers and
 failovers served first.
+
+## Admission control, and fewer requests
+
+etcd's cost is mostly for each request, about 1 ms of CPU time on these machines, and little for each
+key. Reading the code showed that a lost machine causes far more reads than writes: gateways poll a
+silent owner's records every 50 ms, waiting sessions every 40 ms, and each failed link looks up its
+address. A server whose request had timed out also declared itself isolated, which made all of its
+gateways poll: a slow etcd received more requests.
+
+| Change | Requests of one process |
+|---|---|
+| All reads of single keys share one request | 1 outstanding, from 32 |
+| A transaction is filled by its real number of keys, after a yield that lets simultaneous callers join | Up to 127 records in each, from 25 |
+| Window, resend delay and timeouts follow the latency; urgent writes skip the window | 1 ordinary request outstanding above 40 ms |
+| A starting server reads each record once, and confirms those it owns first, sorted by peer | Half the keys read |
+
+Only answers count as samples of the latency. Counting timeouts, as TCP does, would lengthen the
+delays during an election, when a cutover needs the quick resend. So that a latency above the timeout
+can be seen at all, one attempt for each member waits beyond its caller's deadline.
+
+The changes went in together, so **their separate gains are not known**. On 40 machines of 4 cores
+with ten servers each, and etcd on 8 cores instead of 4, which also helped:
+
+| | Before | After |
+|---|---|---|
+| Simultaneous start, 100,000 accounts | None ready in 120 s | All serving within 15 s |
+| One machine destroyed | No failover in 80 s | 2,477 takeovers within 1.5 s; two copies within 31 s |
+
+Not built: nested etcd transactions, so that one conflict does not fail a whole batch, and explicit
+pacing of rebuilds. With one request at a time from each process, the rebuild of 5,000 copies raised
+etcd's leader to three cores for a few seconds.
+
+## The commit latency was the test bed's
+
+There is no histogram of commit latency inside the servers, so the suspects were removed one by one.
+All runs have 20,000 commits/s of Zipf traffic and a million databases.
+
+| Client machines | Server machines | Heartbeat | Moves | Commit p50, p99 |
+|---|---|---|---|---|
+| 1 | 4 cores, 12 servers | 50 ms | 0 | 84 ms, 1.4 s |
+| 8 | 4 cores, 10 servers | 50 ms | 0 | 7-10 ms, 140-190 ms |
+| 1 | 4 cores, 12 servers | 50 ms | 50 | 123 ms, 7.0 s |
+| 8 | 4 cores, 10 servers | 50 ms | 50 | 23 ms, 512 ms |
+| 8 | 8 cores, 10 servers, and 60,000 further commits/s | 100 ms | 50 | 14 ms, 54 ms |
+
+The single client machine explains a factor of ten. In the fourth row a server machine was 9% idle
+with a load of 10: the tunnel took 1.2 cores for 24,000 packets/s, and the kernel much of the rest. No
+server exceeded 20% of a core, which had hidden this. In the last row two things changed at once.
+
+Most packets were heartbeats, and the control loop had used 75% of a server's CPU time. Moves add links
+and route watches between arbitrary servers. Leases and timeouts count from the last heartbeat, so
+sending half as many delays no failover; it reduces the tolerated delay of an answer from 550 to
+500 ms. An idle server fell from 6.3% to 4.0% of a core, on machines of different sizes.
+
+## Transfers that slept for minutes
+
+With 400 simultaneous moves and no fault, 65 made no progress for 20 s. They named the same few
+servers, which copied no snapshot from some moment on. The first guess was a leaked transfer slot.
+The cause, found by reading, is the pacing: a sample that holds only a small file and a slow WAL sync
+sets the rate to bytes per second, and the next chunk then reserves minutes of a schedule that all
+transfers share. The rate now stays above 8 MiB/s. In two further runs no move hung.
+
+## Open: cutover probes saturate etcd
+
+Those two runs moved fewer accounts, 158,000 and 281,000 an hour against 771,000. etcd's leader served
+5,000 requests/s, of which only 160 were writes. The likely cycle: a probe reads the directory, a slow
+read makes the predicted pause too long, and the source probes again after 5 ms. The merged reads also
+count against the window, so at a window of 1 they starve ordinary writes, and starts of moves fail.
+The binary and the placement differed from the first run too, so the comparison is not clean.
+
+Two changes suggest themselves: wait a multiple of the probe's latency before the next probe, and count
+only ordinary requests in the window.
+
+## Other findings
+
+- Eight simultaneous `account list` commands kept three cores of each etcd member busy for 8 s. etcd
+  3.4 walks its index to the end of the range for every page.
+- One busy server had a p99 of 99 and 302 ms where the other two had 34 to 75 ms. It was not examined.
+- Moving one account 200 times between machines does not work: at 70 MB/s its history grows faster
+  than the moves finish, to 1 GB after 12 moves. Hence the rounds of `bench/remote_move.py`.
+- The guests' kernel has no `netem`, so no round trip below the tunnel's 2 ms could be set up.
