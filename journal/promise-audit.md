@@ -28,6 +28,22 @@ the real defect of finding 5.
 
 ## Results
 
+The whole check on the final source, `b060b41`: one round of each scenario and of `tests/faults`, all at
+once, with a 2 s bound. Data was on tmpfs, and other jobs kept the load average near 200 on 32 CPUs.
+
+| Run | Operations | Wrong replies, rows, logs or errors | Longest write: moves alone; faults |
+|---|---|---|---|
+| `process` | 43,035 | 0 | 0.64 s; 1.18 s |
+| `storage` | 48,036 | 0 | 0.45 s; 1.31 s |
+| `network` | 40,120 | 0 | 1.08 s; 1.57 s |
+| `single_copy` | 45,392 | 0 | 0.55 s; **2.50 s, which failed the bound** |
+| `tests/faults`, seed 82: 16 faults, 112 moves | 82,083 | 0 | 0.34 s; 1.64 s after a single fault |
+
+**The 2.50 s write is not explained.** It followed a cancelled move that had never fenced. The owner's
+slow query log has no insert for that time, only a `LOCK TABLES` that waited 2.54 s for another client,
+so the time passed outside the statement: in the client process, a gateway or an event loop. The same
+step took 0.02 to 0.06 s in the five earlier runs with one copy.
+
 Earlier runs, one round each unless noted, on a machine with a load average of 30 to 130:
 
 | Commit | Runs | Operations | Result |
@@ -86,8 +102,8 @@ review them.
 | Targets T1 to T10 | Design | Measured in [Performance](../docs/performance.md); not audited |
 
 A write that waits for a lock is not bound by 2 s. A lock of a client whose own server is cut off lasts
-until the partition heals or the 5 s resume timeout ends. The longest operation seen, a gap lock in a
-`network` run, took 5.08 s.
+until the partition heals or the 5 s resume timeout ends. The longest operation seen, a named lock in the
+final `storage` run, took 7.13 s; that scenario also stops every server.
 
 ## Did the slower DDL client hide a fault?
 
@@ -116,6 +132,14 @@ move failed. `ec1dc8d` closes all three. Read against its parent, it is at least
 checks, limits and durations are unchanged, and the account's gap is still measured with no exemption.
 Its new per-client bound exempts increments for 5 s after a kill, which is the documented resume
 timeout. A seed now picks other targets than before, because two generators became one.
+
+## Other tests that changed after a bad run
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `5e702e9` | The sync count ignores the write of `directory_revision` | Sound: it exempts one sync of each of two paths, so a sync per commit still fails |
+| `812e85b` | The soak compares minima, not medians | Weaker: growth that began in the last third passed. `b3a3fa6` compares the last ninth, and tests that case. Rising peaks still pass. |
+| `812e85b`, `c48a8c6` | The soak has a 2 MiB row cache, and its allocator returns pages after 2 s | Sound for finding leaks, but the figures are not those of the default settings |
 
 ## Findings
 
