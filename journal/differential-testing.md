@@ -47,16 +47,42 @@ The remaining differences are named rules in `known_differences.py`, counted in 
 | Seeds from 60000 | 1,062,225 | 5 |
 | Seeds from 70000 | 1,011,780 | 2 |
 | Seeds 80000 to 81999, commit `b588db0` | 1,021,940 | 4 |
+| Seeds 90000 to 91999, commit `8602d3f` | 1,021,683 | 2 |
+| Seeds 100000 to 100999, after the first fixes below | 511,000 | 0 |
+| Seeds 200000 to about 201250, stopped for fixes | About 640,000 | 3 |
+| Seeds 400000 to about 400850, stopped for a fix | About 435,000 | 1 |
+| Prepared statements, seeds 0 to 399 | 204,400 | 2, both a fault of the test's `ZEROFILL` decoding |
 
-Each of the large runs used new seeds, and each one's findings were fixed or listed before the
-next. No run of a million was free of differences. These four of the last remain and are not covered
-by a rule:
+Each of the large runs used new seeds. These differences of the later runs are not covered by a rule:
 
 | Seed | Difference | Judgement |
 |---|---|---|
-| 80558, 81887 | A `DOUBLE(10,2)` compared with a subquery that returns 2^64 - 1 | MariaDB is wrong: it finds 0.10 the greater |
+| 80558, 81887 | A `DOUBLE(10,2)` compared with a subquery that returns 2^64 - 1 | MariaDB is wrong: it finds 0.10 the greater, but not when it compares the columns. MySQL 9.6 agrees with tenantdb. |
 | 80061 | An upsert on a `UNIQUE … USING HASH` key | MariaDB is wrong: it stores two equal keys |
-| 81773 | `JSON_SEARCH` in the result of `JSON_INSERT` of a column's value | tenantdb differs: its search is case-sensitive, presumably from that column's collation |
+| 90641 | `BIGINT UNSIGNED` `BETWEEN '1.25e-3' AND '9223372036854775808'` | MariaDB is wrong: it finds 4 outside, but inside with `>=` and `<=` |
+| 90677 | `ALTER TABLE` of a `TIME` to `NOT NULL` | MariaDB stores the old default in place of `NULL`. MySQL stores zero, as tenantdb does. |
+| 600314, prepared | `CEIL` of a negative quotient of unsigned columns | MariaDB is wrong: one row shows the operand -2.0000000 and the result 0 |
+| 81773, 200038 | The collation of a JSON result | Ours; fixed |
+| 200779 | 10^15 became 999999999999999.9 in a set operation with a `FLOAT(7,3)` | Ours; fixed |
+| 400476 | An upsert that conflicts with two rows, one through a unique `TEXT` key | Ours; fixed |
+| 200692 | Three rows of one upsert assign `NULL` to `NULL` | Ours, and known: both MariaDB and MySQL count such a row if its column has a default. The rule allowed an excess of 1 or 2 in any upsert, and now allows 1 per row. |
+
+## MySQL as a third opinion
+
+A known difference, or an answer that MariaDB gives under another plan, could still hide a fault of
+ours. With `--mysqld`, each differing query also runs on MySQL 9.6, on a copy of MariaDB's tables without
+indexes. Where both agreed against tenantdb, the fault was taken to be ours:
+
+| Case | Result |
+|---|---|
+| `DATE_ADD` of a string, as a number, gave the year | Fixed. "MariaDB agrees on stored operands" had hidden it. |
+| `ADDTIME` of a date in month 0; the week of the zero date | Fixed, the latter by returning their 613566757 |
+| A zero date in `COALESCE` inside a date function; unsigned arguments that wrap; a `TIME` equal to a constant with more digits; negation of a large constant; an operand that need not be evaluated | Left, and documented |
+
+`REPLACE` with `NULL` now follows MariaDB too, and its rule is gone. Concentrating the grammar on JSON
+functions for 51,100 statements found ten differences in the coercibility of `JSON_TYPE`, which no
+general run had shown. One remains, where MariaDB's collation depends on the order of the operands.
+Other groups of functions were not given such a run.
 
 ## Faults found in tenantdb
 
@@ -85,5 +111,5 @@ Generated statements and directed probes found these, among others.
 
 ## Not covered
 
-The binary protocol, `FULLTEXT`, tables of more than 24 rows (so operators that spill), several
+`FULLTEXT`, tables of more than 24 rows, several
 collations in one schema, and named time zones. Warnings are compared only in the fixed cases.

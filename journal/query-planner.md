@@ -28,6 +28,9 @@ kept the machine busy, so single figures vary by up to a factor of two.
 | With the first two changes below | 3.4 s / 7.1 s | 2.6 times MariaDB's time |
 | With index intersection and cheaper scans | 3.8 s / 7.5 s | 2.1 times (41 ms / 20 ms) |
 | With up to 16 MiB of a scan cached, instead of 2 MiB | 3.7 s / 7.7 s | 1.7 times (0.40 ms / 0.23 ms); that scan 1.4 times |
+| Three later runs with the same plans, at load averages of 80 to 135, data in memory | 2.9 s / 26.4 s, 2.7 s / 14.2 s, 2.5 s / 13.5 s | 1.8 times (0.66 ms / 0.37 ms), 1.2 times (70 ms / 58 ms), 1.1 times (0.70 ms / 0.65 ms) |
+
+In those three runs the worst query was a different one each time, so no plan was changed.
 
 Each change by itself, in one process, on a similar site:
 
