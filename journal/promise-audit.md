@@ -6,7 +6,8 @@ recorded client histories under faults, and checked them. The check is
 `tests/integration/test_session_histories.py`, with its clients and checker in `tests/histories/`.
 
 No run found a lost, repeated or uncommitted write. The audits found three stalls, an error during
-partitions and wrong answers about named locks; all are fixed. [The assumptions](assumptions-etcd-mysql.md)
+partitions and wrong answers about named locks; all are fixed. One write of the final check exceeded
+2 s, for an unknown reason. [The assumptions](assumptions-etcd-mysql.md)
 about etcd and the protocol have their own entry.
 
 ## The check
@@ -42,7 +43,8 @@ once, with a 2 s bound. Data was on tmpfs, and other jobs kept the load average 
 **The 2.50 s write is not explained.** It followed a cancelled move that had never fenced. The owner's
 slow query log has no insert for that time, only a `LOCK TABLES` that waited 2.54 s for another client,
 so the time passed outside the statement: in the client process, a gateway or an event loop. The same
-step took 0.02 to 0.06 s in the five earlier runs with one copy.
+step took 0.02 to 0.06 s in four earlier runs with one copy. One more run, with a timer for pauses of
+the client process, did not reproduce it (0.08 s; the client's longest pause was 0.31 s), so the miss stands.
 
 Earlier runs, one round each unless noted, on a machine with a load average of 30 to 130:
 
