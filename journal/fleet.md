@@ -134,13 +134,15 @@ count against the window, so at a window of 1 they starve ordinary writes, and s
 The binary and the placement differed from the first run too, so the comparison is not clean.
 
 Two changes suggest themselves: wait a multiple of the probe's latency before the next probe, and count
-only ordinary requests in the window.
+only ordinary requests in the window. Neither has been measured.
 
 ## Other findings
 
 - Eight simultaneous `account list` commands kept three cores of each etcd member busy for 8 s. etcd
   3.4 walks its index to the end of the range for every page.
 - One busy server had a p99 of 99 and 302 ms where the other two had 34 to 75 ms. It was not examined.
+- In the second fault run, 20 first logins failed because their directory read did. The likely moment
+  is the election, which can outlast the read's 500 ms timeout; the lookup is not repeated. Not fixed.
 - Moving one account 200 times between machines does not work: at 70 MB/s its history grows faster
   than the moves finish, to 1 GB after 12 moves. Hence the rounds of `bench/remote_move.py`.
 - The guests' kernel has no `netem`, so no round trip below the tunnel's 2 ms could be set up.
