@@ -52,8 +52,11 @@ The remaining differences are named rules in `known_differences.py`, counted in 
 | Seeds 200000 to about 201250, stopped for fixes | About 640,000 | 3 |
 | Seeds 400000 to about 400850, stopped for a fix | About 435,000 | 1 |
 | Prepared statements, seeds 0 to 399 | 204,400 | 2, both a fault of the test's `ZEROFILL` decoding |
+| Prepared statements, seeds 600000 to 600399, after the last fix | 204,400 | 1 |
+| Seeds 500000 to 501999, after the last fix (that of `d1cd0fc`, built before its rebase) | 1,022,000 | 0 |
 
-Each of the large runs used new seeds. These differences of the later runs are not covered by a rule:
+Each of the large runs used new seeds. The two stopped runs found three new faults of ours in about a
+million statements, so the clean run does not show that none is left. These differences of the later runs are not covered by a rule:
 
 | Seed | Difference | Judgement |
 |---|---|---|
