@@ -10,6 +10,7 @@ import pytest
 from pymysql.constants import CLIENT
 
 from harness import Account, Cluster, Connection, Gateway, query_rows, query_value, wait_until
+from harness.sql import open_connection
 
 SERVERS = ["s0", "s1", "s2"]
 
@@ -25,7 +26,8 @@ def shop(account: Account) -> Account:
 
 def wait_for_statement(account: Account, connection: Connection) -> None:
     query = f"SELECT info FROM information_schema.processlist WHERE id = {connection.thread_id()}"
-    wait_until(lambda: account.execute(query) not in ([], [(None,)]), "the statement runs")
+    with open_connection(connection.port, account.name, account.password) as observer:
+        wait_until(lambda: query_rows(observer, query) not in ([], [(None,)]), "the statement runs")
 
 
 def list_connection_ids(connection: Connection) -> set[int]:
