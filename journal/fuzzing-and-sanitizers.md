@@ -39,3 +39,31 @@ Turning it off raised the rate from 100–160 to 610–670 executions per second
 - Two kinds of report were false. GCC 12's runtime does not know that `epoll_pwait2()` follows
   `epoll_ctl()`, so the event loop now states that order with an atomic. Debian's RocksDB is not
   instrumented, and is suppressed; races inside it would go unseen.
+
+## Complete runs
+
+No run produced a sanitizer report. The machine was oversubscribed several times throughout.
+
+| Sanitizer | Commit | Tests | Result |
+|---|---|---|---|
+| Address, undefined | `8602d3f` | All integration tests and the fault test | 268 passed, 2 failed (1, 2) |
+| Address, undefined | `c48a8c6` | The same | 308 passed, 1 failed (3) |
+| Address, undefined | `b3a3fa6` | Limits, gateway, sessions, queries, placement | 55 passed |
+| Thread | `8602d3f` | Load, sessions, gateway, history, placement | 62 passed |
+| Thread | `f87126a` | The fault test, placement, disk budget, schema changes, session histories | 35 passed; 3 of the session histories cases were unfinished when it was stopped after 20 minutes |
+| Thread | `c48a8c6` | Gateway, sessions, load without the 2,500 databases | 42 passed |
+| Thread | `b3a3fa6` | Gateway, load without the 2,500 databases | 29 passed, 1 failed (4) |
+
+1. The installation test got a directory that held only the programs. It passes with the real one.
+2. The sync count test saw the delayed write of `directory_revision`, and now allows it once.
+3. The account memory test, whose expected number of refusals `a68445d` corrected. It passes at
+   `b3a3fa6`; the failure was not analysed further.
+4. A gateway test polled for a statement of 3 s with a command that took longer. It now polls on one
+   connection, and passes.
+
+The earlier timeouts did not recur as hangs. The fault test takes about 75 s per case under
+AddressSanitizer. The restart test took 637 s under ThreadSanitizer, because it started the command
+line 750 times in sequence; it now runs eight at a time.
+
+The tests end servers with `SIGKILL`, so LeakSanitizer checks few of them. [The soak](soak.md) looks for
+leaks instead.

@@ -22,8 +22,16 @@ The fault test kills every server within a minute, so it cannot show a leak.
 
 ## Runs
 
-All ran on tmpfs, on 18 CPUs shared with compilers at load averages of 50 to 130.
+All ran on tmpfs, on 18 CPUs shared with compilers at load averages of 25 to 245.
 
 | Commit | Rounds; faults; moves; commits | `s0`, `s1`: minima by third | Result |
 |---|---|---|---|
 | `8602d3f` | 46; 184; 5,272; 2.9 million | Memory 37, 42, 47 and 36, 43, 45 MiB; descriptors 56, 54, 56 and 54, 56, 56; disk 51, 64, 64 and 48, 61, 64 MiB | Growth within the limits. 98 violations, from [the two defects](fault-testing.md#stricter-rules-for-errors-moves-and-stalls) that the stricter checks found. |
+| `772cb88` | 40; 160; 4,322; 2.2 million | Memory 33, 36, 30 and 30, 37, 29 MiB; descriptors 56, 54, 29 and 56, 57, 28; disk 80, 96, 95 and 77, 92, 97 MiB | No violation; longest stall 1.71 s |
+
+The second run's samples also pass the later rule: the last ninth's minima are 39 and 40 MiB of memory,
+58 and 56 descriptors, and 96 and 97 MiB of disk. Single samples reached 71 MiB, the last two among
+them. The restarted server's rose at the same times, so throughput is the likely cause. A run of 15
+minutes on the same commit, with heap profiles and 108 faults, had no violation either; the live heap's
+minima on `s1` were 19, 19 and 16 MiB in its last three quarters. The soak was not repeated on later
+commits.
