@@ -46,6 +46,10 @@ so the time passed outside the statement: in the client process, a gateway or an
 step took 0.02 to 0.06 s in four earlier runs with one copy. One more run, with a timer for pauses of
 the client process, did not reproduce it (0.08 s; the client's longest pause was 0.31 s), so the miss stands.
 
+The four scenarios ran once more on the same binary at a load average near 10: 71,664 operations and no
+violation. The longest write took 0.08 s under moves alone, and 1.51 s in a fault. A separate, longer
+run of `tests/faults` on the busy machine reported stalls of 2.12 and 2.13 s ([fault testing](fault-testing.md)).
+
 Earlier runs, one round each unless noted, on a machine with a load average of 30 to 130:
 
 | Commit | Runs | Operations | Result |
