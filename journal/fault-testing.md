@@ -94,3 +94,22 @@ Such a transaction still holds its locks for 5 s, so a kill within about 200 ms 
 other writers of those rows for that long. A shorter timeout would instead roll back the transaction
 of a session that is finishing a long read on the former owner, without any fault. The checker
 allows this documented wait for increments only.
+
+### Runs under the stricter rules
+
+Both used `--max-stall 2`, on 18 CPUs at load averages of up to 245.
+
+| Commit | Faults | Acknowledged writes; moves | Result |
+|---|---|---|---|
+| `8602d3f` with the two fixes | 32 | 192,830; 632 | No violation |
+| `b060b41` | 96 | 619,015; 2,194 | **Failed on one stall.** No violation of the other checks. Every other stall after a single fault was at most 1.69 s. |
+
+In the failure, a move's source was paused for 3 s just after its fence. The destination imported a
+transaction that no session resumed, and rolled it back 5 s later. All increments of that counter
+waited until then, up to 4.99 s, which the checker reports as 2.13 s beyond the end of the fault.
+Inserts and reads went on. The likely cause, from the logs and not reproduced: the transaction's first
+statement had taken the lock, and its reply never left the source, so the gateway did not know the
+transaction's identifier. A fix would let the new owner roll back a session's carried transactions
+when that session resumes without them. **This is open**: the test is unchanged and was not rerun.
+
+The simulator passed seeds 1 to 3,000 at `b060b41`.
