@@ -38,3 +38,31 @@ loads was worse in two of three runs; the cause is not known. A move takes as lo
 - The gains are those of all changes together. [Speed of the commit path](commit-path-speed.md),
   [engine](engine-choice.md), [plan cache](plan-cache.md) and [cutover](cutover.md) have what was
   measured of each.
+
+## Later commits
+
+The baseline was not run again, so these gains compare separate runs on the same type of machine.
+MariaDB's autocommit rate was 9% higher in the later runs, which indicates the drift.
+
+| Measure | `baseline` | `2ffc44f` (moves: `f1df328`) | Change |
+|---|---|---|---|
+| Autocommit writes/s | 78,339 | 132,822 (131,309–138,811) | +70% |
+| Transactions/s | 24,911 | 35,875 (34,930–41,266) | +44% |
+| Page loads/s | 10,413 | 12,851 (12,471–13,630) | +23% |
+| Their p99, ms | 9.47 | 14.3 (9.75–14.9) | Worse; the cause is not known |
+| Commit p99 at 20,000/s, ms | 2.29 (6 s) | 1.89 (45 s) | −17% |
+| Write stall: median, worst, ms | 35.5, 43.4 (6 moves) | 16.0–18.7, 43.1 (200 moves) | The median halved |
+| Duration of a move | 1.18 s for 690 MB | 1.37–1.47 s for 878 MB | About the same rate |
+
+Against `c0291e9`, only autocommit gained more than the ranges. [The cost of a statement](statement-cost.md)
+and [the stall of a move](move-stall.md) list the changes; none was timed alone on the idle machine.
+
+Worse runs and failures:
+
+- With two copies, `8602d3f` ran 21,329 transactions/s, and had a p99 of 7.2 ms at 20,000 commits/s.
+- `670b2c0` had a worst stall of 51.4 ms in 20 moves. With 1,000 connections and 200 ms transactions,
+  `e0b8a81` had a median of 29.2 ms and a worst stall of 52.7 ms.
+- A drain took 10.4 s at `e0b8a81` and 11.1 s at `f1df328`, against 8.2 s earlier. In the last run the
+  virtual CPUs waited 76 s in total for the host.
+- The first comparison on data larger than memory was unfair. With 256 MiB of cache each, tenantdb held
+  984 MiB and MariaDB 490 MiB, and the ratios were 9.9 and 1.9. A 768 MiB buffer pool made them 3.8 and 1.1.
