@@ -71,6 +71,7 @@ def make_load_group(options: Options, system: System, **fields: Any) -> Group:
 
 
 def measure_load(options: Options, system: System, group: Group) -> Figures:
+    start_counters = system.read_counters()
     start_cpu_seconds = get_cpu_seconds(system.get_pid())
     report = options.run_load(group, warmup=1, seed=random.getrandbits(63))["groups"]["shop"]
     cpu_seconds = get_cpu_seconds(system.get_pid()) - start_cpu_seconds
@@ -80,6 +81,7 @@ def measure_load(options: Options, system: System, group: Group) -> Figures:
         **{f"{key}_ms": report["latency_ms"][key] for key in ("p50", "p99", "p999", "max")},
         # Includes the two scans that check the data.
         "server_cpu_us": 1e6 * cpu_seconds / (rate * (options.seconds + 1)),
+        **{name: value - start_counters[name] for name, value in system.read_counters().items()},
     }
 
 
@@ -96,7 +98,7 @@ def measure_loads(options: Options, system: System, **dataset: Any) -> Figures:
     figures: Figures = {}
     for name, fields in loads.items():
         run = measure_load(options, system, make_load_group(options, system, **(dataset | fields)))
-        figures |= {f"{name}.{key}": run[key] for key in ("operations_per_second", "p99_ms")}
+        figures |= {f"{name}.{key}": value for key, value in run.items()}
     return figures
 
 

@@ -38,6 +38,10 @@ class System(ABC):
         pass
 
     @abstractmethod
+    def read_counters(self) -> dict[str, float]:
+        """Returns the cumulative checkpoint and compaction work of the first server."""
+
+    @abstractmethod
     def create_accounts(self, group: Group) -> None:
         pass
 
@@ -74,6 +78,13 @@ class TenantDb(System):
 
     def get_pid(self) -> int:
         return self.cluster.servers[0].pid
+
+    def read_counters(self) -> dict[str, float]:
+        metrics = self.cluster.servers[0].read_metrics()
+        return {
+            "checkpoint_count": metrics["tenantdb_checkpoints_total"],
+            "compaction_count": metrics["tenantdb_engine_compactions_total"],
+        }
 
     def create_accounts(self, group: Group) -> None:
         create_accounts(self.cluster, group)
@@ -131,6 +142,14 @@ class TunedPeer(System):
 
     def get_pid(self) -> int:
         return self.servers[0].pid
+
+    def read_counters(self) -> dict[str, float]:
+        status = dict(self._execute(0, "SHOW GLOBAL STATUS LIKE 'Innodb%'"))
+        lsn = status.get("Innodb_lsn_last_checkpoint") or status["Innodb_redo_log_checkpoint_lsn"]
+        return {
+            "checkpointed_redo_mb": int(lsn) / 1e6,
+            "flushed_page_count": int(status["Innodb_buffer_pool_pages_flushed"]),
+        }
 
     def create_accounts(self, group: Group) -> None:
         self._execute(0, *(
