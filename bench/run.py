@@ -43,6 +43,8 @@ def parse_arguments() -> argparse.Namespace:
         help="the loads of `standard` and `larger-than-memory`")
     add("--rates", nargs="+", type=int, default=[], help="further open-loop loads, in commits/s")
     add("--sync-delay-ms", type=float, default=0, help="added to every sync in comparisons")
+    add("--round-trip-ms", type=float, default=0,
+        help="added between servers and to etcd, except in comparisons")
     add("--copies", type=int, choices=[1, 2], default=2, help="2 adds a synchronous standby")
     add("--gateway", action="store_true", help="connect to tenantdb through a separate gateway")
     add("--cpus", type=int, default=max(1, min(8, len(ALL_CPUS) // 2)), help="CPUs per server")
@@ -60,6 +62,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.mysqld and arguments.copies != 1:
         parser.error(f"--mysqld requires --copies 1: copies={arguments.copies}")
+    if arguments.round_trip_ms and not set(arguments.benchmarks) <= set(CLUSTER_BENCHMARKS):
+        parser.error(f"--round-trip-ms delays only tenantdb: benchmarks={arguments.benchmarks}")
     if arguments.mysqld:
         arguments.systems.append("mysql")
     return arguments
@@ -97,6 +101,7 @@ def main() -> None:
             environment = Environment(
                 Path(directory) / "data", CpuPlan(arguments.cpus), settings,
                 LARGE_DATASET_CACHE_BYTES if benchmark == "larger-than-memory" else 0,
+                arguments.round_trip_ms,
             )
             results = run_benchmark(benchmark, Options(
                 environment=environment,

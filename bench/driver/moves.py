@@ -69,6 +69,8 @@ def measure_moves(options: Options) -> Figures:
         acknowledged = report["groups"]["mover"]["databases"]["mover0_d0"]["acknowledged_commits"]
         assert logged == acknowledged, f"logged_commits={logged} acknowledged={acknowledged}"
         account.verify()
+        if system.relay:
+            figures["round_trip_ms"] = system.relay.measure_round_trip_ms()
         log = "".join(server.read_log() for server in system.cluster.servers)
     figures["disk_write_mb_per_second"] = measure_write_bandwidth(
         options.environment.directory.parent, options.scale_count(1 << 30)

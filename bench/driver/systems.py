@@ -12,6 +12,7 @@ from typing import Any
 
 from driver.cpus import CpuPlan, use_cpus
 from harness import Cluster, MariaDb
+from harness.delay_relay import delay_cluster_traffic
 from harness.load import PASSWORD, Group, create_accounts, list_account_names
 from harness.polling import wait_until
 from harness.sql import query_rows
@@ -26,6 +27,7 @@ class Environment:
     cpu_plan: CpuPlan
     settings: dict[str, Any]
     cache_bytes: int = 0  # 0 selects tenantdb's defaults, and a buffer pool that holds the data.
+    round_trip_ms: float = 0  # Added between tenantdb's servers, and between them and etcd.
 
 
 class System(ABC):
@@ -67,6 +69,10 @@ class TenantDb(System):
             etcd_member_count=etcd_member_count, gateway_count=int(use_gateway),
             settings=settings,
         )
+        self.relay = (
+            delay_cluster_traffic(self.cluster, environment.round_trip_ms)
+            if environment.round_trip_ms else None
+        )
         self.cluster.start()
         for index, member in enumerate([*self.cluster.servers, *self.cluster.gateways]):
             cpus = ",".join(map(str, self.cpu_plan.get_server_cpus(index)))
@@ -91,6 +97,8 @@ class TenantDb(System):
 
     def close(self) -> None:
         self.cluster.close()
+        if self.relay:
+            self.relay.close()
         shutil.rmtree(self.cluster.directory)
 
 
