@@ -76,7 +76,8 @@ class Router {
  public:
   virtual ~Router() = default;
 
-  // Fails with kNotFound for an unknown login, or with kUnavailable.
+  // Fails with kNotFound for an unknown login, or with kUnavailable. A login that is not cached
+  // waits up to 5 s for the directory, which covers an election.
   virtual Result<std::shared_ptr<AccountRoute>> resolve_login(const std::string& login,
                                                               LoginLookup lookup,
                                                               TimePoint deadline) = 0;

@@ -1,10 +1,16 @@
-"""Commits never touch etcd."""
+"""Clients while etcd is unavailable."""
 
 import shlex
+import threading
 
+import pymysql
+import pytest
+
+from harness import query_value
 from harness.load import create_accounts, create_dataset, make_group, run_load
 
 OUTAGE_SECONDS = 60
+ELECTION_SECONDS = 1.5  # Above the timeout of one directory read.
 
 
 def test_servers_keep_committing_while_all_of_etcd_is_down(make_cluster):
@@ -24,3 +30,22 @@ def test_servers_keep_committing_while_all_of_etcd_is_down(make_cluster):
     for clients in report["groups"].values():
         assert clients["errors"] == {}
         assert clients["event_latency_ms"]["count"] > 0
+
+
+def test_a_first_login_waits_for_etcd_and_fails_if_it_stays_down(make_cluster):
+    cluster = make_cluster(gateway_count=1)
+    account, other_account = cluster.create_account(), cluster.create_account()
+    etcd = cluster.etcd_members[0]
+
+    etcd.pause()
+    resumption = threading.Timer(ELECTION_SECONDS, etcd.resume)
+    resumption.start()
+    try:
+        with account.connect(server="g0") as connection:
+            assert query_value(connection, "SELECT 1") == 1
+    finally:
+        resumption.join()
+
+    etcd.kill()
+    with pytest.raises(pymysql.OperationalError, match="1053"):
+        other_account.connect(server="g0")

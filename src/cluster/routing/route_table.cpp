@@ -11,6 +11,10 @@ namespace {
 constexpr std::size_t kMaxConcurrentReads = 8;
 // From this many accounts and logins on, those that nothing uses are forgotten.
 constexpr std::size_t kMinEvictionSize = 250'000;
+// An unknown login outlasts several etcd elections. In a longer outage, its connection must not
+// stay open and displace those of known logins.
+constexpr Duration kLoginLookupTimeout = 5s;
+constexpr Duration kLoginRetryInterval = 50ms;
 
 Error make_stop_error() {
   return {ErrorCode::kUnavailable, "the router has stopped"};
@@ -40,6 +44,20 @@ RouteTable::RouteTable(Runtime& runtime, Directory& directory, net::RpcNode& rpc
 Result<std::shared_ptr<AccountRoute>> RouteTable::resolve_login(const std::string& login,
                                                                 LoginLookup lookup,
                                                                 TimePoint deadline) {
+  Runtime& runtime = context_.runtime;
+  deadline = std::min<TimePoint>(deadline, runtime.now() + kLoginLookupTimeout);
+  for (;; runtime.sleep_for(kLoginRetryInterval)) {
+    auto route = try_resolve_login(login, lookup, deadline);
+    if (!route.has_error(ErrorCode::kUnavailable) || is_stopped_ ||
+        runtime.now() + kLoginRetryInterval >= deadline) {
+      return route;
+    }
+  }
+}
+
+Result<std::shared_ptr<AccountRoute>> RouteTable::try_resolve_login(const std::string& login,
+                                                                    LoginLookup lookup,
+                                                                    TimePoint deadline) {
   std::shared_ptr<RouteEntry> cached = find_entry(accounts_by_login_, login);
   if (cached && lookup == LoginLookup::kCached) {
     return cached;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -39,6 +40,8 @@ class RouteTable final : public Router {
 
   // nullptr unless `name` leads to an account that is not known to be dropped.
   std::shared_ptr<RouteEntry> find_entry(const NameIndex& index, const std::string& name) const;
+  Result<std::shared_ptr<AccountRoute>> try_resolve_login(const std::string& login,
+                                                          LoginLookup lookup, TimePoint deadline);
   Result<std::shared_ptr<RouteEntry>> read_login(const std::string& login, LoginLookup lookup,
                                                  TimePoint deadline);
   // Requires: `mutex_` is held.
@@ -53,7 +56,7 @@ class RouteTable final : public Router {
   NameIndex accounts_by_name_;
   NameIndex accounts_by_login_;
   std::size_t eviction_size_;
-  bool is_stopped_ = false;
+  std::atomic<bool> is_stopped_ = false;
 };
 
 }  // namespace tenantdb::cluster
