@@ -5,7 +5,6 @@
 
 #include "base/ids.h"
 #include "cluster/etcd/api.pb.h"
-#include "cluster/etcd/client.h"
 #include "cluster/etcd/read_coalescer.h"
 
 namespace tenantdb::cluster::etcd {
@@ -70,10 +69,9 @@ TxnRequest encode_transaction(const DirectoryTransaction& transaction) {
 
 class EtcdDirectory final : public Directory {
  public:
-  EtcdDirectory(Runtime& runtime, net::Network& network, const DirectoryOptions& options)
+  EtcdDirectory(Runtime& runtime, Connector connector, const DirectoryOptions& options)
       : runtime_(runtime),
-        client_(runtime, std::bind_front(net::open_grpc_connection, std::ref(network)),
-                options.endpoints),
+        client_(runtime, std::move(connector), options.endpoints),
         reads_(runtime, std::bind_front(&EtcdDirectory::read_entries, this)),
         tasks_(runtime) {
     for (std::size_t index = 0; options.keep_warm && index < options.endpoints.size(); ++index) {
@@ -197,7 +195,13 @@ class EtcdDirectory final : public Directory {
 
 std::unique_ptr<Directory> make_directory(Runtime& runtime, net::Network& network,
                                           const DirectoryOptions& options) {
-  return std::make_unique<EtcdDirectory>(runtime, network, options);
+  return make_directory(runtime, std::bind_front(net::open_grpc_connection, std::ref(network)),
+                        options);
+}
+
+std::unique_ptr<Directory> make_directory(Runtime& runtime, Connector connector,
+                                          const DirectoryOptions& options) {
+  return std::make_unique<EtcdDirectory>(runtime, std::move(connector), options);
 }
 
 }  // namespace tenantdb::cluster::etcd

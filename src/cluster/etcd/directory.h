@@ -6,6 +6,7 @@
 
 #include "base/runtime.h"
 #include "cluster/directory.h"
+#include "cluster/etcd/client.h"
 #include "net/network.h"
 
 namespace tenantdb::cluster::etcd {
@@ -20,6 +21,8 @@ struct DirectoryOptions {
 // A Directory in etcd 3.4 or later. `network` provides mutual TLS that offers
 // net::kHttp2Protocol, and must outlive the result.
 std::unique_ptr<Directory> make_directory(Runtime& runtime, net::Network& network,
+                                          const DirectoryOptions& options);
+std::unique_ptr<Directory> make_directory(Runtime& runtime, Connector connector,
                                           const DirectoryOptions& options);
 
 }  // namespace tenantdb::cluster::etcd
