@@ -38,7 +38,7 @@ TimePoint ClusterClient::make_deadline() const {
 bool ClusterClient::can_read_from(const std::string& etcd_endpoint) const {
   const auto directory =
       cluster::etcd::make_directory(runtime_, access_->get_tls_network(), {{etcd_endpoint}});
-  return cluster::Registry(*directory).list_accounts("", 1, make_deadline()).ok();
+  return directory->get_entries({"health"}, make_deadline()).ok();
 }
 
 Result<cluster::AccountRecord> ClusterClient::get_account(const std::string& name) const {

@@ -7,7 +7,9 @@
 namespace tenantdb::cli {
 namespace {
 
-constexpr std::size_t kPageSize = 1000;
+// For each page, etcd 3.4 walks its index to the end of the range. At this size, that costs less
+// than reading the records, up to a million accounts.
+constexpr std::size_t kPageSize = 25'000;
 
 struct AccountOptions {
   std::string name;
