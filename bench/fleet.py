@@ -132,6 +132,19 @@ def summarize_processes(addresses: list[str], before: Metrics, after: Metrics) -
     }
 
 
+def count_etcd_requests(before: Metrics, after: Metrics) -> dict[str, float]:
+    """Requests to the key-value service. Every member commits each write's proposal."""
+    counters = {
+        name for metrics in after.values() for name in metrics
+        if name.startswith("grpc_server_started_total") and "etcdserverpb.KV" in name
+    }
+    writes = list_increases(before, after, "etcd_server_proposals_committed_total")
+    return {
+        "request_count": sum(sum(list_increases(before, after, name)) for name in counters),
+        "write_count": max(writes, default=0),
+    }
+
+
 def list_idle_names(arguments: argparse.Namespace) -> list[str]:
     return [f"{arguments.name}-idle{index}" for index in range(arguments.idle_accounts)]
 
@@ -190,7 +203,8 @@ def measure_load(
             list_increases(before, after, "tenantdb_standby_removals_total")
         ),
         "servers": summarize_processes(admin_addresses, before, after),
-        "etcd": summarize_processes(api.etcd_addresses, before, after),
+        "etcd": summarize_processes(api.etcd_addresses, before, after)
+        | count_etcd_requests(before, after),
     }
 
 

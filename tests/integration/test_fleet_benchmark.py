@@ -21,3 +21,4 @@ def test_continuous_moves_between_six_servers_cause_no_client_error(tmp_path: Pa
     assert (report["client_errors"], report["move_failures"]) == ({}, {})
     assert report["move_count"] > 0 and report["commits_per_second"] > 0
     assert report["stall_ms"]["max"] > 0 and report["visit_count"] > 0
+    assert report["etcd"]["request_count"] > report["etcd"]["write_count"] > 0

@@ -18,8 +18,11 @@ constexpr Duration kMaxBackoff = 250ms;
 }  // namespace
 
 bool AdmissionControl::admit_request(Priority priority, TimePoint deadline) {
+  if (priority == Priority::kUrgent) {
+    return true;
+  }
   std::unique_lock lock(lock_);
-  while (priority != Priority::kUrgent) {
+  for (;;) {
     const TimePoint now = runtime_.now();
     if (now >= backoff_end_ && running_count_ < get_window()) {
       break;
@@ -33,9 +36,9 @@ bool AdmissionControl::admit_request(Priority priority, TimePoint deadline) {
   return true;
 }
 
-void AdmissionControl::finish_request(bool was_answered) {
+void AdmissionControl::finish_request(Priority priority, bool was_answered) {
   const std::lock_guard guard(lock_);
-  --running_count_;
+  running_count_ -= priority == Priority::kNormal ? 1 : 0;
   backoff_ = was_answered ? Duration::zero() : std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
   backoff_end_ = runtime_.now() + add_jitter(backoff_);
   changed_.notify_all();

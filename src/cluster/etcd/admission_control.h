@@ -16,10 +16,10 @@ class AdmissionControl {
 
   explicit AdmissionControl(Runtime& runtime) : runtime_(runtime) {}
 
-  // Returns false if `deadline` passes first. An urgent request never waits, so its callers must
-  // bound their concurrency. Each admitted request must be finished.
+  // Returns false if `deadline` passes first. An urgent request is outside the window, so its
+  // callers must bound their concurrency. Each admitted request must be finished.
   bool admit_request(Priority priority, TimePoint deadline);
-  void finish_request(bool was_answered);
+  void finish_request(Priority priority, bool was_answered);
 
   // For answers only. Silence is no sample, so an outage or an election lengthens no timeout.
   void record_latency(Duration latency);

@@ -66,7 +66,7 @@ Result<std::string> Client::send_request(const Request& request, Delivery delive
                       to_milliseconds(get_latency()));
   }
   Result<std::string> response = run_call(request, delivery, deadline);
-  admission_.finish_request(response.ok());
+  admission_.finish_request(request.priority, response.ok());
   return response;
 }
 

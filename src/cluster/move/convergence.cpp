@@ -1,6 +1,7 @@
 #include "cluster/move/convergence.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tenantdb::cluster {
 namespace {
@@ -21,6 +22,10 @@ constexpr Duration kInitialPauseLimit = 4ms;
 constexpr Duration kMaxPauseLimit = 300ms;
 // The accepted pause rises by 1 ms for each this many milliseconds without improvement.
 constexpr int kPauseGrowthDivisor = 20;
+constexpr Duration kMinProbeInterval = 5ms;
+constexpr Duration kMaxProbeInterval = 500ms;
+// The interval between probes, as a multiple of their latency beyond the link's round trips.
+constexpr int kProbeIntervalFactor = 6;
 
 double get_distance(Sequence from, Sequence to) {
   return to > from ? static_cast<double>(to_number(to) - to_number(from)) : 0;
@@ -72,14 +77,21 @@ bool FenceTimer::add_probe(TimePoint now, Duration latency, Duration link_round_
   if (!first_probe_time_) {
     first_probe_time_ = now - latency;
   }
+  const TimePoint warm_time =
+      *first_probe_time_ + kWarmUpTime + kHandshakeRoundTrips * link_round_trip;
+  // One slow probe may have waited for a backlog, which the next no longer finds.
+  const Duration excess =
+      std::min(latency, std::exchange(last_latency_, latency)) - 2 * link_round_trip;
+  next_probe_time_ = std::max(
+      warm_time - link_round_trip,
+      now + std::clamp(kProbeIntervalFactor * excess, kMinProbeInterval, kMaxProbeInterval));
   if (latency < best_latency_ - best_latency_ / 5) {
     best_latency_ = latency;
     improvement_time_ = now;
   }
   const Duration limit =
       kInitialPauseLimit + 2 * link_round_trip + (now - improvement_time_) / kPauseGrowthDivisor;
-  return now - *first_probe_time_ >= kWarmUpTime + kHandshakeRoundTrips * link_round_trip &&
-         latency <= std::min(limit, kMaxPauseLimit);
+  return now >= warm_time && latency <= std::min(limit, kMaxPauseLimit);
 }
 
 }  // namespace tenantdb::cluster

@@ -44,11 +44,15 @@ class FenceTimer {
  public:
   // Returns whether to fence now.
   bool add_probe(TimePoint now, Duration latency, Duration link_round_trip);
+  // Each probe reads the directory, so slow probes are further apart.
+  TimePoint get_next_probe_time() const { return next_probe_time_; }
 
  private:
   std::optional<TimePoint> first_probe_time_;
   Duration best_latency_ = Duration::max();
+  Duration last_latency_{};
   TimePoint improvement_time_;
+  TimePoint next_probe_time_;
 };
 
 }  // namespace tenantdb::cluster

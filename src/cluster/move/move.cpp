@@ -10,7 +10,6 @@
 namespace tenantdb::cluster {
 namespace {
 
-constexpr Duration kProbeInterval = 5ms;
 // Between failed fences, so that the account's writes get most of the time.
 constexpr Duration kInitialBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
@@ -164,7 +163,7 @@ TimePoint Move::probe_destination(OutgoingFeed& feed, const FeedStatus& feed_sta
       record_.is_uncertain()) {
     delay_reason_ = fmt::format("waiting for a shorter pause: predicted_ms={:.1f}",
                                 to_milliseconds(*feed_status.probe_latency));
-    return next_probe_time_ = now + kProbeInterval;
+    return next_probe_time_ = fence_timer_.get_next_probe_time();
   }
   if (const Result<void> result = fence_account(feed); !result.ok()) {
     TDB_PROBE("cluster.fence_released");

@@ -65,14 +65,32 @@ TEST(WriteThrottleTest, DuringTheCopyOnlyScarceDiskSlowsTheWriter) {
   }
 }
 
-// Returns the time of the fence, or 60 s.
-Duration find_fence_time(Duration latency, Duration round_trip) {
+// Returns the end time of each probe, until the fence or 60 s.
+std::vector<TimePoint> model_probes(Duration latency, Duration round_trip) {
   FenceTimer timer;
-  TimePoint time(latency);
-  while (time < TimePoint(60s) && !timer.add_probe(time, latency, round_trip)) {
-    time += latency + 5ms;
+  std::vector<TimePoint> times = {TimePoint(latency)};
+  while (times.back() < TimePoint(60s) && !timer.add_probe(times.back(), latency, round_trip)) {
+    times.push_back(timer.get_next_probe_time() + latency);
   }
-  return time.time_since_epoch();
+  return times;
+}
+
+Duration find_fence_time(Duration latency, Duration round_trip) {
+  return model_probes(latency, round_trip).back().time_since_epoch();
+}
+
+TEST(FenceTimerTest, ASlowDirectoryGetsFewProbes) {
+  EXPECT_EQ(model_probes(1ms, 100us).size(), 2);
+  EXPECT_EQ(model_probes(62ms, 30ms).size(), 2);
+  for (const Duration latency : {10ms, 30ms, 100ms}) {
+    EXPECT_LE(model_probes(latency, 100us).size(), 6);
+  }
+}
+
+TEST(FenceTimerTest, OneSlowProbeDoesNotDelayTheNext) {
+  FenceTimer timer;
+  ASSERT_FALSE(timer.add_probe(TimePoint(200ms), 200ms, 100us));
+  EXPECT_EQ(timer.get_next_probe_time(), TimePoint(205ms));
 }
 
 TEST(FenceTimerTest, AcceptsALongerPauseOnlyAfterWaitingForAShorterOne) {

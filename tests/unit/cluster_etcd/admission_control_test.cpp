@@ -23,9 +23,14 @@ class AdmissionControlTest : public testing::Test {
 
 TEST_F(AdmissionControlTest, AnUrgentRequestPassesAFullWindow) {
   EXPECT_EQ(fill_window(), AdmissionControl::kMaxWindow);
-  admission_.finish_request(/*was_answered=*/true);
+  admission_.finish_request(Priority::kNormal, /*was_answered=*/true);
   EXPECT_EQ(fill_window(), 1);
   EXPECT_TRUE(admission_.admit_request(Priority::kUrgent, runtime_.now()));
+}
+
+TEST_F(AdmissionControlTest, AnUrgentRequestDoesNotOccupyTheWindow) {
+  ASSERT_TRUE(admission_.admit_request(Priority::kUrgent, runtime_.now()));
+  EXPECT_EQ(fill_window(), AdmissionControl::kMaxWindow);
 }
 
 TEST_F(AdmissionControlTest, SlowAnswersShrinkTheWindowAndDelayResends) {
@@ -38,7 +43,7 @@ TEST_F(AdmissionControlTest, SlowAnswersShrinkTheWindowAndDelayResends) {
 TEST_F(AdmissionControlTest, AFailureDelaysTheNextRequestButLengthensNoTimeout) {
   ASSERT_TRUE(admission_.admit_request(Priority::kNormal, kNoDeadline));
   const TimePoint failure_time = runtime_.now();
-  admission_.finish_request(/*was_answered=*/false);
+  admission_.finish_request(Priority::kNormal, /*was_answered=*/false);
   ASSERT_TRUE(admission_.admit_request(Priority::kNormal, kNoDeadline));
   EXPECT_GE(runtime_.now() - failure_time, 10ms);
   EXPECT_EQ(admission_.get_latency(), Duration::zero());
