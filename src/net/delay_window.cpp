@@ -16,6 +16,12 @@ std::size_t DelayWindow::get_allowance() const {
   return written_bytes_ - acknowledged_bytes_ < window_bytes_ ? window_bytes_ / 4 : 0;
 }
 
+std::uint64_t DelayWindow::get_path_bytes() const {
+  const double round_trip = to_seconds(min_round_trip_);
+  return static_cast<std::uint64_t>(static_cast<double>(window_bytes_) * round_trip /
+                                    (round_trip + to_seconds(kTargetDelay / 2)));
+}
+
 void DelayWindow::record_write(TimePoint now, std::size_t byte_count) {
   written_bytes_ += byte_count;
   writes_.push_back({written_bytes_, now});

@@ -14,6 +14,8 @@ class DelayWindow {
  public:
   // Returns how many bytes may be written now, which may be 0.
   std::size_t get_allowance() const;
+  // Estimates the bytes that the path holds, as opposed to its queues.
+  std::uint64_t get_path_bytes() const;
   void record_write(TimePoint now, std::size_t byte_count);
   // `received_bytes` is the total that the peer has read.
   void record_acknowledgement(TimePoint now, std::uint64_t received_bytes);

@@ -254,8 +254,13 @@ Result<void> RpcConnection::MessageStream::send(std::string_view message, TimePo
                       message.size(), kMaxRpcMessageBytes);
   }
   std::unique_lock lock(connection_->mutex_);
-  if (!can_send_.wait_until(lock, deadline,
-                            [&] { return send_credit_bytes_ > 0 || !end_reason_.ok(); })) {
+  // On a long path, bytes in transit would otherwise use up the credit for the peer's buffer.
+  const auto has_credit = [this] {
+    const std::optional<DelayWindow>& window = connection_->delay_window_;
+    return send_credit_bytes_ + static_cast<std::int64_t>(window ? window->get_path_bytes() : 0) >
+           0;
+  };
+  if (!can_send_.wait_until(lock, deadline, [&] { return has_credit() || !end_reason_.ok(); })) {
     return Error{ErrorCode::kTimeout, "RPC send timed out"};
   }
   TDB_TRY(end_reason_);

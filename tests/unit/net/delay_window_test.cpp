@@ -39,6 +39,9 @@ TEST_P(DelayWindowTest, UsesTheLinkAndKeepsItsQueueShort) {
   }
   EXPECT_LT(longest_delay, 150ms);
   EXPECT_GT(written_bytes, 0.8 * 20 * bytes_per_second);
+  const double path_bytes = bytes_per_second * to_seconds(round_trip);
+  EXPECT_GT(window.get_path_bytes(), path_bytes / 2);
+  EXPECT_LT(window.get_path_bytes(), 2 * path_bytes + (64 << 10));
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, DelayWindowTest,
