@@ -52,7 +52,7 @@ Result<void> sync_files(Runtime& runtime, const std::vector<std::unique_ptr<File
 // The replica's error, if it has sent one, says more than that of a failed send.
 Result<void> send_to_replica(net::RpcStream& stream, std::string_view message, TimePoint deadline) {
   const Result<void> result = stream.send(message, deadline);
-  if (!result.ok()) {
+  while (!result.ok()) {
     TDB_TRY(stream.receive(deadline));
   }
   return result;
@@ -108,7 +108,8 @@ Result<void> SnapshotTransfer::send_ranges(FeedStreams& streams,
                                            std::atomic<std::uint64_t>& copied_bytes) {
   Runtime& runtime = context_.runtime;
   TDB_ASSIGN(const auto stream, streams.open_stream(kFileMethod));
-  for (;;) {
+  // A batch's sync and round trip overlap with the next batch.
+  for (std::vector<Range*> syncing_batch;;) {
     const TimePoint sync_time = runtime.now() + kSyncInterval;
     std::vector<Range*> batch;
     std::uint64_t batch_bytes = 0;
@@ -121,15 +122,18 @@ Result<void> SnapshotTransfer::send_ranges(FeedStreams& streams,
         batch_bytes += range.size;
       }
     }
+    const TimePoint deadline = runtime.now() + kChunkTimeout;
+    if (!syncing_batch.empty()) {
+      TDB_TRY(stream->receive(deadline));
+    }
+    for (Range* range : syncing_batch) {
+      range->is_durable = true;
+    }
     if (batch.empty()) {
       return {};
     }
-    const TimePoint deadline = runtime.now() + kChunkTimeout;
     TDB_TRY(send_to_replica(*stream, wire::FileRange().SerializeAsString(), deadline));
-    TDB_TRY(stream->receive(deadline));
-    for (Range* range : batch) {
-      range->is_durable = true;
-    }
+    syncing_batch = std::move(batch);
   }
 }
 
