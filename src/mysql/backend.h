@@ -16,12 +16,12 @@
 // them; replies are in wire form, so a gateway relays them without decoding.
 namespace tenantdb::mysql {
 
+using txn::SessionId;
+
 // Who a session belongs to; the same on every server that it runs on.
 struct SessionHeader {
   AccountId account_id{};
   std::string account_name;
-  // Random. Unlike the 31-bit connection id, it is unique in practice.
-  std::uint64_t session_id = 0;
   std::uint32_t capabilities = 0;
   sql::SessionIdentity identity;
 };

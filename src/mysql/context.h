@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "mysql/gateway/buffer_budget.h"
+#include "mysql/gateway/handover_tracker.h"
 #include "mysql/owner/session_registry.h"
 #include "mysql/server.h"
 
@@ -46,6 +47,7 @@ struct Context : Server::Dependencies {
   const TimePoint start_time = runtime.now();
   Counters counters{runtime};
   SessionRegistry registry;
+  HandoverTracker handovers{runtime, rpc};
   BufferBudget buffer_budget{std::max<std::size_t>(512 << 20, 8 * sql_options.max_allowed_packet)};
   std::atomic<bool> is_stopping = false;
 };

@@ -81,7 +81,7 @@ void encode_header(const SessionHeader& header, std::string& message) {
   message.clear();
   append_fixed(message, header.account_id);
   append_length_prefixed(message, header.account_name);
-  append_fixed(message, header.session_id);
+  append_fixed(message, header.identity.session_id);
   append_fixed(message, header.capabilities);
   append_length_prefixed(message, header.identity.login_name);
   append_length_prefixed(message, header.identity.client_host);
@@ -95,7 +95,7 @@ Result<SessionHeader> decode_header(std::string_view message) {
   SessionHeader header;
   header.account_id = reader.read_fixed<AccountId>();
   header.account_name = reader.read_length_prefixed();
-  header.session_id = reader.read_fixed<std::uint64_t>();
+  header.identity.session_id = reader.read_fixed<SessionId>();
   header.capabilities = reader.read_fixed<std::uint32_t>();
   header.identity.login_name = reader.read_length_prefixed();
   header.identity.client_host = reader.read_length_prefixed();
@@ -174,6 +174,30 @@ Result<ForwardedReply> decode_reply(std::string_view message) {
   }
   TDB_TRY(check_complete(reader, "reply"));
   return reply;
+}
+
+std::string encode_handover_report(const HandoverReport& report) {
+  std::string message;
+  append_fixed(message, report.account_id);
+  for (const auto* session_ids : {&report.pending_sessions, &report.ended_sessions}) {
+    append_varint(message, session_ids->size());
+    for (const SessionId session_id : *session_ids) {
+      append_fixed(message, session_id);
+    }
+  }
+  return message;
+}
+
+Result<HandoverReport> decode_handover_report(std::string_view message) {
+  ByteReader reader(message);
+  HandoverReport report{.account_id = reader.read_fixed<AccountId>()};
+  for (auto* session_ids : {&report.pending_sessions, &report.ended_sessions}) {
+    for (std::uint64_t count = reader.read_varint(); count > 0 && reader.ok(); --count) {
+      session_ids->push_back(reader.read_fixed<SessionId>());
+    }
+  }
+  TDB_TRY(check_complete(reader, "handover report"));
+  return report;
 }
 
 }  // namespace tenantdb::mysql

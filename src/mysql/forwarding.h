@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "mysql/backend.h"
@@ -16,6 +17,7 @@ namespace tenantdb::mysql {
 // The suffix is the version of these messages.
 inline constexpr std::string_view kSessionMethod = "mysql.session.v1";
 inline constexpr std::string_view kPingMethod = "mysql.ping";
+inline constexpr std::string_view kHandoverMethod = "mysql.handover.v1";
 
 void encode_header(const SessionHeader& header, std::string& message);
 Result<SessionHeader> decode_header(std::string_view message);
@@ -42,5 +44,15 @@ struct ForwardedReply {
 
 void encode_reply(const ForwardedReply& reply, std::string& message);
 Result<ForwardedReply> decode_reply(std::string_view message);
+
+// The request of kHandoverMethod; see HandoverTracker.
+struct HandoverReport {
+  AccountId account_id{};
+  std::vector<SessionId> pending_sessions;
+  std::vector<SessionId> ended_sessions;
+};
+
+std::string encode_handover_report(const HandoverReport& report);
+Result<HandoverReport> decode_handover_report(std::string_view message);
 
 }  // namespace tenantdb::mysql

@@ -8,6 +8,7 @@
 #include "mysql/forwarding.h"
 #include "mysql/gateway/client_connection.h"
 #include "mysql/owner/forwarded_session.h"
+#include "mysql/owner/handover_report.h"
 #include "mysql/protocol/replies.h"
 #include "net/stream_server.h"
 #include "txn/account.h"
@@ -36,6 +37,9 @@ class Server::Implementation {
     context_.rpc.register_call_handler(std::string(kPingMethod), [this](std::string_view request) {
       return answer_ping(request);
     });
+    context_.rpc.register_call_handler(
+        std::string(kHandoverMethod),
+        [this](std::string_view request) { return answer_handover_report(request); });
   }
 
   Result<std::vector<std::string>> start() {
@@ -67,6 +71,7 @@ class Server::Implementation {
       context_.runtime.sleep_for(kDrainPollInterval);
     }
     listeners_.clear();
+    context_.handovers.join();
   }
 
   ServerStatistics get_statistics() const {
@@ -90,6 +95,14 @@ class Server::Implementation {
       }
     }
     return {};
+  }
+
+  Result<std::string> answer_handover_report(std::string_view request) {
+    TDB_ASSIGN(const HandoverReport report, decode_handover_report(request));
+    TDB_ASSIGN(const auto account,
+               context_.router.get_local_account(report.account_id, context_.runtime.now()));
+    TDB_TRY(apply_handover_report(*account, report));
+    return std::string();
   }
 
   void serve_connection(net::Stream& socket) {

@@ -34,6 +34,7 @@ struct SessionIdentity {
   std::uint64_t connection_id = 0;
   std::uint16_t collation_id = 0;   // From the handshake; an unknown one selects the default.
   bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
+  txn::SessionId session_id{};      // Unlike the 31-bit connection id, it is unique in practice.
 };
 
 enum class Outcome : std::uint8_t {

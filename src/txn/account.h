@@ -127,6 +127,7 @@ struct OwnerOptions {
   TimePoint lease_deadline = kNoDeadline;
   // From TransactionManager::export_transactions() on the previous owner.
   std::string_view carried_transactions;
+  Duration carried_age{};  // The time since they arrived.
 };
 
 struct AccountStatistics {

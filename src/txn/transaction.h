@@ -22,6 +22,9 @@ using engine::Direction;
 using engine::get_prefix_end;
 using engine::KeyRange;
 
+// Random; identifies a client's session on every server that it runs on.
+enum class SessionId : std::uint64_t {};
+
 enum class Isolation : std::uint8_t {
   kReadCommitted,   // One snapshot per statement; no gap locks.
   kRepeatableRead,  // One snapshot, taken by the first plain read; locking reads lock gaps.
@@ -60,6 +63,8 @@ struct TransactionOptions {
   bool is_single_statement = false;
   // The session-long transaction of the same session, if it has one. They never block each other.
   std::optional<TransactionId> lock_group;
+  // The only session that may resume it after a move.
+  SessionId session_id{};
 };
 
 struct StatementOptions {

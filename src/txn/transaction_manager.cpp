@@ -1,23 +1,21 @@
 #include "txn/transaction_manager.h"
 
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
 #include <atomic>
-#include <map>
 #include <mutex>
 #include <utility>
 #include <vector>
 
-#include "base/log.h"
 #include "base/probe.h"
-#include "base/task_group.h"
 #include "txn/transaction/local_transaction.h"
+#include "txn/transaction/parked_transactions.h"
 
 namespace tenantdb::txn {
 namespace {
 
-constexpr std::uint8_t kExportFormatVersion = 2;
+constexpr std::uint8_t kExportFormatVersion = 3;
+// However late a new owner starts to serve, gateways get this long to reach it.
+constexpr Duration kMinResumeTimeout = 400ms;
 
 class LocalTransactionManager final : public TransactionManager,
                                       public std::enable_shared_from_this<LocalTransactionManager> {
@@ -27,7 +25,7 @@ class LocalTransactionManager final : public TransactionManager,
         runtime_(dependencies.runtime),
         keep_alive_(dependencies.keep_alive),
         last_id_(runtime_.generate_random()),
-        tasks_(runtime_) {}
+        parked_(runtime_) {}
 
   ~LocalTransactionManager() override { close(); }
 
@@ -36,21 +34,25 @@ class LocalTransactionManager final : public TransactionManager,
     return hand_to_session(std::make_unique<LocalTransaction>(shared_, id, options));
   }
 
-  Result<std::unique_ptr<Transaction>> resume(TransactionId id) override {
-    const std::lock_guard guard(parked_mutex_);
+  Result<std::unique_ptr<Transaction>> resume(SessionId session_id, TransactionId id) override {
+    std::unique_ptr<LocalTransaction> transaction = parked_.take_transaction(session_id, id);
     if (shared_.gate.is_closed()) {
       return make_not_owner_error();
     }
-    auto node = parked_.extract(id);
-    if (node.empty()) {
+    if (transaction == nullptr) {
       return make_error(ErrorCode::kAborted,
                         "transaction was lost when the account changed servers: id={:016x}",
                         to_number(id));
     }
     TDB_PROBE("txn.resumed");
-    erase_resume_deadline(id);
-    return hand_to_session(std::move(node.mapped()));
+    return hand_to_session(std::move(transaction));
   }
+
+  void extend_resume_timeout(std::span<const SessionId> session_ids) override {
+    parked_.extend_deadlines(session_ids, runtime_.now() + get_limits().resume_timeout);
+  }
+
+  void roll_back_unresumed(SessionId session_id) override { parked_.roll_back_session(session_id); }
 
   Sequence get_catalog_version() const override {
     return shared_.catalog_versions.get_version(shared_.engine.get_published_sequence());
@@ -74,31 +76,15 @@ class LocalTransactionManager final : public TransactionManager,
     append_fixed(output, kExportFormatVersion);
     append_fixed(output, get_catalog_version());
     shared_.counters.export_values(output);
-    const std::size_t limit_bytes = shared_.write_sets.limits.max_export_bytes;
-    const TimePoint now = runtime_.now();
-    const std::lock_guard guard(shared_.carried_lock);
-    for (const auto& [id, transaction] : shared_.carried) {
-      const std::size_t previous_size = output.size();
-      // A transaction without a session keeps its deadline, or moves would extend it without end.
-      const auto deadline = resume_deadlines_.find(id);
-      const Duration resume_timeout = deadline == resume_deadlines_.end()
-                                          ? shared_.write_sets.limits.resume_timeout
-                                          : std::max(deadline->second - now, Duration::zero());
-      append_varint(output, resume_timeout.count());
-      if (transaction->export_state(output) && output.size() <= limit_bytes) {
-        continue;
-      }
-      TDB_PROBE("txn.too_large_to_export");
-      if (!force) {
-        return make_error(ErrorCode::kResourceExhausted,
-                          "an open transaction is too large to carry: id={:016x}", to_number(id));
-      }
-      output.resize(previous_size);
-    }
+    Result<void> result;
+    parked_.visit_deadlines([&](ParkedTransactions::DeadlineLookup find_deadline) {
+      result = append_transactions(output, find_deadline, force);
+    });
+    TDB_TRY(result);
     return output;
   }
 
-  Result<void> import_transactions(std::string_view exported) override {
+  Result<void> import_transactions(std::string_view exported, Duration age) override {
     ByteReader input(exported);
     if (const auto version = input.read_fixed<std::uint8_t>(); version != kExportFormatVersion) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -106,30 +92,28 @@ class LocalTransactionManager final : public TransactionManager,
     }
     const auto catalog_version = input.read_fixed<Sequence>();
     shared_.counters.import_values(input);
-    ParkedMap imported;
-    DeadlineMap deadlines;
-    const TimePoint now = runtime_.now();
+    const Duration max_age =
+        std::max(get_limits().resume_timeout - kMinResumeTimeout, Duration::zero());
+    const TimePoint start_time = runtime_.now() - std::min(age, max_age);
+    std::vector<ParkedTransactions::Entry> imported;
     while (!input.empty()) {
       const Duration resume_timeout(input.read_varint());
-      std::unique_ptr<LocalTransaction> transaction =
-          LocalTransaction::import_state(shared_, input);
-      deadlines.emplace(transaction->get_id(), now + resume_timeout);
-      imported.emplace(transaction->get_id(), std::move(transaction));
+      imported.push_back(
+          {LocalTransaction::import_state(shared_, input), start_time + resume_timeout});
     }
     if (!input.ok()) {
       return make_error(ErrorCode::kCorruption, "carried transactions are malformed: size={}",
                         exported.size());
     }
     shared_.catalog_versions.reset(catalog_version);
-    park_transactions(std::move(imported), std::move(deadlines));
+    parked_.add_transactions(std::move(imported));
     return {};
   }
 
   void close() override {
     shared_.gate.close();
     shared_.locks.close();
-    closed_.set();
-    tasks_.join();
+    parked_.close();
   }
 
   bool has_open_transactions() override { return get_open_count() > 0; }
@@ -139,9 +123,7 @@ class LocalTransactionManager final : public TransactionManager,
   }
 
  private:
-  using ParkedMap = absl::btree_map<TransactionId, std::unique_ptr<LocalTransaction>>;
-  using DeadlineMap = absl::btree_map<TransactionId, TimePoint>;
-
+  const TransactionLimits& get_limits() const { return shared_.write_sets.limits; }
   std::uint64_t get_open_count() const { return shared_.open_count; }
 
   std::unique_ptr<Transaction> hand_to_session(std::unique_ptr<LocalTransaction> transaction) {
@@ -149,44 +131,28 @@ class LocalTransactionManager final : public TransactionManager,
     return transaction;
   }
 
-  void park_transactions(ParkedMap transactions, DeadlineMap deadlines) {
-    if (transactions.empty()) {
-      return;
-    }
-    std::map<TimePoint, std::vector<TransactionId>> ids_by_deadline;
-    for (const auto& [id, deadline] : deadlines) {
-      ids_by_deadline[deadline].push_back(id);
-    }
-    const std::lock_guard guard(parked_mutex_);
-    parked_ = std::move(transactions);
-    {
-      const std::lock_guard carried_guard(shared_.carried_lock);
-      resume_deadlines_ = std::move(deadlines);
-    }
-    tasks_.spawn("resume_timeout", [this, ids_by_deadline = std::move(ids_by_deadline)] {
-      for (const auto& [deadline, ids] : ids_by_deadline) {
-        closed_.wait_until(deadline);
-        roll_back_parked(ids);
-      }
-    });
-  }
-
-  void roll_back_parked(const std::vector<TransactionId>& ids) {
-    const std::lock_guard guard(parked_mutex_);
-    std::size_t count = 0;
-    for (const TransactionId id : ids) {
-      count += parked_.erase(id);
-      erase_resume_deadline(id);
-    }
-    if (count > 0 && !closed_.is_set()) {
-      TDB_PROBE("txn.resume_timed_out");
-      log_info("rolling back transactions that no session resumed: count={}", count);
-    }
-  }
-
-  void erase_resume_deadline(TransactionId id) {
+  Result<void> append_transactions(std::string& output,
+                                   ParkedTransactions::DeadlineLookup find_deadline, bool force) {
+    const TimePoint now = runtime_.now();
     const std::lock_guard guard(shared_.carried_lock);
-    resume_deadlines_.erase(id);
+    for (const auto& [id, transaction] : shared_.carried) {
+      const std::size_t previous_size = output.size();
+      // A transaction without a session keeps its deadline, or moves would extend it without end.
+      const std::optional<TimePoint> deadline = find_deadline(transaction->get_session_id());
+      const Duration resume_timeout =
+          deadline ? std::max(*deadline - now, Duration::zero()) : get_limits().resume_timeout;
+      append_varint(output, resume_timeout.count());
+      if (transaction->export_state(output) && output.size() <= get_limits().max_export_bytes) {
+        continue;
+      }
+      TDB_PROBE("txn.too_large_to_export");
+      if (!force) {
+        return make_error(ErrorCode::kResourceExhausted,
+                          "an open transaction is too large to carry: id={:016x}", to_number(id));
+      }
+      output.resize(previous_size);
+    }
+    return {};
   }
 
   SharedState shared_;
@@ -196,13 +162,7 @@ class LocalTransactionManager final : public TransactionManager,
   std::unique_ptr<Attachment> attachment_;
   // Starts at a random value, so that periods of ownership almost surely use disjoint ranges.
   alignas(64) std::atomic<std::uint64_t> last_id_;
-
-  Mutex parked_mutex_;
-  ParkedMap parked_;  // Imported and not yet resumed.
-  // Of `parked_`. Guarded by SharedState::carried_lock, which an export holds.
-  DeadlineMap resume_deadlines_;
-  Event closed_;
-  TaskGroup tasks_;
+  alignas(64) ParkedTransactions parked_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -31,8 +32,9 @@ struct TransactionLimits {
   // The flushed memtables that idle transactions' snapshots may keep in memory.
   std::size_t snapshot_memory_bytes = std::size_t{256} << 20;
   std::size_t max_export_bytes = std::size_t{32} << 20;
-  // An imported transaction that no session has resumed by then is rolled back.
-  Duration resume_timeout = std::chrono::seconds(5);
+  // A carried transaction is rolled back unless it is resumed within this time of the fence, or of
+  // the last extend_resume_timeout(). It bounds how long a dead gateway's locks stall others.
+  Duration resume_timeout = std::chrono::seconds(1);
 };
 
 struct TransactionStatistics {
@@ -73,7 +75,11 @@ class TransactionManager {
   // Cheap. Ownership is checked by each statement.
   virtual std::unique_ptr<Transaction> begin(const TransactionOptions& options = {}) = 0;
   // Takes over a transaction that a move has carried here. kAborted if there is none.
-  virtual Result<std::unique_ptr<Transaction>> resume(TransactionId id) = 0;
+  virtual Result<std::unique_ptr<Transaction>> resume(SessionId session_id, TransactionId id) = 0;
+  // Restarts the timeout of the carried transactions that these sessions have yet to resume.
+  virtual void extend_resume_timeout(std::span<const SessionId> session_ids) = 0;
+  // Rolls back the carried transactions that the session has not resumed.
+  virtual void roll_back_unresumed(SessionId session_id) = 0;
 
   // Rises with each visible commit that changes a catalog (Space::is_catalog). Views with equal
   // versions have equal catalogs, so key caches by it. A statement that has locked its tables and
@@ -99,9 +105,10 @@ class TransactionManager {
   // call fails with kResourceExhausted, or with `force` omits it, so that resume() gives kAborted.
   // Requires: fenced.
   virtual Result<std::string> export_transactions(bool force) = 0;
-  // Restores them with their locks, for resume(). Requires: the engine has published all that the
-  // source sequenced, and no transaction has begun here.
-  virtual Result<void> import_transactions(std::string_view exported) = 0;
+  // Restores them with their locks, for resume(). `age` is the time since the export arrived.
+  // Requires: the engine has published all that the source sequenced, and no transaction has begun
+  // here.
+  virtual Result<void> import_transactions(std::string_view exported, Duration age) = 0;
   // Ends this manager's period for good: suspended and later calls fail with kNotOwner, and
   // imported transactions are dropped. Commits that are sequenced still report their outcome.
   virtual void close() = 0;

@@ -10,8 +10,6 @@ from faults.history import EXTERNAL_FAULT, Fault, Move, Operation, Outcome
 NO_REACHABLE_OWNER, ROLLED_BACK = 1053, 1213
 CANNOT_CONNECT, SERVER_GONE, CONNECTION_LOST = 2003, 2006, 2013
 CONNECTION_ERRORS = {CANNOT_CONNECT, SERVER_GONE, CONNECTION_LOST}
-# How long a new owner keeps the locks of a carried transaction; see docs/clients.md.
-RESUME_TIMEOUT_SECONDS = 5
 
 
 def is_error_allowed(operation: Operation, fault: Fault) -> bool:
@@ -69,16 +67,14 @@ def list_gaps(operations: list[Operation], success_times: list[float]) -> list[t
 def get_excused_until(server: str, role: str, fault: Fault) -> float:
     """Returns the time until which `fault` may stall the client of `role` at `server`.
 
-    An increment can wait for a row lock that a client of another server holds: while that server is
-    silent, or for the resume timeout if it was killed just after a move carried the transaction.
+    An increment can wait for a row lock that a client of another server holds, while that server is
+    silent.
     """
     times = [0.0]
     if server in fault.killed_servers | fault.silent_servers:
         times.append(fault.end)
     if role == "increment" and fault.silent_servers:
         times.append(fault.end)
-    if role == "increment" and fault.killed_servers:
-        times.append(fault.last_kill_time + RESUME_TIMEOUT_SECONDS)
     return max(times)
 
 

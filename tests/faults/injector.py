@@ -207,7 +207,6 @@ class FaultInjector:
             member.kill()
             self.kill_count += 1
         self._stopped_members += members
-        self._fault.last_kill_time = time.monotonic()
         self._fault.killed_servers |= self._select_servers(*members)
         yield
         self.start_members()

@@ -7,7 +7,7 @@ import pytest
 from faults.availability import check_errors, check_moves, check_progress, measure_stalls
 from faults.history import Fault, Move, Operation, Outcome
 
-KILL = Fault("kill_server", 10, 14, killed_servers={"s0"}, last_kill_time=10)
+KILL = Fault("kill_server", 10, 14, killed_servers={"s0"})
 PAUSE = Fault("pause_server", 10, 14, silent_servers={"s0"})
 
 
@@ -58,8 +58,7 @@ def test_each_client_must_make_progress():
 
 @pytest.mark.parametrize("fault, server, role, stall, expected", [
     (KILL, "s1", "read", (10, 13), [3, 1]),
-    (KILL, "s1", "increment", (10, 15), [1, 1]),
-    (KILL, "s1", "increment", (10, 18), [3, 1]),
+    (KILL, "s1", "increment", (10, 15), [5, 1]),
     (KILL, "s1", "read", (13, 20), [7, 1]),
     (KILL, "s1", "read", (20, 25), [1, 5]),
     (KILL, "s0", "read", (10, 14), [1, 1]),

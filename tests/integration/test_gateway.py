@@ -10,18 +10,29 @@ import pytest
 from pymysql.constants import CLIENT
 
 from harness import Account, Cluster, Connection, Gateway, query_rows, query_value, wait_until
-from harness.sql import open_connection
+from harness.sql import get_error_number, open_connection
 
 SERVERS = ["s0", "s1", "s2"]
+LOCK_AND_SLEEP = "UPDATE items SET stock = 1 + SLEEP(60) WHERE id = 1"
+LOCK_WITHOUT_WAITING = "SELECT stock FROM items WHERE id = 1 FOR UPDATE NOWAIT"
 
 
-@pytest.fixture
-def shop(account: Account) -> Account:
+def create_shop(account: Account) -> Account:
     account.execute(
         "CREATE DATABASE shop", "CREATE TABLE shop.items (id INT PRIMARY KEY, stock INT)",
         "INSERT INTO shop.items VALUES (1, 0)",
     )
     return account
+
+
+@pytest.fixture
+def shop(account: Account) -> Account:
+    return create_shop(account)
+
+
+def wait_for_row_lock(account: Account) -> None:
+    with account.connect("shop") as observer:
+        wait_until(lambda: get_error_number(observer, LOCK_WITHOUT_WAITING), "the row is locked")
 
 
 def wait_for_statement(account: Account, connection: Connection) -> None:
@@ -151,6 +162,54 @@ def test_long_read_finishes_on_the_former_owner(shop: Account) -> None:
         wait_for_statement(shop, connection)
         shop.move_to("s1")
         assert read.result() == [(1, 0)]
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_transaction_outlasts_a_long_read_on_the_former_owner(shop: Account, server: str) -> None:
+    """The read lasts three times as long as the resume timeout."""
+    with shop.connect("shop", server) as connection, ThreadPoolExecutor() as pool:
+        connection.begin()
+        query_rows(connection, "UPDATE items SET stock = 1")
+        read = pool.submit(query_rows, connection, "DO SLEEP(3)")
+        wait_for_statement(shop, connection)
+        shop.move_to("s1")
+        shop.move_to("s2")
+        read.result()
+        connection.commit()
+    assert shop.execute("SELECT stock FROM shop.items") == [(1,)]
+
+
+@pytest.fixture
+def failing_shop(make_cluster: Callable[..., Cluster]) -> Account:
+    """An account on s0, in a cluster of its own with the gateway g0."""
+    return create_shop(make_cluster(server_count=3, gateway_count=1).create_account(server="s0"))
+
+
+def test_resumed_session_rolls_back_a_transaction_that_its_gateway_does_not_know(
+    failing_shop: Account
+) -> None:
+    with failing_shop.connect("shop", "g0") as connection, ThreadPoolExecutor() as pool:
+        connection.begin()
+        update = pool.submit(query_rows, connection, LOCK_AND_SLEEP)
+        wait_for_row_lock(failing_shop)
+        failing_shop.move_to("s1")
+        failing_shop.cluster.get_server("s0").pause()
+        with pytest.raises(pymysql.OperationalError, match="1213"):
+            update.result()
+        assert query_rows(connection, LOCK_WITHOUT_WAITING) == [(0,)]
+
+
+@pytest.mark.parametrize("gateway", ["g0", "s0"])
+def test_dead_gateway_loses_its_carried_locks(failing_shop: Account, gateway: str) -> None:
+    connection = failing_shop.connect("shop", gateway, autocommit=False)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(query_rows, connection, LOCK_AND_SLEEP)
+        wait_for_row_lock(failing_shop)
+        failing_shop.move_to("s1")
+        failing_shop.cluster.get_member(gateway).kill()
+    with failing_shop.connect("shop", "s1") as writer:
+        query_rows(writer, "SET innodb_lock_wait_timeout = 2")
+        assert query_rows(writer, "SELECT stock FROM items FOR UPDATE") == [(0,)]
 
 
 def test_many_idle_sessions_and_transactions_move(shop: Account) -> None:

@@ -71,7 +71,6 @@ def test_failover_reports_lost_locks_once(make_cluster: Callable[..., Cluster]) 
 def test_disconnect_after_a_move_releases_locks(
     account: Account, gateway: str, sends_quit: bool
 ) -> None:
-    """The lock timeout is below the 5 s after which a carried transaction is rolled back."""
     account.execute("CREATE DATABASE d", "CREATE TABLE d.t (a INT)", "INSERT INTO d.t VALUES (1)")
     holder = account.connect("d", gateway, autocommit=False)
     query_rows(holder, "UPDATE t SET a = 2")
@@ -80,7 +79,7 @@ def test_disconnect_after_a_move_releases_locks(
         getattr(holder, "_sock").shutdown(socket.SHUT_RDWR)
     holder.close()
     assert account.execute(
-        "SET innodb_lock_wait_timeout = 4", "SELECT a FROM d.t FOR UPDATE") == [(1,)]
+        "SET innodb_lock_wait_timeout = 2", "SELECT a FROM d.t FOR UPDATE") == [(1,)]
 
 
 @pytest.mark.parametrize("lock, unlock", [

@@ -4,12 +4,14 @@
 
 namespace tenantdb::cluster {
 
-Result<void> Quorum::start_serving(Epoch epoch, std::string_view carried_transactions) {
+Result<void> Quorum::start_serving(Epoch epoch, std::string_view carried_transactions,
+                                   Duration carried_age) {
   std::unique_lock lock(mutex_);
   const txn::OwnerOptions options{.epoch = epoch,
                                   .requires_acknowledgement = !required_copies_.empty(),
                                   .lease_deadline = get_lease_deadline(),
-                                  .carried_transactions = carried_transactions};
+                                  .carried_transactions = carried_transactions,
+                                  .carried_age = carried_age};
   // Replay may take long, and the tasks that report to this quorum serve other accounts too.
   lock.unlock();
   account_->commit_through(account_->get_progress().sequenced.sequence);

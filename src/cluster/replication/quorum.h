@@ -18,7 +18,8 @@ class Quorum {
   explicit Quorum(std::shared_ptr<txn::Account> account) : account_(std::move(account)) {}
 
   // Makes the account an owner. Requires: the required replicas hold its whole log durably.
-  Result<void> start_serving(Epoch epoch, std::string_view carried_transactions);
+  Result<void> start_serving(Epoch epoch, std::string_view carried_transactions,
+                             Duration carried_age);
   // Makes the account a replica. Later calls have no effect.
   void stop_serving();
 

@@ -226,7 +226,8 @@ Result<void> OwnerRole::perform_action(OwnerAction action) {
 Result<void> OwnerRole::start_serving() {
   TDB_TRY(account_->wait_until_durable(base_.sequence, context_.now() + kSyncTimeout));
   const TimePoint attach_time = context_.now();
-  TDB_TRY(quorum_->start_serving(epoch_ = record_->epoch, carried_transactions_));
+  TDB_TRY(quorum_->start_serving(epoch_ = record_->epoch, carried_transactions_,
+                                 attach_time - fence_time_.value_or(attach_time)));
   if (fence_time_) {
     log_info(
         "switched: account={} directory_ms={:.2f} sync_ms={:.2f} attach_ms={:.2f} import_ms={:.2f}",

@@ -114,13 +114,13 @@ std::unique_ptr<RoutedSession> Authenticator::open_session() {
 SessionHeader Authenticator::make_header(const cluster::AccountRoute& account) const {
   return {.account_id = account.get_account_id(),
           .account_name = account.get_account_name(),
-          .session_id = session_id_,
           .capabilities = login_.capabilities,
           .identity = {.login_name = login_.user,
                        .client_host = channel_.get_client_host(),
                        .connection_id = get_connection_id(),
                        .collation_id = login_.collation_id,
-                       .reports_found_rows = (login_.capabilities & kClientFoundRows) != 0}};
+                       .reports_found_rows = (login_.capabilities & kClientFoundRows) != 0,
+                       .session_id = SessionId{session_id_}}};
 }
 
 // The message is the same for an unknown login and for a wrong password.

@@ -64,9 +64,6 @@ class ClientConnection {
       const bool is_follow_time =
           result.has_error(ErrorCode::kTimeout) && *follow_time < idle_deadline;
       if (!is_follow_time && !result.has_error(ErrorCode::kCancelled)) {
-        if (!result) {
-          session_->prepare_close(channel_);
-        }
         return result.ok();
       }
     }
@@ -79,7 +76,6 @@ class ClientConnection {
     ++command_count_;
     switch (command) {
       case Command::kQuit:
-        session_->prepare_close(channel_);
         return false;
       case Command::kQuery:
         // C programs may include the terminator in the length.

@@ -30,7 +30,17 @@ RoutedSession::RoutedSession(Context& context, net::Stream& client,
       client_(client),
       account_(std::move(account)),
       header_(std::move(header)),
-      subscription_(account_->subscribe([this] { request_attention(); })) {}
+      handover_{header_.identity.session_id},
+      subscription_(account_->subscribe([this] {
+        context_.handovers.track_session(account_, handover_);
+        request_attention();
+      })) {}
+
+RoutedSession::~RoutedSession() {
+  backend_.reset();
+  subscription_.reset();
+  context_.handovers.remove_session(*account_, handover_);
+}
 
 Response RoutedSession::log_in(const Request& request, ReplyChannel& channel) {
   const Response response =
@@ -90,12 +100,6 @@ std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
   return follow_time_ = backend_ != nullptr ? kNoDeadline : add_jitter(kIdleResumeRetryDelay);
 }
 
-void RoutedSession::prepare_close(ReplyChannel& channel) {
-  if ((!needs_attention_ || check_backend(channel)) && backend_ == nullptr) {
-    resume_session(channel, context_.runtime.now() + kRouteWaitInterval);
-  }
-}
-
 void RoutedSession::request_attention() {
   needs_attention_ = true;
   client_.interrupt_read();
@@ -107,15 +111,17 @@ bool RoutedSession::check_backend(ReplyChannel& channel) {
     return true;
   }
   Completion health = backend_->check_health();
-  if (health == Completion::kAnswered && account_->get_version() != route_->version) {
+  const std::uint64_t version = account_->get_version();
+  if (health == Completion::kAnswered && version != route_->version) {
     const auto route = account_->get_route(context_.runtime.now() + kRouteWaitInterval);
     if (route && (*route)->server != route_->server) {
       health = Completion::kNotOwner;
     } else {
       // The account may have left and come back, or have been dropped. Only the server knows.
       health = run_on_backend({RequestKind::kCheckOwnership}, channel).completion;
-      if (route && health == Completion::kAnswered) {
-        route_ = *route;
+      if (health == Completion::kAnswered) {
+        route_ = route ? *route : route_;
+        handover_.route_version = std::max(version, route_->version);
       }
     }
   }
@@ -144,6 +150,8 @@ Response RoutedSession::attach_backend(const Request& first_request, ReplyChanne
       const Response response = run_on_backend(first_request, channel);
       if (response.completion != Completion::kAnswered || response.error_code != 0) {
         backend_.reset();
+      } else {
+        handover_.route_version = route_->version;
       }
       if (is_final(response)) {
         return response;

@@ -18,6 +18,7 @@ class RoutedSession {
   // `client` is the socket. Its reads are interrupted when follow_owner() has work to do.
   RoutedSession(Context& context, net::Stream& client,
                 std::shared_ptr<cluster::AccountRoute> account, SessionHeader header);
+  ~RoutedSession();
 
   // Unless these return kAnswered, flush `channel` and close the connection.
   Response log_in(const Request& request, ReplyChannel& channel);
@@ -26,10 +27,6 @@ class RoutedSession {
   // Call it before each wait for the client; it costs one atomic load unless the owner has changed.
   // Returns when to call it again at the latest, or nullopt if the connection must be closed.
   std::optional<TimePoint> follow_owner(ReplyChannel& channel);
-
-  // Call it when the client has disconnected. If a move has carried the session's transactions, it
-  // resumes them, so that their locks end with this object instead of at the resume timeout.
-  void prepare_close(ReplyChannel& channel);
 
   AccountId get_account_id() const { return header_.account_id; }
   // As of the last response.
@@ -62,7 +59,8 @@ class RoutedSession {
   SessionState state_;                           // To resume, while there is no backend.
   TimePoint follow_time_ = kNoDeadline;          // When an idle session acts on a change.
   std::unique_ptr<Backend> backend_;
-  const std::unique_ptr<cluster::RouteSubscription> subscription_;
+  HandoverTracker::Session handover_;
+  std::unique_ptr<cluster::RouteSubscription> subscription_;
 };
 
 }  // namespace tenantdb::mysql

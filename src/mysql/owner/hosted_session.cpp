@@ -33,7 +33,8 @@ Response report_account_error(const Error& error, ReplyChannel& channel) {
 
 HostedSession::~HostedSession() {
   if (session_ != nullptr) {
-    context_.registry.remove_session(header_.account_id, header_.session_id, *this);
+    context_.registry.remove_session(header_.account_id, to_number(header_.identity.session_id),
+                                     *this);
   }
 }
 
@@ -163,6 +164,8 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
     runner_.reset();
     return report_account_error(imported.error(), channel);
   }
+  // A statement whose reply was lost may have begun a transaction that the gateway does not know.
+  transactions_->roll_back_unresumed(header_.identity.session_id);
   context_.counters.increment(&ServerStatistics::resumed_session_count);
   return {};
 }
@@ -202,8 +205,8 @@ bool HostedSession::create_session(std::optional<std::size_t> max_session_count)
     session_ = std::move(session);
     activity_.start_time = context_.runtime.now();
   }
-  if (!context_.registry.add_session(header_.account_id, header_.session_id, *this,
-                                     max_session_count)) {
+  if (!context_.registry.add_session(header_.account_id, to_number(header_.identity.session_id),
+                                     *this, max_session_count)) {
     return false;
   }
   runner_.emplace(*session_, header_.capabilities);

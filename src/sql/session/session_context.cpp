@@ -48,7 +48,8 @@ SessionContext::SessionContext(Session::Dependencies dependencies, SessionIdenti
       options_(dependencies.options),
       host_(dependencies.host),
       identity_(std::move(identity)),
-      transactions_(std::move(dependencies.transactions), settings_.variables) {
+      transactions_(std::move(dependencies.transactions), identity_.session_id,
+                    settings_.variables) {
   apply_handshake_collation();
 }
 
@@ -152,7 +153,7 @@ void SessionContext::end_statement() {
     progress_.diagnostics = diagnostics_;
   }
   // An abandoned statement may have been granted a lock that the move has carried. Its session
-  // transaction must be resumed, or that lock would block other sessions until resume_timeout.
+  // transaction stays, so that the repeated statement keeps that lock.
   if (transactions_.has_session_transaction() && !transactions_.is_statement_abandoned() &&
       settings_.temporary_tables.empty() && settings_.table_locks.empty()) {
     transactions_.release_session_transaction();

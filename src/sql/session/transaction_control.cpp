@@ -63,6 +63,7 @@ txn::Transaction& TransactionControl::enter_main_transaction() {
                          : txn::Isolation::kReadCommitted,
         .is_single_statement = !is_open_,
         .lock_group = get_lock_group(),
+        .session_id = session_id_,
     });
   }
   return enter_statement(main_);
@@ -84,7 +85,8 @@ void TransactionControl::run_batch(absl::FunctionRef<void(txn::Transaction&)> fu
 
 txn::Transaction& TransactionControl::get_session_transaction() {
   if (session_.transaction == nullptr) {
-    session_.transaction = manager_->begin({.isolation = txn::Isolation::kReadCommitted});
+    session_.transaction =
+        manager_->begin({.isolation = txn::Isolation::kReadCommitted, .session_id = session_id_});
   }
   return enter_statement(session_);
 }
@@ -306,7 +308,7 @@ Result<bool> TransactionControl::resume_slot(Slot& slot, ByteReader& input) {
   if (state == kAbsent) {
     return true;
   }
-  auto transaction = manager_->resume(input.read_fixed<TransactionId>());
+  auto transaction = manager_->resume(session_id_, input.read_fixed<TransactionId>());
   if (transaction.has_error(ErrorCode::kAborted)) {
     return state != kRequired;
   }

@@ -27,9 +27,9 @@ class TransactionControl {
     std::optional<bool> is_read_only;
   };
 
-  TransactionControl(std::shared_ptr<txn::TransactionManager> manager,
+  TransactionControl(std::shared_ptr<txn::TransactionManager> manager, txn::SessionId session_id,
                      const SystemVariables& variables)
-      : manager_(std::move(manager)), variables_(variables) {}
+      : manager_(std::move(manager)), session_id_(session_id), variables_(variables) {}
 
   txn::TransactionManager& get_manager() const { return *manager_; }
   bool is_in_transaction() const { return is_open_; }
@@ -130,6 +130,7 @@ class TransactionControl {
   Result<bool> resume_slot(Slot& slot, ByteReader& input);
 
   const std::shared_ptr<txn::TransactionManager> manager_;
+  const txn::SessionId session_id_;
   const SystemVariables& variables_;
   txn::StatementOptions options_;
   txn::CommitLimits commit_limits_;

@@ -210,7 +210,7 @@ Result<void> AccountCopy::become_owner(const OwnerOptions& options) {
 
   std::shared_ptr<Sequencer> sequencer;
   if (!options.carried_transactions.empty()) {
-    if (auto imported = import_transactions(term, options.carried_transactions); imported.ok()) {
+    if (auto imported = import_transactions(term, options); imported.ok()) {
       sequencer = std::move(*imported);
     } else {
       log_warning("carried transactions are rolled back: {}", imported.error().message);
@@ -224,9 +224,10 @@ Result<void> AccountCopy::become_owner(const OwnerOptions& options) {
 }
 
 Result<std::shared_ptr<Sequencer>> AccountCopy::import_transactions(
-    const std::shared_ptr<const Term>& term, std::string_view exported) {
+    const std::shared_ptr<const Term>& term, const OwnerOptions& options) {
   TDB_ASSIGN(auto sequencer, create_sequencer(term));
-  TDB_TRY(sequencer->get_transactions().import_transactions(exported));
+  TDB_TRY(sequencer->get_transactions().import_transactions(options.carried_transactions,
+                                                            options.carried_age));
   return sequencer;
 }
 

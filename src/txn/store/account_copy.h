@@ -92,7 +92,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Result<std::shared_ptr<Sequencer>> create_sequencer(const std::shared_ptr<const Term>& term);
   Result<std::shared_ptr<Sequencer>> open_sequencer();
   Result<std::shared_ptr<Sequencer>> import_transactions(const std::shared_ptr<const Term>& term,
-                                                         std::string_view exported);
+                                                         const OwnerOptions& options);
   // Lets sessions in, unless `term` has ended. Without a `sequencer`, the first session opens one.
   bool publish_sequencer(const std::shared_ptr<const Term>& term,
                          const std::shared_ptr<Sequencer>& sequencer);

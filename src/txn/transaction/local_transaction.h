@@ -36,6 +36,8 @@ class LocalTransaction final : public Transaction {
   // Calls `visitor` unless there is no view or a statement is using it. For any task.
   void visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor);
 
+  SessionId get_session_id() const { return options_.session_id; }
+
   TransactionId get_id() const override { return id_; }
   bool has_writes() const override { return writes_.get_mark() > 0; }
   bool has_lasting_snapshot() const override { return read_view_ && carries_snapshot(); }

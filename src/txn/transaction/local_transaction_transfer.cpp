@@ -24,6 +24,7 @@ void read_list(ByteReader& input, Function read_element) {
 bool LocalTransaction::export_state(std::string& output) {
   append_fixed(output, id_);
   append_fixed(output, locks_.group);
+  append_fixed(output, options_.session_id);
   append_fixed(output, options_.isolation == Isolation::kRepeatableRead);
   const bool has_snapshot = carries_snapshot() && read_view_;
   append_fixed(output, has_snapshot);
@@ -66,7 +67,8 @@ bool LocalTransaction::export_state(std::string& output) {
 std::unique_ptr<LocalTransaction> LocalTransaction::import_state(SharedState& shared,
                                                                  ByteReader& input) {
   const auto id = input.read_fixed<TransactionId>();
-  TransactionOptions options{.lock_group = input.read_fixed<TransactionId>()};
+  TransactionOptions options{.lock_group = input.read_fixed<TransactionId>(),
+                             .session_id = input.read_fixed<SessionId>()};
   options.isolation = read_flag(input) ? Isolation::kRepeatableRead : Isolation::kReadCommitted;
   auto transaction = std::make_unique<LocalTransaction>(shared, id, options);
   transaction->import_members(input);

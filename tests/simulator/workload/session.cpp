@@ -12,7 +12,10 @@ constexpr Duration kLockTimeout = 3s;
 class Session : public std::enable_shared_from_this<Session> {
  public:
   Session(World& world, SimulatedAccount& account, const Program& program)
-      : world_(world), account_(account), history_(account.history), program_(program) {}
+      : world_(world), account_(account), history_(account.history), program_(program) {
+    program_.options.session_id =
+        txn::SessionId{static_cast<std::uint64_t>(history_.advance_clock())};
+  }
 
   Result<void> run() {
     Result<void> status = Error{ErrorCode::kUnavailable, "gateway is down"};
@@ -61,7 +64,8 @@ class Session : public std::enable_shared_from_this<Session> {
   Result<void> run_on_owner(Server& server, txn::Account& account) {
     TDB_ASSIGN(const auto manager, account.get_transactions());
     TDB_ASSIGN(const auto transaction,
-               carried_id_ ? manager->resume(*carried_id_) : manager->begin(program_.options));
+               carried_id_ ? manager->resume(program_.options.session_id, *carried_id_)
+                           : manager->begin(program_.options));
     const Result<void> status = run_transaction(server, *transaction);
     if (!status.ok() && !status.has_error(ErrorCode::kNotOwner) && !has_tried_commit_) {
       failure_ = status;
@@ -135,7 +139,7 @@ class Session : public std::enable_shared_from_this<Session> {
   World& world_;
   SimulatedAccount& account_;
   History& history_;
-  const Program program_;
+  Program program_;
   std::size_t next_statement_ = 0;
   std::optional<TransactionId> carried_id_;
   Changes changes_;

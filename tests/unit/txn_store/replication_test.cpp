@@ -145,7 +145,12 @@ TEST_F(ReplicationTest, CarriesAnOpenTransactionToTheNewOwner) {
   ship_records(owner_, destination);
   destination.become_owner({.epoch = Epoch{2}, .carried_transactions = carried}).value();
   owner_.become_replica();
-  destination.get_transactions().value()->resume(transaction->get_id()).value()->commit().value();
+  destination.get_transactions()
+      .value()
+      ->resume({}, transaction->get_id())
+      .value()
+      ->commit()
+      .value();
   EXPECT_EQ(read_rows(destination), (Rows{{"committed", "v"}, {"open", "v"}}));
 }
 

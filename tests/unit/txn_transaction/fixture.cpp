@@ -79,7 +79,7 @@ void TransactionTest::move_account(bool force) {
   manager_->fence(kNoDeadline).value();
   const std::string exported = manager_->export_transactions(force).value();
   const std::shared_ptr<TransactionManager> source = std::exchange(manager_, create_manager());
-  manager_->import_transactions(exported).value();
+  manager_->import_transactions(exported, {}).value();
   source->close();
 }
 
@@ -91,7 +91,7 @@ std::unique_ptr<Transaction> TransactionTest::begin(const TransactionOptions& op
 
 std::unique_ptr<Transaction> TransactionTest::resume(std::unique_ptr<Transaction> transaction) {
   EXPECT_TRUE(transaction->begin_statement({}).has_error(ErrorCode::kNotOwner));
-  transaction = manager_->resume(transaction->get_id()).value();
+  transaction = manager_->resume({}, transaction->get_id()).value();
   transaction->begin_statement({}).value();
   return transaction;
 }

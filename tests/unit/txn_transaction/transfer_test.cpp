@@ -82,7 +82,7 @@ TEST_F(TransferTest, SpilledTransactionDelaysTheMoveOrIsAborted) {
   manager_->fence(kNoDeadline).value();
   EXPECT_TRUE(manager_->export_transactions(false).has_error(ErrorCode::kResourceExhausted));
   move_account(/*force=*/true);
-  EXPECT_TRUE(manager_->resume(transaction->get_id()).has_error(ErrorCode::kAborted));
+  EXPECT_TRUE(manager_->resume({}, transaction->get_id()).has_error(ErrorCode::kAborted));
 }
 
 TEST_F(TransferTest, UnresumedTransactionReleasesItsLocks) {
@@ -91,7 +91,7 @@ TEST_F(TransferTest, UnresumedTransactionReleasesItsLocks) {
   read(*transaction, "a", kForUpdate);
   move_account();
   commit_rows({{"a", "1"}});
-  EXPECT_TRUE(manager_->resume(transaction->get_id()).has_error(ErrorCode::kAborted));
+  EXPECT_TRUE(manager_->resume({}, transaction->get_id()).has_error(ErrorCode::kAborted));
 }
 
 TEST_F(TransferTest, FurtherMovesDoNotExtendTheResumeTimeout) {
@@ -103,7 +103,21 @@ TEST_F(TransferTest, FurtherMovesDoNotExtendTheResumeTimeout) {
     move_account();
     runtime_.sleep_for(1ms);
   }
-  EXPECT_TRUE(manager_->resume(abandoned->get_id()).has_error(ErrorCode::kAborted));
+  EXPECT_TRUE(manager_->resume({}, abandoned->get_id()).has_error(ErrorCode::kAborted));
+}
+
+TEST_F(TransferTest, RollsBackOnlyTheUnresumedTransactionsOfOneSession) {
+  limits_.resume_timeout = 1h;
+  const auto known = begin({.session_id = SessionId{1}});
+  const auto unknown = begin({.session_id = SessionId{1}});
+  const auto other = begin({.session_id = SessionId{2}});
+  move_account();
+  EXPECT_TRUE(manager_->resume(SessionId{2}, known->get_id()).has_error(ErrorCode::kAborted));
+  const auto resumed = manager_->resume(SessionId{1}, known->get_id()).value();
+  manager_->roll_back_unresumed(SessionId{1});
+  EXPECT_TRUE(manager_->resume(SessionId{1}, unknown->get_id()).has_error(ErrorCode::kAborted));
+  EXPECT_TRUE(manager_->resume(SessionId{2}, other->get_id()).ok());
+  EXPECT_TRUE(resumed->begin_statement({}).ok());
 }
 
 TEST_F(TransferTest, TruncatedExportIsRefusedOrHoldsNoTransaction) {
@@ -115,7 +129,7 @@ TEST_F(TransferTest, TruncatedExportIsRefusedOrHoldsNoTransaction) {
   const std::string exported = manager_->export_transactions(false).value();
   for (std::size_t size = 0; size < exported.size(); ++size) {
     const auto manager = create_manager();
-    std::ignore = manager->import_transactions(exported.substr(0, size));
+    std::ignore = manager->import_transactions(exported.substr(0, size), {});
     EXPECT_FALSE(manager->has_open_transactions()) << size;
   }
 }

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/runtime.h"
+#include "base/sync.h"
+#include "base/task_group.h"
+#include "cluster/router.h"
+#include "mysql/forwarding.h"
+#include "net/rpc.h"
+
+namespace tenantdb::mysql {
+
+// Reports to an account's new owner the sessions of this process that have not resumed there yet,
+// and those that have ended instead. The owner keeps a carried transaction only while such reports
+// arrive, so its locks outlast neither its session nor its gateway. Thread-safe.
+class HandoverTracker {
+ public:
+  struct Session {
+    const SessionId id;
+    // The newest version of the route on whose owner the session is known to run.
+    std::atomic<std::uint64_t> route_version = 0;
+    std::atomic<bool> is_tracked = false;  // Changes under the tracker's lock.
+  };
+
+  HandoverTracker(Runtime& runtime, net::RpcNode& rpc)
+      : runtime_(runtime), rpc_(rpc), tasks_(runtime) {}
+
+  // Call it after each change of the route. Never suspends.
+  void track_session(const std::shared_ptr<cluster::AccountRoute>& route, Session& session);
+  // Call it before `session` is destroyed, and after its last track_session(). Never suspends.
+  void remove_session(const cluster::AccountRoute& route, Session& session);
+  // Waits for the last reports. Requires: all sessions have been removed.
+  void join() { tasks_.join(); }
+
+ private:
+  struct Account {
+    absl::flat_hash_set<Session*> sessions;
+    std::vector<SessionId> ended_sessions;
+    ConditionVariable session_ended;
+  };
+
+  // Returns when the account has nothing more to report.
+  void send_reports(cluster::AccountRoute& route, Account& account);
+  void send_report(cluster::AccountRoute& route, const HandoverReport& report);
+
+  Runtime& runtime_;
+  net::RpcNode& rpc_;
+  SpinLock lock_;
+  // Guarded by `lock_`. Each has one task, which also owns the key.
+  absl::flat_hash_map<const cluster::AccountRoute*, std::unique_ptr<Account>> accounts_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tenantdb::mysql
