@@ -80,6 +80,10 @@ void bind_limit_settings(Settings& settings, Configuration& configuration) {
       "limits.transaction_size", configuration.store.transactions.max_write_set_bytes, kMiB,
       "The most bytes that one transaction may write, or 1/16 of the file system if that is less. "
       "An account's open transactions and sorts together may spill twice as much to disk.");
+  settings.add_byte_count(
+      "limits.transaction_memory", configuration.store.transactions.account_memory_bytes, kMiB,
+      "The most memory for the uncommitted writes and row locks of one account. Beyond a quarter "
+      "of it, writes spill to disk sooner.");
 }
 
 void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {

@@ -26,6 +26,9 @@ class CommitPipeline;
 struct TransactionLimits {
   std::size_t write_set_memory_bytes = std::size_t{8} << 20;  // Beyond this, writes spill to disk.
   std::uint64_t max_write_set_bytes = std::uint64_t{16} << 30;
+  // For all write sets and row locks of an account. Beyond a quarter of it, write sets spill at
+  // 1/16 of `write_set_memory_bytes`. Beyond all of it, only small transactions may grow.
+  std::size_t account_memory_bytes = std::size_t{1} << 30;
   // With this many key and gap locks in one space, a transaction takes a lock on the whole space if
   // that needs no wait. With eight times as many, it waits for one.
   std::size_t lock_escalation_count = 50'000;

@@ -18,10 +18,17 @@ constexpr Duration kCancellationPollInterval = 20ms;
 constexpr std::size_t kForcedEscalationFactor = 8;
 constexpr std::size_t kKeysPerRelease = 512;
 constexpr std::size_t kMaxSpareSpaces = 8;
+// An upper estimate: a map node, a HeldKey and 128 bytes of key.
+constexpr std::size_t kBytesPerWeight = 256;
 
 // A lock on a long key counts as several.
 std::size_t get_weight(std::size_t key_bytes) {
   return 1 + key_bytes / 128;
+}
+
+void add_weight(LockOwner& owner, HeldSpace& held, std::size_t key_bytes) {
+  held.weight += get_weight(key_bytes);
+  owner.weight += get_weight(key_bytes);
 }
 
 HeldSpace* find_held_space(LockOwner& owner, Space space) {
@@ -38,14 +45,14 @@ SpaceLocks::KeyMap::iterator find_or_add_key(SpaceLocks& locks, std::string_view
              : locks.keys.emplace_hint(entry, key, LockQueue());
 }
 
-void add_gap(const LockOwner& owner, HeldSpace& held, KeyRange range) {
+void add_gap(LockOwner& owner, HeldSpace& held, KeyRange range) {
   std::vector<GapSet>& gaps = held.locks->gaps;
   const auto existing = std::ranges::find(gaps, &owner, &GapSet::owner);
   GapSet& set = existing != gaps.end() ? *existing : gaps.emplace_back(GapSet{&owner, {}});
   const std::size_t range_count = set.ranges.size();
   set.add_range(range);
   if (set.ranges.size() > range_count) {
-    held.weight += get_weight(range.lower.size() + range.upper.size());
+    add_weight(owner, held, range.lower.size() + range.upper.size());
   }
 }
 
@@ -77,8 +84,8 @@ std::optional<std::string> find_inserted_key(const SpaceLocks& locks, KeyRange r
 
 }  // namespace
 
-LockTable::LockTable(Runtime& runtime, std::size_t escalation_count)
-    : runtime_(runtime), escalation_count_(escalation_count) {}
+LockTable::LockTable(Runtime& runtime, std::size_t escalation_count, MemoryBudget& memory_budget)
+    : runtime_(runtime), escalation_count_(escalation_count), memory_budget_(memory_budget) {}
 
 LockTable::~LockTable() {
   TDB_CHECK(spaces_.empty(), "locks outlive their table: space_count={}", spaces_.size());
@@ -228,7 +235,12 @@ Result<HeldSpace*> LockTable::prepare_key_locking(Guard& guard, LockOwner& owner
       held->modes |= to_mode_set(whole);
     }
   }
-  return covers(held->modes, whole) ? nullptr : held;
+  if (covers(held->modes, whole)) {
+    return nullptr;
+  }
+  owner.memory_charge.set_bytes(memory_budget_, owner.weight * kBytesPerWeight);
+  TDB_TRY(owner.memory_charge.check_growth());
+  return held;
 }
 
 Result<LockOutcome> LockTable::acquire_key(Guard& guard, LockOwner& owner, HeldSpace& held,
@@ -242,7 +254,7 @@ Result<LockOutcome> LockTable::acquire_key(Guard& guard, LockOwner& owner, HeldS
       guard, queue, owner, is_shared ? SpaceLockMode::kShared : SpaceLockMode::kExclusive, options);
   if (!was_held && queue.get_modes(owner) != 0) {
     owner.keys.push_back({held.locks, entry, !is_shared});
-    held.weight += get_weight(key.size());
+    add_weight(owner, held, key.size());
   } else if (queue.is_unused()) {
     held.locks->keys.erase(entry);
   }
@@ -362,6 +374,7 @@ void LockTable::unlock_key(LockOwner& owner, Space space, std::string_view key) 
   });
   TDB_CHECK(held != owner.keys.end(), "key is not locked: key_count={}", owner.keys.size());
   find_held_space(owner, space)->weight -= get_weight(key.size());
+  owner.weight -= get_weight(key.size());
   release_key(owner, *held);
   owner.keys.erase(held);
 }
@@ -411,6 +424,8 @@ bool LockTable::release_some_locks(LockOwner& owner) {
     release_space(owner, held);
   }
   owner.spaces.clear();
+  owner.weight = 0;
+  owner.memory_charge.release();
   return true;
 }
 
@@ -487,7 +502,7 @@ void LockTable::import_locks(LockOwner& owner, ByteReader& input) {
     const auto entry = find_or_add_key(*held->locks, input.read_length_prefixed());
     if (entry->second.get_modes(owner) == 0) {
       owner.keys.push_back({held->locks, entry, false});
-      held->weight += get_weight(entry->first.size());
+      add_weight(owner, *held, entry->first.size());
     }
     entry->second.grant(owner, modes);
   }

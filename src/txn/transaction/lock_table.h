@@ -20,6 +20,7 @@
 #include "base/sync.h"
 #include "txn/transaction.h"
 #include "txn/transaction/lock_queue.h"
+#include "txn/transaction/memory_budget.h"
 #include "txn/transaction/metadata_locks.h"
 
 namespace tenantdb::txn {
@@ -56,6 +57,8 @@ struct LockOwner {
   MetadataLocks::Held metadata;
   absl::InlinedVector<HeldSpace, 4> spaces;
   absl::InlinedVector<HeldKey, 4> keys;
+  std::size_t weight = 0;  // The sum over `spaces`.
+  MemoryBudget::Charge memory_charge;
 };
 
 struct LockWaitOptions {
@@ -81,7 +84,7 @@ enum class LockOutcome : std::uint8_t {
 // that would close a cycle of waits fails with kDeadlock. Thread-safe.
 class LockTable {
  public:
-  LockTable(Runtime& runtime, std::size_t escalation_count);
+  LockTable(Runtime& runtime, std::size_t escalation_count, MemoryBudget& memory_budget);
   ~LockTable();
 
   Result<void> lock_space(LockOwner& owner, Space space, SpaceLockMode mode,
@@ -142,6 +145,7 @@ class LockTable {
 
   Runtime& runtime_;
   const std::size_t escalation_count_;
+  MemoryBudget& memory_budget_;
   std::atomic<std::uint64_t> wait_count_ = 0;
   std::atomic<std::uint64_t> deadlock_count_ = 0;
 

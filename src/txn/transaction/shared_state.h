@@ -24,15 +24,21 @@ struct SharedState {
   explicit SharedState(const TransactionManager::Dependencies& dependencies)
       : engine(dependencies.engine),
         pipeline(dependencies.pipeline),
-        write_sets{dependencies.runtime, dependencies.file_system, dependencies.spill_directory,
-                   dependencies.limits, dependencies.runtime.generate_random()},
-        locks(dependencies.runtime, dependencies.limits.lock_escalation_count),
+        memory_budget(dependencies.limits.account_memory_bytes),
+        write_sets{dependencies.runtime,
+                   dependencies.file_system,
+                   dependencies.spill_directory,
+                   dependencies.limits,
+                   memory_budget,
+                   dependencies.runtime.generate_random()},
+        locks(dependencies.runtime, dependencies.limits.lock_escalation_count, memory_budget),
         counters(&pipeline) {
     catalog_versions.reset(engine.get_published_sequence());
   }
 
   engine::Engine& engine;
   CommitPipeline& pipeline;
+  MemoryBudget memory_budget;
   const WriteSetEnvironment write_sets;
   CatalogVersions catalog_versions;
   WatcherList watchers;

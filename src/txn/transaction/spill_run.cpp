@@ -133,6 +133,14 @@ bool SpillRun::may_contain(std::uint64_t key_hash) const {
   return (filter_[static_cast<std::uint32_t>(key_hash) % filter_.size()] & bits) == bits;
 }
 
+std::size_t SpillRun::get_memory_bytes() const {
+  std::size_t byte_count = kSpillBlockBytes + filter_.size() * sizeof(std::uint64_t);
+  for (const Block& block : blocks_) {
+    byte_count += sizeof(Block) + block.first_key.size() + block.last_key.size();
+  }
+  return byte_count;
+}
+
 Result<void> SpillRun::read_block(const Block& block, std::vector<char>& contents) const {
   contents.resize(block.size);
   TDB_TRY(

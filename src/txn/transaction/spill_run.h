@@ -56,6 +56,8 @@ class SpillRun {
                                                        const engine::Memtable& memtable);
 
   bool may_contain(std::uint64_t key_hash) const;
+  // Of the block index, the filter, and the buffer of one iterator.
+  std::size_t get_memory_bytes() const;
 
  private:
   friend class SpillRunIterator;

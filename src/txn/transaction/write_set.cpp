@@ -10,13 +10,26 @@ using engine::Memtable;
 
 Result<void> WriteSet::write(std::string_view key, Image before, Image after) {
   const TransactionLimits& limits = environment_.limits;
+  TDB_TRY(memory_charge_.check_growth());
   add_to_memtable(key, before, after);
   if (view_.end > limits.max_write_set_bytes) {
     return make_error(ErrorCode::kResourceExhausted, "transaction is too large: limit_bytes={}",
                       limits.max_write_set_bytes);
   }
-  return view_.memtable->get_allocated_bytes() < limits.write_set_memory_bytes ? Result<void>()
-                                                                               : spill();
+  return should_spill() ? spill() : Result<void>();
+}
+
+bool WriteSet::should_spill() const {
+  const std::size_t byte_count = view_.memtable->get_allocated_bytes();
+  const std::size_t limit_bytes = environment_.limits.write_set_memory_bytes;
+  return byte_count >= limit_bytes ||
+         (byte_count >= limit_bytes / 16 && environment_.memory_budget.should_spill_early());
+}
+
+void WriteSet::update_memory_charge() {
+  memory_charge_.set_bytes(environment_.memory_budget,
+                           (view_.memtable ? view_.memtable->get_allocated_bytes() : 0) +
+                               (is_spilled() ? view_.runs->back().memory_bytes : 0));
 }
 
 void WriteSet::add_to_memtable(std::string_view key, Image before, Image after) {
@@ -27,6 +40,7 @@ void WriteSet::add_to_memtable(std::string_view key, Image before, Image after) 
   append_images(images_, {before, after});
   view_.end += key.size() + images_.size();
   view_.memtable->write(engine::hash_key(key, environment_.hash_seed), view_.end, images_);
+  update_memory_charge();
 }
 
 Result<void> WriteSet::spill() {
@@ -45,10 +59,13 @@ Result<void> WriteSet::spill() {
   }
   TDB_ASSIGN(auto contents, SpillRun::write(file_, *view_.memtable));
   std::vector<Run> runs = is_spilled() ? *view_.runs : std::vector<Run>();
-  runs.push_back({std::move(contents), runs.empty() ? 0 : runs.back().end, view_.end});
+  const Run previous = runs.empty() ? Run() : runs.back();
+  runs.push_back(
+      {contents, previous.end, view_.end, previous.memory_bytes + contents->get_memory_bytes()});
   view_.runs = std::make_shared<const std::vector<Run>>(std::move(runs));
   view_.memtable.reset();
   images_ = std::string();
+  update_memory_charge();
   return {};
 }
 
@@ -96,6 +113,7 @@ void WriteSet::roll_back_to(Mark mark) {
   if (view_.memtable != nullptr) {
     view_.memtable->truncate(mark);
   }
+  update_memory_charge();
 }
 
 bool WriteSet::should_compact() const {
@@ -113,6 +131,7 @@ void WriteSet::compact(absl::FunctionRef<bool(const KeyChange&)> is_needed) {
     }
   }
   compacted_bytes_ = view_.memtable ? view_.memtable->get_allocated_bytes() : 0;
+  update_memory_charge();
 }
 
 bool WriteSet::export_writes(Mark mark, std::string& output) const {

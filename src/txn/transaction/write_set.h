@@ -12,6 +12,7 @@
 #include "base/coding.h"
 #include "base/result.h"
 #include "engine/memtable.h"
+#include "txn/transaction/memory_budget.h"
 #include "txn/transaction/spill_run.h"
 #include "txn/transaction_manager.h"
 
@@ -23,6 +24,7 @@ struct WriteSetEnvironment {
   FileSystem& file_system;
   std::string spill_directory;
   TransactionLimits limits;
+  MemoryBudget& memory_budget;
   std::uint64_t hash_seed = 0;
   SpillFile::TotalBytes spilled_bytes = std::make_shared<std::atomic<std::uint64_t>>();
 };
@@ -38,7 +40,8 @@ class WriteSet {
   struct Run {
     std::shared_ptr<const SpillRun> contents;
     Mark begin;
-    Mark end;  // Later writes have been rolled back.
+    Mark end;                  // Later writes have been rolled back.
+    std::size_t memory_bytes;  // Of this run and the earlier ones.
   };
 
   // The writes made so far. Later writes do not change it; a rollback invalidates it.
@@ -75,13 +78,16 @@ class WriteSet {
 
  private:
   void add_to_memtable(std::string_view key, Image before, Image after);
+  bool should_spill() const;
   Result<void> spill();
+  void update_memory_charge();
 
   const WriteSetEnvironment& environment_;
   View view_;
   std::shared_ptr<SpillFile> file_;
   std::size_t compacted_bytes_ = 0;
   std::string images_;
+  MemoryBudget::Charge memory_charge_;
 };
 
 // Visits each key's net change in a view: its first before image and its last after image.

@@ -133,6 +133,47 @@ TEST_F(IsolationTest, SpillFilesOfAnAccountShareALimit) {
   EXPECT_TRUE(write(*begin(), "d", value).ok());
 }
 
+TEST_F(IsolationTest, WriteSetsSpillEarlyBeyondAQuarterOfTheAccountsMemory) {
+  limits_.write_set_memory_bytes = 4 << 20;
+  limits_.account_memory_bytes = 16 << 20;
+  manager_ = create_manager();
+  const std::string value(1 << 20, 'x');
+  std::vector<std::unique_ptr<Transaction>> transactions;
+  const auto count_spills = [&](int transaction_count) {
+    const std::uint64_t initial_count = get_probe_counts()["txn.write_set_spilled"];
+    for (int index = 0; index < transaction_count; ++index) {
+      write(*transactions.emplace_back(begin()), std::to_string(index), value).value();
+      EXPECT_TRUE(read(*transactions.back(), std::to_string(index)) == value);
+    }
+    transactions.clear();
+    return get_probe_counts()["txn.write_set_spilled"] - initial_count;
+  };
+  EXPECT_GE(count_spills(40), 36);
+  EXPECT_EQ(count_spills(3), 0);
+}
+
+TEST_F(IsolationTest, LargeTransactionsFailAtTheAccountsMemoryLimit) {
+  limits_ = {.account_memory_bytes = 1 << 20};
+  manager_ = create_manager();
+  const auto lock_rows = [](Transaction& transaction, int row_count) -> Result<void> {
+    for (int index = 0; index < row_count; ++index) {
+      TDB_TRY(lock_row(transaction, std::to_string(index), {.lock = LockMode::kShared}));
+    }
+    return {};
+  };
+  auto holder = begin();
+  EXPECT_TRUE(lock_rows(*holder, 10'000).has_error(ErrorCode::kResourceExhausted));
+  EXPECT_TRUE(lock_rows(*begin(), 1000).has_error(ErrorCode::kResourceExhausted));
+  const auto writer = begin();
+  write(*writer, "a", std::string(100'000, 'x')).value();
+  EXPECT_TRUE(write(*writer, "b", "1").has_error(ErrorCode::kResourceExhausted));
+  commit_rows({{"small", "1"}});
+
+  holder.reset();
+  EXPECT_TRUE(write(*writer, "b", "1").ok());
+  EXPECT_TRUE(lock_rows(*begin(), 1000).ok());
+}
+
 TEST_F(IsolationTest, SpilledWritesAndSavepointsMatchAnOrderedMap) {
   std::mt19937 random(1);
   const auto draw_key = [&] { return std::to_string(random() % 600); };
