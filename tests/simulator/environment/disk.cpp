@@ -1,5 +1,7 @@
 #include "simulator/environment/disk.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <set>
 
@@ -104,6 +106,7 @@ Result<void> Disk::write(Inode& file, std::uint64_t offset, std::string_view byt
   if (!bytes.empty()) {
     TDB_TRY(reserve_growth(file, std::max(file.contents.size(), offset + bytes.size()), path));
     write_bytes(file.contents, offset, bytes);
+    scheduler_.add_to_fingerprint(XXH3_64bits(bytes.data(), bytes.size()));
     file.unsynced_changes.push_back({++last_change_number_, offset, std::string(bytes)});
   }
   return status;

@@ -116,7 +116,7 @@ void Scheduler::run_task(SimulatedTask& task) {
     return;
   }
   now_ += Duration(random_.draw_between(100, 2000));
-  fingerprint_ = (fingerprint_ ^ task.number ^ now_.time_since_epoch().count()) * 0x100000001b3;
+  add_to_fingerprint(task.number ^ now_.time_since_epoch().count());
   set_current_task(current_ = &task);
   const bool is_running = task.fiber.resume();
   set_current_task(current_ = nullptr);

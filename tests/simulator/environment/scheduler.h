@@ -37,8 +37,11 @@ class Scheduler {
 
   TimePoint now() const { return now_; }
   Random& get_random() { return random_; }
-  // A hash of every task switch so far. Equal seeds must give equal fingerprints.
+  // A hash of every task switch and disk write so far. Equal seeds must give equal fingerprints.
   std::uint64_t get_fingerprint() const { return fingerprint_; }
+  void add_to_fingerprint(std::uint64_t value) {
+    fingerprint_ = (fingerprint_ ^ value) * 0x100000001b3;
+  }
 
  private:
   friend class Process;
