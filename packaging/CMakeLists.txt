@@ -13,6 +13,7 @@ install(CODE "
 
 install(TARGETS tenantdb)
 install(FILES ${configuration} alerts.yml etcd.env DESTINATION ${CMAKE_INSTALL_DATADIR}/tenantdb)
+install(PROGRAMS restrict-etcd DESTINATION ${CMAKE_INSTALL_DATADIR}/tenantdb)
 install(FILES ${completion} RENAME tenantdb
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
@@ -32,7 +33,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, tzdata")
 # Not a recommendation, because installing Debian's etcd starts it without TLS.
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, mariadb-client")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-client, etcd-server, mariadb-client")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
   ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm ${CMAKE_CURRENT_SOURCE_DIR}/debian/postrm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

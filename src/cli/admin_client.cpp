@@ -52,6 +52,7 @@ Result<void> AdminClient::send_request(const AdminRequest& request) {
   if (!connection_ || !connection_->is_reusable()) {
     TDB_ASSIGN(connection_, net::HttpConnection::open(network_, address_, deadline));
   }
+  TDB_TRY(connection_->require_peer_role(net::PeerRole::kServer, deadline));
   std::uint64_t attachment_bytes = 0;
   if (request.attachment != nullptr) {
     TDB_ASSIGN(attachment_bytes, request.attachment->get_size());

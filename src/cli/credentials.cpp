@@ -20,13 +20,22 @@ Result<void> check_absent(const std::string& directory, const std::string& name)
 Result<void> store_credentials(const std::string& directory, const std::string& name,
                                const net::Credentials& credentials) {
   FileSystem& file_system = get_posix_file_system();
-  TDB_TRY(create_directories(file_system, directory));
   const mode_t previous_mask = umask(S_IRWXG | S_IRWXO);
   const Result<void> key_result =
       replace_file(file_system, get_private_key_path(directory, name), credentials.private_key);
   umask(previous_mask);
   TDB_TRY(key_result);
   return replace_file(file_system, get_certificate_path(directory, name), credentials.certificate);
+}
+
+Result<net::Credentials> read_authority(const std::string& directory) {
+  FileSystem& file_system = get_posix_file_system();
+  net::Credentials authority;
+  TDB_ASSIGN(authority.certificate,
+             read_file(file_system, get_certificate_path(directory, kAuthorityName)));
+  TDB_ASSIGN(authority.private_key,
+             read_file(file_system, get_private_key_path(directory, kAuthorityName)));
+  return authority;
 }
 
 }  // namespace
@@ -39,24 +48,41 @@ std::string get_private_key_path(const std::string& directory, const std::string
   return fmt::format("{}/{}.key", directory, name);
 }
 
+std::string get_revocation_list_path(const std::string& directory) {
+  return get_certificate_path(directory, "revoked");
+}
+
 Result<void> write_authority(const std::string& directory, std::chrono::days validity) {
   TDB_TRY(check_absent(directory, kAuthorityName));
-  TDB_ASSIGN(const auto authority, net::create_authority({"tenantdb authority", {}, validity}));
+  TDB_ASSIGN(const auto authority, net::create_authority(validity));
+  TDB_ASSIGN(const std::string list, net::extend_revocation_list(authority, "", ""));
+  TDB_TRY(create_directories(get_posix_file_system(), directory));
+  TDB_TRY(replace_file(get_posix_file_system(), get_revocation_list_path(directory), list));
   return store_credentials(directory, kAuthorityName, authority);
 }
 
 Result<void> write_certificate(const std::string& directory,
                                const net::CertificateRequest& request) {
-  TDB_TRY(cluster::validate_name("name", request.common_name));
-  TDB_TRY(check_absent(directory, request.common_name));
-  FileSystem& file_system = get_posix_file_system();
-  net::Credentials authority;
-  TDB_ASSIGN(authority.certificate,
-             read_file(file_system, get_certificate_path(directory, kAuthorityName)));
-  TDB_ASSIGN(authority.private_key,
-             read_file(file_system, get_private_key_path(directory, kAuthorityName)));
+  TDB_TRY(cluster::validate_name("name", request.holder_name));
+  TDB_TRY(check_absent(directory, request.holder_name));
+  TDB_ASSIGN(const net::Credentials authority, read_authority(directory));
   TDB_ASSIGN(const auto credentials, net::issue_certificate(authority, request));
-  return store_credentials(directory, request.common_name, credentials);
+  return store_credentials(directory, request.holder_name, credentials);
+}
+
+Result<void> revoke_certificate(const std::string& directory, const std::string& name) {
+  TDB_TRY(cluster::validate_name("name", name));
+  FileSystem& file_system = get_posix_file_system();
+  const std::string list_path = get_revocation_list_path(directory);
+  TDB_ASSIGN(const net::Credentials authority, read_authority(directory));
+  TDB_ASSIGN(const std::string previous_list, read_file(file_system, list_path));
+  TDB_ASSIGN(const std::string certificate,
+             read_file(file_system, get_certificate_path(directory, name)));
+  if (certificate.empty() || name == kAuthorityName) {
+    return make_error(ErrorCode::kInvalidArgument, "not a holder's certificate: name={}", name);
+  }
+  TDB_ASSIGN(const auto list, net::extend_revocation_list(authority, previous_list, certificate));
+  return replace_file(file_system, list_path, list);
 }
 
 }  // namespace tenantdb::cli

@@ -117,8 +117,11 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
   routes.get_addresses().remember_address(identity.name, identity.peer_address);
   rpc.register_stream_handler(kRecordHintMethod,
                               std::bind_front(&Implementation::handle_hint, this));
-  rpc.register_stream_handler(kRouteWatchMethod,
-                              std::bind_front(&RoutePublisher::serve_watcher, &route_publisher));
+  for (const net::PeerRole caller : {net::PeerRole::kServer, net::PeerRole::kGateway}) {
+    rpc.register_stream_handler(kRouteWatchMethod,
+                                std::bind_front(&RoutePublisher::serve_watcher, &route_publisher),
+                                caller);
+  }
 }
 
 Result<void> Node::Implementation::start(TimePoint deadline) {

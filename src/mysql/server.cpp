@@ -31,15 +31,20 @@ class Server::Implementation {
  public:
   Implementation(Dependencies dependencies, ServerOptions options, sql::SqlOptions sql_options)
       : context_{dependencies, std::move(options), sql_options} {
-    context_.rpc.register_stream_handler(
-        std::string(kSessionMethod),
-        [this](net::RpcStream& stream) { return serve_forwarded_session(context_, stream); });
-    context_.rpc.register_call_handler(std::string(kPingMethod), [this](std::string_view request) {
-      return answer_ping(request);
-    });
-    context_.rpc.register_call_handler(
-        std::string(kHandoverMethod),
-        [this](std::string_view request) { return answer_handover_report(request); });
+    for (const net::PeerRole caller : {net::PeerRole::kServer, net::PeerRole::kGateway}) {
+      context_.rpc.register_stream_handler(
+          std::string(kSessionMethod),
+          [this, caller](net::RpcStream& stream) {
+            return serve_forwarded_session(context_, stream, caller);
+          },
+          caller);
+      context_.rpc.register_call_handler(
+          std::string(kPingMethod),
+          [this](std::string_view request) { return answer_ping(request); }, caller);
+      context_.rpc.register_call_handler(
+          std::string(kHandoverMethod),
+          [this](std::string_view request) { return answer_handover_report(request); }, caller);
+    }
   }
 
   Result<std::vector<std::string>> start() {

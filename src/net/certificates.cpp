@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include <memory>
+#include <random>
 
 namespace tenantdb::net {
 namespace {
@@ -19,6 +20,7 @@ using Owned = std::unique_ptr<T, Deleter<kFree>>;
 using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
 using Certificate = Owned<X509, X509_free>;
 using Buffer = Owned<BIO, BIO_free>;
+using Time = Owned<ASN1_TIME, ASN1_TIME_free>;
 
 // Certificates start this long before their creation, for machines whose clocks are behind.
 constexpr long kBackdateSeconds = 24 * 3600;
@@ -69,6 +71,14 @@ Result<void> add_hosts(X509* certificate, const std::vector<std::string>& hosts)
                        "add the host names");
 }
 
+Result<void> add_subject_entry(X509* certificate, int identifier, std::string_view value) {
+  return check_openssl(
+      X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), identifier, MBSTRING_UTF8,
+                                 reinterpret_cast<const unsigned char*>(value.data()),
+                                 static_cast<int>(value.size()), -1, 0) == 1,
+      fmt::format("use name={}", value));
+}
+
 Result<Certificate> create_unsigned_certificate(const CertificateRequest& request, EVP_PKEY* key) {
   Certificate certificate(X509_new());
   const Owned<BIGNUM, BN_free> serial_number(BN_new());
@@ -81,10 +91,10 @@ Result<Certificate> create_unsigned_certificate(const CertificateRequest& reques
                            static_cast<int>(request.validity.count()), 0, nullptr) &&
           X509_set_pubkey(certificate.get(), key) == 1,
       "create a certificate"));
-  const auto* name = reinterpret_cast<const unsigned char*>(request.common_name.c_str());
-  TDB_TRY(check_openssl(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate.get()),
-                                                   NID_commonName, MBSTRING_UTF8, name, -1, -1, 0),
-                        fmt::format("use common_name={}", request.common_name)));
+  TDB_TRY(add_subject_entry(certificate.get(), NID_organizationalUnitName, request.holder_name));
+  if (request.role != PeerRole::kNone) {
+    TDB_TRY(add_subject_entry(certificate.get(), NID_commonName, get_role_name(request.role)));
+  }
   TDB_TRY(add_hosts(certificate.get(), request.hosts));
   return certificate;
 }
@@ -100,7 +110,7 @@ Result<Credentials> create_credentials(const CertificateRequest& request, X509* 
     issuer = subject;
     issuer_key = key.get();
     TDB_TRY(add_extension(subject, issuer, NID_basic_constraints, "critical,CA:TRUE,pathlen:0"));
-    TDB_TRY(add_extension(subject, issuer, NID_key_usage, "critical,keyCertSign"));
+    TDB_TRY(add_extension(subject, issuer, NID_key_usage, "critical,keyCertSign,cRLSign"));
   } else {
     TDB_TRY(add_extension(subject, issuer, NID_basic_constraints, "critical,CA:FALSE"));
     TDB_TRY(add_extension(subject, issuer, NID_key_usage, "critical,digitalSignature"));
@@ -120,22 +130,77 @@ Result<Credentials> create_credentials(const CertificateRequest& request, X509* 
   return Credentials{get_text(certificate_text), get_text(key_text)};
 }
 
+Result<Certificate> parse_certificate(const std::string& text) {
+  Certificate certificate(PEM_read_bio_X509(open_text(text).get(), nullptr, nullptr, nullptr));
+  TDB_TRY(check_openssl(certificate != nullptr, "read a certificate"));
+  return certificate;
+}
+
+struct Issuer {
+  Certificate certificate;
+  Key key;
+};
+
+Result<Issuer> parse_issuer(const Credentials& authority) {
+  TDB_ASSIGN(Certificate certificate, parse_certificate(authority.certificate));
+  Key key(
+      PEM_read_bio_PrivateKey(open_text(authority.private_key).get(), nullptr, nullptr, nullptr));
+  TDB_TRY(check_openssl(key && X509_check_private_key(certificate.get(), key.get()) == 1,
+                        "use the authority's private key"));
+  return Issuer{std::move(certificate), std::move(key)};
+}
+
+Result<void> add_revoked_entry(X509_CRL* list, const Issuer& issuer, X509* certificate) {
+  TDB_TRY(check_openssl(X509_verify(certificate, issuer.key.get()) == 1,
+                        "revoke a certificate of another authority"));
+  const Time now(X509_gmtime_adj(nullptr, 0));
+  X509_REVOKED* entry = X509_REVOKED_new();
+  return check_openssl(
+      entry != nullptr &&
+          X509_REVOKED_set_serialNumber(entry, X509_get_serialNumber(certificate)) == 1 &&
+          X509_REVOKED_set_revocationDate(entry, now.get()) == 1 &&
+          X509_CRL_add0_revoked(list, entry) == 1,
+      "add to the revocation list");
+}
+
 }  // namespace
 
-Result<Credentials> create_authority(const CertificateRequest& request) {
-  return create_credentials(request, nullptr, nullptr);
+Result<Credentials> create_authority(std::chrono::days validity) {
+  // While an authority is replaced, each revocation list must match only its own issuer's name.
+  const std::string name = fmt::format("tenantdb authority {:08x}", std::random_device()());
+  return create_credentials({.holder_name = name, .validity = validity}, nullptr, nullptr);
 }
 
 Result<Credentials> issue_certificate(const Credentials& authority,
                                       const CertificateRequest& request) {
-  const Certificate issuer(
-      PEM_read_bio_X509(open_text(authority.certificate).get(), nullptr, nullptr, nullptr));
-  TDB_TRY(check_openssl(issuer != nullptr, "read the authority's certificate"));
-  const Key issuer_key(
-      PEM_read_bio_PrivateKey(open_text(authority.private_key).get(), nullptr, nullptr, nullptr));
-  TDB_TRY(check_openssl(issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()) == 1,
-                        "use the authority's private key"));
-  return create_credentials(request, issuer.get(), issuer_key.get());
+  TDB_ASSIGN(const Issuer issuer, parse_issuer(authority));
+  return create_credentials(request, issuer.certificate.get(), issuer.key.get());
+}
+
+Result<std::string> extend_revocation_list(const Credentials& authority,
+                                           const std::string& previous_list,
+                                           const std::string& certificate) {
+  TDB_ASSIGN(const Issuer issuer, parse_issuer(authority));
+  const Owned<X509_CRL, X509_CRL_free> list(
+      previous_list.empty()
+          ? X509_CRL_new()
+          : PEM_read_bio_X509_CRL(open_text(previous_list).get(), nullptr, nullptr, nullptr));
+  TDB_TRY(check_openssl(list != nullptr, "read the revocation list"));
+  if (!certificate.empty()) {
+    TDB_ASSIGN(const Certificate revoked, parse_certificate(certificate));
+    TDB_TRY(add_revoked_entry(list.get(), issuer, revoked.get()));
+  }
+  const X509* signer = issuer.certificate.get();
+  const Time update_time(X509_gmtime_adj(nullptr, -kBackdateSeconds));
+  const Buffer text(BIO_new(BIO_s_mem()));
+  TDB_TRY(check_openssl(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) == 1 &&
+                            X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(signer)) &&
+                            X509_CRL_set1_lastUpdate(list.get(), update_time.get()) == 1 &&
+                            X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(signer)) == 1 &&
+                            X509_CRL_sign(list.get(), issuer.key.get(), EVP_sha256()) > 0 &&
+                            PEM_write_bio_X509_CRL(text.get(), list.get()) == 1,
+                        "sign the revocation list"));
+  return get_text(text);
 }
 
 }  // namespace tenantdb::net

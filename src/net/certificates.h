@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "net/peer_role.h"
 
 // Creates the P-256 keys and X.509 certificates of a cluster's private certificate authority.
 namespace tenantdb::net {
@@ -16,16 +17,23 @@ struct Credentials {
 };
 
 struct CertificateRequest {
-  std::string common_name;
+  std::string holder_name;
+  PeerRole role = PeerRole::kNone;
   // DNS names and IP addresses under which the holder accepts connections.
   std::vector<std::string> hosts;
   std::chrono::days validity{3650};
 };
 
-Result<Credentials> create_authority(const CertificateRequest& request);
+Result<Credentials> create_authority(std::chrono::days validity);
 // The certificate is valid for both ends of a connection, because servers and etcd members also
 // connect to their peers.
 Result<Credentials> issue_certificate(const Credentials& authority,
                                       const CertificateRequest& request);
+
+// Returns the PEM text of a revocation list with the entries of `previous_list` and `certificate`.
+// Either may be empty. The list expires with the authority.
+Result<std::string> extend_revocation_list(const Credentials& authority,
+                                           const std::string& previous_list,
+                                           const std::string& certificate);
 
 }  // namespace tenantdb::net

@@ -12,6 +12,11 @@ Result<void> read_exactly(Stream& stream, std::span<char> buffer, TimePoint dead
   return {};
 }
 
+Result<void> require_peer_role(Stream& stream, PeerRole expected_role, TimePoint deadline) {
+  TDB_ASSIGN(const PeerRole role, stream.authenticate_peer(deadline));
+  return require_role(role, expected_role, "peer=" + stream.get_peer_address());
+}
+
 Result<HostAndPort> split_address(const std::string& address) {
   const std::size_t colon = address.rfind(':');
   unsigned port = 0;

@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "net/peer_role.h"
 
 // Addresses are "host:port", "[ipv6]:port" or "unix:path".
 namespace tenantdb::net {
@@ -30,9 +31,9 @@ class Stream {
   // Whether the stream is known to be closed or broken. Never blocks; callable from any task.
   virtual bool is_closed() const = 0;
   virtual std::string get_peer_address() const = 0;
-  // Returns the common name in the peer's verified certificate, or "" without one, after completing
-  // the TLS handshake if there is one.
-  virtual Result<std::string> authenticate_peer(TimePoint /*deadline*/) { return std::string(); }
+  // Returns the role in the peer's verified certificate, after completing the TLS handshake if
+  // there is one.
+  virtual Result<PeerRole> authenticate_peer(TimePoint /*deadline*/) { return PeerRole::kNone; }
 };
 
 class Listener {
@@ -60,6 +61,9 @@ class Network {
 
 // Fills `buffer`. After an error, an unknown number of bytes has been consumed.
 Result<void> read_exactly(Stream& stream, std::span<char> buffer, TimePoint deadline);
+
+// Fails with kPermissionDenied unless the peer's certificate has `expected_role`.
+Result<void> require_peer_role(Stream& stream, PeerRole expected_role, TimePoint deadline);
 
 struct HostAndPort {
   std::string host;

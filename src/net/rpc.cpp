@@ -45,9 +45,10 @@ class RpcNode::Implementation {
   Implementation(Runtime& runtime, Network& network)
       : runtime_(runtime), network_(network), tasks_(runtime) {}
 
-  void register_handler(const std::string& method, StreamHandler handler) {
+  void register_handler(const std::string& method, StreamHandler handler, PeerRole caller) {
     const std::lock_guard guard(mutex_);
-    TDB_CHECK(handlers_.emplace(method, std::move(handler)).second, "duplicate method={}", method);
+    TDB_CHECK(handlers_.emplace(std::pair(method, caller), std::move(handler)).second,
+              "duplicate method={}", method);
   }
 
   Result<std::string> listen(const std::string& address) {
@@ -148,6 +149,7 @@ class RpcNode::Implementation {
   Result<void> dial_peer(const std::string& address, Greeting greeting, RpcConnection& connection) {
     const TimePoint deadline = runtime_.now() + kConnectTimeout;
     TDB_ASSIGN(const auto transport, network_.connect(address, deadline));
+    TDB_TRY(require_peer_role(*transport, PeerRole::kServer, deadline));
     std::string bytes;
     append_fixed(bytes, greeting);
     TDB_TRY(transport->write_all(bytes, deadline));
@@ -156,8 +158,13 @@ class RpcNode::Implementation {
   }
 
   Result<void> serve_peer(Stream& transport) {
+    const TimePoint deadline = runtime_.now() + kConnectTimeout;
+    TDB_ASSIGN(const PeerRole caller, transport.authenticate_peer(deadline));
+    if (caller != PeerRole::kGateway) {
+      TDB_TRY(require_role(caller, PeerRole::kServer, "the caller"));
+    }
     std::array<char, sizeof(Greeting)> bytes;
-    TDB_TRY(read_exactly(transport, bytes, runtime_.now() + kConnectTimeout));
+    TDB_TRY(read_exactly(transport, bytes, deadline));
     const auto greeting = load_fixed<Greeting>(bytes.data());
     if (greeting.magic != Greeting{}.magic || greeting.version != Greeting{}.version) {
       return make_error(ErrorCode::kInvalidArgument, "unsupported protocol: version={} expected={}",
@@ -166,11 +173,11 @@ class RpcNode::Implementation {
     TaskGroup reader(runtime_);
     spawn_for_lane(reader, greeting, [&] {
       std::make_shared<RpcConnection>(runtime_, greeting.lane, RpcConnection::Side::kAcceptor)
-          ->serve_transport(transport, Duration::max(), [this](std::string method, auto stream) {
+          ->serve_transport(transport, Duration::max(), [&](std::string method, auto stream) {
             tasks_.spawn(
                 "rpc handler",
-                [this, method = std::move(method), stream = std::move(stream)] {
-                  stream->close_with_result(run_handler(method, *stream));
+                [this, caller, method = std::move(method), stream = std::move(stream)] {
+                  stream->close_with_result(run_handler(method, caller, *stream));
                 },
                 Placement::kCurrentLoop);
           });
@@ -178,11 +185,13 @@ class RpcNode::Implementation {
     return {};
   }
 
-  Result<void> run_handler(const std::string& method, RpcStream& stream) {
+  Result<void> run_handler(const std::string& method, PeerRole caller, RpcStream& stream) {
     std::unique_lock lock(mutex_);
-    const auto entry = handlers_.find(method);
+    const auto entry = handlers_.find({method, caller});
     if (entry == handlers_.end()) {
-      return make_error(ErrorCode::kUnavailable, "no RPC handler: method={}", method);
+      return make_error(
+          caller == PeerRole::kServer ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
+          "no RPC handler: method={} role={}", method, get_role_name(caller));
     }
     lock.unlock();
     return entry->second(stream);
@@ -192,7 +201,7 @@ class RpcNode::Implementation {
   Network& network_;
   std::unique_ptr<StreamServer> server_;
   std::mutex mutex_;  // Guards the members below, except `tasks_`.
-  std::map<std::string, StreamHandler> handlers_;
+  std::map<std::pair<std::string, PeerRole>, StreamHandler> handlers_;
   std::map<Key, std::shared_ptr<RpcConnection>> connections_;
   std::size_t bulk_stream_count_ = 0;
   std::size_t next_loop_index_ = runtime_.generate_random();
@@ -207,17 +216,21 @@ RpcNode::~RpcNode() {
   stop();
 }
 
-void RpcNode::register_stream_handler(const std::string& method, StreamHandler handler) {
-  implementation_->register_handler(method, std::move(handler));
+void RpcNode::register_stream_handler(const std::string& method, StreamHandler handler,
+                                      PeerRole caller) {
+  implementation_->register_handler(method, std::move(handler), caller);
 }
 
-void RpcNode::register_call_handler(const std::string& method, CallHandler handler) {
-  register_stream_handler(method,
-                          [handler = std::move(handler)](RpcStream& stream) -> Result<void> {
-                            TDB_ASSIGN(const std::string request, stream.receive());
-                            TDB_ASSIGN(const std::string reply, handler(request));
-                            return stream.send(reply);
-                          });
+void RpcNode::register_call_handler(const std::string& method, CallHandler handler,
+                                    PeerRole caller) {
+  register_stream_handler(
+      method,
+      [handler = std::move(handler)](RpcStream& stream) -> Result<void> {
+        TDB_ASSIGN(const std::string request, stream.receive());
+        TDB_ASSIGN(const std::string reply, handler(request));
+        return stream.send(reply);
+      },
+      caller);
 }
 
 Result<std::string> RpcNode::listen(const std::string& address) {

@@ -58,13 +58,17 @@ class RpcNode {
   using StreamHandler = std::function<Result<void>(RpcStream&)>;
   using CallHandler = std::function<Result<std::string>(std::string_view request)>;
 
-  // `network` provides the authentication: pass the result of make_tls_network().
+  // `network` provides the authentication: pass the result of make_tls_network(). Only
+  // servers are dialed, and only servers and gateways are accepted.
   RpcNode(Runtime& runtime, Network& network);
   ~RpcNode();
 
-  // A method without a handler fails with kUnavailable.
-  void register_stream_handler(const std::string& method, StreamHandler handler);
-  void register_call_handler(const std::string& method, CallHandler handler);
+  // A handler serves the peers whose certificate has the role `caller`. A method without a handler
+  // fails with kUnavailable for servers, and with kPermissionDenied for other roles.
+  void register_stream_handler(const std::string& method, StreamHandler handler,
+                               PeerRole caller = PeerRole::kServer);
+  void register_call_handler(const std::string& method, CallHandler handler,
+                             PeerRole caller = PeerRole::kServer);
 
   // Returns the bound address.
   Result<std::string> listen(const std::string& address);

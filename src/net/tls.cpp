@@ -24,6 +24,16 @@ std::string take_tls_error() {
   return text.data();
 }
 
+PeerRole read_role(const X509* certificate) {
+  std::array<char, 256> name{};
+  if (certificate != nullptr) {
+    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
+                              name.size());
+  }
+  const Result<PeerRole> role = parse_role(name.data());
+  return role ? *role : PeerRole::kNone;
+}
+
 // OpenSSL works on memory buffers here, so it never suspends, and a reader and a writer can share
 // the session under a plain mutex.
 class TlsStream final : public Stream {
@@ -79,15 +89,10 @@ class TlsStream final : public Stream {
   bool is_closed() const override { return transport_.is_closed(); }
   std::string get_peer_address() const override { return transport_.get_peer_address(); }
 
-  Result<std::string> authenticate_peer(TimePoint deadline) override {
+  Result<PeerRole> authenticate_peer(TimePoint deadline) override {
     TDB_TRY(complete_handshake(deadline));
     const std::lock_guard guard(session_mutex_);
-    std::array<char, 256> name{};
-    if (const X509* certificate = SSL_get0_peer_certificate(session_.get())) {
-      X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
-                                name.size());
-    }
-    return std::string(name.data());
+    return read_role(SSL_get0_peer_certificate(session_.get()));
   }
 
   Result<void> complete_handshake(TimePoint deadline) {
@@ -248,7 +253,18 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
                          "certificate authority", files.authority));
     SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   }
+  if (!files.revocation_list.empty()) {
+    X509_LOOKUP* lookup = X509_STORE_add_lookup(SSL_CTX_get_cert_store(handle), X509_LOOKUP_file());
+    TDB_TRY(check_loaded(
+        X509_load_crl_file(lookup, files.revocation_list.c_str(), X509_FILETYPE_PEM) > 0,
+        "revocation list", files.revocation_list));
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(handle), X509_V_FLAG_CRL_CHECK);
+  }
   return context;
+}
+
+PeerRole TlsContext::get_own_role() const {
+  return read_role(SSL_CTX_get0_certificate(context_));
 }
 
 void TlsContext::offer_protocol(std::string_view name) {

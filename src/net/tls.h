@@ -16,6 +16,7 @@ struct TlsFiles {
   std::string authority;
   std::string certificate;
   std::string private_key;
+  std::string revocation_list;  // Of `authority`. May be empty.
 };
 
 class TlsContext {
@@ -28,6 +29,7 @@ class TlsContext {
   // Makes outgoing connections offer the application protocol `name` (ALPN).
   void offer_protocol(std::string_view name);
 
+  PeerRole get_own_role() const;
   ssl_ctx_st* get_handle() const { return context_; }
 
  private:
@@ -41,7 +43,8 @@ std::unique_ptr<Stream> accept_tls(const TlsContext& context, Stream& transport,
 
 // Mutual TLS over `transport`, which must outlive the result. Both sides require a certificate from
 // the context's authority, which is private to the cluster; host names are not checked, so that a
-// member's address may change. A rejected handshake is kPermissionDenied.
+// member's address may change; check the peer's role instead. A rejected handshake is
+// kPermissionDenied.
 std::unique_ptr<Network> make_tls_network(Network& transport, std::shared_ptr<TlsContext> context);
 
 }  // namespace tenantdb::net

@@ -15,6 +15,8 @@ void bind_access_settings(Settings& settings, AccessOptions& options) {
                     "This process's PEM certificate, issued by that authority. Required.");
   settings.add_path("tls.private_key", options.tls.private_key,
                     "The PEM private key of `certificate`. Required.");
+  settings.add_path("tls.revocation_list", options.tls.revocation_list,
+                    "The authority's revoked.pem. Peers whose certificates it lists are refused.");
 }
 
 Result<void> check_access_settings(const AccessOptions& options) {

@@ -104,6 +104,19 @@ std::optional<int> wait_for_stop_signal(Duration timeout) {
   return signal_number > 0 ? std::optional(signal_number) : std::nullopt;
 }
 
+Result<void> check_credentials(ProcessKind kind, const Configuration& configuration) {
+  if (!configuration.sql_tls.certificate.empty()) {
+    TDB_TRY(net::TlsContext::load(configuration.sql_tls));
+  }
+  TDB_ASSIGN(const auto context, net::TlsContext::load(configuration.access.tls));
+  // A gateway may replace a retired server, with that server's configuration.
+  const net::PeerRole role = context->get_own_role();
+  const bool needs_server_role = kind == ProcessKind::kServer || role == net::PeerRole::kServer;
+  return net::require_role(role,
+                           needs_server_role ? net::PeerRole::kServer : net::PeerRole::kGateway,
+                           "tls.certificate=" + configuration.access.tls.certificate);
+}
+
 Result<void> run_process(ProcessKind kind, const Configuration& configuration) {
   block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);

@@ -19,4 +19,7 @@ std::optional<int> wait_for_stop_signal(Duration timeout);
 // standbys, and SIGINT does not. Requires: no other thread exists.
 Result<void> run_process(ProcessKind kind, const Configuration& configuration);
 
+// Checks that the certificates and keys load, and that the certificate's role suits `kind`.
+Result<void> check_credentials(ProcessKind kind, const Configuration& configuration);
+
 }  // namespace tenantdb::server

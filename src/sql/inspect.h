@@ -34,6 +34,9 @@ Result<PasswordHash> find_password_hash(txn::TransactionManager& transactions,
                                         std::string_view login_name, std::string_view client_host);
 Result<std::vector<std::string>> list_login_names(const engine::Snapshot& snapshot);
 
+// A random secret that initialize_account() stores, and that no login can read. Cached.
+Result<std::string> get_session_key(txn::TransactionManager& transactions);
+
 // An absent limit is the server's default (SqlOptions).
 struct AccountLimits {
   std::optional<std::uint64_t> max_connections;

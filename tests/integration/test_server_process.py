@@ -1,44 +1,17 @@
-"""Configuration files, credentials, monitoring and logs of the server process."""
+"""Configuration files, monitoring and logs of the server process."""
 
-import http.client
 import json
 import re
-import socket
-import ssl
 from pathlib import Path
 from typing import Callable, Optional
 
 import pytest
 
 from harness import Account, Cluster, run_tenantdb, wait_until
+from harness.admin_port import make_tls_context, send_request
 
 MakeCluster = Callable[..., Cluster]
 REPOSITORY = Path(__file__).parents[2]
-
-
-def make_tls_context(directory: Optional[Path]) -> ssl.SSLContext:
-    """Presents the operator certificate in `directory`, if any."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_NONE
-    if directory:
-        context.load_cert_chain(directory / "operator.pem", directory / "operator.key")
-    return context
-
-
-def send_request(
-    port: int, context: Optional[ssl.SSLContext], target: str, body: Optional[str] = None
-) -> tuple[int, str]:
-    connection = (
-        http.client.HTTPSConnection("127.0.0.1", port, context=context, timeout=60) if context
-        else http.client.HTTPConnection("127.0.0.1", port, timeout=60)
-    )
-    try:
-        connection.request("GET" if body is None else "POST", target, body)
-        response = connection.getresponse()
-        return response.status, response.read().decode()
-    finally:
-        connection.close()
 
 
 def call_admin_api(cluster: Cluster, target: str, body: Optional[str] = None) -> tuple[int, str]:
@@ -46,77 +19,9 @@ def call_admin_api(cluster: Cluster, target: str, body: Optional[str] = None) ->
     return send_request(cluster.servers[0].get_port("admin.listen"), context, target, body)
 
 
-@pytest.fixture(scope="module")
-def foreign_certificates(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    directory = tmp_path_factory.mktemp("foreign")
-    run_tenantdb("certificate", "create-authority", "--directory", directory)
-    run_tenantdb("certificate", "issue", "operator", "--directory", directory)
-    return directory
-
-
 @pytest.fixture
 def configuration_path(make_cluster: MakeCluster) -> Path:
     return make_cluster(start=False, server_count=1).servers[0].configuration_path
-
-
-def test_admin_api_and_etcd_require_the_clusters_credentials(
-    cluster: Cluster, foreign_certificates: Path
-) -> None:
-    server = cluster.servers[0]
-    etcd_port = int(server.get_setting("directory.endpoints")[0].rpartition(":")[2])
-    for port, target, body in (
-        (server.get_port("admin.listen"), "/v1/copies/list", "{}"),
-        (etcd_port, "/v3/kv/range", '{"key": "YQ=="}'),
-    ):
-        own_context = make_tls_context(cluster.directory / "certificates")
-        assert send_request(port, own_context, target, body)[0] == 200
-        for context in (None, make_tls_context(None), make_tls_context(foreign_certificates)):
-            with pytest.raises((OSError, http.client.HTTPException)):
-                send_request(port, context, target, body)
-
-
-def test_gateway_and_etcd_peer_ports_require_the_clusters_credentials(
-    make_cluster: MakeCluster, foreign_certificates: Path
-) -> None:
-    cluster = make_cluster(server_count=1, gateway_count=1)
-    etcd_command = Path(f"/proc/{cluster.etcd_members[0].pid}/cmdline").read_text()
-    match = re.search(r"listen-peer-urls=https://127.0.0.1:(\d+)", etcd_command)
-    assert match
-    for port, target in (
-        (cluster.gateways[0].get_port("admin.listen"), "/metrics"), (int(match[1]), "/members"),
-    ):
-        own_context = make_tls_context(cluster.directory / "certificates")
-        assert send_request(port, own_context, target)[0] == 200
-        for context in (None, make_tls_context(None), make_tls_context(foreign_certificates)):
-            with pytest.raises((OSError, http.client.HTTPException)):
-                send_request(port, context, target)
-
-
-def test_peer_rpc_requires_the_clusters_credentials(
-    cluster: Cluster, foreign_certificates: Path
-) -> None:
-    def read_from_peer_port(certificates: Optional[Path], timeout: float) -> None:
-        address = ("127.0.0.1", cluster.servers[0].get_port("rpc.listen"))
-        with make_tls_context(certificates).wrap_socket(socket.create_connection(address)) as peer:
-            peer.settimeout(timeout)
-            peer.recv(1)
-
-    for certificates in (None, foreign_certificates):
-        with pytest.raises((ssl.SSLError, ConnectionError)):
-            read_from_peer_port(certificates, 60)
-    with pytest.raises(TimeoutError):  # The server waits for the caller's first frame.
-        read_from_peer_port(cluster.directory / "certificates", 0.5)
-
-
-def test_other_users_cannot_read_keys_or_data(cluster: Cluster) -> None:
-    paths = [*cluster.directory.glob("certificates/*.key"), cluster.servers[0].data_directory]
-    assert len(paths) > 3 and all(path.stat().st_mode & 0o077 == 0 for path in paths)
-
-
-def test_certificates_are_never_replaced(foreign_certificates: Path) -> None:
-    for command in (["create-authority"], ["issue", "operator"], ["issue", "../operator"]):
-        arguments = ["certificate", *command, "--directory", foreign_certificates]
-        assert run_tenantdb(*arguments, check=False).returncode == 1
 
 
 @pytest.mark.parametrize("target, body, message", [

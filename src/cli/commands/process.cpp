@@ -18,11 +18,8 @@ struct ProcessOptions {
 Result<void> run_process(Context& context, const ProcessOptions& options) {
   TDB_ASSIGN(const server::Configuration configuration,
              server::load_configuration(options.kind, options.path, options.assignments));
+  TDB_TRY(server::check_credentials(options.kind, configuration));
   if (options.only_checks) {
-    TDB_TRY(net::TlsContext::load(configuration.access.tls));
-    if (!configuration.sql_tls.certificate.empty()) {
-      TDB_TRY(net::TlsContext::load(configuration.sql_tls));
-    }
     print_result(context, {{"valid", true}}, "The configuration is valid.");
     return {};
   }

@@ -39,6 +39,13 @@ server::Settings bind_parameters(auto& parameters) {
   return settings;
 }
 
+net::PeerRole get_role(MemberKind kind) {
+  if (kind == MemberKind::kEtcd) {
+    return net::PeerRole::kEtcd;
+  }
+  return kind == MemberKind::kServer ? net::PeerRole::kServer : net::PeerRole::kGateway;
+}
+
 bool does_exist(const std::string& path) {
   return get_posix_file_system().get_status(path).ok();
 }
@@ -116,10 +123,12 @@ Result<void> Layout::write_files(const std::vector<std::string>& assignments) {
   umask(S_IRWXG | S_IRWXO);
   const std::string certificates = fmt::format("{}/{}", directory_, kCertificateDirectoryName);
   TDB_TRY(ignore_existing(write_authority(certificates, net::CertificateRequest().validity)));
-  TDB_TRY(ignore_existing(write_certificate(certificates, {kOperatorName})));
+  TDB_TRY(
+      ignore_existing(write_certificate(certificates, {kOperatorName, net::PeerRole::kOperator})));
   for (const Member& member : list_members()) {
     TDB_TRY(create_directories(get_posix_file_system(), member.directory));
-    TDB_TRY(ignore_existing(write_certificate(certificates, {member.name, {kHost, "localhost"}})));
+    TDB_TRY(ignore_existing(write_certificate(
+        certificates, {member.name, get_role(member.kind), {kHost, "localhost"}})));
     if (member.kind != MemberKind::kEtcd) {
       TDB_TRY(write_configuration(member, assignments));
     }
@@ -185,7 +194,8 @@ std::vector<std::string> Layout::make_access_assignments(const std::string& cert
   return {fmt::format("directory.endpoints=['{}']", fmt::join(endpoints, "','")),
           "tls.authority=" + get_certificate_path(certificate_directory, kAuthorityName),
           "tls.certificate=" + get_certificate_path(certificate_directory, holder),
-          "tls.private_key=" + get_private_key_path(certificate_directory, holder)};
+          "tls.private_key=" + get_private_key_path(certificate_directory, holder),
+          "tls.revocation_list=" + get_revocation_list_path(certificate_directory)};
 }
 
 std::vector<Member> Layout::list_members() const {
@@ -246,6 +256,9 @@ std::vector<std::string> Layout::make_etcd_command(const Member& member) const {
     command.push_back(prefix + "cert-file=" + get_certificate_path(certificates, member.name));
     command.push_back(prefix + "key-file=" + get_private_key_path(certificates, member.name));
   }
+  command.push_back(fmt::format("--peer-cert-allowed-cn={}", get_role_name(net::PeerRole::kEtcd)));
+  command.push_back("--client-crl-file=" + get_revocation_list_path(certificates));
+  command.push_back("--peer-crl-file=" + get_revocation_list_path(certificates));
   return command;
 }
 

@@ -10,11 +10,14 @@ namespace {
 
 class ForwardedSession final : private ReplyChannel {
  public:
-  ForwardedSession(Context& context, net::RpcStream& stream, SessionHeader header)
+  ForwardedSession(Context& context, net::RpcStream& stream, SessionHeader header,
+                   net::PeerRole caller)
       : context_(context),
         stream_(stream),
         header_(std::move(header)),
-        session_(context, header_, [&stream] { stream.close(); }) {}
+        session_(
+            context, header_, [&stream] { stream.close(); },
+            /*requires_resume_token=*/caller != net::PeerRole::kServer) {}
 
   Result<void> serve_requests() {
     // A gateway sends nothing while a request runs, so only the end of the stream can arrive then.
@@ -50,9 +53,13 @@ class ForwardedSession final : private ReplyChannel {
     if (const sql::Session* session = session_.get_sql_session()) {
       session->export_progress(progress_);
       const std::uint64_t version = session->get_settings_version();
+      // The gateway stores the resume token as a prefix of the settings.
       if (std::exchange(sent_settings_version_, version) != version) {
+        settings = session_.get_resume_token();
         session->export_settings(settings);
         reply.settings = settings;
+      } else if (request.kind == RequestKind::kLogIn) {
+        reply.settings = session_.get_resume_token();
       }
     }
     reply.progress = progress_;
@@ -88,10 +95,11 @@ class ForwardedSession final : private ReplyChannel {
 
 }  // namespace
 
-Result<void> serve_forwarded_session(Context& context, net::RpcStream& stream) {
+Result<void> serve_forwarded_session(Context& context, net::RpcStream& stream,
+                                     net::PeerRole caller) {
   TDB_ASSIGN(const std::string message, stream.receive());
   TDB_ASSIGN(SessionHeader header, decode_header(message));
-  return ForwardedSession(context, stream, std::move(header)).serve_requests();
+  return ForwardedSession(context, stream, std::move(header), caller).serve_requests();
 }
 
 }  // namespace tenantdb::mysql

@@ -2,6 +2,7 @@
 
 #include "cluster/node.h"
 #include "cluster/router.h"
+#include "mysql/owner/resume_token.h"
 #include "mysql/owner/slow_query.h"
 #include "mysql/protocol/native_password.h"
 #include "sql/inspect.h"
@@ -132,6 +133,11 @@ Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
   if (!limits) {
     return report_account_error(limits.error(), channel);
   }
+  auto token = compute_required_token();
+  if (!token) {
+    return report_account_error(token.error(), channel);
+  }
+  resume_token_ = std::move(*token);
   const std::size_t max_count =
       limits->max_connections.value_or(context_.sql_options.max_connections);
   if (!create_session(max_count)) {
@@ -159,8 +165,18 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
     return report_account_error(owned.error(), channel);
   }
   transactions_ = std::move(*transactions);
+  auto token = compute_required_token();
+  if (!token) {
+    return report_account_error(token.error(), channel);
+  }
+  if (!starts_with_token(request.text, *token)) {
+    return reply_with_error(channel, kAccessDenied, "Access denied: invalid resume token");
+  }
+  resume_token_ = std::move(*token);
   create_session(std::nullopt);
-  if (const Result<void> imported = session_->import_state(request.text, request.data); !imported) {
+  if (const Result<void> imported =
+          session_->import_state(request.text.substr(resume_token_.size()), request.data);
+      !imported) {
     runner_.reset();
     return report_account_error(imported.error(), channel);
   }
@@ -195,6 +211,13 @@ Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transaction
              context_.router.get_local_account(header_.account_id,
                                                context_.runtime.now() + kOwnershipTimeout));
   return account->get_transactions();
+}
+
+Result<std::string> HostedSession::compute_required_token() const {
+  if (!requires_resume_token_) {
+    return std::string();
+  }
+  return compute_resume_token(*transactions_, header_);
 }
 
 bool HostedSession::create_session(std::optional<std::size_t> max_session_count) {

@@ -19,8 +19,11 @@ class HostedSession final : public Backend, private RegisteredSession, private s
  public:
   // `header` must outlive the session. KILL calls `close_connection` from another task.
   HostedSession(Context& context, const SessionHeader& header,
-                std::function<void()> close_connection)
-      : context_(context), header_(header), close_connection_(std::move(close_connection)) {}
+                std::function<void()> close_connection, bool requires_resume_token = false)
+      : context_(context),
+        header_(header),
+        close_connection_(std::move(close_connection)),
+        requires_resume_token_(requires_resume_token) {}
   ~HostedSession() override;
 
   Response execute(const Request& request, ReplyChannel& channel) override;
@@ -29,6 +32,8 @@ class HostedSession final : public Backend, private RegisteredSession, private s
 
   // Null until kLogIn or kResume has created it.
   const sql::Session* get_sql_session() const { return session_.get(); }
+  // See resume_token.h. Empty unless it is required and the session has been created.
+  const std::string& get_resume_token() const { return resume_token_; }
   // Callable from any task.
   void cancel_statement() override;
 
@@ -45,6 +50,8 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   Response resume_session(const Request& request, ReplyChannel& channel);
   Response run_statements(const Request& request, ReplyChannel& channel);
   Result<std::shared_ptr<txn::TransactionManager>> find_transactions() const;
+  // Empty if none is required.
+  Result<std::string> compute_required_token() const;
   // Returns false if the account has `max_session_count` sessions.
   bool create_session(std::optional<std::size_t> max_session_count);
   void publish_activity(std::string_view statement, TimePoint now);
@@ -62,6 +69,8 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   Context& context_;
   const SessionHeader& header_;
   const std::function<void()> close_connection_;
+  const bool requires_resume_token_;
+  std::string resume_token_;
   std::shared_ptr<txn::TransactionManager> transactions_;
   mutable SpinLock lock_;  // Guards the writes of the next two, and their reads by other tasks.
   std::unique_ptr<sql::Session> session_;

@@ -19,6 +19,10 @@ class HttpConnection {
   HttpConnection(std::unique_ptr<Stream> stream, std::string address);
   ~HttpConnection();
 
+  Result<void> require_peer_role(PeerRole expected_role, TimePoint deadline) {
+    return net::require_peer_role(*stream_, expected_role, deadline);
+  }
+
   // Sends `request` and returns the whole response.
   Result<HttpResponse> fetch_response(const HttpRequest& request, TimePoint deadline);
 

@@ -217,6 +217,7 @@ Result<std::unique_ptr<GrpcConnection>> open_grpc_connection(Network& network,
                                                              const std::string& address,
                                                              TimePoint deadline) {
   TDB_ASSIGN(auto stream, network.connect(address, deadline));
+  TDB_TRY(require_peer_role(*stream, PeerRole::kEtcd, deadline));
   return std::make_unique<Http2Connection>(std::move(stream), address);
 }
 

@@ -84,7 +84,8 @@ HttpServer::HttpServer(Runtime& runtime, std::unique_ptr<Listener> listener, Han
                      [this](Stream& stream) { serve_connection(stream); }) {}
 
 void HttpServer::serve_connection(Stream& stream) {
-  if (!stream.authenticate_peer(runtime_.now() + kHandshakeTimeout)) {
+  const Result<PeerRole> peer_role = stream.authenticate_peer(runtime_.now() + kHandshakeTimeout);
+  if (!peer_role) {
     return;
   }
   HttpReader<true> reader(stream);
@@ -93,7 +94,7 @@ void HttpServer::serve_connection(Stream& stream) {
     if (!reader.read_header(runtime_.now() + kIdleTimeout)) {
       return;
     }
-    HttpExchange exchange(runtime_, stream, reader);
+    HttpExchange exchange(runtime_, stream, reader, *peer_role);
     handler_(exchange);
     if (!exchange.is_complete() || !reader.get_parser().keep_alive()) {
       return;

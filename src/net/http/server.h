@@ -19,9 +19,10 @@ class HttpReader;
 // closes, and the client sees a truncated response.
 class HttpExchange {
  public:
-  HttpExchange(Runtime& runtime, Stream& stream, HttpReader<true>& reader)
-      : runtime_(runtime), stream_(stream), reader_(reader) {}
+  HttpExchange(Runtime& runtime, Stream& stream, HttpReader<true>& reader, PeerRole peer_role)
+      : runtime_(runtime), stream_(stream), reader_(reader), peer_role_(peer_role) {}
 
+  PeerRole get_peer_role() const { return peer_role_; }
   std::string_view get_method() const;
   std::string_view get_target() const;
   // Returns "" at the end of the request's body. A response first discards what is unread.
@@ -46,6 +47,7 @@ class HttpExchange {
   Runtime& runtime_;
   Stream& stream_;
   HttpReader<true>& reader_;
+  const PeerRole peer_role_;
   bool is_streaming_ = false;
   bool is_complete_ = false;
 };

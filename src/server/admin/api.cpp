@@ -38,6 +38,12 @@ constexpr Operation kOperations[] = {
 
 OperationResult read_and_run(net::HttpExchange& exchange,
                              const std::function<OperationResult(Request&)>& operation) {
+  if (const Result<void> allowed =
+          net::require_role(exchange.get_peer_role(), net::PeerRole::kOperator, "the caller");
+      !allowed) {
+    log_warning("refused an admin request: error={}", allowed.error().message);
+    return allowed.error();
+  }
   if (exchange.get_method() != "POST") {
     return make_error(ErrorCode::kInvalidArgument, "expected method=POST, found {}",
                       exchange.get_method());

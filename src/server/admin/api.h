@@ -6,7 +6,8 @@
 
 namespace tenantdb::server {
 
-// Reads the request's parameters, runs `operation`, and sends its result or its error.
+// Refuses callers other than operators. Reads the request's parameters, runs `operation`, and sends
+// its result or its error.
 void serve_operation(net::HttpExchange& exchange,
                      const std::function<OperationResult(Request&)>& operation);
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <openssl/rand.h>
 #include <openssl/sha.h>
 
 #include <algorithm>
@@ -16,6 +17,8 @@ namespace {
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr txn::Space kSystemSpace{kSystemDatabase, txn::kCatalogSpace};
 constexpr std::string_view kLimitsKey = "l";
+constexpr std::string_view kSessionKeyEntry = "k";
+constexpr int kSessionKeyBytes = 32;
 constexpr std::size_t kHashBytes = SHA_DIGEST_LENGTH;
 
 std::string make_login_key(std::string_view name) {
@@ -193,6 +196,23 @@ void LoginStore::put_limits(const AccountLimits& limits) {
   write_entry(transaction_, kLimitsKey, stored.SerializeAsString());
 }
 
+std::string LoginStore::get_session_key() {
+  std::string buffer;
+  const auto value =
+      get_or_throw(transaction_.get(kSystemSpace, kSessionKeyEntry, buffer, read_options_));
+  if (!value) {
+    throw_error(ErrorNumber::kStorageError, "The system database has no session key");
+  }
+  return std::string(*value);
+}
+
+void LoginStore::replace_session_key() {
+  std::string key(kSessionKeyBytes, '\0');
+  TDB_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(key.data()), kSessionKeyBytes) == 1,
+            "RAND_bytes failed");
+  write_entry(transaction_, kSessionKeyEntry, key);
+}
+
 const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
                                std::string_view client_host) {
   for (const Login& login : find_cached_logins(catalog, name)) {
@@ -221,6 +241,13 @@ const AccountLimits& get_cached_limits(CatalogCache& catalog) {
   return *catalog.find_entry<AccountLimits>(kLimitsKey, [](txn::Transaction& transaction) {
     return std::make_shared<const AccountLimits>(
         LoginStore(transaction, txn::LockMode::kNone).get_limits());
+  });
+}
+
+const std::string& get_cached_session_key(CatalogCache& catalog) {
+  return *catalog.find_entry<std::string>(kSessionKeyEntry, [](txn::Transaction& transaction) {
+    return std::make_shared<const std::string>(
+        LoginStore(transaction, txn::LockMode::kNone).get_session_key());
   });
 }
 

@@ -46,6 +46,9 @@ class LoginStore {
   AccountLimits get_limits();
   void put_limits(const AccountLimits& limits);
 
+  std::string get_session_key();
+  void replace_session_key();
+
  private:
   txn::Transaction& transaction_;
   txn::ReadOptions read_options_;
@@ -58,6 +61,7 @@ const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
 // `definer` is a qualified name or kMainDefiner.
 const Login* find_cached_definer(CatalogCache& catalog, std::string_view definer);
 const AccountLimits& get_cached_limits(CatalogCache& catalog);
+const std::string& get_cached_session_key(CatalogCache& catalog);
 
 // The text form is '*' and 40 hexadecimal digits, or empty for an empty password.
 PasswordHash parse_password_hash(std::string_view text);

@@ -35,6 +35,7 @@ Result<void> initialize_account(txn::TransactionManager& transactions, std::stri
                                     store.put_logins(login.name, {});
                                   }
                                   store.put_logins(main_login.name, {main_login});
+                                  store.replace_session_key();
                                 });
 }
 
@@ -47,6 +48,11 @@ Result<PasswordHash> find_password_hash(txn::TransactionManager& transactions,
     return make_error(ErrorCode::kNotFound, "no login matches: client_host={}", client_host);
   }
   return login->password_hash;
+}
+
+Result<std::string> get_session_key(txn::TransactionManager& transactions) {
+  return catch_errors(
+      [&] { return get_cached_session_key(*CatalogCache::get_current(transactions)); });
 }
 
 Result<AccountLimits> get_account_limits(txn::TransactionManager& transactions) {

@@ -119,6 +119,7 @@ class SimulatedStream final : public net::Stream {
   }
 
   std::string get_peer_address() const override { return remote_.host + ":0"; }
+  Result<net::PeerRole> authenticate_peer(TimePoint) override { return net::PeerRole::kServer; }
 
  private:
   bool can_hear_remote() const { return !fabric_.is_blocked(remote_.host, local_.host); }

@@ -22,7 +22,8 @@ class RpcTest : public testing::Test {
 
   SystemRuntime runtime_{3};
   std::unique_ptr<Network> sockets_ = make_socket_network(runtime_);
-  std::unique_ptr<Network> network_ = make_tls_network(*sockets_, create_tls_context());
+  Credentials authority_ = create_test_authority();
+  std::unique_ptr<Network> network_ = make_tls_network(*sockets_, create_tls_context(authority_));
   RpcNode server_{runtime_, *network_};
   RpcNode client_{runtime_, *network_};
   std::string address_;
@@ -83,12 +84,38 @@ TEST_F(RpcTest, StreamsFailWhenThePeerStopsAndCallsReachItsSuccessor) {
 }
 
 TEST_F(RpcTest, CallersWithoutTheClusterCertificateAreRefused) {
-  const auto foreign_network = make_tls_network(*sockets_, create_tls_context());
+  const auto foreign_network =
+      make_tls_network(*sockets_, create_tls_context(create_test_authority()));
   for (Network* network : {foreign_network.get(), sockets_.get()}) {
     RpcNode caller(runtime_, *network);
     EXPECT_TRUE(caller.call(address_, Lane::kControl, "echo", "", get_deadline())
                     .has_error(ErrorCode::kUnavailable));
   }
+}
+
+TEST_F(RpcTest, MethodsServeOnlyTheirRoles) {
+  server_.register_call_handler(
+      "route", [](auto) -> Result<std::string> { return "route"; }, PeerRole::kGateway);
+  const auto call_as = [&](PeerRole role, std::string_view method) {
+    const auto network = make_tls_network(*sockets_, create_tls_context(authority_, role));
+    return RpcNode(runtime_, *network).call(address_, Lane::kControl, method, "", get_deadline());
+  };
+  EXPECT_TRUE(call_as(PeerRole::kServer, "echo").ok());
+  EXPECT_TRUE(call_as(PeerRole::kGateway, "route").ok());
+  EXPECT_TRUE(call_as(PeerRole::kGateway, "echo").has_error(ErrorCode::kPermissionDenied));
+  for (const PeerRole role :
+       {PeerRole::kNone, PeerRole::kOperator, PeerRole::kMonitor, PeerRole::kEtcd}) {
+    EXPECT_TRUE(call_as(role, "echo").has_error(ErrorCode::kUnavailable));
+  }
+}
+
+TEST_F(RpcTest, OnlyServersAreDialed) {
+  const auto network =
+      make_tls_network(*sockets_, create_tls_context(authority_, PeerRole::kGateway));
+  RpcNode gateway(runtime_, *network);
+  const std::string address = gateway.listen("127.0.0.1:0").value();
+  const auto reply = client_.call(address, Lane::kControl, "echo", "", get_deadline());
+  EXPECT_NE(reply.error().message.find("role=gateway expected=server"), std::string::npos);
 }
 
 }  // namespace

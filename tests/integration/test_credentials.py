@@ -1,0 +1,181 @@
+"""Certificates: who may use each port, roles, and revocation."""
+
+import http.client
+import re
+import socket
+import ssl
+import subprocess
+from pathlib import Path
+from typing import Callable
+
+import pytest
+import toml
+
+from harness import Cluster, query_rows, run_tenantdb
+from harness.admin_port import make_tls_context, send_request
+
+MakeCluster = Callable[..., Cluster]
+REPOSITORY = Path(__file__).parents[2]
+
+
+def issue_certificate(cluster: Cluster, holder: str, role: str) -> Path:
+    """Returns a directory for --cluster that uses the new certificate."""
+    certificates = cluster.directory / "certificates"
+    run_tenantdb("certificate", "issue", holder, "--role", role, "--directory", certificates)
+    settings = toml.load(cluster.directory / "cluster.toml")
+    settings["tls"] = {
+        "authority": f"{certificates}/authority.pem",
+        "certificate": f"{certificates}/{holder}.pem",
+        "private_key": f"{certificates}/{holder}.key",
+    }
+    directory = cluster.directory / holder
+    directory.mkdir()
+    (directory / "cluster.toml").write_text(toml.dumps(settings))
+    return directory
+
+
+@pytest.fixture(scope="module")
+def foreign_certificates(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("foreign")
+    run_tenantdb("certificate", "create-authority", "--directory", directory)
+    run_tenantdb("certificate", "issue", "operator", "--role=operator", "--directory", directory)
+    return directory
+
+
+def test_admin_api_and_etcd_require_the_clusters_credentials(
+    cluster: Cluster, foreign_certificates: Path
+) -> None:
+    server = cluster.servers[0]
+    etcd_port = int(server.get_setting("directory.endpoints")[0].rpartition(":")[2])
+    for port, target, body in (
+        (server.get_port("admin.listen"), "/v1/copies/list", "{}"),
+        (etcd_port, "/v3/kv/range", '{"key": "YQ=="}'),
+    ):
+        own_context = make_tls_context(cluster.directory / "certificates")
+        assert send_request(port, own_context, target, body)[0] == 200
+        for context in (None, make_tls_context(None), make_tls_context(foreign_certificates)):
+            with pytest.raises((OSError, http.client.HTTPException)):
+                send_request(port, context, target, body)
+
+
+def test_gateway_and_etcd_peer_ports_require_the_clusters_credentials(
+    make_cluster: MakeCluster, foreign_certificates: Path
+) -> None:
+    cluster = make_cluster(server_count=1, gateway_count=1)
+    etcd_command = Path(f"/proc/{cluster.etcd_members[0].pid}/cmdline").read_text()
+    match = re.search(r"listen-peer-urls=https://127.0.0.1:(\d+)", etcd_command)
+    assert match
+    for port, target in (
+        (cluster.gateways[0].get_port("admin.listen"), "/metrics"), (int(match[1]), "/members"),
+    ):
+        own_context = make_tls_context(cluster.directory / "certificates", "etcd0")
+        assert send_request(port, own_context, target)[0] == 200
+        for context in (None, make_tls_context(None), make_tls_context(foreign_certificates)):
+            with pytest.raises((OSError, http.client.HTTPException)):
+                send_request(port, context, target)
+
+
+def test_peer_rpc_requires_the_clusters_credentials(
+    cluster: Cluster, foreign_certificates: Path
+) -> None:
+    def read_from_peer_port(context: ssl.SSLContext, timeout: float) -> None:
+        address = ("127.0.0.1", cluster.servers[0].get_port("rpc.listen"))
+        with context.wrap_socket(socket.create_connection(address)) as peer:
+            peer.settimeout(timeout)
+            peer.recv(1)
+
+    for certificates in (None, foreign_certificates):
+        with pytest.raises((ssl.SSLError, ConnectionError)):
+            read_from_peer_port(make_tls_context(certificates), 60)
+    with pytest.raises(TimeoutError):  # The server waits for the caller's first frame.
+        read_from_peer_port(make_tls_context(cluster.directory / "certificates", "s1"), 0.5)
+
+
+def test_other_users_cannot_read_keys_or_data(cluster: Cluster) -> None:
+    paths = [*cluster.directory.glob("certificates/*.key"), cluster.servers[0].data_directory]
+    assert len(paths) > 3 and all(path.stat().st_mode & 0o077 == 0 for path in paths)
+
+
+def test_certificates_are_never_replaced(foreign_certificates: Path) -> None:
+    names = ["operator", "../operator", "revoked"]
+    for command in [["create-authority"], *(["issue", name, "--role=operator"] for name in names)]:
+        arguments = ["certificate", *command, "--directory", foreign_certificates]
+        assert run_tenantdb(*arguments, check=False).returncode == 1
+
+
+@pytest.mark.parametrize("role", ["server", "gateway", "monitor", "etcd"])
+def test_only_operators_use_the_admin_api(cluster: Cluster, role: str, tmp_path: Path) -> None:
+    account = cluster.create_account(server="s0")
+    directory = issue_certificate(cluster, f"other-{role}", role)
+    for command in (
+        ["snapshot", "create", account.name, "--output", tmp_path / "snapshot"],
+        ["move", account.name, "--to", "s1"],
+    ):
+        result = run_tenantdb("--cluster", directory, *command, check=False)
+        assert result.returncode == 1 and f"role={role} expected=operator" in result.stderr
+    assert account.get_owner() == "s0"
+    context = make_tls_context(cluster.directory / "certificates", f"other-{role}")
+    assert send_request(cluster.servers[0].get_port("admin.listen"), context, "/metrics")[0] == 200
+
+
+def test_process_refuses_a_certificate_of_another_role(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    for kind, holder, exit_code in [
+        ("server", "g0", 1), ("gateway", "operator", 1), ("gateway", "s0", 0)
+    ]:
+        path = cluster.directory / "certificates" / holder
+        result = run_tenantdb(
+            kind, "--config", cluster.servers[0].configuration_path, "--check",
+            f"--set=tls.certificate={path}.pem", f"--set=tls.private_key={path}.key", check=False,
+        )
+        assert result.returncode == exit_code
+        assert ("wrong role" in result.stderr) == bool(exit_code)
+
+
+def test_revoked_certificate_is_refused(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=1)
+    certificates, server = cluster.directory / "certificates", cluster.servers[0]
+    holders = ["first", "second"]
+    for holder in holders:
+        directory = issue_certificate(cluster, holder, "operator")
+        run_tenantdb("--cluster", directory, "account", "list")
+        run_tenantdb("certificate", "revoke", holder, "--directory", certificates)
+    # etcd reads the list at each connection, and a server at its start.
+    assert run_tenantdb("--cluster", directory, "account", "list", check=False).returncode == 1
+    server.restart()
+    for holder in holders:
+        with pytest.raises(OSError):
+            send_request(
+                server.get_port("admin.listen"), make_tls_context(certificates, holder), "/metrics"
+            )
+    cluster.create_account().execute("CREATE DATABASE d")
+
+
+def test_etcd_permissions_leave_gateways_read_only(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=2, gateway_count=1)
+    certificates = cluster.directory / "certificates"
+    endpoint = cluster.servers[0].get_setting("directory.endpoints")[0]
+
+    def run_as(holder: str, *command: object) -> "subprocess.CompletedProcess[str]":
+        environment = {
+            "PATH": "/usr/bin:/bin", "ETCDCTL_ENDPOINTS": f"https://{endpoint}",
+            "ETCDCTL_CACERT": f"{certificates}/authority.pem",
+            "ETCDCTL_CERT": f"{certificates}/{holder}.pem",
+            "ETCDCTL_KEY": f"{certificates}/{holder}.key",
+        }
+        return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+    result = run_as("operator", REPOSITORY / "packaging/restrict-etcd")
+    assert result.returncode == 0, result.stderr
+    issue_certificate(cluster, "prometheus", "monitor")
+    assert run_as("s0", "etcdctl", "put", "key", "value").returncode == 0
+    assert "permission denied" in run_as("g0", "etcdctl", "put", "key", "value").stderr
+    assert run_as("prometheus", "etcdctl", "get", "key").returncode != 0
+
+    cluster.stop()
+    cluster.start()
+    account = cluster.create_account(server="s0")
+    with account.connect(server="g0") as connection:
+        query_rows(connection, "SET @value = 7")
+        account.move_to("s1")
+        assert query_rows(connection, "SELECT @value") == [(7,)]

@@ -1,0 +1,103 @@
+#include <gtest/gtest.h>
+
+#include "base/system_runtime.h"
+#include "cluster/router.h"
+#include "mysql/owner/hosted_session.h"
+#include "mysql/protocol/native_password.h"
+#include "net/socket_network.h"
+#include "support/temporary_directory.h"
+#include "txn/store.h"
+
+namespace tenantdb::mysql {
+namespace {
+
+// Owns every account in one store.
+class LocalRouter final : public cluster::Router {
+ public:
+  explicit LocalRouter(txn::Store& store) : store_(store) {}
+
+  Result<std::shared_ptr<cluster::AccountRoute>> resolve_login(const std::string&,
+                                                               cluster::LoginLookup,
+                                                               TimePoint) override {
+    return Error{ErrorCode::kNotFound, "no routes"};
+  }
+  Result<std::shared_ptr<cluster::AccountRoute>> resolve_account(const std::string&,
+                                                                 TimePoint) override {
+    return Error{ErrorCode::kNotFound, "no routes"};
+  }
+  Result<std::shared_ptr<txn::Account>> get_local_account(AccountId id, TimePoint) override {
+    return store_.find_copy({id, CopyId{1}});
+  }
+  void stop() override {}
+
+ private:
+  txn::Store& store_;
+};
+
+class DiscardingChannel final : public ReplyChannel {
+  Result<void> flush() override { return {}; }
+};
+
+class ResumeTokenTest : public testing::Test {
+ protected:
+  ResumeTokenTest() {
+    for (const AccountId id : {AccountId{1}, AccountId{2}}) {
+      const auto account = store_->create_copy({id, CopyId{1}}, {}).value();
+      account->become_owner({.epoch = Epoch{1}}).value();
+      sql::initialize_account(**account->get_transactions(), "main", {}).value();
+    }
+  }
+
+  std::string log_in(const SessionHeader& header) {
+    HostedSession session(context_, header, {}, /*requires_resume_token=*/true);
+    const std::string challenge(kChallengeBytes, 'x');
+    EXPECT_EQ(session.execute({RequestKind::kLogIn, "", challenge}, channel_).error_code, 0);
+    return session.get_resume_token();
+  }
+
+  bool can_resume(const SessionHeader& header, std::string_view token, bool is_required = true) {
+    HostedSession session(context_, header, {}, is_required);
+    const bool is_resumed =
+        session.execute({RequestKind::kResume, token}, channel_).error_code == 0;
+    EXPECT_EQ(session.execute({RequestKind::kQuery, "SELECT 1"}, channel_).completion,
+              is_resumed ? Completion::kAnswered : Completion::kClosed);
+    return is_resumed;
+  }
+
+  TemporaryDirectory directory_;
+  SystemRuntime runtime_{1};
+  std::unique_ptr<txn::Store> store_ =
+      txn::Store::open(runtime_, get_posix_file_system(), {.directory = directory_.get_path()})
+          .value();
+  std::unique_ptr<net::Network> network_ = net::make_socket_network(runtime_);
+  net::RpcNode rpc_{runtime_, *network_};
+  LocalRouter router_{*store_};
+  Context context_{{runtime_, *network_, rpc_, router_}, {}, {}};
+  DiscardingChannel channel_;
+  const SessionHeader header_{.account_id = AccountId{1},
+                              .identity = {.login_name = "main", .client_host = "localhost"}};
+};
+
+TEST_F(ResumeTokenTest, GatewayResumesOnlyWithTheTokenOfTheLogin) {
+  std::string token = log_in(header_);
+  EXPECT_TRUE(can_resume(header_, token));
+  EXPECT_FALSE(can_resume(header_, ""));
+  token.back() ^= 1;
+  EXPECT_FALSE(can_resume(header_, token));
+  EXPECT_TRUE(can_resume(header_, "", /*is_required=*/false));
+}
+
+TEST_F(ResumeTokenTest, TokenIsBoundToItsAccountLoginAndSession) {
+  const std::string token = log_in(header_);
+  std::vector<SessionHeader> headers(4, header_);
+  headers[0].account_id = AccountId{2};
+  headers[1].identity.session_id = SessionId{8};
+  headers[2].identity.login_name = "other";
+  headers[3].identity.client_host = "other";
+  for (const SessionHeader& header : headers) {
+    EXPECT_FALSE(can_resume(header, token));
+  }
+}
+
+}  // namespace
+}  // namespace tenantdb::mysql
