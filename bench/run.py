@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import Callable
 
+from driver.abusive_tenant import measure_abusive_tenant
 from driver.comparisons import (
     LARGE_DATASET_CACHE_BYTES, PREPARATIONS, STANDARD_LOADS, compare_systems,
 )
@@ -27,6 +28,7 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "failover-kill": partial(measure_failover, signal_name="KILL"),
     "failover-pause": partial(measure_failover, signal_name="STOP"),
     "idle": measure_idle_cost,
+    "abusive-tenant": measure_abusive_tenant,
 }
 
 
