@@ -296,9 +296,9 @@ class LayeredEngine final : public Engine {
     MemtableIterator iterator;
     generation_->layers.disk->get_pages().adopt_pages(
         previous.disk->get_pages(), [&](KeyRange range) {
-          iterator.seek(previous.frozen.get(), range, Direction::kForward,
+          iterator.seek(previous.frozen.get(), range, Direction::kReverse,
                         to_number(previous.frozen_sequence));
-          return iterator.get_version() == nullptr;
+          return iterator.get_version() ? std::optional(iterator.get_key()) : std::nullopt;
         });
   }
 

@@ -109,14 +109,21 @@ void RangeCache::Index::insert(std::shared_ptr<const Page> page) {
   cache_.evict_excess();
 }
 
-void RangeCache::Index::adopt_pages(Index& source, absl::FunctionRef<bool(KeyRange)> is_unchanged) {
+void RangeCache::Index::adopt_pages(Index& source, FindLastChange find_last_change) {
   std::unique_lock lock(source.mutex_);
   const auto pages = std::exchange(source.pages_, {});
   source.add_used_bytes(-source.used_bytes_);
   lock.unlock();
   for (const auto& [lower, page] : pages) {
-    if (is_unchanged(page->range.view())) {
+    const std::optional<std::string_view> changed_key = find_last_change(page->range.view());
+    if (!changed_key) {
       insert(page);
+    } else if (page->entries.empty()) {
+      auto remainder = std::make_shared<Page>();
+      remainder->range = {std::string(*changed_key) + '\0', page->range.upper};
+      if (remainder->range.lower < remainder->range.upper) {
+        insert(std::move(remainder));
+      }
     }
   }
 }

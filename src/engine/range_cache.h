@@ -9,6 +9,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <shared_mutex>
 #include <string>
 #include <string_view>
@@ -60,8 +61,10 @@ class RangeCache {
     std::shared_ptr<const Page> find_covering_page(std::string_view key) const;
     // Does nothing if another page overlaps it.
     void insert(std::shared_ptr<const Page> page);
-    // Empties `source`, and inserts those of its pages whose range `is_unchanged` accepts.
-    void adopt_pages(Index& source, absl::FunctionRef<bool(KeyRange)> is_unchanged);
+    // Empties `source`, and inserts its unchanged pages. Of a changed page without entries, the
+    // part above the last change remains: after appends, it still marks the end of the table.
+    using FindLastChange = absl::FunctionRef<std::optional<std::string_view>(KeyRange)>;
+    void adopt_pages(Index& source, FindLastChange find_last_change);
     // Whether insert() would evict nothing.
     bool has_capacity_for(const Page& page) const {
       return cache_.get_used_bytes() + page.get_memory_bytes() <= cache_.capacity_bytes_;

@@ -141,6 +141,20 @@ TEST_F(EngineTest, FlushKeepsOnlyTheCachedPagesThatItDoesNotChange) {
   EXPECT_EQ(scan_table({"a", "c"}), (Entries{{"a1", "old"}, {"b1", "old"}, {"b2", "new"}}));
 }
 
+TEST_F(EngineTest, EndOfTableStaysCachedAcrossAFlushOfAppendedKeys) {
+  constexpr std::size_t kTablePrefixSize = 1;
+  engine_->publish(stage_write("a1", "first"));
+  flush_published();
+  ASSERT_EQ(read_value(engine_->get_snapshot(), "a2", kTablePrefixSize), std::nullopt);
+  stage_write("a2", "second");
+  engine_->publish(stage_write("a3", "third"));
+  flush_published();
+  EXPECT_GT(environment_.get_statistics().range_cache_bytes, 0);
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "a2", kTablePrefixSize), "second");
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "a3", kTablePrefixSize), "third");
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "a4", kTablePrefixSize), std::nullopt);
+}
+
 TEST_F(EngineTest, FailedIngestionLeavesNothingVisible) {
   const auto write_rows = [](Writer& writer) {
     for (int index = 0; index < 20'000; ++index) {
