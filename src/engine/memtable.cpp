@@ -14,9 +14,14 @@ namespace {
 constexpr std::size_t kMinBlockBytes = 2048;
 constexpr std::size_t kMaxBlockBytes = std::size_t{256} << 10;
 constexpr std::size_t kInitialSlotCount = 16;
+constexpr std::size_t kCopiedSlotsPerWrite = 32;
 constexpr std::uint64_t kAddressMask = (std::uint64_t{1} << 48) - 1;
 // Readers scan the tombstones linearly. This charge makes a few hundred of them cause a flush.
 constexpr std::size_t kTombstoneChargeBytes = std::size_t{256} << 10;
+
+const Memtable::Node* get_slot_node(std::uint64_t entry) {
+  return reinterpret_cast<const Memtable::Node*>(entry & kAddressMask);
+}
 
 // Most keys differ in their first words, which saves the call of memcmp.
 bool is_before(std::string_view left, std::string_view right) {
@@ -103,11 +108,11 @@ Memtable::Node* Memtable::insert_node(HashedKey key) {
     unlinked_count_.store(count + 1, std::memory_order_relaxed);
   }
 
-  const std::size_t slot_count = index_.load(std::memory_order_relaxed)->size();
+  const std::size_t slot_count = index_.load(std::memory_order_relaxed)->slots.size();
   if (++node_count_ * 2 > slot_count) {
     resize_index(slot_count * 4);
   }
-  add_to_index(*index_.load(std::memory_order_relaxed), *node);
+  index_.load(std::memory_order_relaxed)->add_node(*node);
   return node;
 }
 
@@ -181,44 +186,69 @@ void Memtable::link_node(Node* node, Path& path) const {
   }
 }
 
-void Memtable::add_to_index(const HashIndex& index, const Node& node) {
-  std::size_t position = node.hash_ & (index.size() - 1);
-  while (index[position].load(std::memory_order_relaxed) != 0) {
-    position = (position + 1) & (index.size() - 1);
+void Memtable::HashIndex::add_node(const Node& node) {
+  std::size_t position = node.hash_ & (slots.size() - 1);
+  while (slots[position].load(std::memory_order_relaxed) != 0) {
+    position = (position + 1) & (slots.size() - 1);
   }
-  index[position].store((node.hash_ & ~kAddressMask) | reinterpret_cast<std::uintptr_t>(&node),
+  slots[position].store((node.hash_ & ~kAddressMask) | reinterpret_cast<std::uintptr_t>(&node),
                         std::memory_order_release);
 }
 
-// The old index stays allocated, because readers may be using it.
-void Memtable::resize_index(std::size_t slot_count) {
-  using Slot = HashIndex::element_type;
-  auto* slots = reinterpret_cast<Slot*>(allocate(slot_count * sizeof(Slot)));
-  std::uninitialized_value_construct_n(slots, slot_count);
-  const auto* index = new (allocate(sizeof(HashIndex))) HashIndex(slots, slot_count);
-  if (const HashIndex* old_index = index_.load(std::memory_order_relaxed)) {
-    for (const Slot& slot : *old_index) {
-      if (const std::uint64_t entry = slot.load(std::memory_order_relaxed)) {
-        add_to_index(*index, *reinterpret_cast<const Node*>(entry & kAddressMask));
-      }
-    }
-  }
-  index_.store(index, std::memory_order_release);
-}
-
-const Memtable::Node* Memtable::find_node(HashedKey key) const {
-  const HashIndex& index = *index_.load(std::memory_order_acquire);
+const Memtable::Node* Memtable::HashIndex::find_node(HashedKey key) const {
   for (std::size_t position = key.hash;; ++position) {
     const std::uint64_t entry =
-        index[position & (index.size() - 1)].load(std::memory_order_acquire);
+        slots[position & (slots.size() - 1)].load(std::memory_order_acquire);
     if (entry == 0) {
       return nullptr;
     }
-    const auto* node = reinterpret_cast<const Node*>(entry & kAddressMask);
+    const Node* node = get_slot_node(entry);
     if (((entry ^ key.hash) & ~kAddressMask) == 0 && node->get_key() == key.bytes) {
       return node;
     }
   }
+}
+
+// Later writes copy the old index in steps. It stays allocated, because readers may be using it.
+void Memtable::resize_index(std::size_t slot_count) {
+  using Slot = std::atomic<std::uint64_t>;
+  auto* slots = reinterpret_cast<Slot*>(allocate(slot_count * sizeof(Slot)));
+  std::uninitialized_value_construct_n(slots, slot_count);
+  index_.store(new (allocate(sizeof(HashIndex)))
+                   HashIndex{{slots, slot_count}, index_.load(std::memory_order_relaxed)},
+               std::memory_order_release);
+}
+
+// One step for each write ends long before the next resize.
+void Memtable::copy_index_slots() {
+  HashIndex& index = *index_.load(std::memory_order_relaxed);
+  const HashIndex* source = index.source.load(std::memory_order_relaxed);
+  if (source == nullptr) {
+    return;
+  }
+  std::array<const Node*, kCopiedSlotsPerWrite> nodes;
+  std::size_t node_count = 0;
+  const std::size_t end =
+      std::min(index.copied_slot_count + kCopiedSlotsPerWrite, source->slots.size());
+  for (; index.copied_slot_count < end; ++index.copied_slot_count) {
+    if (const auto entry = source->slots[index.copied_slot_count].load(std::memory_order_relaxed)) {
+      __builtin_prefetch(nodes[node_count++] = get_slot_node(entry));
+    }
+  }
+  for (const Node* node : std::span(nodes).first(node_count)) {
+    index.add_node(*node);
+  }
+  if (end == source->slots.size()) {
+    index.source.store(nullptr, std::memory_order_release);
+  }
+}
+
+const Memtable::Node* Memtable::find_node(HashedKey key) const {
+  const HashIndex& index = *index_.load(std::memory_order_acquire);
+  // Loaded first: if it is null, the search below sees every copied node.
+  const HashIndex* source = index.source.load(std::memory_order_acquire);
+  const Node* node = index.find_node(key);
+  return node != nullptr || source == nullptr ? node : source->find_node(key);
 }
 
 void Memtable::write(HashedKey key, std::uint64_t number, std::optional<std::string_view> value) {
@@ -228,6 +258,7 @@ void Memtable::write(HashedKey key, std::uint64_t number, std::optional<std::str
   if (node == nullptr) {
     node = insert_node(key);
   }
+  copy_index_slots();
   auto* version = new (allocate(sizeof(Version) + bytes.size())) Version;
   const Version* older = node->newest_.load(std::memory_order_relaxed);
   version->number_ = number;

@@ -143,7 +143,15 @@ class Memtable {
   static constexpr std::size_t kLinkBatchSize = 32;
   using Path = std::array<Node*, kMaxHeight>;
   // Open addressing. A slot holds a node's address, and 16 bits of its hash above that.
-  using HashIndex = std::span<std::atomic<std::uint64_t>>;
+  struct HashIndex {
+    const Node* find_node(HashedKey key) const;
+    void add_node(const Node& node);
+
+    std::span<std::atomic<std::uint64_t>> slots;
+    // The previous index, until all its nodes have been copied to this one.
+    std::atomic<const HashIndex*> source = nullptr;
+    std::size_t copied_slot_count = 0;
+  };
 
   char* allocate(std::size_t byte_count);
   std::string_view copy_bytes(std::string_view bytes);
@@ -156,7 +164,7 @@ class Memtable {
   // For each level, the last node before `key`; nullopt stands for a key after all others.
   void find_predecessors(std::optional<std::string_view> key, Path& path) const;
   void resize_index(std::size_t slot_count);
-  static void add_to_index(const HashIndex& index, const Node& node);
+  void copy_index_slots();
 
   std::vector<std::unique_ptr<char[]>> blocks_;
   std::span<char> free_bytes_;
@@ -166,7 +174,7 @@ class Memtable {
 
   Node* head_;
   mutable std::atomic<int> height_ = 1;
-  std::atomic<const HashIndex*> index_ = nullptr;
+  std::atomic<HashIndex*> index_ = nullptr;
   std::atomic<const RangeTombstone*> tombstones_ = nullptr;
 
   mutable SpinLock link_lock_;  // Held to change the skip list or the unlinked nodes.
