@@ -169,10 +169,18 @@ void RowCache::prefetch_set(OwnerId owner, HashedKey key) {
   __builtin_prefetch(&get_set(owner, key));
 }
 
+bool RowCache::has_spare_capacity() const {
+  return get_used_bytes() < capacity_bytes_ / 4 * 3 &&
+         entry_count_.load(std::memory_order_relaxed) < sets_.size() * kWayCount / 4 * 3;
+}
+
 void RowCache::replace_entry(Set& set, int way, Entry* entry) {
   Entry* old_entry = std::exchange(set.entries[way], entry);
   used_bytes_.fetch_add((entry ? entry->get_bytes() : 0) - (old_entry ? old_entry->get_bytes() : 0),
                         std::memory_order_relaxed);
+  if ((entry == nullptr) != (old_entry == nullptr)) {
+    entry_count_.fetch_add(entry != nullptr ? 1 : -1, std::memory_order_relaxed);
+  }
   ::operator delete(old_entry);
   if (entry == nullptr) {
     set.tags[way] = 0;

@@ -56,6 +56,8 @@ class RowCache {
   void prefetch_set(OwnerId owner, HashedKey key);
 
   std::size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
+  // Whether an insert is unlikely to evict an entry.
+  bool has_spare_capacity() const;
 
  private:
   struct Entry;
@@ -75,6 +77,7 @@ class RowCache {
   const Duration sweep_delay_;
   std::span<Set> sets_;
   alignas(64) std::atomic<std::size_t> used_bytes_ = 0;
+  std::atomic<std::size_t> entry_count_ = 0;
   std::atomic<std::size_t> clock_hand_ = 0;
 
   std::mutex owners_mutex_;  // Guards the five members below.
