@@ -39,7 +39,8 @@ class EmptyMember final : public net::GrpcConnection {
 TEST(EtcdDirectoryTest, RefusesAReadThatIsOlderThanAnEarlierAnswer) {
   SystemRuntime runtime(1);
   std::atomic<std::int64_t> revision = 10;
-  const auto connect = [&](const std::string&, TimePoint) -> Result<std::unique_ptr<net::GrpcConnection>> {
+  const auto connect = [&](const std::string&,
+                           TimePoint) -> Result<std::unique_ptr<net::GrpcConnection>> {
     return std::make_unique<EmptyMember>(revision);
   };
   const auto directory = make_directory(runtime, connect, {{"member"}});
