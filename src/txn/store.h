@@ -111,6 +111,8 @@ class Store {
   virtual Duration get_wal_write_delay() const = 0;
   // Visits every copy.
   virtual StoreStatistics get_statistics() const = 0;
+  // The size of the snapshots that have been destroyed, and whose files await their removal.
+  virtual std::uint64_t get_released_snapshot_bytes() const = 0;
 
   // Creation and deletion each wait for one WAL sync, which concurrent calls share.
   virtual Result<std::shared_ptr<Account>> create_copy(CopyKey key, const CopyOptions& options) = 0;

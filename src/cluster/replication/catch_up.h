@@ -28,9 +28,9 @@ enum class FeedPhase : std::uint8_t {
 struct CopyProgress {
   explicit CopyProgress(TransferScheduler& scheduler) : snapshot_bytes(scheduler) {}
 
-  Mutex mutex;                               // Held by the feed that is catching up.
-  std::optional<SnapshotTransfer> transfer;  // Guarded by `mutex`. Until it is installed.
-  TransferScheduler::PinnedBytes snapshot_bytes;
+  Mutex mutex;                                    // Held by the feed that is catching up.
+  TransferScheduler::PinnedBytes snapshot_bytes;  // Outlives `transfer`.
+  std::optional<SnapshotTransfer> transfer;       // Guarded by `mutex`. Until it is installed.
   std::atomic<std::uint64_t> copied_bytes = 0;
   std::atomic<std::uint64_t> total_bytes = 0;
   // False once a copy has failed, perhaps because the start of the history is no longer retained.

@@ -64,8 +64,10 @@ Result<void> TransferScheduler::admit_snapshot(std::uint64_t byte_count, PinnedB
       static_cast<std::uint64_t>(kAdmissionShare * static_cast<double>(budget_bytes_));
   const std::uint64_t charge = std::min(byte_count, limit);
   const std::lock_guard guard(mutex_);
-  if (const std::uint64_t other_bytes = pinned_bytes_ - pinned.get_size();
-      other_bytes + charge > limit) {
+  // In this order, since a snapshot counts as released before it stops counting as pinned.
+  std::uint64_t other_bytes = pinned_bytes_ - pinned.get_size();
+  other_bytes += store_.get_released_snapshot_bytes();
+  if (other_bytes + charge > limit) {
     return make_error(ErrorCode::kResourceExhausted,
                       "waiting for the pinned-bytes budget: pinned_bytes={} snapshot_bytes={} "
                       "pinned_bytes_budget={}",

@@ -329,8 +329,6 @@ Result<AccountContents> AccountCopy::verify_contents() {
 }
 
 Result<std::unique_ptr<FileSnapshot>> AccountCopy::create_snapshot() {
-  // The budget for pinned bytes no longer counts released snapshots, so they must really be gone.
-  context_.runtime.run_blocking([this] { context_.scratch.remove_queued(); });
   return txn::create_snapshot(get_history());
 }
 

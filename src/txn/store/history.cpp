@@ -216,10 +216,20 @@ std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after
 Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history) {
   TDB_ASSIGN(const auto storage, history.storage_manager.open());
   auto pin = pin_history(history, history.log.get_applied_head().sequence);
-  ScratchSpace::Path directory = history.context.scratch.allocate_path();
-  TDB_ASSIGN(auto linked, storage->link_files(*directory));
-  pin->advance(linked.contents.head.sequence);
-  return std::make_unique<LinkedSnapshot>(std::move(directory), std::move(linked), std::move(pin));
+  ScratchSpace& scratch = history.context.scratch;
+  const std::string directory = scratch.generate_path();
+  Result<AccountStorage::LinkedFiles> linked = storage->link_files(directory);
+  if (!linked.ok()) {
+    scratch.queue_removal(directory);
+    return linked.error();
+  }
+  std::uint64_t byte_count = 0;
+  for (const SnapshotFile& file : linked->files) {
+    byte_count += file.size;
+  }
+  pin->advance(linked->contents.head.sequence);
+  return std::make_unique<LinkedSnapshot>(scratch.adopt_path(directory, byte_count),
+                                          std::move(*linked), std::move(pin));
 }
 
 }  // namespace tenantdb::txn

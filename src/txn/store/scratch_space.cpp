@@ -6,35 +6,37 @@
 
 namespace tenantdb::txn {
 
-ScratchSpace::Path ScratchSpace::allocate_path() {
-  return adopt_path(fmt::format("{}/{:016x}-{}", directory_, name_prefix_, ++path_count_));
+std::string ScratchSpace::generate_path() {
+  return fmt::format("{}/{:016x}-{}", directory_, name_prefix_, ++path_count_);
 }
 
-ScratchSpace::Path ScratchSpace::adopt_path(std::string path) {
-  return {new std::string(std::move(path)), [this](std::string* released) {
-            queue_removal(std::move(*std::unique_ptr<std::string>(released)));
+ScratchSpace::Path ScratchSpace::adopt_path(std::string path, std::uint64_t snapshot_bytes) {
+  return {new std::string(std::move(path)), [this, snapshot_bytes](std::string* released) {
+            queue_removal(std::move(*std::unique_ptr<std::string>(released)), snapshot_bytes);
           }};
 }
 
-void ScratchSpace::queue_removal(std::string path) {
+void ScratchSpace::queue_removal(std::string path, std::uint64_t snapshot_bytes) {
+  released_snapshot_bytes_ += snapshot_bytes;
   const std::lock_guard guard(lock_);
-  queued_paths_.push_back(std::move(path));
+  removals_.push_back({std::move(path), snapshot_bytes});
 }
 
 bool ScratchSpace::has_queued_removals() const {
   const std::lock_guard guard(lock_);
-  return !queued_paths_.empty();
+  return !removals_.empty();
 }
 
 void ScratchSpace::remove_queued() {
   const std::lock_guard removal_guard(removal_mutex_);
   std::unique_lock lock(lock_);
-  const std::vector<std::string> paths = std::exchange(queued_paths_, {});
+  const std::vector<Removal> removals = std::exchange(removals_, {});
   lock.unlock();
-  for (const std::string& path : paths) {
+  for (const auto& [path, snapshot_bytes] : removals) {
     if (const Result<void> result = remove_tree(file_system_, path); !result.ok()) {
       log_warning("cannot remove files until the next start: {}", result.error().message);
     }
+    released_snapshot_bytes_ -= snapshot_bytes;
   }
 }
 

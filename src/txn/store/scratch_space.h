@@ -24,22 +24,31 @@ class ScratchSpace {
 
   const std::string& get_directory() const { return directory_; }
   // Returns a path in the directory that has never been used. Creates nothing.
-  Path allocate_path();
-  Path adopt_path(std::string path);
+  std::string generate_path();
+  Path allocate_path() { return adopt_path(generate_path()); }
+  // `snapshot_bytes` count as released from when the path is queued until it is gone.
+  Path adopt_path(std::string path, std::uint64_t snapshot_bytes = 0);
 
-  void queue_removal(std::string path);
+  void queue_removal(std::string path, std::uint64_t snapshot_bytes = 0);
+  std::uint64_t get_released_snapshot_bytes() const { return released_snapshot_bytes_; }
   bool has_queued_removals() const;
   // Blocks until every path that was queued before the call is gone.
   void remove_queued();
 
  private:
+  struct Removal {
+    std::string path;
+    std::uint64_t snapshot_bytes;
+  };
+
   FileSystem& file_system_;
   const std::string directory_;
   const std::uint64_t name_prefix_;
   std::atomic<std::uint64_t> path_count_ = 0;
+  std::atomic<std::uint64_t> released_snapshot_bytes_ = 0;
   Mutex removal_mutex_;
   mutable SpinLock lock_;
-  std::vector<std::string> queued_paths_;  // Guarded by `lock_`.
+  std::vector<Removal> removals_;  // Guarded by `lock_`.
 };
 
 }  // namespace tenantdb::txn

@@ -96,6 +96,10 @@ class LocalStore final : public Store {
   Lsn get_durable_lsn() const override { return wal_->get_durable_lsn(); }
   Duration get_wal_write_delay() const override { return wal_->get_write_delay(); }
 
+  std::uint64_t get_released_snapshot_bytes() const override {
+    return scratch_.get_released_snapshot_bytes();
+  }
+
   StoreStatistics get_statistics() const override {
     const wal::WalStatistics wal = wal_->get_statistics();
     StoreStatistics statistics{
