@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any, Callable
 
 from driver.cpus import get_cpu_seconds, use_cpus
-from driver.disk import evict_page_cache, preload_sync_delay
+from driver.disk import evict_page_cache, get_table_mebibytes, preload_sync_delay
 from driver.failures import get_resident_mebibytes
 from driver.options import STANDARD_RATE, Figures, Options, Results
 from driver.systems import System, TenantDb, TunedPeer
@@ -28,9 +28,9 @@ STANDARD_LOADS: dict[str, dict[str, Any]] = {
     "autocommit": {},
     "transactions": {"workload": "transaction"},
 }
-# 12.8 million rows of about 110 bytes, and their index.
+# 51.2 million rows of about 110 bytes, and their index.
 LARGE_DATASET = {
-    "account_count": 32, "database_count": 1, "row_count": 100000, "connection_count": 256,
+    "account_count": 32, "database_count": 1, "row_count": 400000, "connection_count": 256,
 }
 LARGE_DATASET_CACHE_BYTES = 256 << 20
 
@@ -112,9 +112,12 @@ def prepare_large_data(options: Options, system: System) -> Callable[[], Figures
     options.prepare_groups(system, make_load_group(options, system, **LARGE_DATASET))
 
     def measure() -> Figures:
-        with evict_page_cache(options.environment.directory):
+        with evict_page_cache(system.directory):
             figures = measure_loads(options, system, **LARGE_DATASET)
-        return figures | {"resident_mib": get_resident_mebibytes(system.get_pid())}
+        return figures | {
+            "resident_mib": get_resident_mebibytes(system.get_pid()),
+            "table_mib": get_table_mebibytes(system.directory),
+        }
 
     return measure
 

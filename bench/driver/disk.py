@@ -25,12 +25,25 @@ def preload_sync_delay(trigger_path: Path, delay_ms: float) -> Iterator[None]:
         yield
 
 
+def list_table_files(directory: Path) -> list[str]:
+    return [
+        os.path.join(parent, name) for parent, _, names in os.walk(directory) for name in names
+        if name.endswith(TABLE_FILE_SUFFIXES)
+    ]
+
+
+def get_table_mebibytes(directory: Path) -> float:
+    byte_count = 0
+    for path in list_table_files(directory):
+        with suppress(FileNotFoundError):  # A compaction removed it.
+            byte_count += os.path.getsize(path)
+    return byte_count / (1 << 20)
+
+
 def evict_table_files(directory: Path) -> None:
-    for parent, _, names in os.walk(directory):
-        for name in names:
-            if name.endswith(TABLE_FILE_SUFFIXES):
-                with suppress(FileNotFoundError), open(os.path.join(parent, name), "rb") as file:
-                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    for path in list_table_files(directory):
+        with suppress(FileNotFoundError), open(path, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 @contextmanager

@@ -33,6 +33,7 @@ class Environment:
 class System(ABC):
     """A server that holds the accounts, with a synchronous standby if it has two copies."""
 
+    directory: Path
     port: int
 
     @abstractmethod
@@ -60,6 +61,7 @@ class TenantDb(System):
         use_gateway: bool = False, etcd_member_count: int = 1,
     ) -> None:
         self.cpu_plan = environment.cpu_plan
+        self.directory = environment.directory
         settings = {"threads": self.cpu_plan.cpus_per_server} | environment.settings
         if environment.cache_bytes:  # In the proportions of the defaults.
             settings["storage.block_cache"] = f"{2 * environment.cache_bytes // 3 >> 20}MiB"
