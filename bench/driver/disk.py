@@ -8,6 +8,7 @@ from typing import Iterator
 from unittest.mock import patch
 
 from harness import get_build_directory
+from harness.background import run_in_background
 
 EVICTION_INTERVAL_SECONDS = 0.02
 TABLE_FILE_SUFFIXES = (".sst", ".ibd")
@@ -49,16 +50,9 @@ def evict_table_files(directory: Path) -> None:
 @contextmanager
 def evict_page_cache(directory: Path) -> Iterator[None]:
     """Keeps the table files under `directory` out of the kernel's page cache."""
-    stop_event = threading.Event()
-
-    def evict_until_stopped() -> None:
+    def evict_until_stopped(stop_event: threading.Event) -> None:
         while not stop_event.wait(EVICTION_INTERVAL_SECONDS):
             evict_table_files(directory)
 
-    thread = threading.Thread(target=evict_until_stopped)
-    thread.start()
-    try:
+    with run_in_background(evict_until_stopped):
         yield
-    finally:
-        stop_event.set()
-        thread.join()

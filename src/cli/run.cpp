@@ -33,7 +33,8 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_status_commands(root);
   add_account_commands(root);
   add_move_commands(root);
-  add_fleet_commands(root);
+  add_drain_commands(root);
+  add_rebalance_command(root);
   add_log_commands(root);
   add_backup_commands(root);
   add_verify_command(root);

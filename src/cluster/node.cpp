@@ -210,7 +210,7 @@ void Node::Implementation::run_housekeeping() {
     ServerLoad load;
     Revision placement_revision = kAbsent;
     for (const auto& controller : controllers.list_controllers()) {
-      controller->tick(runtime.now());
+      controller->handle_timer(runtime.now());
       const CopyStatus status = controller->get_state().status;
       load.owner_count += status.role == CopyRole::kOwner ? 1 : 0;
       load.standby_count += status.role == CopyRole::kStandby ? 1 : 0;

@@ -379,10 +379,10 @@ void MemtableIterator::seek(const Memtable* memtable, KeyRange range, Direction 
   range_ = range;
   direction_ = direction;
   max_number_ = max_number;
-  settle(memtable == nullptr ? nullptr : memtable->seek(range, direction));
+  skip_to_visible(memtable == nullptr ? nullptr : memtable->seek(range, direction));
 }
 
-void MemtableIterator::settle(const Memtable::Node* node) {
+void MemtableIterator::skip_to_visible(const Memtable::Node* node) {
   for (; node != nullptr; node = node->get_neighbor(direction_)) {
     key_ = node->get_key();
     if (direction_ == Direction::kForward ? !range_.is_below_upper(key_) : key_ < range_.lower) {

@@ -188,14 +188,14 @@ class MemtableIterator {
   // `memtable` may be null. It and the range's bounds must outlive the iteration.
   void seek(const Memtable* memtable, KeyRange range, Direction direction,
             std::uint64_t max_number);
-  void advance() { settle(version_->get_node().get_neighbor(direction_)); }
+  void advance() { skip_to_visible(version_->get_node().get_neighbor(direction_)); }
 
   // Null at the end.
   const Memtable::Version* get_version() const { return version_; }
   std::string_view get_key() const { return key_; }
 
  private:
-  void settle(const Memtable::Node* node);
+  void skip_to_visible(const Memtable::Node* node);
 
   KeyRange range_;
   Direction direction_ = Direction::kForward;

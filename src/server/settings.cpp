@@ -193,34 +193,33 @@ void Settings::add_addresses(std::string name, std::vector<std::string>& target,
                        }});
 }
 
-void Settings::add_duration(std::string name, Duration& target, Duration minimum,
-                            std::string description) {
+template <typename Quantity>
+void Settings::add_quantity(std::string name, Quantity& target, Quantity minimum,
+                            Result<Quantity> (*parse)(std::string_view),
+                            std::string (*format)(Quantity), std::string description) {
   add_parsed_text(
-      std::move(name), [&target] { return format_duration(target); },
-      [&target, minimum](const std::string& text) -> Result<void> {
-        TDB_ASSIGN(target, parse_duration(text));
+      std::move(name), [&target, format] { return format(target); },
+      [&target, minimum, parse, format](const std::string& text) -> Result<void> {
+        TDB_ASSIGN(target, parse(text));
         if (target < minimum) {
           return make_error(ErrorCode::kInvalidArgument, "expected at least {}, found {}",
-                            format_duration(minimum), text);
+                            format(minimum), text);
         }
         return {};
       },
       std::move(description));
 }
 
+void Settings::add_duration(std::string name, Duration& target, Duration minimum,
+                            std::string description) {
+  add_quantity(std::move(name), target, minimum, parse_duration, format_duration,
+               std::move(description));
+}
+
 void Settings::add_byte_count(std::string name, std::uint64_t& target, std::uint64_t minimum,
                               std::string description) {
-  add_parsed_text(
-      std::move(name), [&target] { return format_exact_byte_count(target); },
-      [&target, minimum](const std::string& text) -> Result<void> {
-        TDB_ASSIGN(target, parse_byte_count(text));
-        if (target < minimum) {
-          return make_error(ErrorCode::kInvalidArgument, "expected at least {}, found {}",
-                            format_exact_byte_count(minimum), text);
-        }
-        return {};
-      },
-      std::move(description));
+  add_quantity(std::move(name), target, minimum, parse_byte_count, format_exact_byte_count,
+               std::move(description));
 }
 
 void Settings::add_integer_accessors(std::string name, Getter getter,

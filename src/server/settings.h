@@ -71,6 +71,10 @@ class Settings {
   void add_integer_accessors(std::string name, Getter getter,
                              std::function<void(std::int64_t)> setter, std::int64_t minimum,
                              std::int64_t maximum, std::string description);
+  template <typename Quantity>
+  void add_quantity(std::string name, Quantity& target, Quantity minimum,
+                    Result<Quantity> (*parse)(std::string_view), std::string (*format)(Quantity),
+                    std::string description);
   void add_parsed_text(std::string name, Getter getter,
                        std::function<Result<void>(const std::string&)> parser,
                        std::string description);

@@ -1,11 +1,11 @@
 """Clients that keep state between statements, and record each operation."""
 
 import itertools
+import os
 import random
 import struct
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, Iterator, Optional
 
@@ -16,7 +16,7 @@ from harness.raw_client import RawClient, get_error_code
 from histories.record import CONNECTION_LOST, GATEWAY, WRITE_KINDS, Operation
 
 # Each spilled transaction adds 10 MiB to the change log, which every later move copies.
-PAUSE_SECONDS = {"spilled": 3}
+PAUSE_SECONDS = {"spilled": float(os.environ.get("TENANTDB_HISTORY_SPILL_INTERVAL", 3))}
 # No cursor, one iteration, no NULL, and new types: VAR_STRING and LONGLONG.
 EXECUTE_HEADER = struct.pack("<BIBBHH", 0, 1, 0, 1, 253, 8)
 
@@ -311,19 +311,6 @@ def create_schema(account: Account) -> None:
         *(f"INSERT INTO archive.pages VALUES ({index}, 0, REPEAT('x', 1 << 18))"
           for index in range(20)),
     )
-
-
-@contextmanager
-def run_clients(clients: list[Client]) -> Iterator[None]:
-    stop_event = threading.Event()
-    with ThreadPoolExecutor(len(clients)) as executor:
-        futures = [executor.submit(client.run_until, stop_event) for client in clients]
-        try:
-            yield
-        finally:
-            stop_event.set()
-        for future in futures:
-            future.result()
 
 
 def wait_for_progress(clients: list[Client]) -> None:

@@ -234,23 +234,23 @@ def test_many_idle_sessions_and_transactions_move(shop: Account) -> None:
 
 @pytest.mark.parametrize("server", ["s0", "s1"])
 def test_kill_reaches_a_connection_at_another_server(shop: Account, server: str) -> None:
-    victim = shop.connect("shop", server)
+    target = shop.connect("shop", server)
     with shop.connect("shop", "s2") as killer, ThreadPoolExecutor() as pool:
         killer.begin()
         query_rows(killer, "UPDATE items SET stock = 1")
-        update = pool.submit(query_rows, victim, "UPDATE items SET stock = 2")
-        wait_for_statement(shop, victim)
-        query_rows(killer, f"KILL QUERY {victim.thread_id()}")
+        update = pool.submit(query_rows, target, "UPDATE items SET stock = 2")
+        wait_for_statement(shop, target)
+        query_rows(killer, f"KILL QUERY {target.thread_id()}")
         with pytest.raises(pymysql.Error, match="1317"):
             update.result()
         killer.rollback()
 
-        victim.begin()
-        query_rows(victim, "UPDATE items SET stock = 3")
-        killer.kill(victim.thread_id())
+        target.begin()
+        query_rows(target, "UPDATE items SET stock = 3")
+        killer.kill(target.thread_id())
         assert query_value(killer, "SELECT stock FROM items FOR UPDATE") == 0
         with pytest.raises(pymysql.OperationalError, match="2013|2006"):
-            victim.commit()
+            target.commit()
 
 
 def test_connection_limit_counts_all_gateways(make_cluster: Callable[..., Cluster]) -> None:

@@ -3,13 +3,13 @@
 import json
 import shutil
 import threading
-from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, Callable, Iterator
+from typing import Any, Callable, ContextManager
 
 import pytest
 
 from harness import Account, Cluster, query_rows, wait_until
+from harness.background import run_in_background
 
 MakeCluster = Callable[..., Cluster]
 
@@ -45,22 +45,13 @@ def invert_byte(path: Path) -> None:
         file.write(bytes([value ^ 0xFF]))
 
 
-@contextmanager
-def write_continuously(account: Account) -> Iterator[None]:
-    stopped = threading.Event()
-
-    def write_orders() -> None:
+def write_continuously(account: Account) -> ContextManager[None]:
+    def write_orders(stop_event: threading.Event) -> None:
         with account.connect() as connection:
-            while not stopped.is_set():
+            while not stop_event.is_set():
                 query_rows(connection, "REPLACE INTO shop.orders VALUES (-1, RAND(), NULL)")
 
-    writer = threading.Thread(target=write_orders)
-    writer.start()
-    try:
-        yield
-    finally:
-        stopped.set()
-        writer.join()
+    return run_in_background(write_orders)
 
 
 @pytest.fixture

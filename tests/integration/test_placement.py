@@ -85,14 +85,14 @@ def test_cancelled_move_leaves_nothing_behind(make_cluster: MakeCluster) -> None
     assert account.get_owner() == "s0" and insert_item(account, "s1")
 
 
-@pytest.mark.parametrize("victim", ["s0", "s1"])
-def test_move_outlives_its_command_and_a_restart(make_cluster: MakeCluster, victim: str) -> None:
+@pytest.mark.parametrize("target", ["s0", "s1"])
+def test_move_outlives_its_command_and_a_restart(make_cluster: MakeCluster, target: str) -> None:
     cluster = make_cluster(server_count=2, copies=1, settings=SLOW_TRANSFER)
     account = create_shop(cluster, megabytes=3)
     command = cluster.spawn("move", account.name, "--to", "s1")
     wait_for_copying(cluster)
     command.kill()
-    cluster.get_server(victim).restart()
+    cluster.get_server(target).restart()
     wait_until(lambda: account.get_owner() == "s1", "the move completes")
     wait_for_deletion(cluster, "s0")
     assert count_items(account, "s0") == 24

@@ -23,8 +23,9 @@ import pytest
 from faults.admin import wait_until_healthy
 from faults.injector import MULTIPLE_FAULTS
 from harness import Account, Cluster, wait_until
+from harness.background import run_in_background
 from histories.checker import find_longest_stalls, find_violations
-from histories.clients import create_clients, create_schema, run_clients, wait_for_progress
+from histories.clients import create_clients, create_schema, wait_for_progress
 from histories.injector import CUTOVER_FAULTS, HARMLESS_FAULTS, AccountInjector
 from histories.planted import check_planted_violations
 from histories.record import GATEWAY, WRITE_KINDS, Fault, Record, Rows
@@ -106,7 +107,7 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
     snapshot_path = cluster.directory / "snapshot"
     clients, generator, faults = create_clients(account), random.Random(seed), []
     (writer,) = (client for client in clients if (client.member, client.kind) == (GATEWAY, "plain"))
-    with run_clients(clients):
+    with run_in_background(*(client.run_until for client in clients)):
         wait_for_progress(clients)
         snapshot = cluster.run_json("snapshot", "create", account.name, "--output", snapshot_path)
         for _ in range(int(os.environ.get("TENANTDB_HISTORY_ROUNDS", 1))):

@@ -22,7 +22,7 @@ void FaultInjector::run(TimePoint end) {
 
 void FaultInjector::run_isolated_faults(TimePoint end) {
   while (world_.root.now() < end) {
-    if (world_.wait_until_settled(1s).empty()) {
+    if (world_.wait_until_converged(1s).empty()) {
       Machine* participant = random_.draw_chance(0.7) ? start_move() : nullptr;
       Machine& machine = participant != nullptr ? *participant : random_.pick(world_.machines);
       inject_fault(random_.pick(world_.scenario.faults), machine);
@@ -130,7 +130,7 @@ Duration FaultInjector::draw_outage() {
                                   : random_.draw_duration(300ms, 3s);
 }
 
-void FaultInjector::undo_later(Duration delay, std::function<void()> undo) {
+void FaultInjector::schedule_undo(Duration delay, std::function<void()> undo) {
   tasks_.spawn("undo_fault", [this, delay, undo = std::move(undo)] {
     world_.root.sleep_for(delay);
     undo();
@@ -162,15 +162,16 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
       return machine.start();
     case Fault::kDiskErrors:
       machine.get_disk().set_error_probability(1.0 / random_.draw_scale(5, 200));
-      return undo_later(draw_outage(), [&] { machine.get_disk().set_error_probability(0); });
+      return schedule_undo(draw_outage(), [&] { machine.get_disk().set_error_probability(0); });
     case Fault::kDiskFull:
       log_info("disk full: machine={}", machine.get_name());
       machine.get_disk().limit_free_bytes(random_.draw_scale(1, 10 << 20));
-      return undo_later(draw_outage(), [&] { machine.get_disk().limit_free_bytes(std::nullopt); });
+      return schedule_undo(draw_outage(),
+                           [&] { machine.get_disk().limit_free_bytes(std::nullopt); });
     case Fault::kSlowDisk:
       log_info("slow disk: machine={}", machine.get_name());
       machine.get_disk().set_sync_time_factor(static_cast<int>(random_.draw_scale(5, 500)));
-      return undo_later(draw_outage(), [&] { machine.get_disk().set_sync_time_factor(1); });
+      return schedule_undo(draw_outage(), [&] { machine.get_disk().set_sync_time_factor(1); });
     case Fault::kPause:
       TDB_PROBE("fault.pause");
       return schedule_fault(machine, [this, &machine] { machine.pause(draw_outage()); });
@@ -187,7 +188,7 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
     case Fault::kDirectoryFaults:
       log_info("directory faults");
       world_.directory.set_fault_probability(random_.draw_fraction());
-      return undo_later(draw_outage(), [this] { world_.directory.set_fault_probability(0); });
+      return schedule_undo(draw_outage(), [this] { world_.directory.set_fault_probability(0); });
     case Fault::kDrain:
       return drain_machine(machine);
     case Fault::kDiskReplacement:
@@ -233,7 +234,7 @@ void FaultInjector::partition_machine(Machine& machine) {
       }
     }
   }
-  undo_later(draw_outage(), [this] {
+  schedule_undo(draw_outage(), [this] {
     log_info("links unblocked");
     world_.fabric.unblock_all_links();
   });
@@ -241,7 +242,7 @@ void FaultInjector::partition_machine(Machine& machine) {
 
 // Two copies survive the loss of one disk only if both were complete, so this waits for that.
 void FaultInjector::replace_disk(Machine& machine) {
-  if (!world_.wait_until_settled(3s).empty()) {
+  if (!world_.wait_until_converged(3s).empty()) {
     return;
   }
   std::unique_ptr<Disk> disk = std::move(old_images_[machine.get_name()]);
@@ -266,7 +267,7 @@ void FaultInjector::damage_file(Machine& machine) {
 
 // As an operator's periodic `verify`, which finds damage that no read has reached.
 void FaultInjector::verify_all_copies() {
-  std::ignore = world_.wait_until_settled(10s);
+  std::ignore = world_.wait_until_converged(10s);
   for (Machine& machine : world_.machines) {
     machine.call("verify", [](Server& server) {
       for (const auto& copy : server.store->list_copies()) {

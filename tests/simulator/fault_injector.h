@@ -31,7 +31,7 @@ class FaultInjector {
   void inject_fault(Fault fault, Machine& machine);
   // Runs `fault` now, or at one of the machine's next actions.
   void schedule_fault(Machine& machine, std::function<void()> fault);
-  void undo_later(Duration delay, std::function<void()> undo);
+  void schedule_undo(Duration delay, std::function<void()> undo);
   Duration draw_outage();
 
   void crash_machine(Machine& machine);

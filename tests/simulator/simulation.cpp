@@ -13,7 +13,7 @@
 namespace tenantdb::simulator {
 namespace {
 
-constexpr Duration kSettleTimeout = 120s;
+constexpr Duration kConvergenceTimeout = 120s;
 
 // Prefixes each message with the virtual time and the simulated process.
 class SimulationSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -30,8 +30,8 @@ class SimulationSink final : public spdlog::sinks::base_sink<spdlog::details::nu
   Scheduler& scheduler_;
 };
 
-void require_settled(World& world) {
-  const std::string description = world.wait_until_settled(kSettleTimeout);
+void require_converged(World& world) {
+  const std::string description = world.wait_until_converged(kConvergenceTimeout);
   TDB_CHECK(description.empty(), "cluster does not recover without faults: {}", description);
 }
 
@@ -57,7 +57,7 @@ Result<void> check_account(World& world, SimulatedAccount& account) {
 }
 
 void check_accounts(World& world) {
-  require_settled(world);
+  require_converged(world);
   for (SimulatedAccount& account : world.accounts) {
     const Result<void> status = check_account(world, account);
     TDB_CHECK(status.ok(), "{} account={}", status.error().message, account.name);
@@ -69,7 +69,7 @@ void run_phases(World& world) {
   for (Machine& machine : world.machines) {
     machine.start();
   }
-  require_settled(world);
+  require_converged(world);
   create_accounts(world);
 
   const TimePoint end = world.root.now() + world.scenario.duration;
@@ -97,7 +97,7 @@ std::uint64_t run_simulation(std::uint64_t seed, bool logs_debug_messages) {
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", std::make_shared<SimulationSink>(world.scheduler)));
   spdlog::set_level(logs_debug_messages ? spdlog::level::debug : spdlog::level::info);
-  world.scheduler.run([&] { run_phases(world); }, 3 * kSettleTimeout);
+  world.scheduler.run([&] { run_phases(world); }, 3 * kConvergenceTimeout);
   return world.scheduler.get_fingerprint();
 }
 

@@ -19,10 +19,10 @@ std::string describe_unsettled_copies(Server& server) {
   std::string description;
   const std::vector<cluster::CopyStatus> copies = server.node->list_copies();
   for (const cluster::CopyStatus& copy : copies) {
-    const bool is_settled = copy.role == cluster::CopyRole::kOwner
-                                ? copy.serving
-                                : copy.role == cluster::CopyRole::kStandby;
-    if (!is_settled || !copy.detail.empty()) {
+    const bool is_converged = copy.role == cluster::CopyRole::kOwner
+                                  ? copy.serving
+                                  : copy.role == cluster::CopyRole::kStandby;
+    if (!is_converged || !copy.detail.empty()) {
       description += fmt::format("[{} on {}: {}, {}]", copy.record.name, server.process.get_name(),
                                  cluster::get_role_name(copy.role), copy.detail);
     }
@@ -82,7 +82,7 @@ std::string World::describe_unsettled_state() {
   return description;
 }
 
-std::string World::wait_until_settled(Duration timeout) {
+std::string World::wait_until_converged(Duration timeout) {
   const TimePoint deadline = root.now() + timeout;
   std::string description;
   while (!(description = describe_unsettled_state()).empty() && root.now() < deadline) {

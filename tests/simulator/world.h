@@ -28,7 +28,7 @@ struct World {
   // that it should have.
   std::string describe_unsettled_state();
   // Returns the last result of describe_unsettled_state().
-  std::string wait_until_settled(Duration timeout);
+  std::string wait_until_converged(Duration timeout);
 
   Scheduler scheduler;
   Process& root;

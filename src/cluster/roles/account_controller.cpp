@@ -47,7 +47,7 @@ AccountController::State AccountController::wait_for_state(
   return state_;
 }
 
-void AccountController::tick(TimePoint now) {
+void AccountController::handle_timer(TimePoint now) {
   std::unique_lock lock(state_lock_);
   const std::shared_ptr<txn::Account> account = published_account_;
   lock.unlock();
@@ -95,7 +95,7 @@ TimePoint AccountController::step() {
     is_finished_ = true;
   } else {
     // The roles go on without the directory, so a failure here only delays their writes.
-    std::ignore = record_.settle();
+    std::ignore = record_.resolve_uncertainty();
     next_time = reconcile();
     if (record_.is_uncertain()) {
       next_time = std::min(next_time, context_.now() + kRetryInterval);
@@ -347,7 +347,7 @@ void AccountController::handle_fence(std::shared_ptr<IncomingFeed> feed, wire::F
 Result<void> AccountController::run_owner_command(absl::FunctionRef<Result<void>()> command) {
   return call([&]() -> Result<void> {
     for (;;) {
-      TDB_TRY(is_finished_ ? Result<void>() : record_.settle());
+      TDB_TRY(is_finished_ ? Result<void>() : record_.resolve_uncertainty());
       if (is_finished_ || get_role() != CopyRole::kOwner) {
         return make_error(ErrorCode::kNotOwner, "not the owner: account={} server={} owner={}",
                           name_, context_.get_server(), record_->owner.server);
@@ -395,7 +395,7 @@ Result<void> AccountController::recover_account() {
 }
 
 Result<void> AccountController::force_ownership() {
-  TDB_TRY(record_.settle());
+  TDB_TRY(record_.resolve_uncertainty());
   TDB_TRY(record_.refresh());
   if (is_finished_ || !account_ || account_->is_awaiting_snapshot() ||
       account_->get_quarantine_reason() || record_.is_dropped()) {

@@ -35,7 +35,7 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   // `deadline`.
   State wait_for_state(absl::FunctionRef<bool(const State&)> predicate, TimePoint deadline) const;
   // Updates the commit rate, and runs the timers that are due.
-  void tick(TimePoint now);
+  void handle_timer(TimePoint now);
 
   // These never suspend.
   void observe_record(AccountRecord record) override;

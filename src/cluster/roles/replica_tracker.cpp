@@ -18,7 +18,7 @@ bool is_transient(const Error& error) {
          error.code == ErrorCode::kResourceExhausted;
 }
 
-bool condemns_copy(const Error& error) {
+bool invalidates_copy(const Error& error) {
   return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kNotFound ||
          error.code == ErrorCode::kFailedPrecondition;
 }
@@ -151,7 +151,7 @@ ReplicaState ReplicaTracker::get_state(bool is_standby) const {
     }
     return is_ready ? ReplicaState::kReady : ReplicaState::kJoining;
   }
-  if (error_ && condemns_copy(*error_)) {
+  if (error_ && invalidates_copy(*error_)) {
     return ReplicaState::kUnusable;
   }
   const bool is_lost = is_standby ? (error_ && !is_transient(*error_)) ||

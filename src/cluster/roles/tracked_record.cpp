@@ -24,7 +24,7 @@ Result<void> TrackedRecord::refresh() {
   return {};
 }
 
-Result<void> TrackedRecord::settle() {
+Result<void> TrackedRecord::resolve_uncertainty() {
   if (!is_uncertain()) {
     return {};
   }

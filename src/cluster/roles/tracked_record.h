@@ -11,7 +11,8 @@ namespace tenantdb::cluster {
 // The newest version of an account's record that this server knows, and its writes to it.
 //
 // A compare-and-swap whose outcome is unknown may still apply until the record's revision changes.
-// The record is then uncertain: it accepts no other write until settle() has forced a new revision.
+// The record is then uncertain: it accepts no other write until resolve_uncertainty() has forced a
+// new revision.
 class TrackedRecord {
  public:
   TrackedRecord(NodeContext& context, AccountRecord record)
@@ -31,7 +32,7 @@ class TrackedRecord {
   // Call it when another server may be writing on the current revision and must be stopped.
   void mark_uncertain() { uncertain_revision_ = record_.revision; }
   // Rewrites the record unchanged if it is uncertain. Whichever write wins, the others are void.
-  Result<void> settle();
+  Result<void> resolve_uncertainty();
   // Shows `server` the current version, which saves it a poll. Never suspends.
   void send_hint(const std::string& server) const;
 

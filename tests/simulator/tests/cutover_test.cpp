@@ -28,34 +28,34 @@ void inject_fault(ScriptedCluster& cluster, FaultKind fault, Machine& machine) {
   }
 }
 
-// Returns whether the fault came before the move had ended and the copies had settled.
+// Returns whether the fault came before the move had ended and the copies had converged.
 bool run_cutover(const CutoverCase& test_case, Action action, std::uint64_t step) {
   bool was_in_time = false;
   const auto script = [&](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
     const auto standby = cluster.get_record("shop").standby;
     const std::string destination = standby && standby->server == "s1" ? "s2" : "s1";
-    Machine& victim = cluster.get_machine(test_case.targets_source ? "s0" : destination);
+    Machine& target = cluster.get_machine(test_case.targets_source ? "s0" : destination);
     Writer writer(cluster, "shop", 25ms);
     cluster.root.sleep_for(50ms);
     cluster.start_move("shop", destination).value();
-    victim.set_trigger(action, step, [&] {
+    target.set_trigger(action, step, [&] {
       const cluster::AccountRecord record = cluster.get_record("shop");
-      was_in_time = record.move || !cluster.is_settled("shop");
+      was_in_time = record.move || !cluster.is_converged("shop");
       // The last copy's own failure cannot be masked.
-      if (record.standby || record.owner.server != victim.get_name()) {
-        inject_fault(cluster, test_case.fault, victim);
+      if (record.standby || record.owner.server != target.get_name()) {
+        inject_fault(cluster, test_case.fault, target);
       }
     });
     cluster.root.sleep_for(kOutage - 1s);
     const cluster::AccountRecord record = cluster.get_record("shop");
-    if (test_case.copy_count == 2 || record.owner.server != victim.get_name()) {
+    if (test_case.copy_count == 2 || record.owner.server != target.get_name()) {
       EXPECT_LT(to_milliseconds(writer.get_longest_stall()), 2000);
     }
-    victim.clear_trigger();
+    target.clear_trigger();
     cluster.fabric.unblock_all_links();
     EXPECT_TRUE(
-        cluster.wait_until([&] { return victim.is_ready() && cluster.is_settled("shop"); }));
+        cluster.wait_until([&] { return target.is_ready() && cluster.is_converged("shop"); }));
     writer.stop();
     EXPECT_EQ(writer.count_missing_keys(), 0);
     cluster.root.sleep_for(1s);

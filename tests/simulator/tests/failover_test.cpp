@@ -33,7 +33,7 @@ TEST(FailoverTest, AllAccountsOfALostServerServeWithinTwoSecondsAndRegainTwoCopi
     });
     EXPECT_LT(to_milliseconds(cluster.root.now() - failure_time), 2000);
     for_each_account([&](const std::string& account) {
-      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled(account); }));
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged(account); }));
       EXPECT_EQ(cluster.count_missing_keys(account, {"before", "after"}), 0);
     });
   });
@@ -46,7 +46,7 @@ TEST(FailoverTest, LostStandbyIsRemovedAndReturnsWithoutANewCopy) {
     Writer writer(cluster, "shop");
     cluster.get_machine(standby->server).cut_power(3s);
     EXPECT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").standby; }));
-    EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled("shop"); }));
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
     EXPECT_EQ(cluster.get_record("shop").standby, standby);
     EXPECT_LT(writer.get_longest_stall(), 1s);
     EXPECT_EQ(writer.get_error_count(), 0);
@@ -92,7 +92,7 @@ TEST(FailoverTest, PlannedStopCausesNoError) {
       machine.stop(/*hands_over_accounts=*/true);
       cluster.root.sleep_for(100ms);
       machine.start();
-      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled("shop"); }));
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
     }
     EXPECT_LT(writer.get_longest_stall(), 50ms);
     EXPECT_EQ(writer.get_error_count(), 0);
@@ -128,7 +128,8 @@ TEST(FailoverTest, OwnerWhoseDiskHangsIsReplacedAndRejoins) {
     }
     disk.set_sync_time_factor(1);
     for (const char* account : {"shop", "idle", "remote"}) {
-      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled(account); }, 90s)) << account;
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged(account); }, 90s))
+          << account;
     }
     EXPECT_EQ(writer.count_missing_keys(), 0);
   });
@@ -158,7 +159,7 @@ TEST(FailoverTest, AccountServesAgainAfterAllDisksHaveHung) {
       cluster.root.sleep_for(15s);
     }
     writer.stop();
-    EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled("shop"); }));
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
     EXPECT_TRUE(cluster.insert_key("shop", "after").ok());
     EXPECT_EQ(writer.count_missing_keys(), 0);
   });

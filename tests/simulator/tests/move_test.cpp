@@ -35,7 +35,7 @@ TEST_P(MoveTest, MovesBusyAccountWithoutErrorsAndLeavesNoCopyBehind) {
       EXPECT_EQ(cluster.get_record("shop").owner.server, destination);
     }
     EXPECT_TRUE(cluster.wait_until([&] {
-      return cluster.is_settled("shop") &&
+      return cluster.is_converged("shop") &&
              cluster.count_stored_copies("s0") + cluster.count_stored_copies("s1") + 1 ==
                  static_cast<std::size_t>(GetParam());
     }));
@@ -74,14 +74,14 @@ TEST(MoveTest, MoveToTheStandbyCopiesNothingAndAnotherMoveKeepsTheStandby) {
     ASSERT_TRUE(cluster.start_move("shop", original.standby->server == "s1" ? "s2" : "s1").ok());
     EXPECT_TRUE(cluster.wait_until([&] {
       EXPECT_TRUE(cluster.get_record("shop").standby);
-      return cluster.is_settled("shop");
+      return cluster.is_converged("shop");
     }));
     EXPECT_EQ(cluster.get_record("shop").standby, original.owner);
   });
 }
 
 TEST(MoveTest, ResumesAfterEitherSideRestarts) {
-  for (const char* victim : {"s0", "s1"}) {
+  for (const char* target : {"s0", "s1"}) {
     Scenario scenario = make_scripted_scenario(2, 1);
     scenario.cluster.transfer_bytes_per_second = 4 * kMebibyte;
     scenario.store.engine.sst_file_bytes = scenario.store.log_segment_bytes = 3 * kMebibyte / 2;
@@ -91,12 +91,12 @@ TEST(MoveTest, ResumesAfterEitherSideRestarts) {
       cluster.start_move("shop", "s1").value();
       wait_for_copied_bytes(cluster, 6 * kMebibyte);
       const CopyId copy_id = cluster.get_record("shop").candidate->copy_id;
-      cluster.get_machine(victim).cut_power(300ms);
-      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_settled("shop"); }));
+      cluster.get_machine(target).cut_power(300ms);
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
       const cluster::CopyLocation owner = cluster.get_record("shop").owner;
       EXPECT_EQ(owner.server, "s1");
       // A restarted source has lost its snapshot, and starts a new copy.
-      EXPECT_EQ(owner.copy_id == copy_id, victim == owner.server);
+      EXPECT_EQ(owner.copy_id == copy_id, target == owner.server);
       writer.stop();
       EXPECT_EQ(writer.count_missing_keys(), 0);
     });
@@ -128,7 +128,7 @@ TEST(MoveTest, FailsWhenTheDestinationStaysDown) {
     const MoveStatus status = cluster.move_account("shop", "s1").value();
     EXPECT_EQ(status.phase, MovePhase::kFailed);
     EXPECT_THAT(status.detail, testing::HasSubstr("no progress for 60 s: s1"));
-    EXPECT_TRUE(cluster.is_settled("shop"));
+    EXPECT_TRUE(cluster.is_converged("shop"));
   });
 }
 
@@ -208,7 +208,7 @@ TEST_P(MoveTest, DrainEmptiesTheServerAlsoAcrossItsRestart) {
     }));
     for (int index = 0; index < 9; ++index) {
       EXPECT_TRUE(
-          cluster.wait_until([&] { return cluster.is_settled(fmt::format("a{}", index)); }));
+          cluster.wait_until([&] { return cluster.is_converged(fmt::format("a{}", index)); }));
     }
     EXPECT_TRUE(cluster.start_move("a0", "s0").has_error(ErrorCode::kFailedPrecondition));
     writer.stop();

@@ -184,7 +184,7 @@ bool ScriptedCluster::wait_until(const std::function<bool()>& predicate, Duratio
   return true;
 }
 
-bool ScriptedCluster::is_settled(const std::string& account) {
+bool ScriptedCluster::is_converged(const std::string& account) {
   const cluster::AccountRecord record = get_record(account);
   return !record.move && !record.candidate &&
          record.standby.has_value() == (scenario.cluster.copy_count == 2);

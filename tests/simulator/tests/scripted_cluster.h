@@ -56,7 +56,7 @@ class ScriptedCluster {
   // Returns whether `predicate` came to hold within `timeout`.
   bool wait_until(const std::function<bool()>& predicate, Duration timeout = 30s);
   // Whether the account has its owner, its standby if it is due one, and nothing else.
-  bool is_settled(const std::string& account);
+  bool is_converged(const std::string& account);
 
   Scheduler scheduler;
   Process& root;

@@ -1,0 +1,104 @@
+#include "base/task_group.h"
+#include "cli/commands/commands.h"
+#include "cli/move_tracker.h"
+#include "cli/rebalance_plan.h"
+
+namespace tenantdb::cli {
+namespace {
+
+struct RebalanceOptions {
+  bool is_dry_run = false;
+  std::uint64_t max_move_count = 1000;
+  std::uint64_t parallel_move_count = 8;
+};
+
+// Servers that are down or draining take no part.
+Result<std::vector<ServerInventory>> read_inventories(const ClusterClient& cluster) {
+  TDB_ASSIGN(auto servers, cluster.list_servers());
+  std::erase_if(servers, [](const cluster::ServerRecord& server) { return server.draining; });
+  const auto responses = cluster.call_servers(servers, {"copies/list"});
+  std::vector<ServerInventory> inventories;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    if (!responses[index]) {
+      print_diagnostic("tenantdb: warning: " + responses[index].error().message);
+      continue;
+    }
+    ServerInventory inventory{servers[index].identity.name,
+                              servers[index].load.available_disk_bytes};
+    for (const json::value& element : responses[index]->at("copies").as_array()) {
+      const json::object& copy = element.as_object();
+      if (get_flag(copy, "serving") && !get_flag(copy, "is_moving")) {
+        inventory.accounts.push_back(
+            {get_text(copy, "account"), find_text(copy, "standby").value_or(""),
+             get_number(copy, "disk_bytes"), get_number(copy, "commits_per_second")});
+      }
+    }
+    inventories.push_back(std::move(inventory));
+  }
+  return inventories;
+}
+
+// Sets each row's "state" and "detail", and returns the number of moves that did not complete.
+std::size_t execute_moves(const ClusterClient& cluster, json::array& rows,
+                          std::size_t parallel_move_count) {
+  ProgressBar progress;
+  Mutex mutex;
+  std::size_t ended_count = 0;
+  std::size_t failed_count = 0;
+  run_in_parallel(cluster.get_runtime(), rows.size(), parallel_move_count, [&](std::size_t index) {
+    json::object& row = rows[index].as_object();
+    const Result<json::object> move = run_move(cluster, get_text(row, "account"),
+                                               get_text(row, "destination"), [](const auto&) {});
+    row["state"] = move ? get_text(*move, "state") : "failed";
+    row["detail"] = move ? get_text(*move, "detail") : move.error().message;
+    const std::lock_guard lock(mutex);
+    failed_count += row.at("state") != "completed";
+    ++ended_count;
+    progress.update(ended_count, rows.size(),
+                    fmt::format("{} of {} moves", ended_count, rows.size()));
+  });
+  return failed_count;
+}
+
+Result<void> run_rebalance(Context& context, const RebalanceOptions& options) {
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_ASSIGN(auto inventories, read_inventories(*cluster));
+  json::array rows;
+  for (const PlannedMove& move : plan_rebalance(std::move(inventories), options.max_move_count)) {
+    rows.push_back({{"account", move.account.name},
+                    {"source", move.source},
+                    {"destination", move.destination},
+                    {"disk_bytes", move.account.disk_bytes},
+                    {"commits_per_second", move.account.commits_per_second},
+                    {"state", "planned"}});
+  }
+  const std::size_t failed_count =
+      options.is_dry_run ? 0 : execute_moves(*cluster, rows, options.parallel_move_count);
+  print_rows(context, "moves",
+             {{"ACCOUNT", "account"},
+              {"FROM", "source"},
+              {"TO", "destination"},
+              {"DISK", "disk_bytes", CellFormat::kByteCount},
+              {"COMMITS/S", "commits_per_second", CellFormat::kNumber},
+              {"STATE", "state"},
+              {"DETAIL", "detail"}},
+             rows);
+  if (failed_count > 0) {
+    return make_error(ErrorCode::kAborted, "{} of {} moves failed", failed_count, rows.size());
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_rebalance_command(Command root) {
+  Command rebalance =
+      root.add_subcommand("rebalance", "Even out accounts, disk use and load between servers");
+  RebalanceOptions& options = rebalance.set_action(run_rebalance);
+  rebalance.add_flag("--dry-run", options.is_dry_run, "Only print the plan");
+  rebalance.add_parameter("--max-moves", options.max_move_count, "The most moves to plan");
+  rebalance.add_parameter("--parallel", options.parallel_move_count, "The most moves at a time")
+      .set_range(1, 256);
+}
+
+}  // namespace tenantdb::cli
