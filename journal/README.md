@@ -11,5 +11,5 @@ Figures here belong to the commit and machine that the entry names. The current 
 | Cluster | [Cutover](cutover.md), [the stall of a move](move-stall.md), [convergence](convergence.md), [leases and failover](leases-and-failover.md), [etcd client](directory-client.md), [verification](verification.md), [fleet](fleet.md) |
 | Serving | [Execution model](execution-model.md), [CPU cost of a statement](statement-cost.md), [session hand-over](session-handover.md) |
 | SQL | [Values](values.md), [planner and executor](query-planner.md), [plan cache](plan-cache.md), [online DDL](online-ddl.md) |
-| Operations | [Limits, failing disks and installation](operations.md) |
+| Operations | [Limits, failing disks, certificates and installation](operations.md) |
 | Testing | [Simulator](simulator.md), [black-box faults](fault-testing.md), [soak](soak.md), [differential testing](differential-testing.md), [fuzzing and sanitizers](fuzzing-and-sanitizers.md), [audit of the promises](promise-audit.md), [assumptions about storage](assumptions-storage.md) and about [etcd and the MySQL protocol](assumptions-etcd-mysql.md) |

@@ -1,4 +1,4 @@
-# Limits, failing disks and installation
+# Limits, failing disks, certificates and installation
 
 ## Default limits
 
@@ -21,8 +21,7 @@ counter and is never refused. Workspaces are pooled across accounts, so they for
 they are released.
 
 User variables, at 32 MiB for each session, count too. Still not counted: hash tables' bucket arrays,
-write sets below their 8 MiB spill threshold, and variables that a moved session brought along,
-until it assigns a large one.
+and variables that a moved session brought along, until it assigns a large one.
 
 The default of 100 GiB protected no disk smaller than that. Data now gets at most half of the disk
 and an account's spill files an eighth, beside the change logs' quarter.
@@ -92,3 +91,45 @@ at boot: 29,308 inserts through `localhost` during four moves, with no error and
 
 Of 29 variants of a configuration file, in encoding, line ends and spelling, 13 were accepted and 16
 refused with the setting or the line. `--check` prints no values, so a misread would not have shown.
+
+## The memory of transactions
+
+Each of an account's 1,000 connections could hold 8 MiB of writes. Row locks were worse, because
+escalation is per table and transaction: 400,000 locks of about 200 bytes for each. One counter per
+account now covers memtables, the indexes and filters of spilled runs, and locks.
+
+| Option | Outcome |
+|---|---|
+| Only spill earlier | Not a bound: locks and run indexes cannot spill, and small runs multiply the latter. |
+| Only refuse | Rejected: 200 concurrent imports of 5 MiB would fail where a disk write suffices. |
+| Spill at 512 KiB beyond 256 MiB, and refuse growth beyond 1 GiB | Chosen. The figures are a judgement. |
+
+Charges are rounded down to 64 KiB, so a small transaction touches no shared counter and is never
+refused. That leaves 128 KiB per transaction outside the limit, and one write of overshoot. A
+transaction that has spilled early cannot be carried by a move, which waits for it as for any large one.
+
+## Certificate roles
+
+Every certificate had full control, including a gateway's on a web host. Restricting the admin API
+and the RPC methods was not enough. Three further paths led from that key to any account's data:
+
+| Path | Fix | Rejected |
+|---|---|---|
+| Resuming a session checks no password | The owner issues a token at login: an HMAC of account, session, login and host, under a key in the account's system database | The password hash as the key: changing a password would end its sessions at the next move. A signature by the server's key: a public-key operation for each page load. |
+| Writing a server's address in etcd, and then listening there | Callers check the listener's role | Checking host names, which prevents a change of address |
+| Writing placement records | The role is the certificate's common name, so etcd's own access control needs one user for each role (`restrict-etcd`) | One etcd user for each machine, which every new server would have to add |
+
+Left open: etcd's access control is a step of the deployment guide, and `cluster up` and the
+benchmarks run without it. A gateway can read account and login names. Its key can replay the logins
+that passed through it, and claim any client address. Any server's key reaches every account.
+Revocation is a standard list, which servers read only at their start.
+
+## Files as users save them
+
+| File | Variants with the same result | Others |
+|---|---|---|
+| Server configuration; `cluster.toml` | 21 of 27; 20 of 24 | Refused with the line or the setting: lone CR, a Markdown fence, a no-break space, a missing value |
+| Two dumps, imported with the `mariadb` client and dumped again | 31 of 47 | 12 have text or control characters outside a comment, and fail with a syntax error. Two are empty. Two have lone CR line ends, which make the file one comment, so nothing is imported. |
+| A password on standard input | 8 of 10 | Trailing spaces are part of the password, and an empty file generates one |
+
+Byte order marks, CRLF and blank lines changed no result.
