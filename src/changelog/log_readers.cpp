@@ -15,10 +15,30 @@ constexpr std::size_t kMergeBufferBytes = std::size_t{8} << 20;
 
 constexpr std::uint64_t kRecordsPerYield = 64;
 
+// The reading functions of a LogSet, for a segment file that belongs to none yet.
+struct SegmentSource {
+  Result<void> read_bytes(DatabaseId /*database*/, LogOffset offset, std::size_t max_bytes,
+                          std::string& output) const {
+    const std::size_t old_size = output.size();
+    output.resize(old_size + max_bytes);
+    TDB_ASSIGN(const std::size_t byte_count,
+               file.read_at(offset, std::span(output).subspan(old_size)));
+    output.resize(old_size + byte_count);
+    return {};
+  }
+  std::string describe_location(DatabaseId /*database*/, LogOffset offset) const {
+    return fmt::format("path={} offset={}", path, offset);
+  }
+
+  File& file;
+  const std::string& path;
+};
+
 // Steps through one database's log, published or not.
-class LogCursor {
+template <typename Source>
+class Cursor {
  public:
-  LogCursor(const LogSet& logs, DatabaseId database, LogOffset offset, std::size_t read_bytes)
+  Cursor(const Source& logs, DatabaseId database, LogOffset offset, std::size_t read_bytes)
       : logs_(logs), database_(database), read_bytes_(read_bytes), buffer_offset_(offset) {}
 
   // nullopt at the log's end. Valid until the next read_next().
@@ -30,7 +50,7 @@ class LogCursor {
     if (get_unread_bytes().empty()) {
       return {};
     }
-    const auto header = ByteReader(get_unread_bytes()).read_fixed<RecordHeader>();
+    const auto header = ByteReader(get_unread_bytes()).template read_fixed<RecordHeader>();
     TDB_TRY(fill_buffer(std::min<std::size_t>(header.size, kMaxRecordBytes)));
 
     std::string_view input = get_unread_bytes();
@@ -83,7 +103,7 @@ class LogCursor {
                       logs_.describe_location(database_, buffer_offset_ + consumed_bytes_), reason);
   }
 
-  const LogSet& logs_;
+  const Source& logs_;
   const DatabaseId database_;
   const std::size_t read_bytes_;
   LogOffset buffer_offset_;
@@ -92,6 +112,8 @@ class LogCursor {
   std::optional<Record> record_;
   std::optional<RecordHeader> previous_;
 };
+
+using LogCursor = Cursor<LogSet>;
 
 class DatabaseReader final : public Reader {
  public:
@@ -224,6 +246,28 @@ Result<void> visit_merged(std::shared_ptr<const LogSet> logs, Sequence after, Se
     next = record->header.get_next_index();
   }
   return {};
+}
+
+Result<LogPosition> verify_segment_file(FileSystem& file_system, const std::string& directory,
+                                        const std::string& name) {
+  const std::string path = directory + "/" + name;
+  TDB_ASSIGN(const auto file, file_system.open_file(path, {}));
+  const SegmentSource source{*file, path};
+  std::string first_bytes;
+  TDB_TRY(source.read_bytes({}, 0, kRecordHeaderBytes, first_bytes));
+  const auto first = ByteReader(first_bytes).read_fixed<RecordHeader>();
+  if (name != get_segment_name(first.database, first.position)) {
+    return make_error(ErrorCode::kCorruption,
+                      "a change log segment starts with another record: path={} position={}", path,
+                      to_number(first.position));
+  }
+  Cursor cursor(source, first.database, 0, kMaxReadBytes);
+  for (LogPosition last = first.position;; last = cursor.get_record()->header.position) {
+    TDB_TRY(cursor.read_next());
+    if (!cursor.get_record().has_value()) {
+      return last;
+    }
+  }
 }
 
 }  // namespace tenantdb::changelog

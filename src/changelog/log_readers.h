@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -17,5 +18,9 @@ std::unique_ptr<Reader> open_merged_reader(std::shared_ptr<const LogSet> logs, S
 // Visits the records of the published commits in (`after`, `through`].
 Result<void> visit_merged(std::shared_ptr<const LogSet> logs, Sequence after, Sequence through,
                           RecordVisitor visitor);
+
+// Checks a segment file by itself, and returns the position of its last record. Blocks.
+Result<LogPosition> verify_segment_file(FileSystem& file_system, const std::string& directory,
+                                        const std::string& name);
 
 }  // namespace tenantdb::changelog

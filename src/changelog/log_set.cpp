@@ -14,10 +14,6 @@ constexpr std::uint64_t kWriteBackBytes = std::uint64_t{1} << 20;
 // This many files are written before any of them is synced, so that they share a journal commit.
 constexpr std::size_t kMaxOpenFiles = 32;
 
-std::string get_segment_name(DatabaseId database, const Segment& segment) {
-  return fmt::format("{}-{}.log", to_number(database), to_number(segment.first_position));
-}
-
 Result<void> write_blocks(File& file, const LogFlush::Write& write) {
   std::uint64_t dirty_offset = write.blocks.front().offset - write.segment.offset;
   for (const Block& block : write.blocks) {
@@ -33,6 +29,10 @@ Result<void> write_blocks(File& file, const LogFlush::Write& write) {
 }
 
 }  // namespace
+
+std::string get_segment_name(DatabaseId database, LogPosition first_position) {
+  return fmt::format("{}-{}.log", to_number(database), to_number(first_position));
+}
 
 Result<std::unique_ptr<LogSet>> LogSet::open(Runtime& runtime, FileSystem& file_system,
                                              std::string directory, SegmentLimits limits,
@@ -84,7 +84,7 @@ Result<void> LogSet::check_file_sizes() const {
 }
 
 std::string LogSet::get_path(DatabaseId database, const Segment& segment) const {
-  return directory_ + "/" + get_segment_name(database, segment);
+  return directory_ + "/" + get_segment_name(database, segment.first_position);
 }
 
 void LogSet::append(std::string_view records) {
@@ -141,7 +141,7 @@ std::vector<SegmentFile> LogSet::list_files() const {
     const LogOffset synced_end = log.get_synced_end();
     for (const Segment& segment : log.get_segments()) {
       if (segment.offset < synced_end) {
-        files.push_back({get_segment_name(database, segment),
+        files.push_back({get_segment_name(database, segment.first_position),
                          std::min(segment.get_end(), synced_end) - segment.offset});
       }
     }

@@ -39,6 +39,8 @@ struct LogTotals {
   WallTime oldest_time = WallTime::max();  // The last write to the first segment that will expire.
 };
 
+std::string get_segment_name(DatabaseId database, LogPosition first_position);
+
 struct SegmentFile {
   std::string name;
   std::uint64_t size = 0;

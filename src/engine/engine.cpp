@@ -177,17 +177,17 @@ class LayeredEngine final : public Engine {
     });
   }
 
-  Result<void> verify_files() override {
+  Result<void> verify_files(FileFilter is_verified) override {
     std::unique_lock lock(flush_mutex_);
     if (instance_ == nullptr) {
       return {};
     }
-    // Files are verified by name, and only the writable instance can keep them from being deleted.
+    // Files are verified by name, and only the writable instance knows which ones are still live.
     TDB_TRY(ensure_writable());
     const std::shared_ptr<Instance> instance = instance_;
     lock.unlock();
     return resources_.runtime.run_blocking(
-        [&] { return instance->run_checked([&] { return instance->verify_files(); }); });
+        [&] { return instance->run_checked([&] { return instance->verify_files(is_verified); }); });
   }
 
  private:
@@ -383,6 +383,12 @@ Result<std::unique_ptr<Engine>> Engine::open(Environment& environment, std::stri
   auto engine = std::make_unique<LayeredEngine>(resources, std::move(directory));
   TDB_TRY(resources.runtime.run_blocking([&] { return engine->load(); }));
   return engine;
+}
+
+Result<void> verify_sst_file(Environment& environment, const std::string& directory,
+                             const std::string& name) {
+  Instance instance(environment.get_resources(), directory, Instance::Mode::kReadOnly);
+  return instance.run_checked([&] { return instance.verify_file(name); });
 }
 
 }  // namespace tenantdb::engine

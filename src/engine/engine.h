@@ -40,6 +40,8 @@ struct SnapshotFiles {
   std::vector<SnapshotFile> files;
 };
 
+using FileFilter = absl::FunctionRef<bool(std::string_view name)>;
+
 // The ordered key-value storage of one account: a multi-version memtable in front of a RocksDB
 // instance. It has no log. After a crash it reopens at the commit boundary of its last flush.
 //
@@ -90,8 +92,16 @@ class Engine {
   // Creates `output_directory` with the flushed state: hard links to the SST files and unsynced
   // copies of the small files. The directory, or a copy of it, opens as an Engine.
   virtual Result<SnapshotFiles> create_snapshot_files(const std::string& output_directory) = 0;
-  // Reads every SST block from disk. kCorruption names the damaged file.
-  virtual Result<void> verify_files() = 0;
+  // Reads every block of the SST files from disk, except of those that `is_verified` accepts.
+  // kCorruption names the damaged file.
+  virtual Result<void> verify_files(FileFilter is_verified) = 0;
+  Result<void> verify_files() {
+    return verify_files([](std::string_view) { return false; });
+  }
 };
+
+// The same for one SST file in a `directory` that is not open. Blocks.
+Result<void> verify_sst_file(Environment& environment, const std::string& directory,
+                             const std::string& name);
 
 }  // namespace tenantdb::engine

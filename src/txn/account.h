@@ -231,6 +231,10 @@ class Account {
   // Opens or creates a file of the awaited snapshot, for the caller to write and sync.
   // kInvalidArgument for a name that no snapshot has.
   virtual Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name) = 0;
+  // Does install_snapshot()'s work for one such file in advance, while it is in the page cache.
+  // Requires: the file is complete, and is not written during or after this call without being
+  // opened again.
+  virtual void verify_snapshot_file(std::string_view name) = 0;
   // Makes the names of those files durable, for a transfer that is to resume after a power loss.
   virtual Result<void> sync_snapshot_directories() = 0;
   // Checks the head and every checksum in the received files, makes them durable as the copy's

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "base/task_group.h"
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
 namespace {
 
-// The unit of parallelism and of resumption.
+// The unit of resumption.
 constexpr std::uint64_t kRangeBytes = std::uint64_t{16} << 20;
 // A stream syncs its ranges together, so that small files share a round trip and a journal commit.
 // It does so at kRangeBytes, at this many ranges, or after this time.
@@ -65,20 +66,17 @@ SnapshotTransfer::SnapshotTransfer(ReplicationContext& context,
     : context_(context), snapshot_(std::move(snapshot)) {
   for (const txn::SnapshotFile& file : snapshot_->get_files()) {
     total_bytes_ += file.size;
-    std::uint64_t offset = 0;
-    do {
-      ranges_.push_back({file.name, offset, std::min(kRangeBytes, file.size - offset)});
-      offset += kRangeBytes;
-    } while (offset < file.size);
+    files_.push_back({file});
   }
   // Largest first, so that the streams finish together.
-  std::ranges::stable_sort(ranges_, std::greater(), &Range::size);
+  std::ranges::stable_sort(files_, std::greater(),
+                           [](const FileProgress& progress) { return progress.file.size; });
 }
 
 std::uint64_t SnapshotTransfer::get_missing_bytes() const {
-  std::uint64_t byte_count = 0;
-  for (const Range& range : ranges_) {
-    byte_count += range.is_durable ? 0 : range.size;
+  std::uint64_t byte_count = total_bytes_;
+  for (const FileProgress& progress : files_) {
+    byte_count -= progress.durable_bytes;
   }
   return byte_count;
 }
@@ -86,14 +84,14 @@ std::uint64_t SnapshotTransfer::get_missing_bytes() const {
 Result<void> SnapshotTransfer::send_files(FeedStreams& streams,
                                           std::atomic<std::uint64_t>& copied_bytes) {
   std::atomic<std::size_t> next_index = 0;
-  std::vector<Result<void>> results(std::min(kStreamCount, ranges_.size()));
+  std::vector<Result<void>> results(std::min(kStreamCount, files_.size()));
   run_in_parallel(
       context_.runtime, results.size(), results.size(),
       [&](std::size_t index) {
         results[index] = context_.runtime.run_blocking(
-            [&] { return send_ranges(streams, next_index, copied_bytes); });
+            [&] { return send_stream(streams, next_index, copied_bytes); });
         if (!results[index].ok()) {
-          next_index = ranges_.size();
+          next_index = files_.size();
         }
       },
       Placement::kBulkLoop);
@@ -103,58 +101,68 @@ Result<void> SnapshotTransfer::send_files(FeedStreams& streams,
   return {};
 }
 
-Result<void> SnapshotTransfer::send_ranges(FeedStreams& streams,
+Result<void> SnapshotTransfer::send_stream(FeedStreams& streams,
                                            std::atomic<std::size_t>& next_index,
                                            std::atomic<std::uint64_t>& copied_bytes) {
   Runtime& runtime = context_.runtime;
   TDB_ASSIGN(const auto stream, streams.open_stream(kFileMethod));
-  // A batch's sync and round trip overlap with the next batch.
-  for (std::vector<Range*> syncing_batch;;) {
-    const TimePoint sync_time = runtime.now() + kSyncInterval;
-    std::vector<Range*> batch;
-    std::uint64_t batch_bytes = 0;
-    for (std::size_t index = 0; (batch.empty() || runtime.now() < sync_time) &&
-                                batch_bytes < kRangeBytes && batch.size() < kMaxUnsyncedRanges &&
-                                (index = next_index++) < ranges_.size();) {
-      if (Range& range = ranges_[index]; !range.is_durable) {
-        TDB_TRY(send_range(*stream, range, copied_bytes));
-        batch.push_back(&range);
-        batch_bytes += range.size;
-      }
-    }
+  using RangeEnds = std::vector<std::pair<FileProgress*, std::uint64_t>>;
+  RangeEnds unsynced_ends;
+  RangeEnds syncing_ends;  // Their sync and its round trip overlap with the next ranges.
+  std::uint64_t unsynced_bytes = 0;
+  TimePoint sync_time = runtime.now() + kSyncInterval;
+  const auto advance_syncs = [&]() -> Result<void> {
     const TimePoint deadline = runtime.now() + kChunkTimeout;
-    if (!syncing_batch.empty()) {
+    if (!syncing_ends.empty()) {
       TDB_TRY(stream->receive(deadline));
     }
-    for (Range* range : syncing_batch) {
-      range->is_durable = true;
+    for (const auto& [progress, end] : syncing_ends) {
+      progress->durable_bytes = end;
+      progress->is_durable = end == progress->file.size;
     }
-    if (batch.empty()) {
-      return {};
+    syncing_ends = std::exchange(unsynced_ends, {});
+    unsynced_bytes = 0;
+    sync_time = runtime.now() + kSyncInterval;
+    return syncing_ends.empty()
+               ? Result<void>()
+               : send_to_replica(*stream, wire::FileRange().SerializeAsString(), deadline);
+  };
+  for (std::size_t index = next_index++; index < files_.size(); index = next_index++) {
+    FileProgress& progress = files_[index];
+    wire::FileRange range;
+    range.set_name(progress.file.name);
+    range.set_offset(progress.durable_bytes);
+    while (!progress.is_durable && !range.completes_file()) {
+      range.set_offset(range.offset() + range.size());
+      range.set_size(std::min(kRangeBytes, progress.file.size - range.offset()));
+      range.set_completes_file(range.offset() + range.size() == progress.file.size);
+      TDB_TRY(send_range(*stream, range, copied_bytes));
+      unsynced_ends.emplace_back(&progress, range.offset() + range.size());
+      unsynced_bytes += range.size();
+      if (unsynced_bytes >= kRangeBytes || unsynced_ends.size() >= kMaxUnsyncedRanges ||
+          runtime.now() >= sync_time) {
+        TDB_TRY(advance_syncs());
+      }
     }
-    TDB_TRY(send_to_replica(*stream, wire::FileRange().SerializeAsString(), deadline));
-    syncing_batch = std::move(batch);
   }
+  TDB_TRY(advance_syncs());
+  return advance_syncs();
 }
 
-Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const Range& range,
+Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const wire::FileRange& range,
                                           std::atomic<std::uint64_t>& copied_bytes) {
   Runtime& runtime = context_.runtime;
-  const std::string path = fmt::format("{}/{}", snapshot_->get_directory(), range.name);
+  const std::string path = fmt::format("{}/{}", snapshot_->get_directory(), range.name());
   TDB_ASSIGN(const auto file, context_.file_system.open_file(path, {}));
-  wire::FileRange header;
-  header.set_name(range.name);
-  header.set_offset(range.offset);
-  header.set_size(range.size);
-  TDB_TRY(send_to_replica(stream, header.SerializeAsString(), runtime.now() + kChunkTimeout));
+  TDB_TRY(send_to_replica(stream, range.SerializeAsString(), runtime.now() + kChunkTimeout));
   std::string chunk;
-  for (std::uint64_t sent_bytes = 0; sent_bytes < range.size; sent_bytes += chunk.size()) {
-    chunk.resize(std::min(kChunkBytes, range.size - sent_bytes));
+  for (std::uint64_t sent_bytes = 0; sent_bytes < range.size(); sent_bytes += chunk.size()) {
+    chunk.resize(std::min(kChunkBytes, range.size() - sent_bytes));
     context_.transfers.pace_transfer(chunk.size());
-    TDB_ASSIGN(const std::size_t read_bytes, file->read_at(range.offset + sent_bytes, chunk));
+    TDB_ASSIGN(const std::size_t read_bytes, file->read_at(range.offset() + sent_bytes, chunk));
     if (read_bytes != chunk.size()) {
       return make_error(ErrorCode::kCorruption, "truncated file: path={} size={} expected={}", path,
-                        range.offset + sent_bytes + read_bytes, range.offset + range.size);
+                        range.offset() + sent_bytes + read_bytes, range.offset() + range.size());
     }
     TDB_TRY(send_to_replica(stream, chunk, runtime.now() + kChunkTimeout));
     copied_bytes += chunk.size();
@@ -167,6 +175,7 @@ Result<void> receive_snapshot_files(ReplicationContext& context, net::RpcStream&
                                     txn::Account& account,
                                     absl::FunctionRef<void(std::uint64_t)> on_written) {
   std::vector<std::unique_ptr<File>> unsynced_files;
+  TaskGroup verification(context.runtime);
   for (;;) {
     wire::FileRange range;
     TDB_TRY(receive_message(stream, range, context.runtime.now() + kChunkTimeout));
@@ -177,6 +186,12 @@ Result<void> receive_snapshot_files(ReplicationContext& context, net::RpcStream&
     } else {
       TDB_ASSIGN(unsynced_files.emplace_back(), account.open_snapshot_file(range.name()));
       TDB_TRY(receive_range(context, stream, *unsynced_files.back(), range, on_written));
+      if (range.completes_file()) {
+        verification.join();
+        verification.spawn(
+            "verify-file", [&account, name = range.name()] { account.verify_snapshot_file(name); },
+            Placement::kBulkLoop);
+      }
     }
   }
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "cluster/peer.pb.h"
 #include "cluster/replication/context.h"
 #include "cluster/replication/feed_streams.h"
 #include "txn/account.h"
@@ -30,22 +31,22 @@ class SnapshotTransfer {
   Result<void> send_files(FeedStreams& streams, std::atomic<std::uint64_t>& copied_bytes);
 
  private:
-  struct Range {
-    std::string name;
-    std::uint64_t offset = 0;
-    std::uint64_t size = 0;
+  // One stream sends all of a file in order, so the replica can verify it after its last range.
+  struct FileProgress {
+    txn::SnapshotFile file;
+    std::uint64_t durable_bytes = 0;
     bool is_durable = false;
   };
 
-  // Sends the ranges that it draws from `next_index`, on one stream. Blocks.
-  Result<void> send_ranges(FeedStreams& streams, std::atomic<std::size_t>& next_index,
+  // Sends the files that it draws from `next_index`, on one stream. Blocks.
+  Result<void> send_stream(FeedStreams& streams, std::atomic<std::size_t>& next_index,
                            std::atomic<std::uint64_t>& copied_bytes);
-  Result<void> send_range(net::RpcStream& stream, const Range& range,
+  Result<void> send_range(net::RpcStream& stream, const wire::FileRange& range,
                           std::atomic<std::uint64_t>& copied_bytes);
 
   ReplicationContext& context_;
   const std::unique_ptr<txn::FileSnapshot> snapshot_;
-  std::vector<Range> ranges_;
+  std::vector<FileProgress> files_;
   std::uint64_t total_bytes_ = 0;
 };
 

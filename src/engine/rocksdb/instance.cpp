@@ -9,6 +9,7 @@
 #include <rocksdb/table.h>
 
 #include <mutex>
+#include <set>
 #include <utility>
 
 #include "base/coding.h"
@@ -258,20 +259,34 @@ Result<FlushedState> Instance::read_state() {
 }
 
 // VerifyChecksum() skips filter partitions, and takes index partitions from the block cache.
-// Opening each file with a cache of its own reads both from disk.
-Result<void> Instance::verify_files() {
-  TDB_TRY(check(db_->VerifyChecksum()));
-  std::vector<rocksdb::LiveFileMetaData> files;
-  db_->GetLiveFilesMetaData(&files);
+// Opening the file with a cache of its own reads both from disk.
+Result<void> Instance::verify_file(const std::string& name) {
   rocksdb::BlockBasedTableOptions table_options = make_table_options(resources_);
   table_options.block_cache = rocksdb::NewLRUCache(/*capacity=*/0);
   table_options.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kAll;
   rocksdb::Options options = options_;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
-  for (const rocksdb::LiveFileMetaData& file : files) {
-    const rocksdb::Status status = rocksdb::SstFileReader(options).Open(directory_ + file.name);
+  rocksdb::SstFileReader reader(options);
+  const rocksdb::Status status = reader.Open(directory_ + "/" + name);
+  return check(status.ok() ? reader.VerifyChecksum() : status);
+}
+
+Result<void> Instance::verify_files(FileFilter is_verified) {
+  const auto list_names = [this] {
+    std::vector<rocksdb::LiveFileMetaData> files;
+    db_->GetLiveFilesMetaData(&files);
+    std::set<std::string> names;
+    for (const rocksdb::LiveFileMetaData& file : files) {
+      names.insert(file.relative_filename);
+    }
+    return names;
+  };
+  for (const std::string& name : list_names()) {
+    const Result<void> result = is_verified(name) ? Result<void>() : verify_file(name);
     // A compaction may have replaced the file meanwhile.
-    TDB_TRY(status.IsPathNotFound() ? Result<void>() : check(status));
+    if (!result.ok() && list_names().contains(name)) {
+      return result.error();
+    }
   }
   return {};
 }

@@ -70,8 +70,10 @@ class Instance {
   Result<FlushedState> read_state();
   // Blocks. Requires: no concurrent ingestion.
   Result<std::vector<SnapshotFile>> link_files(const std::string& output_directory);
-  // Checks every block on disk. Blocks.
-  Result<void> verify_files();
+  // Checks every block of an SST file in the directory, also before the instance is open. Blocks.
+  Result<void> verify_file(const std::string& name);
+  // Blocks.
+  Result<void> verify_files(FileFilter is_verified);
   std::uint64_t get_disk_bytes() const { return disk_bytes_; }
 
   // Returns an iterator on `snapshot`, reusing one that `reader` has released if possible.

@@ -80,6 +80,9 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   bool is_awaiting_snapshot() const override { return log_.is_awaiting_snapshot(); }
   Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name) override;
   Result<void> sync_snapshot_directories() override;
+  void verify_snapshot_file(std::string_view name) override {
+    storage_manager_.verify_snapshot_file(name);
+  }
   Result<void> install_snapshot() override { return storage_manager_.install_snapshot(); }
 
   void quarantine(Error reason) override;

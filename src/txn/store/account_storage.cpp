@@ -15,10 +15,16 @@ constexpr int kSegmentsPerRetentionAge = 4;
 constexpr std::size_t kVerifyConcurrency = 4;
 
 Result<void> verify_log(const std::shared_ptr<const changelog::LogSet>& logs,
-                        const DatabaseStatus& database) {
-  TDB_ASSIGN(auto reader,
-             changelog::open_database_reader(logs, database.id, database.oldest_position));
+                        const DatabaseStatus& database, const VerifiedSegments& verified) {
   LogPosition position{to_number(database.oldest_position) - 1};
+  const auto find_next = [&] {
+    return verified.find(changelog::get_segment_name(database.id, get_successor(position)));
+  };
+  for (auto segment = find_next(); segment != verified.end(); segment = find_next()) {
+    position = segment->second;
+  }
+  TDB_ASSIGN(auto reader,
+             changelog::open_database_reader(logs, database.id, get_successor(position)));
   while (position <= database.position) {
     TDB_ASSIGN(const std::optional<changelog::Record> record, reader->read_next());
     if (!record.has_value()) {
@@ -292,7 +298,7 @@ Result<AccountContents> AccountStorage::verify_data() {
   return contents;
 }
 
-Result<void> AccountStorage::verify_logs() {
+Result<void> AccountStorage::verify_logs(const VerifiedSegments& verified) {
   const std::shared_ptr<const changelog::LogSet> logs = share_logs();
   const std::vector<DatabaseStatus> databases = get_contents().databases;
   std::vector<Result<void>> results(databases.size());
@@ -300,7 +306,7 @@ Result<void> AccountStorage::verify_logs() {
       context_.runtime, databases.size(), kVerifyConcurrency,
       [&](std::size_t index) {
         results[index] =
-            context_.runtime.run_blocking([&] { return verify_log(logs, databases[index]); });
+            context_.runtime.run_blocking([&] { return verify_log(logs, databases[index], verified); });
       },
       Placement::kBulkLoop);
   for (const Result<void>& result : results) {

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -19,6 +20,9 @@
 #include "txn/store/store_context.h"
 
 namespace tenantdb::txn {
+
+// The last position in each change log segment that needs no further check, by file name.
+using VerifiedSegments = std::map<std::string, LogPosition, std::less<>>;
 
 inline constexpr std::string_view kEngineDirectory = "engine";
 inline constexpr std::string_view kLogDirectory = "log";
@@ -84,7 +88,7 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   Result<LinkedFiles> link_files(const std::string& output_directory);
   // Both check the files' checksums; verify_data() also compares the state with a scan.
   Result<AccountContents> verify_data();
-  Result<void> verify_logs();
+  Result<void> verify_logs(const VerifiedSegments& verified = {});
 
  private:
   // These require `flush_mutex_`.

@@ -8,10 +8,15 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/task_group.h"
+#include "changelog/log_readers.h"
 #include "txn/store/queue_reader.h"
 
 namespace tenantdb::txn {
 namespace {
+
+std::string get_leaf_name(std::string_view name) {
+  return std::string(name.substr(name.find('/') + 1));
+}
 
 bool is_snapshot_file_name(std::string_view name) {
   const std::size_t separator = name.find('/');
@@ -191,11 +196,35 @@ Result<std::unique_ptr<File>> StorageManager::open_snapshot_file(std::string_vie
                       log_.is_awaiting_snapshot());
   }
   const std::string path = fmt::format("{}/{}", directory_, name);
+  verified_segments_.erase(get_leaf_name(name));
+  verified_sst_names_.erase(get_leaf_name(name));
   return context_.runtime.run_blocking([&]() -> Result<std::unique_ptr<File>> {
     TDB_TRY(context_.file_system.create_directory(directory_));
     TDB_TRY(context_.file_system.create_directory(get_parent_path(path)));
     return context_.file_system.open_file(path, {.mode = OpenMode::kOpenOrCreate});
   });
+}
+
+// A failure is not reported, because install_snapshot() then checks the file itself.
+void StorageManager::verify_snapshot_file(std::string_view name) {
+  const std::string directory = get_parent_path(fmt::format("{}/{}", directory_, name));
+  const std::string leaf = get_leaf_name(name);
+  Runtime& runtime = context_.runtime;
+  if (name.starts_with(kLogDirectory)) {
+    const Result<LogPosition> last = runtime.run_blocking(
+        [&] { return changelog::verify_segment_file(context_.file_system, directory, leaf); });
+    const std::lock_guard open_guard(open_mutex_);
+    if (last.ok() && log_.is_awaiting_snapshot()) {
+      verified_segments_[leaf] = *last;
+    }
+  } else if (name.ends_with(".sst")) {
+    const Result<void> result = runtime.run_blocking(
+        [&] { return engine::verify_sst_file(context_.engine_environment, directory, leaf); });
+    const std::lock_guard open_guard(open_mutex_);
+    if (result.ok() && log_.is_awaiting_snapshot()) {
+      verified_sst_names_.insert(leaf);
+    }
+  }
 }
 
 Result<void> StorageManager::sync_snapshot_directories() {
@@ -225,11 +254,14 @@ Result<void> StorageManager::install_snapshot() {
   }
   Result<void> engine_result;
   Result<void> log_result;
+  const auto verified_sst_names = std::exchange(verified_sst_names_, {});
+  const auto is_verified = [&](std::string_view name) { return verified_sst_names.contains(name); };
+  const VerifiedSegments verified_segments = std::exchange(verified_segments_, {});
   TaskGroup checks(context_.runtime);
   checks.spawn(
-      "verify-engine", [&] { engine_result = storage->get_engine().verify_files(); },
+      "verify-engine", [&] { engine_result = storage->get_engine().verify_files(is_verified); },
       Placement::kBulkLoop);
-  checks.spawn("verify-logs", [&] { log_result = storage->verify_logs(); });
+  checks.spawn("verify-logs", [&] { log_result = storage->verify_logs(verified_segments); });
   TDB_TRY(context_.runtime.run_blocking([this] { return sync_snapshot_directories(); }));
   checks.join();
   TDB_TRY(engine_result);

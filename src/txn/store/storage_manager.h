@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/sync.h"
@@ -40,6 +41,7 @@ class StorageManager {
   Result<void> discard_history();
 
   Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name);
+  void verify_snapshot_file(std::string_view name);
   Result<void> sync_snapshot_directories();  // Blocks.
   Result<void> install_snapshot();
 
@@ -76,6 +78,9 @@ class StorageManager {
   const std::function<void(const Error&)> on_corruption_;
   std::atomic<bool> is_used_ = false;
   Mutex open_mutex_;  // Held while the storage opens or closes.
+  // The awaited snapshot's files that have passed their check. Guarded by `open_mutex_`.
+  VerifiedSegments verified_segments_;
+  std::set<std::string, std::less<>> verified_sst_names_;
 
   mutable SpinLock lock_;
   // Guarded by `lock_`.

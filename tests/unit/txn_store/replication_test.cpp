@@ -120,6 +120,38 @@ TEST_F(ReplicationTest, RefusesASnapshotWithADamagedFile) {
   }
 }
 
+TEST_F(ReplicationTest, RefusesADamagedFileThatWasCheckedOnArrival) {
+  commit_rows(owner_, "key", 20, 500);
+  const auto snapshot = owner_.create_snapshot().value();
+  Account& destination = create_destination(*snapshot);
+  const auto verify_all_files = [&] {
+    for (const SnapshotFile& file : snapshot->get_files()) {
+      destination.verify_snapshot_file(file.name);
+    }
+  };
+  for (const bool is_resent : {false, true}) {
+    for (const char* suffix : {".log", ".sst"}) {
+      copy_snapshot_files(*snapshot, destination).value();
+      if (is_resent) {
+        verify_all_files();
+        copy_snapshot_files(*snapshot, destination).value();
+      }
+      invert_byte(standby_.find_files(suffix).front(), 100);
+      if (!is_resent) {
+        verify_all_files();
+      }
+      EXPECT_TRUE(destination.install_snapshot().has_error(ErrorCode::kCorruption))
+          << suffix << " is_resent=" << is_resent;
+    }
+  }
+
+  // Damage after the check stays unnoticed, which shows that no file is read twice.
+  copy_snapshot_files(*snapshot, destination).value();
+  verify_all_files();
+  invert_byte(standby_.find_files(".log").front(), 100);
+  EXPECT_TRUE(destination.install_snapshot().ok());
+}
+
 TEST_F(ReplicationTest, ReplaysOntoASnapshotInScratchSpace) {
   commit_rows(owner_, "key", 5, 1);
   const auto snapshot = owner_.create_snapshot().value();
