@@ -16,6 +16,7 @@ foreach(suite ${suites})
   add_test(NAME ${suite} COMMAND ${suite}_test)
   set_tests_properties(${suite} PROPERTIES TIMEOUT 900)
 endforeach()
+target_link_libraries(base_test PRIVATE ${TENANTDB_ALLOCATOR})
 
 foreach(directory simulator fuzz)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)

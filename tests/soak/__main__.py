@@ -29,7 +29,7 @@ SETTINGS = {
     "change_log.segment_size": "1MiB",
 }
 # Free pages must return to the kernel within --idle-seconds, or they would hide a leak.
-ALLOCATOR_OPTIONS = "dirty_decay_ms:2000"
+ALLOCATOR_OPTIONS = "background_thread:true,dirty_decay_ms:2000"
 MINIMUM_ROUND_COUNT = 3
 
 

@@ -1,0 +1,71 @@
+#include "base/heap_trimmer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+
+#include "base/thread_setup.h"
+
+// Null under sanitizers, which replace the allocator.
+extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, std::size_t* old_size,
+                                     void* new_value, std::size_t new_size);
+
+namespace tenantdb {
+namespace {
+
+// MALLCTL_ARENAS_ALL.
+constexpr unsigned kAllArenas = 4096;
+// Free pages beyond this, and beyond the pages in use, are returned at once.
+constexpr std::size_t kMinReserveBytes = std::size_t{256} << 20;
+
+// Zero for an arena that does not exist.
+template <typename T = std::size_t>
+T read_statistic(const std::string& name) {
+  T value{};
+  std::size_t size = sizeof value;
+  mallctl(name.c_str(), &value, &size, nullptr, 0);
+  return value;
+}
+
+std::size_t get_free_bytes(unsigned arena_index) {
+  return read_statistic(fmt::format("stats.arenas.{}.pdirty", arena_index)) *
+         read_statistic("arenas.page");
+}
+
+}  // namespace
+
+bool HeapTrimmer::has_unused_pages(const Samples& samples) {
+  const auto [minimum, maximum] = std::ranges::minmax(samples);
+  return minimum > maximum / 2;
+}
+
+void HeapTrimmer::trim_heap() {
+  if (mallctl == nullptr) {
+    return;
+  }
+  std::uint64_t epoch = 0;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);  // Refreshes the statistics.
+  const std::size_t reserve_bytes = std::max(kMinReserveBytes, read_statistic("stats.active"));
+  std::size_t total_free_bytes = get_free_bytes(kAllArenas);
+  const auto arena_count = read_statistic<unsigned>("arenas.narenas");
+  ++call_count_;
+  for (unsigned index = 0; index < arena_count; ++index) {
+    const std::size_t free_bytes = get_free_bytes(index);
+    if (free_bytes == 0) {
+      samples_.erase(index);
+      continue;
+    }
+    Samples& samples = samples_[index];
+    samples[call_count_ % samples.size()] = free_bytes;
+    if (total_free_bytes > reserve_bytes || has_unused_pages(samples)) {
+      mallctl(fmt::format("arena.{}.purge", index).c_str(), nullptr, nullptr, nullptr, 0);
+      total_free_bytes -= free_bytes;
+      samples_.erase(index);
+      yield_thread_if_due();
+    }
+  }
+}
+
+}  // namespace tenantdb

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <map>
+
+namespace tenantdb {
+
+// Returns jemalloc's free pages to the kernel once they have stayed unused. It replaces jemalloc's
+// own decay, which also returns the pages that the next memtables would reuse: each madvise(2)
+// interrupts every event loop, and each page then faults again (journal/move-stall.md).
+// It does nothing with another allocator.
+class HeapTrimmer {
+ public:
+  // An arena's free pages in the last calls of trim_heap().
+  using Samples = std::array<std::size_t, 5>;
+
+  // Whether most of the free pages have been free in all samples.
+  static bool has_unused_pages(const Samples& samples);
+
+  // Call it every few seconds. May compute for tens of milliseconds.
+  void trim_heap();
+
+ private:
+  std::map<unsigned, Samples> samples_;  // By arena index.
+  std::size_t call_count_ = 0;
+};
+
+}  // namespace tenantdb
