@@ -51,7 +51,10 @@ def measure_moves(options: Options) -> Figures:
         options.prepare_groups(system, neighbours, mover)
         account = Account(system.cluster, "mover0", PASSWORD)
         first_position = get_log_position(account, "mover0_d0")
+        # The operator's command would delay the clients on its CPU by whole scheduler ticks.
+        command_cpu, *client_cpus = options.environment.cpu_plan.get_client_cpus()
         move_command = shlex.join([
+            "taskset", "--cpu-list", str(command_cpu),
             sys.executable, "-S", str(REPOSITORY / "bench/move_account.py"), account.name,
             *make_command("--cluster", system.cluster.directory),
         ])
@@ -60,7 +63,7 @@ def measure_moves(options: Options) -> Figures:
             figures = {f"{name}_initial_memory_mib": size for name, size in peaks.items()}
             report = options.run_load(
                 neighbours, mover, event_commands=[move_command], event_count=options.move_count,
-                duration=0, timeline_step=0.005 if options.report_path else 0,
+                duration=0, timeline_step=0.005 if options.report_path else 0, cpus=client_cpus,
             )
         figures |= {f"{name}_peak_memory_mib": size for name, size in peaks.items()}
         if options.report_path:

@@ -1,7 +1,7 @@
 """What every benchmark takes and returns."""
 
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Optional
 
 from driver.cpus import use_cpus
 from driver.systems import Environment, System
@@ -50,8 +50,11 @@ class Options:
             system.create_accounts(group)
         create_dataset(*groups)
 
-    def run_load(self, *groups: Group, expect_errors: bool = False, **scenario: Any) -> Any:
-        with use_cpus(self.environment.cpu_plan.get_client_cpus()):
+    def run_load(
+        self, *groups: Group, expect_errors: bool = False, cpus: Optional[list[int]] = None,
+        **scenario: Any,
+    ) -> Any:
+        with use_cpus(cpus or self.environment.cpu_plan.get_client_cpus()):
             report = run_load(*groups, **({"duration": self.seconds} | scenario))
         errors = {name: group["errors"] for name, group in report["groups"].items()}
         if any(errors.values()) and not expect_errors:

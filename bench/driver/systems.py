@@ -3,7 +3,6 @@
 import os
 import resource
 import shutil
-import subprocess
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from functools import partial
@@ -53,6 +52,14 @@ class System(ABC):
         pass
 
 
+def start_on_cpus(cluster: Cluster, cpu_plan: CpuPlan) -> None:
+    """A server pins its event loops within the CPUs that it has when it starts."""
+    cluster.start()
+    for index, member in enumerate([*cluster.servers, *cluster.gateways]):
+        with use_cpus(cpu_plan.get_server_cpus(index)):
+            member.restart()
+
+
 class TenantDb(System):
     """Accounts start on s0. Clients connect to s0, or with `use_gateway` to a separate gateway."""
 
@@ -75,13 +82,7 @@ class TenantDb(System):
             delay_cluster_traffic(self.cluster, environment.round_trip_ms)
             if environment.round_trip_ms else None
         )
-        self.cluster.start()
-        for index, member in enumerate([*self.cluster.servers, *self.cluster.gateways]):
-            cpus = ",".join(map(str, self.cpu_plan.get_server_cpus(index)))
-            subprocess.run(
-                ["taskset", "--all-tasks", "--cpu-list", "--pid", cpus, str(member.pid)],
-                check=True, stdout=subprocess.DEVNULL,
-            )
+        start_on_cpus(self.cluster, self.cpu_plan)
         self.port = self.cluster.get_member("g0" if use_gateway else "s0").sql_port
 
     def get_pid(self) -> int:

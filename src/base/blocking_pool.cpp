@@ -57,6 +57,7 @@ void BlockingPool::execute(absl::FunctionRef<void()> function) {
 void BlockingPool::run_worker() {
   set_up_thread("blocking", thread_kind_);
   while (Job* job = wait_for_job()) {
+    restart_time_slice();
     try {
       job->function();
     } catch (...) {

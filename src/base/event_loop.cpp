@@ -94,15 +94,16 @@ class EventLoop::FiberTask final : public Task {
   TimePoint slice_end_ = kNoDeadline;
 };
 
-EventLoop::EventLoop(std::size_t index, const char* thread_name, ThreadKind thread_kind)
+EventLoop::EventLoop(std::size_t index, const char* thread_name, ThreadKind thread_kind,
+                     std::optional<int> cpu)
     : index_(index),
       thread_kind_(thread_kind),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   // Each write to an edge-triggered eventfd is an event, so the counter is never read.
   add_to_epoll(epoll_.get(), wake_event_.get(), EPOLLIN, nullptr);
-  thread_ = std::thread([this, thread_name] {
-    set_up_thread(thread_name, thread_kind_);
+  thread_ = std::thread([this, thread_name, cpu] {
+    set_up_thread(thread_name, thread_kind_, cpu);
     run_loop();
   });
 }
@@ -208,6 +209,9 @@ void EventLoop::run_task(FiberTask& task) {
     disarm_timer(task);
     delete &task;
     --fiber_count_;
+  }
+  if (thread_kind_ != ThreadKind::kInteractive) {
+    yield_thread_if_due();
   }
 }
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <span>
 #include <thread>
 #include <utility>
@@ -28,7 +29,8 @@ class ReadinessObserver {
 // One thread that runs fibers and polls descriptors for them. Public methods are thread-safe.
 class EventLoop {
  public:
-  EventLoop(std::size_t index, const char* thread_name, ThreadKind thread_kind);
+  EventLoop(std::size_t index, const char* thread_name, ThreadKind thread_kind,
+            std::optional<int> cpu = std::nullopt);
   // Requires: all fibers have ended or are about to.
   ~EventLoop();
 

@@ -16,6 +16,7 @@
 #include "base/descriptor.h"
 #include "base/file_system.h"
 #include "base/page_cache_reader.h"
+#include "base/thread_setup.h"
 
 namespace tenantdb {
 namespace {
@@ -46,6 +47,7 @@ class PosixFile final : public File, public PageCacheReader {
       : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
 
   Result<std::size_t> read_at(std::uint64_t offset, std::span<char> buffer) override {
+    yield_thread_if_due();
     std::size_t total = 0;
     while (total < buffer.size()) {
       const ssize_t count = TEMP_FAILURE_RETRY(
@@ -65,6 +67,7 @@ class PosixFile final : public File, public PageCacheReader {
   }
 
   Result<void> write_at(std::uint64_t offset, std::string_view data) override {
+    yield_thread_if_due();
     while (!data.empty()) {
       const ssize_t count =
           TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), data.data(), data.size(), offset));

@@ -1,6 +1,5 @@
 #include "base/system_runtime.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
@@ -10,40 +9,42 @@
 #include "base/blocking_pool.h"
 #include "base/event_loop.h"
 #include "base/fiber.h"
+#include "base/heap_trimmer.h"
 #include "base/log.h"
 #include "base/thread_setup.h"
 
 namespace tenantdb {
 namespace {
 
-constexpr Duration kStackTrimInterval = 5s;
+constexpr Duration kMemoryTrimInterval = 5s;
 constexpr std::size_t kLoopsPerBulkLoop = 2;
-
-std::size_t count_usable_cpus() {
-  cpu_set_t cpus;
-  sched_getaffinity(0, sizeof cpus, &cpus);
-  return CPU_COUNT(&cpus);
-}
 
 }  // namespace
 
-SystemRuntime::SystemRuntime(std::size_t loop_count)
+SystemRuntime::SystemRuntime(std::size_t loop_count, bool pins_loops)
     : blocking_pool_(std::make_unique<BlockingPool>(ThreadKind::kBackground)),
       bulk_pool_(std::make_unique<BlockingPool>(ThreadKind::kBulk)),
       control_loop_(std::make_unique<EventLoop>(0, "control", ThreadKind::kInteractive)) {
+  const std::vector<int> cpus = list_usable_cpus();
   if (loop_count == 0) {
-    loop_count = count_usable_cpus();
+    loop_count = cpus.size();
   }
+  // Fewer loops than CPUs suggest several servers on the machine, whose pins would collide.
+  pins_loops &= loop_count == cpus.size();
   for (std::size_t index = 0; index < loop_count; ++index) {
-    loops_.push_back(std::make_unique<EventLoop>(index, "loop", ThreadKind::kInteractive));
+    loops_.push_back(
+        std::make_unique<EventLoop>(index, "loop", ThreadKind::kInteractive,
+                                    pins_loops ? std::optional(cpus[index]) : std::nullopt));
     if (index % kLoopsPerBulkLoop == 0) {
       bulk_loops_.push_back(std::make_unique<EventLoop>(0, "bulk", ThreadKind::kBulk));
     }
   }
-  stack_trimmer_ = std::thread([this] {
-    pthread_setname_np(pthread_self(), "stack trimmer");
-    while (!is_stopping_.wait_until(std::chrono::steady_clock::now() + kStackTrimInterval)) {
+  memory_trimmer_ = std::thread([this] {
+    set_up_thread("memory trimmer", ThreadKind::kBulk);
+    HeapTrimmer heap;
+    while (!is_stopping_.wait_until(std::chrono::steady_clock::now() + kMemoryTrimInterval)) {
       Fiber::unmap_unused_stacks();
+      heap.trim_heap();
     }
   });
 }
@@ -53,7 +54,7 @@ SystemRuntime::~SystemRuntime() {
   blocking_pool_.reset();  // A worker may still be signalling a loop.
   bulk_pool_.reset();
   is_stopping_.set();
-  stack_trimmer_.join();
+  memory_trimmer_.join();
 }
 
 TimePoint SystemRuntime::now() const {

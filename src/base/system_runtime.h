@@ -17,8 +17,10 @@ class EventLoop;
 // The production runtime: fibers on epoll event loops, and a thread pool for blocking work.
 class SystemRuntime final : public Runtime {
  public:
-  // A `loop_count` of 0 selects one loop per CPU that the process may run on.
-  explicit SystemRuntime(std::size_t loop_count = 0);
+  // A `loop_count` of 0 selects one loop per CPU that the process may run on. With that many
+  // loops, `pins_loops` binds each to its own CPU: the kernel would queue one behind another for
+  // milliseconds while CPUs are idle (journal/move-stall.md).
+  explicit SystemRuntime(std::size_t loop_count = 0, bool pins_loops = true);
   // Waits for all tasks to end. Requires: not called on one of them.
   ~SystemRuntime() override;
 
@@ -46,7 +48,7 @@ class SystemRuntime final : public Runtime {
   std::atomic<std::size_t> next_loop_index_ = 0;
   TaskCounter tasks_;
   Event is_stopping_;
-  std::thread stack_trimmer_;
+  std::thread memory_trimmer_;
 };
 
 }  // namespace tenantdb

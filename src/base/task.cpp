@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <thread>
 
+#include "base/thread_setup.h"
 #include "base/wake_batch.h"
 
 namespace tenantdb {
@@ -38,7 +39,7 @@ class ThreadTask final : public Task {
   }
 
   void yield() override { std::this_thread::yield(); }
-  void yield_if_due() override {}
+  void yield_if_due() override { yield_thread_if_due(); }
 
  private:
   enum State : std::uint32_t { kRunning, kParked, kNotified };

@@ -1,6 +1,7 @@
 #include "base/thread_setup.h"
 
 #include <linux/sched.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -14,6 +15,11 @@ namespace {
 // A third of an interactive thread's CPU share, so that a saturated server can still be drained.
 constexpr int kBulkNiceIncrement = 5;
 
+constexpr Duration kYieldInterval = 300us;
+
+// kNoDeadline on an interactive thread.
+thread_local constinit TimePoint yield_time = kNoDeadline;
+
 // The argument of sched_setattr(2), for which the C library has no declaration.
 struct SchedulingAttributes {
   std::uint32_t size = sizeof(SchedulingAttributes);
@@ -26,13 +32,38 @@ struct SchedulingAttributes {
   std::uint64_t period = 0;
 };
 
+cpu_set_t get_process_affinity() {
+  cpu_set_t cpus{};
+  sched_getaffinity(getpid(), sizeof cpus, &cpus);
+  return cpus;
+}
+
 }  // namespace
 
+std::vector<int> list_usable_cpus() {
+  const cpu_set_t affinity = get_process_affinity();
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &affinity)) {
+      cpus.push_back(cpu);
+    }
+  }
+  return cpus;
+}
+
 // Since Linux 6.12, a thread with a shorter time slice runs sooner, with the same share of the CPU.
-// Older kernels ignore the value.
-void set_up_thread(const char* name, ThreadKind kind) {
+// Older kernels ignore the value. A yield forfeits the rest of a slice, so the others' is short
+// too.
+void set_up_thread(const char* name, ThreadKind kind, std::optional<int> cpu) {
   prctl(PR_SET_NAME, name);
-  const Duration time_slice = kind == ThreadKind::kInteractive ? 300us : 3ms;
+  cpu_set_t affinity = get_process_affinity();
+  if (cpu.has_value()) {
+    CPU_ZERO(&affinity);
+    CPU_SET(*cpu, &affinity);
+  }
+  sched_setaffinity(0, sizeof affinity, &affinity);
+  yield_time = kind == ThreadKind::kInteractive ? kNoDeadline : TimePoint();
+  const Duration time_slice = kind == ThreadKind::kInteractive ? 300us : 400us;
   const bool is_bulk = kind == ThreadKind::kBulk;
   // A SCHED_BATCH thread preempts no other when it wakes.
   const SchedulingAttributes attributes{
@@ -41,6 +72,19 @@ void set_up_thread(const char* name, ThreadKind kind) {
       .nice = getpriority(PRIO_PROCESS, getpid()) + (is_bulk ? kBulkNiceIncrement : 0),
       .time_slice_nanoseconds = static_cast<std::uint64_t>(time_slice.count())};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+void yield_thread_if_due() {
+  if (yield_time != kNoDeadline && std::chrono::steady_clock::now() >= yield_time) {
+    sched_yield();
+    restart_time_slice();
+  }
+}
+
+void restart_time_slice() {
+  if (yield_time != kNoDeadline) {
+    yield_time = std::chrono::steady_clock::now() + kYieldInterval;
+  }
 }
 
 }  // namespace tenantdb

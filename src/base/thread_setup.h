@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <vector>
 
 namespace tenantdb {
 
@@ -10,7 +12,18 @@ enum class ThreadKind : std::uint8_t {
   kBulk,         // Computes for long, and no client waits for it. Has a lower priority.
 };
 
+// The CPUs that the process may run on, ascending.
+std::vector<int> list_usable_cpus();
+
 // Names the calling thread, and lets interactive threads preempt background ones when they wake.
-void set_up_thread(const char* name, ThreadKind kind);
+// The thread runs on `cpu`, or else on all usable CPUs, whichever thread has created it.
+void set_up_thread(const char* name, ThreadKind kind, std::optional<int> cpu = std::nullopt);
+
+// The kernel ends a time slice only at its next tick, so an event loop that is queued behind a
+// computing thread waits for up to 4 ms. This offers it the CPU every few hundred microseconds.
+// It does nothing on an interactive thread, and never suspends a fiber.
+void yield_thread_if_due();
+// Call it after a wait, so that a short job does not yield.
+void restart_time_slice();
 
 }  // namespace tenantdb

@@ -9,7 +9,7 @@
 namespace tenantdb::changelog {
 namespace {
 
-constexpr std::size_t kMaxReadBytes = std::size_t{512} << 10;
+constexpr std::size_t kMaxReadBytes = std::size_t{256} << 10;
 // A merged reader divides this among its databases.
 constexpr std::size_t kMergeBufferBytes = std::size_t{8} << 20;
 

@@ -19,6 +19,8 @@ void bind_process_settings(Settings& settings, Configuration& configuration) {
                     "The failure domain, such as a rack. Standbys are placed in other zones.");
   settings.add_integer("threads", configuration.thread_count, 0, 1024,
                        "The number of event loop threads; 0 selects one for each CPU.");
+  settings.add_flag("pin_threads", configuration.pins_threads,
+                    "Binds each event loop to its own CPU, if there is one loop for each CPU.");
   settings.add_duration("handover_timeout", configuration.handover_timeout, 0s,
                         "How long SIGTERM waits for the accounts to switch to their standbys.");
 }

@@ -29,6 +29,7 @@ struct Configuration {
   std::string name;
   std::string zone;
   std::size_t thread_count = 0;
+  bool pins_threads = true;
   Duration handover_timeout = 30s;
 
   Endpoint sql_endpoint{"127.0.0.1:3306"};

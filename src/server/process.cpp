@@ -125,7 +125,7 @@ Result<void> run_process(ProcessKind kind, const Configuration& configuration) {
   log_info("starting: name={} version={} pid={}", configuration.name, get_version(), getpid());
   raise_descriptor_limit(configuration.mysql.max_connections);
 
-  SystemRuntime runtime(configuration.thread_count);
+  SystemRuntime runtime(configuration.thread_count, configuration.pins_threads);
   TDB_TRY(run_service(runtime, kind, configuration));
   log_info("stopped: name={}", configuration.name);
   return {};

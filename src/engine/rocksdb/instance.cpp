@@ -82,7 +82,8 @@ rocksdb::Options make_options(const SharedResources& resources) {
   options.max_manifest_file_size = std::uint64_t{1} << 20;
   options.max_background_jobs = 2;  // One compaction at a time.
   options.compaction_readahead_size = std::size_t{256} << 10;
-  options.arena_block_size = 4096;  // The memtable stays empty.
+  options.writable_file_max_buffer_size = std::size_t{64} << 10;  // Each write may yield the CPU.
+  options.arena_block_size = 4096;                                // The memtable stays empty.
   options.write_buffer_size = std::size_t{16} << 20;
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;

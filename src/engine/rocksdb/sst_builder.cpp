@@ -5,12 +5,14 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "base/thread_setup.h"
 #include "engine/rocksdb/instance.h"
 
 namespace tenantdb::engine {
 namespace {
 
 constexpr std::size_t kBufferBytes = std::size_t{1} << 20;
+constexpr std::size_t kStepsPerYield = 64;
 
 }  // namespace
 
@@ -39,6 +41,7 @@ void SstBuilder::write(std::string_view key, std::optional<std::string_view> val
   if (!status_.ok()) {
     return;
   }
+  yield_thread_periodically();
   append_length_prefixed(buffer_, key);
   append_fixed(buffer_, value.has_value());
   append_length_prefixed(buffer_, value.value_or(std::string_view()));
@@ -54,6 +57,12 @@ void SstBuilder::erase_range(KeyRange range) {
 Result<void> SstBuilder::finish() {
   TDB_TRY(status_);
   return instance_.get_resources().runtime.run_blocking([&] { return ingest_files(); });
+}
+
+void SstBuilder::yield_thread_periodically() {
+  if (++step_count_ % kStepsPerYield == 0) {
+    yield_thread_if_due();
+  }
 }
 
 Result<void> SstBuilder::open_file() {
@@ -77,6 +86,7 @@ Result<void> SstBuilder::write_buffer() {
     const std::string_view key = reader.read_length_prefixed();
     const bool has_value = reader.read_fixed<bool>();
     const std::string_view value = reader.read_length_prefixed();
+    yield_thread_periodically();
     if (file_ == nullptr) {
       TDB_TRY(open_file());
     }

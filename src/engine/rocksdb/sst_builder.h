@@ -33,6 +33,7 @@ class SstBuilder final : public Writer {
 
  private:
   // These block.
+  void yield_thread_periodically();
   Result<void> open_file();
   Result<void> finish_file();
   Result<void> write_buffer();
@@ -40,6 +41,7 @@ class SstBuilder final : public Writer {
   Result<void> ingest_files();
 
   Instance& instance_;
+  std::size_t step_count_ = 0;
   std::string buffer_;
   std::vector<OwnedKeyRange> erased_ranges_;
   std::unique_ptr<rocksdb::SstFileWriter> file_;

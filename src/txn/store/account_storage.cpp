@@ -305,8 +305,8 @@ Result<void> AccountStorage::verify_logs(const VerifiedSegments& verified) {
   run_in_parallel(
       context_.runtime, databases.size(), kVerifyConcurrency,
       [&](std::size_t index) {
-        results[index] =
-            context_.runtime.run_blocking([&] { return verify_log(logs, databases[index], verified); });
+        results[index] = context_.runtime.run_blocking(
+            [&] { return verify_log(logs, databases[index], verified); });
       },
       Placement::kBulkLoop);
   for (const Result<void>& result : results) {

@@ -20,6 +20,23 @@ class RuntimeTest : public testing::Test {
   TaskGroup tasks_{runtime_};
 };
 
+TEST(PinningTest, BindsEachLoopButNotTheThreadsThatItStarts) {
+  const std::vector<int> cpus = list_usable_cpus();
+  const auto count_thread_cpus = [] {
+    cpu_set_t affinity;
+    sched_getaffinity(0, sizeof affinity, &affinity);
+    return static_cast<std::size_t>(CPU_COUNT(&affinity));
+  };
+  for (const bool pins_loops : {true, false}) {
+    SystemRuntime runtime(0, pins_loops);
+    TaskGroup(runtime).spawn_on_loop(cpus.size() - 1, "check", [&] {
+      EXPECT_EQ(count_thread_cpus(), pins_loops ? 1 : cpus.size());
+      EXPECT_TRUE(!pins_loops || sched_getcpu() == cpus.back());
+      EXPECT_EQ(runtime.run_blocking(count_thread_cpus), cpus.size());
+    });
+  }
+}
+
 TEST_F(RuntimeTest, MutexExcludesFibersAndThreadsAcrossSuspension) {
   Mutex mutex;
   int counter = 0;
