@@ -28,6 +28,7 @@ TABLES = {
 OUTPUT_PATH = Path(__file__).resolve().parents[1] / "src/sql/types/collation_weights.inc"
 LINE_WIDTH = 100
 
+Cursor = pymysql.cursors.Cursor
 Weights = tuple[int, ...]
 
 
@@ -37,7 +38,7 @@ def get_character_sql(charset: str) -> str:
     return f"CHAR(seq USING {charset})"
 
 
-def fetch_weights(cursor: pymysql.cursors.Cursor, name: str) -> list[Weights]:
+def fetch_weights(cursor: Cursor, name: str) -> list[Weights]:
     """Returns each character's weights. A character that the server rejects weighs its number."""
     charset, collation, last_character, weight_size = TABLES[name]
     cursor.execute(f"SELECT seq, WEIGHT_STRING({get_character_sql(charset)} COLLATE {collation}) "
@@ -48,7 +49,7 @@ def fetch_weights(cursor: pymysql.cursors.Cursor, name: str) -> list[Weights]:
             for character, data in cursor.fetchall()]
 
 
-def fetch_case_mapping(cursor: pymysql.cursors.Cursor, function: str) -> list[Weights]:
+def fetch_case_mapping(cursor: Cursor, function: str) -> list[Weights]:
     cursor.execute(f"SELECT ORD(CONVERT({function}({get_character_sql('utf8mb4')} "
                    "COLLATE utf8mb4_general_ci) USING utf32)) FROM seq_0_to_65535")
     return [(row[0],) for row in cursor.fetchall()]
@@ -63,8 +64,8 @@ def wrap_items(items: list[str]) -> str:
     return "\n".join(lines)
 
 
-def format_table(name: str, weights: list[Weights]) -> str:
-    """Encodes `weights` as the runs that WeightRun in weight_table.h describes."""
+def format_runs(name: str, weights: list[Weights]) -> tuple[str, list[int]]:
+    """Encodes `weights` as WeightRun in weight_table.h describes. Also returns the prefixes."""
     pool = [0, 0]  # Offset 0 is the empty prefix, and offset 1 marks an ignorable character.
     prefix_offsets: dict[Weights, int] = {(): 0}
     runs: list[list[int]] = []
@@ -83,19 +84,28 @@ def format_table(name: str, weights: list[Weights]) -> str:
         runs.append([character, weight, offset, 0])
     items = ["{" + ",".join(map(str, run)).removesuffix(",0").removesuffix(",0") + "}"
              for run in runs]
-    return (f"constexpr WeightRun k{name}Runs[] = {{\n{wrap_items(items)}\n}};\n"
-            f"constexpr std::uint16_t k{name}Prefixes[] = {{\n{wrap_items(list(map(str, pool)))}"
+    return f"constexpr WeightRun k{name}Runs[] = {{\n{wrap_items(items)}\n}};\n", pool
+
+
+def format_table(name: str, weights: list[Weights]) -> str:
+    runs, pool = format_runs(name, weights)
+    return (f"{runs}constexpr std::uint16_t k{name}Prefixes[] = {{\n"
+            f"{wrap_items(list(map(str, pool)))}"
             f"\n}};\nconst WeightTable k{name}{{k{name}Runs, k{name}Prefixes}};\n")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def connect_to_server(description: str) -> "pymysql.Connection[Cursor]":
+    """Connects to the server that the command line names."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--socket", required=True, help="Unix socket of a MariaDB 10.11 server")
     parser.add_argument("--user", default="root")
     arguments = parser.parse_args()
-    connection = pymysql.connect(unix_socket=arguments.socket, user=arguments.user,
-                                 database="mysql", sql_mode="")
-    with connection.cursor() as cursor:
+    return pymysql.connect(unix_socket=arguments.socket, user=arguments.user, database="mysql",
+                           sql_mode="")
+
+
+def main() -> None:
+    with connect_to_server(__doc__).cursor() as cursor:
         tables = [format_table(name, fetch_weights(cursor, name)) for name in TABLES]
         tables.append(format_table("UpperCase", fetch_case_mapping(cursor, "UPPER")))
         tables.append(format_table("LowerCase", fetch_case_mapping(cursor, "LOWER")))

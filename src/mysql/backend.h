@@ -40,7 +40,7 @@ enum class RequestKind : std::uint8_t {
 
   kCheckOwnership,  // Writes no reply.
   kAbort,           // Rolls back and replies with error 1213.
-  kQuery,           // text: one or more statements.
+  kQuery,           // text: one or more statements. data: the file, with `has_file`.
   kPrepare,         // text: the statement.
   kExecute,         // data: a parameter block.
   kUseDatabase,     // text: the database.
@@ -57,6 +57,7 @@ struct Request {
   std::string_view text;
   std::string_view data;
   bool allows_multiple_statements = false;
+  bool has_file = false;           // For the first statement, a LOAD DATA LOCAL.
   std::uint32_t statement_id = 0;  // For kPrepare's reply.
   // kExecute reads it and kPrepare fills it.
   sql::PreparedStatement* statement = nullptr;
@@ -71,6 +72,8 @@ enum class Completion : std::uint8_t {
   kOwnerLost,       // The request may have run in whole or in part, or not at all.
   kOutcomeUnknown,  // A commit may or may not take effect.
   kClosed,          // The session was killed, or the client is gone.
+  // The reply ends by requesting a file, for the statement after `executed_text_bytes`.
+  kNeedsFile,
 };
 
 // What the gateway needs to know about a session between requests.

@@ -62,7 +62,7 @@ void append_response(std::string& message, const Response& response) {
 
 Response read_response(ByteReader& reader) {
   Response response;
-  response.completion = read_enum(reader, Completion::kClosed);
+  response.completion = read_enum(reader, Completion::kNeedsFile);
   response.error_code = reader.read_varint();
   response.executed_text_bytes = reader.read_varint();
   if (read_boolean(reader)) {
@@ -88,6 +88,7 @@ void encode_header(const SessionHeader& header, std::string& message) {
   append_varint(message, header.identity.connection_id);
   append_varint(message, header.identity.collation_id);
   append_fixed(message, header.identity.reports_found_rows);
+  append_fixed(message, header.identity.ignores_space);
 }
 
 Result<SessionHeader> decode_header(std::string_view message) {
@@ -102,6 +103,7 @@ Result<SessionHeader> decode_header(std::string_view message) {
   header.identity.connection_id = reader.read_varint();
   header.identity.collation_id = reader.read_varint();
   header.identity.reports_found_rows = read_boolean(reader);
+  header.identity.ignores_space = read_boolean(reader);
   TDB_TRY(check_complete(reader, "header"));
   return header;
 }
@@ -112,6 +114,7 @@ void encode_request(const ForwardedRequest& forwarded, std::string& message) {
   append_fixed(message, request.kind);
   append_fixed(message, forwarded.sequence_id);
   append_fixed(message, request.allows_multiple_statements);
+  append_fixed(message, request.has_file);
   append_varint(message, request.statement_id);
   append_length_prefixed(message, request.text);
   append_length_prefixed(message, request.data);
@@ -128,6 +131,7 @@ Result<ForwardedRequest> decode_request(std::string_view message,
   request.kind = read_enum(reader, RequestKind::kReset);
   forwarded.sequence_id = reader.read_fixed<std::uint8_t>();
   request.allows_multiple_statements = read_boolean(reader);
+  request.has_file = read_boolean(reader);
   request.statement_id = reader.read_varint();
   request.text = reader.read_length_prefixed();
   request.data = reader.read_length_prefixed();

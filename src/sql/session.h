@@ -34,6 +34,7 @@ struct SessionIdentity {
   std::uint64_t connection_id = 0;
   std::uint16_t collation_id = 0;   // From the handshake; an unknown one selects the default.
   bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
+  bool ignores_space = false;       // CLIENT_IGNORE_SPACE
   txn::SessionId session_id{};      // Unlike the 31-bit connection id, it is unique in practice.
 };
 
@@ -44,6 +45,8 @@ enum class Outcome : std::uint8_t {
   // the session, import it on the owner, and run the statement again.
   kNotOwner,
   kUnknown,  // A commit may or may not take effect. Drop the connection without a reply.
+  // The statement has had no effect. Run it again with the client's file that `message` names.
+  kNeedsFile,
 };
 
 // Valid until the session's next call.
@@ -94,6 +97,9 @@ class Session {
 
   // Executes the first statement of `text`. Without `allows_multiple`, a second one is an error.
   virtual const Reply& execute(std::string_view text, bool allows_multiple, ResultSink& sink) = 0;
+
+  // Supplies the file for the next statement only. `contents` must outlive that call.
+  virtual void set_local_file(std::string_view contents) = 0;
 
   // Fills `statement`, and sends the result's columns, if it has any, to `sink`.
   virtual const Reply& prepare(std::string_view text, PreparedStatement& statement,

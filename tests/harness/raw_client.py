@@ -2,12 +2,14 @@
 
 import hashlib
 import socket
+import ssl
 import struct
 from typing import Any, Optional
 
 MAX_FRAME_BYTES = 0xFFFFFF
 # CONNECT_WITH_DB, PROTOCOL_41, SECURE_CONNECTION, MULTI_RESULTS and PLUGIN_AUTH.
 CAPABILITIES = 1 << 3 | 1 << 9 | 1 << 15 | 1 << 17 | 1 << 19
+LOCAL_FILES, IGNORE_SPACE, TLS = 1 << 7, 1 << 8, 1 << 11
 NATIVE_PASSWORD = b"mysql_native_password"
 
 
@@ -24,7 +26,8 @@ def get_error_code(packet: Optional[bytes]) -> Optional[int]:
 class RawClient:
     """Connects over loopback and reads the greeting."""
 
-    def __init__(self, port: int) -> None:
+    def __init__(self, port: int, extra_capabilities: int = 0) -> None:
+        self.capabilities = CAPABILITIES | extra_capabilities
         self.socket = socket.create_connection(("127.0.0.1", port), timeout=120)
         self._input = self.socket.makefile("rb")
         self.sequence_id = 0
@@ -84,15 +87,25 @@ class RawClient:
         self.read_until_eof()
         return self.read_until_eof()
 
-    def log_in(
+    def start_tls(self, context: ssl.SSLContext) -> None:
+        self._input.close()
+        self.socket = context.wrap_socket(self.socket)
+        self._input = self.socket.makefile("rb")
+
+    def make_handshake_response(
         self, user: str, password: str, database: str = "", plugin: bytes = NATIVE_PASSWORD,
         collation_id: int = 45,
-    ) -> Optional[bytes]:
+    ) -> bytes:
         response = compute_auth_response(password, self.challenge)
-        self.send_packet(
-            struct.pack("<IIB23x", CAPABILITIES, 1 << 30, collation_id) + user.encode() + b"\0"
+        return (
+            struct.pack("<IIB23x", self.capabilities, 1 << 30, collation_id)
+            + user.encode("latin1" if collation_id == 8 else "utf8") + b"\0"
             + bytes([len(response)]) + response + database.encode() + b"\0" + plugin + b"\0"
         )
+
+    def log_in(self, *arguments: Any, **options: Any) -> Optional[bytes]:
+        """Takes the arguments of make_handshake_response(), and returns the reply."""
+        self.send_packet(self.make_handshake_response(*arguments, **options))
         return self.read_packet()
 
     def prepare(self, text: str) -> bytes:

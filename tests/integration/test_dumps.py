@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable
 
+import pymysql
 import pytest
 
 from harness import Account, MariaDb
@@ -100,6 +101,28 @@ def test_mysql_dump_of_varied_schema(account: Account) -> None:
         "SELECT my_row_id, LENGTH(uuid) FROM keyless, users WHERE a = 7 AND email = 'new@x'",
     ) == [(3, 16)]
     account.verify()
+
+
+def test_mysql_dump_with_expressions_and_collations(account: Account) -> None:
+    tenant = Tenant.create_in_account(account)
+    import_dump(tenant, (DUMPS / "mysql_expressions.sql").read_bytes())
+    assert read_rows(tenant) == json.loads((DUMPS / "mysql_expressions.json").read_text())
+    with pytest.raises(pymysql.IntegrityError, match="unique_email"):
+        tenant.execute("INSERT INTO members (email) VALUES ('a@X')")
+    assert tenant.execute(
+        "INSERT INTO members (email) VALUES ('c@x')", "SELECT settings FROM members WHERE id > 2",
+    ) == [('{"a": 1.5, "theme": "dark"}',)]
+    account.verify()
+
+
+def test_index_on_an_expression_loads_into_mariadb(account: Account, mariadb: MariaDb) -> None:
+    source = Tenant.create_in_account(account)
+    source.execute("CREATE TABLE t (a INT, UNIQUE KEY ((a DIV 10)))", "INSERT INTO t VALUES (11)")
+    dump = create_dump(source)
+    for tenant in [Tenant.create_in_mariadb(mariadb), source]:
+        import_dump(tenant, dump)
+        assert tenant.execute(
+            "INSERT IGNORE INTO t VALUES (12), (21)", "SELECT * FROM t ORDER BY a") == [(11,), (21,)]
 
 
 @pytest.mark.parametrize("convert", [

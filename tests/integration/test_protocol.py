@@ -13,7 +13,8 @@ import pytest
 
 from harness import Account, Cluster, query_rows, query_value, wait_until
 from harness.raw_client import (
-    MAX_FRAME_BYTES, NATIVE_PASSWORD, RawClient, compute_auth_response, get_error_code,
+    IGNORE_SPACE, MAX_FRAME_BYTES, NATIVE_PASSWORD, TLS, RawClient, compute_auth_response,
+    get_error_code,
 )
 
 MAX_PACKET_BYTES = 64 << 20
@@ -84,6 +85,8 @@ def test_malformed_commands_leave_the_connection_usable(client: RawClient) -> No
         (execute + b"\0\1\xfd\0\xfe" + b"\xff" * 8, 1210),  # A string of 2^64 - 1 bytes.
         (execute + b"\0\1\x05\0" + struct.pack("<d", float("nan")), 1210),
         (execute + b"\0\1\x0c\0\4\xe8\x07\x0d\1", 1210),  # Month 13.
+        (execute + b"\0\1\x10\0\1A", 1210),  # BIT.
+        (execute + b"\0\1\x64\0\1A", 1210),  # No such type.
     ]:
         assert get_error_code(client.run_command(command)) == expected_error, command
     client.send_command(LONG_DATA + statement + b"\7\0data")
@@ -127,6 +130,17 @@ def test_unsupported_client_character_set_is_refused(account: Account, port: int
             assert get_error_code(reply) == expected_error, collation_id
 
 
+def test_ignore_space_follows_moves_until_a_reset(account: Account, port: int) -> None:
+    query = QUERY + b"SELECT @@sql_mode LIKE '%IGNORE_SPACE%'"
+    with RawClient(port, IGNORE_SPACE) as client:
+        client.log_in(account.name, account.password)
+        account.move_to("s2")
+        assert client.read_rows(query) == [b"\x011"]
+        client.run_command(RESET_CONNECTION)
+        account.move_to("s0")
+        assert client.read_rows(query) == [b"\x010"]
+
+
 def test_reset_connection_drops_the_session_state(client: RawClient, account: Account) -> None:
     statement = client.prepare("SELECT 1")
     client.run_command(QUERY + b"SET @marker = 1, autocommit = 0")
@@ -154,7 +168,7 @@ def test_packets_around_the_frame_size(client: RawClient, payload_bytes: int) ->
 
 
 def test_oversized_packet_is_refused(client: RawClient) -> None:
-    assert get_error_code(client.run_command(QUERY + b" " * MAX_PACKET_BYTES)) == 1153
+    assert get_error_code(client.run_command(QUERY + b" " * (MAX_PACKET_BYTES - 1))) == 1153
     assert client.read_packet() is None
 
 
@@ -232,6 +246,11 @@ def test_tls_unix_socket_and_server_limits(
     context.check_hostname = False
     with wait_until(lambda: account.connect(ssl=context), ignored=(pymysql.Error,)) as connection:
         assert query_value(connection, "SELECT REPEAT('x', 1000000)") == "x" * 1000000
+    with RawClient(server.sql_port, TLS) as client:
+        # The flag starts TLS, also in a packet that is longer than a TLS request.
+        client.send_packet(client.make_handshake_response(account.name, account.password))
+        client.start_tls(context)
+        assert client.log_in(account.name, account.password) == b"\0\0\0\2\0\0\0"
     with pytest.raises(pymysql.Error, match="3159"):
         account.connect()
     with account.connect(unix_socket=socket_path) as connection:

@@ -52,6 +52,11 @@ def explain(connection: Connection, query: str) -> list[tuple[Any, ...]]:
      [("sale", "range", "customer_id"), ("customer", "const", "email")]),
     ("SELECT * FROM (SELECT customer_id, COUNT(*) FROM sale GROUP BY 1) d WHERE customer_id = 5",
      [("<derived>d", "ALL", None), ("sale", "ref", "customer_id")]),
+    ("SELECT note FROM sale LEFT JOIN customer c ON c.id = customer_id", [("sale", "ALL", None)]),
+    ("SELECT c.id, SUM(day) FROM customer c LEFT JOIN sale ON c.id = customer_id GROUP BY c.id"
+     " ORDER BY c.id DESC LIMIT 2", [("c", "index", "PRIMARY"), ("sale", "ref", "customer_id")]),
+    ("SELECT (SELECT id FROM sale WHERE customer_id = c.id ORDER BY state, day LIMIT 1)"
+     " FROM customer c WHERE id = 1", [("c", "const", "PRIMARY"), ("sale", "ref", "customer_id")]),
     ("SELECT * FROM (SELECT id, note FROM sale) d WHERE id = 5", [("sale", "const", "PRIMARY")]),
 ])
 def test_access_paths(shop: Connection, query: str, expected: list[tuple[Any, ...]]) -> None:

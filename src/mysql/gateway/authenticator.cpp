@@ -66,9 +66,13 @@ std::unique_ptr<RoutedSession> Authenticator::authenticate(Result<LoginPacket> l
     return refuse_login(kBadHandshake, "Bad handshake: " + login.error().message);
   }
   login_ = std::move(*login);
-  if (!login_.auth_plugin.empty() && login_.auth_plugin != kNativePasswordPlugin &&
-      !switch_auth_plugin(deadline)) {
+  if (login_.needs_auth_switch && !switch_auth_plugin(deadline)) {
     return nullptr;
+  }
+  if (!login_.auth_response.empty() && login_.auth_response.size() != kChallengeBytes) {
+    return refuse_login(kBadHandshake,
+                        fmt::format("Bad handshake: auth_response_bytes={} expected_bytes={}",
+                                    login_.auth_response.size(), kChallengeBytes));
   }
   if (login_.user.empty() || login_.user.size() > kMaxLoginNameBytes) {
     return deny_access();
@@ -120,6 +124,7 @@ SessionHeader Authenticator::make_header(const cluster::AccountRoute& account) c
                        .connection_id = get_connection_id(),
                        .collation_id = login_.collation_id,
                        .reports_found_rows = (login_.capabilities & kClientFoundRows) != 0,
+                       .ignores_space = (login_.capabilities & kClientIgnoreSpace) != 0,
                        .session_id = SessionId{session_id_}}};
 }
 

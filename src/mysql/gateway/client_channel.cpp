@@ -1,5 +1,6 @@
 #include "mysql/gateway/client_channel.h"
 
+#include "base/task.h"
 #include "mysql/protocol/constants.h"
 #include "net/tls.h"
 
@@ -36,7 +37,8 @@ Result<std::string_view> ClientChannel::read_packet(std::uint8_t sequence_id, st
 }
 
 Result<std::string_view> ClientChannel::read_command(BufferReservation& reservation) {
-  const std::size_t max_bytes = context_.sql_options.max_allowed_packet;
+  // As in MariaDB, a command must be shorter than max_allowed_packet.
+  const std::size_t max_bytes = context_.sql_options.max_allowed_packet - 1;
   TDB_ASSIGN(const std::size_t frame_bytes, reader_.peek_frame_bytes());
   if (reservation.try_resize(frame_bytes < kMaxFramePayloadBytes ? frame_bytes : max_bytes)) {
     return read_packet(0, max_bytes);
@@ -50,6 +52,34 @@ Result<std::string_view> ClientChannel::read_command(BufferReservation& reservat
       fmt::format("The account's connections hold too many large commands: max_account_bytes={}",
                   context_.buffer_budget.get_max_account_bytes()),
       kNoDeadline);
+}
+
+Result<std::optional<std::string>> ClientChannel::read_file(std::size_t max_bytes,
+                                                            BufferReservation& reservation) {
+  TDB_TRY(flush());
+  std::optional<std::string> contents(std::in_place);
+  std::uint64_t file_bytes = 0;
+  while (true) {
+    yield_if_due();
+    TDB_ASSIGN(const std::string_view part, read_packet(get_writer().get_sequence_id(),
+                                                        context_.sql_options.max_allowed_packet));
+    if (part.empty()) {
+      break;
+    }
+    file_bytes += part.size();
+    if (contents && file_bytes <= max_bytes && reservation.try_resize(file_bytes)) {
+      contents->append(part);
+    } else {
+      contents.reset();
+    }
+  }
+  if (!contents) {
+    write_error(get_writer(), file_bytes > max_bytes ? kPacketTooLarge : kOutOfResources,
+                fmt::format("The file of LOAD DATA exceeds 'max_allowed_packet' or the account's "
+                            "buffers: file_bytes={} max_bytes={} max_account_bytes={}",
+                            file_bytes, max_bytes, context_.buffer_budget.get_max_account_bytes()));
+  }
+  return contents;
 }
 
 Result<void> ClientChannel::flush() {

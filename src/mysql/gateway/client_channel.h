@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -26,6 +27,10 @@ class ClientChannel final : public ReplyChannel {
                                        TimePoint deadline = kNoDeadline);
   // Reads the packet that starts a command, having reserved its memory.
   Result<std::string_view> read_command(BufferReservation& reservation);
+  // Sends the pending request for a file, and reads the file. If it exceeds `max_bytes` or the
+  // account's budget, discards it, writes the error packet and returns nothing.
+  Result<std::optional<std::string>> read_file(std::size_t max_bytes,
+                                               BufferReservation& reservation);
   Result<void> flush() override;
 
   // Requires: the server has a TLS context.

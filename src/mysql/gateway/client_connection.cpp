@@ -128,9 +128,34 @@ class ClientConnection {
   }
 
   bool run_query(std::string_view text) {
-    return run_request({.kind = RequestKind::kQuery,
-                        .text = text,
-                        .allows_multiple_statements = allows_multiple_statements_});
+    const Response response = session_->execute(make_query(text), channel_);
+    return response.completion == Completion::kNeedsFile
+               ? run_with_files(text.substr(std::min(text.size(), response.executed_text_bytes)))
+               : response.completion == Completion::kAnswered;
+  }
+
+  Request make_query(std::string_view text) const {
+    return {.text = text, .allows_multiple_statements = allows_multiple_statements_};
+  }
+
+  // A request carries its whole file, so that it can run again on another owner.
+  bool run_with_files(std::string_view first_text) {
+    const std::string text(first_text);  // Reading the file overwrites the command.
+    const std::size_t max_bytes = context_.sql_options.max_allowed_packet - text.size();
+    for (Request request = make_query(text);;) {
+      BufferReservation reservation(context_.buffer_budget, session_->get_account_id());
+      const Result<std::optional<std::string>> file = channel_.read_file(max_bytes, reservation);
+      if (!file || !*file) {
+        return file.ok();
+      }
+      request.data = **file;
+      request.has_file = true;
+      const Response response = session_->execute(request, channel_);
+      if (response.completion != Completion::kNeedsFile) {
+        return response.completion == Completion::kAnswered;
+      }
+      request.text.remove_prefix(std::min(request.text.size(), response.executed_text_bytes));
+    }
   }
 
   // MariaDB's connectors send an execution right behind its preparation, before they know the id.

@@ -19,7 +19,9 @@ constexpr Duration kRouteErrorDelay = 10ms;
 constexpr Response kClosedResponse{.completion = Completion::kClosed};
 
 bool is_final(const Response& response) {
-  return response.completion == Completion::kAnswered || response.completion == Completion::kClosed;
+  return response.completion == Completion::kAnswered ||
+         response.completion == Completion::kClosed ||
+         response.completion == Completion::kNeedsFile;
 }
 
 }  // namespace
@@ -52,6 +54,7 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
   if (needs_attention_ && !check_backend(channel)) {
     return kClosedResponse;
   }
+  const std::size_t text_bytes = request.text.size();
   while (true) {
     if (backend_ == nullptr) {
       const Response resumed =
@@ -61,8 +64,9 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
                                                            : kClosedResponse;
       }
     }
-    const Response response = run_on_backend(request, channel);
+    Response response = run_on_backend(request, channel);
     if (is_final(response)) {
+      response.executed_text_bytes += text_bytes - request.text.size();
       return response;
     }
     if (!prepare_next_attempt(request, response)) {
@@ -193,6 +197,7 @@ bool RoutedSession::prepare_next_attempt(Request& request, const Response& respo
   }
   if (response.completion == Completion::kNotOwner) {
     request.text.remove_prefix(std::min(request.text.size(), response.executed_text_bytes));
+    request.has_file &= response.executed_text_bytes == 0;
     return true;
   }
   const Recovery recovery = choose_recovery(request, summary_.status, response.has_sent_rows);

@@ -21,6 +21,17 @@ Response report_failure(const sql::Reply& reply, ReplyChannel& channel) {
   }
 }
 
+Response request_file(std::string_view name, std::uint32_t capabilities, ReplyChannel& channel) {
+  if ((capabilities & kClientLocalFiles) == 0) {
+    return reply_with_error(channel, kLocalFilesDisabled,
+                            "The used command is not allowed because the client has disabled the "
+                            "local infile capability");
+  }
+  channel.get_writer().begin_packet().append(1, kFileRequestMarker).append(name);
+  channel.get_writer().end_packet();
+  return {.completion = Completion::kNeedsFile};
+}
+
 }  // namespace
 
 Response reply_with_error(ReplyChannel& channel, ErrorNumber number, std::string_view message) {
@@ -29,6 +40,9 @@ Response reply_with_error(ReplyChannel& channel, ErrorNumber number, std::string
 }
 
 Response RequestRunner::run_query(const Request& request, ReplyChannel& channel) {
+  if (request.has_file) {
+    session_.set_local_file(request.data);
+  }
   for (std::string_view text = request.text;;) {
     StreamingSink sink(channel, encoder_, RowFormat::kText, capabilities_, get_flags());
     const sql::Reply& reply = session_.execute(text, request.allows_multiple_statements, sink);
@@ -144,6 +158,9 @@ Response RequestRunner::reply_with_ok(ReplyChannel& channel) {
 
 Response RequestRunner::finish_statement(const sql::Reply& reply, StreamingSink& sink,
                                          ReplyChannel& channel) {
+  if (reply.outcome == sql::Outcome::kNeedsFile) {
+    return request_file(reply.message, capabilities_, channel);
+  }
   if (reply.outcome != sql::Outcome::kSucceeded) {
     // An error packet may follow rows, but a second attempt's columns may not.
     if (!sink.discard_output() && reply.outcome == sql::Outcome::kNotOwner) {

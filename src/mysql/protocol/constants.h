@@ -16,6 +16,8 @@ enum Capability : std::uint32_t {
   kClientFoundRows = 1U << 1,
   kClientLongFlag = 1U << 2,
   kClientConnectWithDatabase = 1U << 3,
+  kClientLocalFiles = 1U << 7,
+  kClientIgnoreSpace = 1U << 8,
   kClientProtocol41 = 1U << 9,
   kClientInteractive = 1U << 10,
   kClientSsl = 1U << 11,
@@ -93,6 +95,7 @@ enum class FieldType : std::uint8_t {
 inline constexpr char kOkMarker = '\x00';
 inline constexpr char kEofMarker = '\xfe';
 inline constexpr char kErrorMarker = '\xff';
+inline constexpr char kFileRequestMarker = '\xfb';
 // A NULL in a text row.
 inline constexpr char kNullMarker = '\xfb';
 

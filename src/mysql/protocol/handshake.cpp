@@ -2,6 +2,8 @@
 
 #include "mysql/protocol/constants.h"
 #include "mysql/protocol/packet_reader.h"
+#include "sql/types/ascii.h"
+#include "sql/types/collation.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -14,13 +16,36 @@ constexpr std::size_t kResponseReservedBytes = 23;
 constexpr std::size_t kTlsRequestBytes = 32;
 
 constexpr std::uint32_t kServerCapabilities =
-    kClientFoundRows | kClientLongFlag | kClientConnectWithDatabase | kClientProtocol41 |
-    kClientInteractive | kClientTransactions | kClientSecureConnection | kClientMultiStatements |
-    kClientMultiResults | kClientPreparedMultiResults | kClientPluginAuth |
-    kClientConnectAttributes | kClientLengthEncodedAuthData | kClientDeprecateEof;
+    kClientFoundRows | kClientLongFlag | kClientConnectWithDatabase | kClientLocalFiles |
+    kClientIgnoreSpace | kClientProtocol41 | kClientInteractive | kClientTransactions |
+    kClientSecureConnection | kClientMultiStatements | kClientMultiResults |
+    kClientPreparedMultiResults | kClientPluginAuth | kClientConnectAttributes |
+    kClientLengthEncodedAuthData | kClientDeprecateEof;
 
 std::string_view read_short_string(ByteReader& reader) {
   return reader.read_bytes(reader.read_fixed<std::uint8_t>());
+}
+
+// Some clients announce the field and omit it.
+void read_auth_plugin(ByteReader& reader, LoginPacket& login) {
+  if ((login.capabilities & kClientPluginAuth) != 0 && !reader.empty()) {
+    login.needs_auth_switch =
+        !sql::ascii::equals_ignoring_case(read_null_terminated(reader), kNativePasswordPlugin);
+  }
+}
+
+// The name arrives in the client's character set, and may be quoted.
+void decode_user_name(LoginPacket& login) {
+  if (login.user.size() > 1 && login.user.starts_with('\'') && login.user.ends_with('\'')) {
+    login.user = login.user.substr(1, login.user.size() - 2);
+  }
+  const sql::Collation* collation = sql::find_collation(login.collation_id);
+  if (collation != nullptr && collation->charset == sql::Charset::kLatin1) {
+    sql::Arena arena;
+    login.user = std::string(
+        sql::convert_charset(login.user, sql::Charset::kLatin1, sql::Charset::kUtf8mb4, arena)
+            .text);
+  }
 }
 
 }  // namespace
@@ -54,7 +79,7 @@ void write_auth_switch_request(PacketWriter& writer, std::string_view challenge)
 }
 
 bool is_tls_request(std::string_view payload) {
-  return payload.size() == kTlsRequestBytes &&
+  return payload.size() >= kTlsRequestBytes &&
          (load_fixed<std::uint32_t>(payload.data()) & kClientSsl) != 0;
 }
 
@@ -76,9 +101,8 @@ Result<LoginPacket> parse_handshake_response(std::string_view payload) {
   if ((login.capabilities & kClientConnectWithDatabase) != 0) {
     login.database = read_null_terminated(reader);
   }
-  if ((login.capabilities & kClientPluginAuth) != 0) {
-    login.auth_plugin = read_null_terminated(reader);
-  }
+  read_auth_plugin(reader, login);
+  decode_user_name(login);
   if (!reader.ok()) {
     return Error{ErrorCode::kInvalidArgument, "the handshake response is truncated"};
   }
@@ -93,9 +117,8 @@ Result<LoginPacket> parse_change_user(std::string_view arguments, const LoginPac
   login.auth_response = read_short_string(reader);
   login.database = read_null_terminated(reader);
   login.collation_id = reader.empty() ? previous.collation_id : reader.read_fixed<std::uint16_t>();
-  if ((login.capabilities & kClientPluginAuth) != 0) {
-    login.auth_plugin = read_null_terminated(reader);
-  }
+  read_auth_plugin(reader, login);
+  decode_user_name(login);
   if (!reader.ok()) {
     return Error{ErrorCode::kInvalidArgument, "the COM_CHANGE_USER packet is truncated"};
   }

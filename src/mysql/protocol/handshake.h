@@ -23,10 +23,10 @@ struct Greeting {
 struct LoginPacket {
   std::uint32_t capabilities = 0;  // Those that both sides have.
   std::uint16_t collation_id = 0;
-  std::string user;
+  std::string user;  // In UTF-8.
   std::string auth_response;
   std::string database;
-  std::string auth_plugin;  // Empty if the client names none.
+  bool needs_auth_switch = false;  // `auth_response` is that of another plugin.
 };
 
 void write_greeting(PacketWriter& writer, const Greeting& greeting);

@@ -1,5 +1,6 @@
 #include "mysql/protocol/parameters.h"
 
+#include <algorithm>
 #include <cmath>
 #include <optional>
 #include <type_traits>
@@ -15,6 +16,8 @@ namespace {
 using sql::Value;
 
 constexpr std::size_t kCursorAndIterationBytes = 5;
+constexpr std::size_t kDateBytes = 4;
+constexpr std::uint64_t kMaxTimeHours = 838;
 constexpr std::uint8_t kUnsignedFlag = 0x80;
 
 struct ParameterType {
@@ -77,8 +80,8 @@ bool read_time_of_day(ByteReader& reader, sql::CivilTime& time) {
   return time.minute < 60 && time.second < 60 && microsecond < sql::kMicrosecondsPerSecond;
 }
 
-std::optional<Value> decode_datetime(std::string_view bytes, FieldType type, sql::Arena& arena) {
-  ByteReader reader(bytes);
+std::optional<Value> decode_datetime(std::string_view bytes, FieldType type) {
+  ByteReader reader(type == FieldType::kDate ? bytes.substr(0, kDateBytes) : bytes);
   sql::CivilTime time;
   time.year = reader.read_fixed<std::uint16_t>();
   time.month = reader.read_fixed<std::uint8_t>();
@@ -87,13 +90,8 @@ std::optional<Value> decode_datetime(std::string_view bytes, FieldType type, sql
       time.day > 31) {
     return std::nullopt;
   }
-  if (type != FieldType::kDate) {
-    return Value::from_datetime(sql::pack_datetime(time));
-  }
-  // A temporal Value is typed as DATETIME, which would print with a time of day.
-  std::string text;
-  sql::append_date(text, time);
-  return Value::from_string(arena.copy(text));
+  const std::int64_t packed = sql::pack_datetime(time);
+  return type == FieldType::kDate ? Value::from_date(packed) : Value::from_datetime(packed);
 }
 
 std::optional<Value> decode_time(std::string_view bytes) {
@@ -101,12 +99,15 @@ std::optional<Value> decode_time(std::string_view bytes) {
   sql::CivilTime time;
   time.is_negative = reader.read_fixed<std::uint8_t>() != 0;
   const auto day_count = reader.read_fixed<std::uint32_t>();
-  if (!read_time_of_day(reader, time) || day_count > sql::kMaxTime / sql::kMicrosecondsPerDay) {
+  if (!read_time_of_day(reader, time)) {
     return std::nullopt;
   }
-  time.hour += static_cast<int>(day_count) * 24;
-  const std::int64_t packed = sql::pack_time(time);
-  return std::abs(packed) <= sql::kMaxTime ? std::optional(Value::from_time(packed)) : std::nullopt;
+  const std::uint64_t hour_count = std::uint64_t{day_count} * 24 + time.hour;
+  time.hour = static_cast<int>(std::min(hour_count, kMaxTimeHours));
+  if (hour_count > kMaxTimeHours) {
+    time.minute = time.second = 59;
+  }
+  return Value::from_time(sql::pack_time(time));
 }
 
 // Requires: `bytes` come from a successful read_value_bytes().
@@ -134,11 +135,19 @@ std::optional<Value> decode_value(std::string_view bytes, ParameterType type, sq
     case FieldType::kDate:
     case FieldType::kDateTime:
     case FieldType::kTimestamp:
-      return decode_datetime(bytes, type.field_type, arena);
+      return decode_datetime(bytes, type.field_type);
     case FieldType::kTime:
       return decode_time(bytes);
+    case FieldType::kVarChar:
+    case FieldType::kJson:
+    case FieldType::kEnum:
+    case FieldType::kSet:
+    case FieldType::kVarString:
+    case FieldType::kString:
+      return Value::from_string(bytes);
     default:
-      return is_blob_type(type.field_type) ? Value::from_blob(bytes) : Value::from_string(bytes);
+      // BIT and GEOMETRY, among others, are types of results only.
+      return is_blob_type(type.field_type) ? std::optional(Value::from_blob(bytes)) : std::nullopt;
   }
 }
 

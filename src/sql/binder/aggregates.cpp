@@ -60,7 +60,6 @@ bool allows_aggregates(const Scope& scope) {
 }  // namespace
 
 AggregatePtr StatementBinder::make_aggregate_call(const ast::Call& call, Scope& scope) {
-  if (call.limit.row_count != nullptr) throw_not_supported("LIMIT in an aggregate");
   AggregateCall bound{.name = call.name,
                       .arguments = bind_list(call.arguments, scope),
                       .is_distinct = call.is_distinct};
@@ -74,6 +73,17 @@ AggregatePtr StatementBinder::make_aggregate_call(const ast::Call& call, Scope& 
     }
     bound.order_by.push_back({std::move(key), item.is_descending});
   }
+  const auto get_row_count = [&](const ast::Expression& syntax) {
+    const ScopedValue pins_literals(pins_literals_, true);
+    const std::optional<Value> count = bind(syntax, scope)->inspect_constant();
+    if (count && count->is_null()) return std::uint64_t{0};  // A parameter, while preparing.
+    if (!count || !count->is_integral() || count->as_wide_integer() < 0) {
+      throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to LIMIT: {}", syntax.text);
+    }
+    return count->as_unsigned();
+  };
+  if (call.limit.offset != nullptr) bound.offset = get_row_count(*call.limit.offset);
+  if (call.limit.row_count != nullptr) bound.row_limit = get_row_count(*call.limit.row_count);
   if (call.separator) bound.separator = convert_client_text(*call.separator, context_, arena_);
   return make_aggregate(factory_, std::move(bound));
 }

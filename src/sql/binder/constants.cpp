@@ -64,12 +64,6 @@ Type make_variable_type(const Type& type) {
                           type.collation ? *type.collation : get_bin_collation(Charset::kBinary));
 }
 
-Charset get_charset(std::string_view name) {
-  const std::optional<Charset> charset = find_charset(name);
-  if (!charset) throw_error(ErrorNumber::kUnknownCharset, "Unknown character set: '{}'", name);
-  return *charset;
-}
-
 Type make_literal_string_type(std::string_view text, const Collation& collation) {
   return get_literal_type(Value::from_string(text), collation);
 }
@@ -168,6 +162,13 @@ ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& varia
     return std::make_shared<UserVariableAssignmentNode>(
         variable.name, factory_.make_result(bind(*variable.assigned_value, scope)));
   }
+  if (file_ != nullptr &&
+      std::ranges::any_of(file_->fields, [&](const InsertPlan::File::Field& field) {
+        return are_names_equal(field.variable, variable.name);
+      })) {
+    return std::make_shared<UserVariableNode>(variable.name, file_->field_type,
+                                              Volatility::kPerCall);
+  }
   const Type type = context_.host.get_user_variable(variable.name).type;
   const bool may_change = input_.text.find(":=") != std::string_view::npos;
   // A variable that this statement is the first to assign is read as text.
@@ -221,6 +222,8 @@ Type StatementBinder::make_cast_type(const ast::DataType& type) const {
       return validate(make_temporal_type(TypeId::kDatetime, get_digits(type.length, 0)));
     case ast::TypeName::kJson:
       return make_json_type();
+    case ast::TypeName::kUuid:
+      return make_uuid_type();
     case ast::TypeName::kBinary:
     case ast::TypeName::kVarBinary:
       return make_string(get_bin_collation(Charset::kBinary));
@@ -237,6 +240,12 @@ Type StatementBinder::make_cast_type(const ast::DataType& type) const {
     default:
       throw_not_supported("CAST to this type");
   }
+}
+
+Charset StatementBinder::get_charset(std::string_view name) {
+  const std::optional<Charset> charset = find_charset(name);
+  if (!charset) throw_error(ErrorNumber::kUnknownCharset, "Unknown character set: '{}'", name);
+  return *charset;
 }
 
 const Collation& StatementBinder::get_collation(std::string_view name) {

@@ -10,12 +10,26 @@ namespace {
               row_number);
 }
 
+void list_omitted_columns(const TableDefinition& definition, InsertPlan& insert) {
+  std::vector<bool> is_listed(definition.columns.size());
+  for (const std::uint32_t column : insert.columns) is_listed[column] = true;
+  for (std::uint32_t column = 0; column < is_listed.size(); ++column) {
+    if (!is_listed[column] && !definition.columns[column].is_generated()) {
+      insert.omitted_columns.push_back(column);
+    }
+  }
+}
+
 }  // namespace
 
 InsertPlan StatementBinder::bind_insert(const ast::InsertStatement& statement) {
   plan_.is_ignore = statement.is_ignore;
   InsertPlan insert{.is_replace = statement.is_replace};
   const Relation relation = make_relation(bind_insert_table(statement, insert));
+  if (statement.file != nullptr) {
+    bind_local_file(*statement.file, relation, insert);
+    return insert;
+  }
   bind_insert_columns(statement, relation, insert);
   if (statement.query != nullptr) {
     bind_insert_query(statement, relation, insert);
@@ -75,11 +89,38 @@ void StatementBinder::bind_insert_columns(const ast::InsertStatement& statement,
       if (!column->is_invisible) add(*column);
     }
   }
-  for (std::uint32_t column = 0; column < is_listed.size(); ++column) {
-    if (!is_listed[column] && !definition.columns[column].is_generated()) {
-      insert.omitted_columns.push_back(column);
+  list_omitted_columns(definition, insert);
+}
+
+void StatementBinder::bind_local_file(const ast::LocalFile& syntax, const Relation& relation,
+                                      InsertPlan& insert) {
+  const Collation& collation = syntax.character_set.empty()
+                                   ? context_.host.get_database_collation()
+                                   : get_default_collation(get_charset(syntax.character_set));
+  InsertPlan::File& file = insert.file.emplace(
+      InsertPlan::File{syntax.format, make_string_type(TypeId::kLongText, collation)});
+  const auto add_column = [&](const NamedColumn& column) {
+    return insert.columns.emplace_back(column.origin->column);
+  };
+  for (const NamedColumn* column : relation.columns) {
+    if (syntax.fields.empty() && !column->is_invisible)
+      file.fields.push_back({add_column(*column)});
+  }
+  for (const ast::Expression* field : syntax.fields) {
+    if (const auto* name = field->try_as<ast::Column>()) {
+      file.fields.push_back({add_column(get_column(*name, relation, Clause::kInsert))});
+    } else {
+      file.fields.push_back({.variable = field->as<ast::UserVariable>().name});
     }
   }
+  const ScopedValue current_file(file_, &file);
+  Scope scope{.relation = &relation};
+  for (const ast::Assignment& assignment : syntax.assignments) {
+    file.assignments.push_back(
+        {add_column(get_column(*assignment.column, relation, Clause::kAssignment)),
+         bind_assigned_value(*assignment.value, scope)});
+  }
+  list_omitted_columns(*plan_.tables[insert.target.table].definition, insert);
 }
 
 void StatementBinder::bind_insert_rows(const ast::InsertStatement& statement,

@@ -73,6 +73,7 @@ void StatementBinder::finish() {
     const bool is_literal = index >= plan_.marker_count;
     rule.kind = input_.parameters[index].kind();
     rule.is_blob = input_.parameters[index].is_blob();
+    rule.is_date = input_.parameters[index].is_date();
     rule.scale = get_parameter_scale(input_.parameters[index]);
     rule.is_pinned |= is_literal && !rule.is_bound;
     if (rule.is_pinned && is_literal) {

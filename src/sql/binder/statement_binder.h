@@ -106,6 +106,7 @@ class StatementBinder {
   ExpressionPtr bind_user_variable(const ast::UserVariable& variable, Scope& scope);
   ExpressionPtr bind_system_variable(const ast::SystemVariable& variable);
   Type make_cast_type(const ast::DataType& type) const;
+  static Charset get_charset(std::string_view name);
   static const Collation& get_collation(std::string_view name);
   std::string convert_to_utf8(std::string_view client_text);
 
@@ -222,6 +223,7 @@ class StatementBinder {
   const NamedTable& bind_insert_table(const ast::InsertStatement& statement, InsertPlan& insert);
   void bind_insert_columns(const ast::InsertStatement& statement, const Relation& relation,
                            InsertPlan& insert);
+  void bind_local_file(const ast::LocalFile& syntax, const Relation& relation, InsertPlan& insert);
   void bind_insert_rows(const ast::InsertStatement& statement, const Relation& relation,
                         InsertPlan& insert);
   InsertPlan::Cell bind_insert_cell(const ast::Expression& value, Scope& scope);
@@ -248,6 +250,7 @@ class StatementBinder {
 
   // Set within ON DUPLICATE KEY UPDATE.
   const InsertPlan* insert_ = nullptr;
+  InsertPlan::File* file_ = nullptr;  // While the SET clause of LOAD DATA is bound.
   const Relation* insert_relation_ = nullptr;
 };
 

@@ -24,6 +24,8 @@ enum class DefaultKind : std::uint8_t {
   kExpression,
 };
 
+inline constexpr std::string_view kIndexExpressionPrefix = "!hidden!";
+
 struct ColumnDefinition {
   std::string name;
   Type type;
@@ -45,6 +47,11 @@ struct ColumnDefinition {
   bool is_invisible = false;  // A statement uses it only by naming it.
 
   bool is_generated() const { return !generated_expression.empty(); }
+  // Whether the column exists only to hold a part of an index on an expression. The name marks it,
+  // so that it stays one in a dump, which MariaDB can load.
+  bool is_index_expression() const {
+    return is_invisible && is_generated() && name.starts_with(kIndexExpressionPrefix);
+  }
 };
 
 struct KeyPart {

@@ -112,6 +112,8 @@ Type make_type(const ast::DataType& syntax, const Collation& table_collation) {
           convert_members(syntax.members, Charset::kUtf8mb4, collation.charset));
     case TypeName::kJson:
       return make_json_type();
+    case TypeName::kUuid:
+      return make_uuid_type();
     default:
       break;
   }
@@ -306,7 +308,7 @@ ColumnDefinition make_column(SessionContext& context, const ResultColumn& result
     type = make_string_type(TypeId::kChar, get_bin_collation(Charset::kBinary), 0);
   } else if (type.id == TypeId::kBigInt && type.length <= kMaxIntWidth) {
     type.id = TypeId::kInt;
-  } else if (type.id == TypeId::kChar || type.id == TypeId::kVarchar) {
+  } else if ((type.id == TypeId::kChar || type.id == TypeId::kVarchar) && !type.is_uuid()) {
     type =
         make_string_type_for_length(*type.collation, type.length).with_nullable(type.is_nullable);
   }
@@ -317,7 +319,7 @@ ColumnDefinition make_column(SessionContext& context, const ResultColumn& result
 void convert_column(SessionContext& context, ColumnDefinition& column, const Collation& collation) {
   const Type old_type = column.type;
   const Charset old_charset = old_type.get_charset();
-  if (old_charset == Charset::kBinary || old_type.id == TypeId::kJson) {
+  if (old_charset == Charset::kBinary || old_type.id == TypeId::kJson || old_type.is_uuid()) {
     return;
   }
   if (old_type.has_members()) {

@@ -35,8 +35,10 @@ bool erase_named(std::vector<Element>& elements, std::string_view name) {
          }) != 0;
 }
 
-std::set<std::uint32_t> list_used_columns(const std::string& text,
-                                          const TableDefinition& definition) {
+}  // namespace
+
+std::set<std::uint32_t> TableEditor::list_used_columns(const std::string& text,
+                                                       const TableDefinition& definition) {
   std::set<std::uint32_t> columns;
   const auto record_column = [&](const ast::Column& column) {
     if (const auto index = definition.find_column(column.name)) {
@@ -48,8 +50,6 @@ std::set<std::uint32_t> list_used_columns(const std::string& text,
   print_expression(parse_expression(text, arena), {.map_column = record_column});
   return columns;
 }
-
-}  // namespace
 
 TableEditor::TableEditor(SessionContext& context, std::string_view database_name,
                          const TableDefinition& original)

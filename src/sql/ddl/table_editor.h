@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -54,6 +55,9 @@ class TableEditor {
   void rename_in_expressions();
   // Returns `text` with the current names of the original columns.
   std::string rename_columns(const std::string& text) const;
+  // The indexes of the columns of `definition` that the expression `text` names.
+  static std::set<std::uint32_t> list_used_columns(const std::string& text,
+                                                   const TableDefinition& definition);
   void validate_columns() const;
   void report_missing(const ast::TableChange& change, std::string_view kind);
 
@@ -65,6 +69,10 @@ class TableEditor {
   void add_check(const ast::TableChange& change);
   std::uint32_t get_key_column(std::string_view name) const;
   std::string choose_foreign_key_name() const;
+
+  // table_editor_expression_indexes.cpp
+  std::uint32_t add_index_expression(const ast::Expression& expression, IndexKind kind);
+  void update_index_expressions();
 
   SessionContext& context_;
   std::string database_name_;

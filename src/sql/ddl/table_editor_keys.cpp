@@ -40,7 +40,7 @@ void validate_prefix(const ast::KeyPart& part, const Type& type) {
     throw_error(ErrorNumber::kKeyPartZero, "Key part '{}' length cannot be 0", part.column_name);
   }
   if (part.prefix_length && !type.is_large_object() &&
-      (!type.is_string() || *part.prefix_length > type.length)) {
+      (!type.is_string() || type.is_uuid() || *part.prefix_length > type.length)) {
     throw_error(ErrorNumber::kWrongPrefixKey,
                 "Incorrect prefix key; the used key part isn't a string, or the used length is "
                 "longer than the key part");
@@ -104,7 +104,9 @@ void TableEditor::add_index(const Change& change) {
   const ast::IndexDefinition& syntax = *change.index;
   IndexDefinition index{std::string(syntax.name), static_cast<IndexKind>(syntax.type)};
   for (const ast::KeyPart& part : syntax.parts) {
-    const std::uint32_t column = get_key_column(part.column_name);
+    const std::uint32_t column = part.expression != nullptr
+                                     ? add_index_expression(*part.expression, index.kind)
+                                     : get_key_column(part.column_name);
     validate_prefix(part, definition_.columns[column].type);
     index.parts.push_back({column, part.prefix_length.value_or(0), part.is_descending});
   }
@@ -113,7 +115,10 @@ void TableEditor::add_index(const Change& change) {
   } else if (!index.name.empty()) {
     validate_index_name(index.name);
   } else {
-    const std::string& column_name = definition_.columns[index.parts.front().column_index].name;
+    const std::string column_name =
+        syntax.parts.front().expression != nullptr
+            ? "functional_index"
+            : definition_.columns[index.parts.front().column_index].name;
     const bool is_skipped = change.is_conditional && definition_.find_index(column_name);
     index.name = is_skipped ? column_name : choose_index_name(definition_, column_name);
   }
@@ -225,6 +230,7 @@ TableDraft TableEditor::apply_key_changes(ast::List<Change> changes) {
       add_check(change);
     }
   }
+  update_index_expressions();
   normalize_indexes(context_, definition_);
   context_.get_executor().validate_expressions(definition_, context_.make_statement_context());
   return std::move(draft_);

@@ -32,7 +32,7 @@ class BlockRunner {
   BlockResult run() {
     if (end_ == 0 && !block_.calculates_found_rows) return {};
     const JoinOrder& order = execution_.get_order(block_.join);
-    if (block_.is_distinct) distinct_filter_ = std::make_unique<DistinctFilter>(block_, execution_);
+    if (block_.is_distinct) distinct_filter_ = std::make_unique<DistinctFilter>(execution_);
     if (needs_sort(block_, order)) {
       sorter_.emplace(execution_, block_.order_by, block_.sort_slots, end_);
     }
@@ -43,8 +43,12 @@ class BlockRunner {
           block_, execution_, [&](Continuation consume) { produce_rows(order, consume); },
           [this] { return accept_windowed_row(); });
     }
-    if (distinct_filter_)
-      distinct_filter_->emit_deferred_rows([this] { return accept_distinct_row(); });
+    if (distinct_filter_) {
+      distinct_filter_->emit_deferred_rows([this](std::span<const Value> row) {
+        restore_slots(execution_, block_.distinct_input_slots, row.data());
+        return accept_distinct_row();
+      });
+    }
     if (sorter_) sorter_->emit_rows([this] { return accept_ordered_row(); });
     return {is_complete_, block_.calculates_found_rows ? found_count_ : ordered_count_};
   }
@@ -68,7 +72,15 @@ class BlockRunner {
 
   bool accept_windowed_row() {
     execution_.compute_slots(block_.computed_before_distinct);
-    return (distinct_filter_ && !distinct_filter_->add_row()) || accept_distinct_row();
+    return (distinct_filter_ && !is_new_row()) || accept_distinct_row();
+  }
+
+  bool is_new_row() {
+    distinct_key_.clear();
+    append_keys(distinct_key_, block_.distinct_keys, execution_);
+    return distinct_filter_->add_row(distinct_key_, [this](std::vector<Value>& row) {
+      append_slots(row, execution_, block_.distinct_input_slots);
+    });
   }
 
   bool accept_distinct_row() {
@@ -97,6 +109,7 @@ class BlockRunner {
   const std::uint64_t offset_;
   std::uint64_t end_ = 0;  // The offset plus the limit.
   std::unique_ptr<DistinctFilter> distinct_filter_;
+  std::string distinct_key_;
   std::optional<Sorter> sorter_;
   std::uint64_t found_count_ = 0;
   std::uint64_t ordered_count_ = 0;

@@ -10,24 +10,21 @@
 
 namespace tenantdb::sql {
 
-// Passes the first row of each DISTINCT key, in order of arrival. Once its hash table is full, it
-// defers the rows with other keys and removes their duplicates on disk.
+// Passes the first row of each key, in order of arrival. Once its hash table is full, it defers the
+// rows with other keys and removes their duplicates on disk.
 class DistinctFilter {
  public:
-  DistinctFilter(const QueryBlock& block, Execution& execution)
-      : block_(block), execution_(execution), keys_(execution) {}
+  explicit DistinctFilter(Execution& execution) : execution_(execution), keys_(execution) {}
 
-  // Returns whether the row that is in the slots passes now.
-  bool add_row();
-  // Restores each deferred row that passes to the slots in turn, until `consume` returns false.
-  void emit_deferred_rows(Continuation consume);
+  // Returns whether the row passes now. `append_row` supplies its values if it is deferred.
+  bool add_row(std::string_view key, absl::FunctionRef<void(std::vector<Value>&)> append_row);
+  // Yields each deferred row that passes. Returns false if `consume` does.
+  bool emit_deferred_rows(RowConsumer consume);
 
  private:
-  const QueryBlock& block_;
   Execution& execution_;
   KeySet keys_;
-  std::string key_;
-  std::optional<SpilledRows> deferred_rows_;  // Each holds its key, arrival and input slots.
+  std::optional<SpilledRows> deferred_rows_;  // Each holds its key, arrival and values.
   std::vector<Value> deferred_row_;
   std::uint64_t deferred_count_ = 0;
 };

@@ -257,12 +257,17 @@ TypedValue Executor::evaluate(const ast::Expression& expression, std::span<const
   return {value_.get(), bound->type()};
 }
 
-void Executor::validate_expressions(const TableDefinition& definition,
-                                    const StatementContext& context) {
+std::vector<Type> Executor::validate_expressions(const TableDefinition& definition,
+                                                 const StatementContext& context) {
   Preparation preparation(context, {});
   Plan plan;
-  bind_write_target(std::make_shared<TableDefinition>(definition), preparation.make_bind_input({}),
-                    plan);
+  const WriteTarget target = bind_write_target(std::make_shared<TableDefinition>(definition),
+                                               preparation.make_bind_input({}), plan);
+  std::vector<Type> types(target.column_expressions.size());
+  std::ranges::transform(target.column_expressions, types.begin(), [](const ExpressionPtr& bound) {
+    return bound != nullptr ? bound->type() : Type();
+  });
+  return types;
 }
 
 std::uint64_t Executor::copy_rows(const Table& source, const Table& target,

@@ -20,10 +20,11 @@ struct ExecutionResult {
   bool has_result_set = false;
   bool has_deferred_rows = false;  // See Executor::send_deferred_rows.
   std::uint64_t affected_rows = 0;
-  std::uint64_t insert_id = 0;              // For the OK packet.
-  std::uint64_t generated_id = 0;           // Unless 0, the new value of LAST_INSERT_ID().
-  std::optional<std::uint64_t> found_rows;  // The new value of FOUND_ROWS().
-  std::string info;                         // "Rows matched: 1  Changed: 1  Warnings: 0"
+  std::uint64_t insert_id = 0;                // For the OK packet.
+  std::uint64_t generated_id = 0;             // Unless 0, the new value of LAST_INSERT_ID().
+  std::optional<std::uint64_t> found_rows;    // The new value of FOUND_ROWS().
+  std::optional<std::string> requested_file;  // LOAD DATA cannot run without it.
+  std::string info;                           // "Rows matched: 1  Changed: 1  Warnings: 0"
 };
 
 // The progress of a scan of a whole table that may take several calls.
@@ -71,7 +72,9 @@ class Executor {
   // The rest serves DDL, whose caller has locked the tables. They need not be in the catalog.
 
   // Checks the default, generated and check expressions.
-  void validate_expressions(const TableDefinition& definition, const StatementContext& context);
+  // Returns the type of each column's expression, if it has one.
+  std::vector<Type> validate_expressions(const TableDefinition& definition,
+                                         const StatementContext& context);
   // Inserts the next rows of `source` into `target` in bounded memory, with the conversions
   // and checks of INSERT except foreign keys, and returns their number. Column i of `target` takes
   // column source_columns[i] of `source`, or else its default or implicit default.

@@ -1,4 +1,6 @@
 #include "sql/executor/grouping.h"
+#include "base/coding.h"
+#include "sql/scoped_value.h"
 
 #include <algorithm>
 
@@ -20,6 +22,46 @@ struct Group {
   const Value* first_row = nullptr;
   Accumulator** accumulators = nullptr;
   const Value* rollup_values = nullptr;
+};
+
+class DistinctValueStore final : public SpilledSets {
+ public:
+  explicit DistinctValueStore(Execution& execution) : execution_(execution) {}
+
+  bool exceeds_memory(std::size_t byte_count) const override {
+    return byte_count > execution_.get_memory_limit() / 4;
+  }
+
+  void add_to_set(std::uint64_t& set_id, std::string_view key, Value value) override {
+    if (!rows_) rows_.emplace(execution_, 2);
+    ++row_count_;
+    if (set_id == 0) set_id = row_count_;
+    rows_->add_row(make_prefix(set_id).append(key), row_count_,
+                   std::array{Value::from_string(key), value});
+  }
+
+  void visit_set(std::uint64_t set_id, absl::FunctionRef<void(Value)> visit) override {
+    std::string previous_key;
+    const auto visit_row = [&](std::span<const Value> row) {
+      if (row[0].as_string() != previous_key) {
+        previous_key = row[0].as_string();
+        visit(row[1]);
+      }
+      return true;
+    };
+    rows_->emit_rows(visit_row, make_prefix(set_id));
+  }
+
+ private:
+  static std::string make_prefix(std::uint64_t set_id) {
+    std::string prefix;
+    append_big_endian(prefix, set_id);
+    return prefix;
+  }
+
+  Execution& execution_;
+  std::optional<SpilledRows> rows_;
+  std::uint64_t row_count_ = 0;
 };
 
 class Grouping {
@@ -243,6 +285,10 @@ bool has_ordered_extrema(const QueryBlock& block, Execution& execution) {
 
 void run_grouping(const QueryBlock& block, const JoinOrder& order, Execution& execution,
                   Continuation consume) {
+  DistinctValueStore store(execution);
+  // Nested groupings share the outermost one's store, which outlives them.
+  const ScopedValue<SpilledSets*> outermost_store(
+      execution.spilled_sets, execution.spilled_sets != nullptr ? execution.spilled_sets : &store);
   Grouping grouping(block, execution, consume);
   if (block.group_by.empty()) {
     grouping.run_single_group();

@@ -2,8 +2,10 @@
 #include <iterator>
 
 #include "sql/executor/auto_increment.h"
+#include "sql/executor/delimited_reader.h"
 #include "sql/executor/query_runner.h"
 #include "sql/executor/write_runner.h"
+#include "sql/scoped_value.h"
 #include "sql/types/comparison.h"
 
 namespace tenantdb::sql {
@@ -32,13 +34,16 @@ class InsertRunner {
 
   void run() {
     // Reports columns without a default once, however many rows there are. As in MariaDB, those
-    // that ON DUPLICATE KEY UPDATE assigns are exempt.
+    // that ON DUPLICATE KEY UPDATE assigns are exempt, and LOAD DATA only warns.
     for (const std::uint32_t column : plan_.omitted_columns) {
+      const ScopedValue strictness(execution_.are_warnings_errors,
+                                   execution_.are_warnings_errors && !plan_.file);
       if (columns_[column].default_kind == DefaultKind::kNone &&
           std::ranges::count(plan_.on_duplicate_key, column, &ColumnAssignment::column) == 0) {
         editor_.assign_default(column);
       }
     }
+    if (plan_.file) return load_file(*plan_.file);
     if (plan_.query) {
       insert_query_rows();
     } else {
@@ -118,6 +123,60 @@ class InsertRunner {
       return true;
     });
     replay_rows(rows, execution_, insert);
+  }
+
+  void load_file(const InsertPlan::File& file) {
+    constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+    std::string_view contents = execution_.get_host().get_local_file();
+    if (is_utf8(file.field_type.get_charset()) && contents.starts_with(kByteOrderMark)) {
+      contents.remove_prefix(kByteOrderMark.size());
+    }
+    for (DelimitedReader reader(contents, file.format); reader.start_line();) {
+      const RowScope scope(execution_);
+      begin_row();
+      for (const InsertPlan::File::Field& field : file.fields) {
+        load_field(field, reader.read_field(), file.field_type);
+      }
+      for (const ColumnAssignment& assignment : file.assignments) editor_.assign(assignment);
+      store_row();
+      if (reader.finish_line()) {
+        execution_.warn(ErrorNumber::kTooManyFields,
+                        fmt::format("Row {} was truncated; it contained more data than there were "
+                                    "input columns",
+                                    record_count_));
+      }
+    }
+    result_.info = fmt::format("Records: {}  Deleted: {}  Skipped: {}  Warnings: {}", record_count_,
+                               duplicate_count_, record_count_ - written_count_,
+                               execution_.diagnostics->count());
+  }
+
+  // `value` is absent if the line has too few fields.
+  void load_field(const InsertPlan::File::Field& field, std::optional<Value> value,
+                  const Type& type) {
+    if (!field.column) {
+      return execution_.get_host().set_user_variable(field.variable, value.value_or(Value()), type);
+    }
+    const ColumnDefinition& column = columns_[*field.column];
+    Value& stored = editor_.row()[*field.column];
+    if (!value) {
+      execution_.warn(ErrorNumber::kTooFewFields,
+                      fmt::format("Row {} doesn't contain data for all columns", record_count_));
+      if (column.type.id == TypeId::kTimestamp && !column.type.is_nullable) {
+        editor_.assign_value(*field.column, Value(), type);  // The current time.
+      } else if (!stored.is_null()) {
+        stored = get_implicit_default(column.type);
+      }
+    } else if (value->is_null() && !column.type.is_nullable && !column.is_auto_increment &&
+               column.type.id != TypeId::kTimestamp) {
+      execution_.warn(ErrorNumber::kNullToNotNull,
+                      fmt::format("Column set to default value; NULL supplied to NOT NULL column "
+                                  "'{}' at row {}",
+                                  column.name, record_count_));
+      stored = get_implicit_default(column.type);
+    } else {
+      editor_.assign_value(*field.column, value->copy_to(*execution_.arena), type);
+    }
   }
 
   void begin_row() {

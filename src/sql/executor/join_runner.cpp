@@ -112,7 +112,10 @@ class JoinRunner {
     const Source& source = *steps_[step].source;
     StepState& state = *states_[step];
     if (source.kind == Source::Kind::kTable) {
-      if (!state.reader) state.reader.emplace(steps_[step], execution_);
+      if (!state.reader) {
+        state.reader.emplace(steps_[step], execution_);
+        if (join_.ignores_duplicate_rows) state.reader->skip_duplicates();
+      }
       return state.reader->read_rows(consume);
     }
     const auto consume_row = [&](std::span<const Value> row) {

@@ -1,12 +1,10 @@
 #include "sql/executor/query_runner.h"
 
 #include "sql/executor/block_runner.h"
+#include "sql/executor/distinct_filter.h"
 
 namespace tenantdb::sql {
 namespace {
-
-// MariaDB's default for @@max_recursive_iterations.
-constexpr std::size_t kMaxRecursiveIterations = 1000;
 
 struct WorkingTable {
   const RowBuffer* rows = nullptr;
@@ -31,17 +29,39 @@ class RowCounter {
   std::string key_;
 };
 
+const Collation* get_collation(const ResultColumn& column) {
+  return column.type.collation;
+}
+
+// A chain of UNIONs with equal collations needs only the outermost one's filter.
+bool run_union_inputs(const SetOperation& operation, Execution& execution, RowConsumer consume) {
+  const auto* left = operation.left->kind == Query::Kind::kSetOperation
+                         ? static_cast<const SetOperation*>(operation.left.get())
+                         : nullptr;
+  const bool is_chain =
+      left != nullptr && left->type == ast::SetOperation::Type::kUnion &&
+      std::ranges::equal(left->columns, operation.columns, {}, get_collation, get_collation);
+  return (is_chain ? run_union_inputs(*left, execution, consume)
+                   : run_query(*operation.left, execution, consume)) &&
+         run_query(*operation.right, execution, consume);
+}
+
 bool run_union(const SetOperation& operation, Execution& execution, RowConsumer consume) {
   if (!operation.is_distinct) {
     return run_query(*operation.left, execution, consume) &&
            run_query(*operation.right, execution, consume);
   }
-  RowCounter seen(operation, execution);
+  DistinctFilter filter(execution);
+  std::string key;
   const auto consume_new = [&](std::span<const Value> row) {
-    return seen.get_count(row)++ != 0 || consume(row);
+    const auto append_row = [row](std::vector<Value>& values) {
+      values.insert(values.end(), row.begin(), row.end());
+    };
+    key.clear();
+    append_row_key(key, row, operation.columns);
+    return !filter.add_row(key, append_row) || consume(row);
   };
-  return run_query(*operation.left, execution, consume_new) &&
-         run_query(*operation.right, execution, consume_new);
+  return run_union_inputs(operation, execution, consume_new) && filter.emit_deferred_rows(consume);
 }
 
 bool run_intersect_or_except(const SetOperation& operation, Execution& execution,
@@ -89,13 +109,14 @@ bool run_recursive(const RecursiveQuery& query, Execution& execution, RowConsume
     return consume(row);
   };
   if (!run_query(*query.anchor, execution, consume_new)) return false;
+  const std::uint64_t max_iteration_count = execution.session->get_max_recursive_iterations();
   for (std::size_t iteration = 0; new_rows->size() != 0; ++iteration) {
-    if (iteration == kMaxRecursiveIterations) {
+    if (iteration == max_iteration_count) {
       execution.warn(
           ErrorNumber::kRecursionLimitReached,
           fmt::format("Query execution was interrupted. The query exceeded "
                       "max_recursive_iterations = {}. The query result may be incomplete",
-                      kMaxRecursiveIterations));
+                      max_iteration_count));
       break;
     }
     std::swap(new_rows, previous_rows);

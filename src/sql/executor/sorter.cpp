@@ -29,7 +29,10 @@ void Sorter::add_row() {
       (entries_.size() - kDiscardBatchSize) / 2 >= row_limit_) {
     discard_excess_rows();
   }
-  if (memory_->arena().allocated_bytes() > execution_.get_memory_limit() / 4) spill_rows();
+  if (memory_->arena().allocated_bytes() + entries_.size() * sizeof(Entry) >
+      execution_.get_memory_limit() / 4) {
+    spill_rows();
+  }
 }
 
 void Sorter::spill_rows() {

@@ -27,8 +27,9 @@ void SpilledRows::add_row(std::string_view key, std::uint64_t arrival, std::span
   get_or_throw(transaction_->put(kSpace, key_, std::nullopt, value_));
 }
 
-bool SpilledRows::emit_rows(RowConsumer consume) {
-  const auto cursor = transaction_->open_cursor(kSpace, {});
+bool SpilledRows::emit_rows(RowConsumer consume, std::string_view key_prefix) {
+  const std::string key_end = txn::get_prefix_end(key_prefix);
+  const auto cursor = transaction_->open_cursor(kSpace, {key_prefix, key_end});
   while (get_or_throw(cursor->next())) {
     const RowScope scope(execution_);
     execution_.poll();

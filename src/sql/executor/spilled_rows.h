@@ -17,8 +17,8 @@ class SpilledRows {
 
   // Rows with equal keys are ordered by `arrival`, which must be unique.
   void add_row(std::string_view key, std::uint64_t arrival, std::span<const Value> row);
-  // Returns false if `consume` does.
-  bool emit_rows(RowConsumer consume);
+  // Yields the rows whose keys start with `key_prefix`. Returns false if `consume` does.
+  bool emit_rows(RowConsumer consume, std::string_view key_prefix = {});
 
  private:
   Execution& execution_;

@@ -59,6 +59,11 @@ class StatementHost {
   virtual void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
                                   absl::FunctionRef<void(std::span<const Value>)> consume) = 0;
 
+  // The contents of the client's file, and the collation of its text unless the statement names
+  // one.
+  virtual std::string_view get_local_file() const = 0;
+  virtual const Collation& get_database_collation() = 0;
+
   // The value stays valid until the variable changes. An unset user variable is NULL.
   virtual TypedValue get_user_variable(std::string_view name) = 0;
   virtual void set_user_variable(std::string_view name, Value value, const Type& type) = 0;

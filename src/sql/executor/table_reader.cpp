@@ -36,6 +36,24 @@ TableReader::TableReader(const JoinStep& step, Execution& execution)
   }
 }
 
+void TableReader::skip_duplicates() {
+  if (options_.lock != txn::LockMode::kNone || path_.intersected_index != nullptr ||
+      !path_.index->index) {
+    return;
+  }
+  const std::vector<KeyPart>& parts = table_.definition->indexes[*path_.index->index].parts;
+  const std::size_t used_count = source_.used_slots.size();
+  if (used_count <= parts.size() &&
+      std::all_of(parts.begin(), parts.begin() + static_cast<std::ptrdiff_t>(used_count),
+                  [&](const KeyPart& part) {
+                    return part.prefix_length == 0 &&
+                           std::ranges::count(source_.used_slots,
+                                              source_.first_slot + part.column_index) != 0;
+                  })) {
+    distinct_part_count_ = used_count;
+  }
+}
+
 bool TableReader::read_rows(Continuation consume) {
   const RowScope scope(execution_);
   if (path_.intersected_index != nullptr && !intersected_entries_) hash_intersected_index();
@@ -172,12 +190,42 @@ bool TableReader::scan_range(txn::KeyRange range, Continuation consume) {
   } else {
     cursor_ = transaction_.open_cursor(space_, range, path_.direction, options_);
   }
+  if (distinct_part_count_ != 0) return scan_skipping_duplicates(range, consume);
   txn::Cursor& cursor = *cursor_;
   RowScope scope(execution_);
   while (get_or_throw(cursor.next())) {
     execution_.poll();
     if (load_entry(cursor.key(), cursor.value()) && !consume()) return false;
     scope.rewind();
+  }
+  return true;
+}
+
+// Seeks only after many equal entries, so that mostly distinct values cost no more than a scan.
+bool TableReader::scan_skipping_duplicates(txn::KeyRange range, Continuation consume) {
+  constexpr std::size_t kEntriesPerSample = 32;
+  std::string prefix;
+  std::string bound;
+  RowScope scope(execution_);
+  for (std::size_t entry_count = 0; get_or_throw(cursor_->next()); ++entry_count, scope.rewind()) {
+    execution_.poll();
+    if (!load_entry(cursor_->key(), cursor_->value())) continue;
+    if (entry_count % kEntriesPerSample == 0) {
+      if (!prefix.empty() && cursor_->key().starts_with(prefix)) {
+        const bool is_forward = path_.direction == txn::Direction::kForward;
+        bound = is_forward ? txn::get_prefix_end(prefix) : prefix;
+        (is_forward ? range.lower : range.upper) = bound;
+        if (bound.empty() || !range.is_below_upper(range.lower)) return true;
+        cursor_->reset(range, path_.direction);
+        continue;
+      }
+      prefix.clear();
+      for (const KeyPart& part : std::span(path_.index->parts).first(distinct_part_count_)) {
+        append_key_part(prefix, row_[part.column_index],
+                        table_.definition->columns[part.column_index].type, part);
+      }
+    }
+    if (!consume()) return false;
   }
   return true;
 }

@@ -14,6 +14,8 @@ class TableReader {
  public:
   TableReader(const JoinStep& step, Execution& execution);
 
+  // Lets a scan seek past a run of index entries that agree in every used column.
+  void skip_duplicates();
   // Returns false if `consume` does.
   bool read_rows(Continuation consume);
 
@@ -28,6 +30,7 @@ class TableReader {
   bool read_row_keys(std::span<const std::string_view> row_keys, Continuation consume);
   bool read_unique_key(std::string_view key, Continuation consume);
   bool scan_range(txn::KeyRange range, Continuation consume);
+  bool scan_skipping_duplicates(txn::KeyRange range, Continuation consume);
   txn::Transaction::OptionalValue read_value(txn::Space space, std::string_view key,
                                              std::string& buffer);
   // Fills the slots from an entry of the path's index. False if its row is to be skipped.
@@ -55,7 +58,8 @@ class TableReader {
   std::string& entry_buffer_;
   std::string& row_buffer_;
   std::unique_ptr<txn::Cursor> cursor_;
-  bool is_cursor_corrected_ = false;  // See stale_entries.h.
+  bool is_cursor_corrected_ = false;     // See stale_entries.h.
+  std::size_t distinct_part_count_ = 0;  // The index parts that hold the used columns, or 0.
   IndexRangeList ranges_;
   std::unique_ptr<KeyMap<std::string_view>> intersected_entries_;  // By row key.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/executor/buffers.h"
+#include "sql/executor/sorter.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -12,8 +13,7 @@ using BoundType = ast::FrameBound::Type;
 
 struct WindowRow {
   const Value* values = nullptr;
-  Value* results = nullptr;  // One per window function.
-  // Of the window being computed: the partition's key, then that of the order.
+  // The partition's key, then that of the order.
   std::string_view key;
   std::size_t partition_key_size = 0;
 
@@ -36,17 +36,10 @@ class PartitionEvaluator {
   Value evaluate(std::int64_t position) {
     if (position == peer_end_) {
       peer_start_ = position;
-      ++peer_group_count_;
       while (peer_end_ < row_count_ && rows_[peer_end_].key == rows_[position].key) ++peer_end_;
     }
     load_row(position);
     switch (function_.kind) {
-      case Kind::kRowNumber:
-        return Value::from_integer(position + 1);
-      case Kind::kRank:
-        return Value::from_integer(peer_start_ + 1);
-      case Kind::kDenseRank:
-        return Value::from_integer(peer_group_count_);
       case Kind::kPercentRank:
         return divide(peer_start_, std::max<std::int64_t>(row_count_ - 1, 1));
       case Kind::kCumulativeDistribution:
@@ -178,70 +171,127 @@ class PartitionEvaluator {
   Execution& execution_;
   std::int64_t peer_start_ = 0;
   std::int64_t peer_end_ = 0;
-  std::int64_t peer_group_count_ = 0;
   OperatorMemory accumulator_memory_;
   Accumulator* accumulator_ = nullptr;
   std::int64_t accumulated_start_ = 0;
   std::int64_t accumulated_end_ = 0;
 };
 
-void sort_rows(const QueryBlock& block, const WindowFunction& function, std::span<WindowRow> rows,
-               OperatorMemory& key_memory, Execution& execution) {
-  std::string key;
-  for (WindowRow& row : rows) {
-    const RowScope scope(execution);
-    restore_slots(execution, block.window_slots, row.values);
-    key.clear();
-    append_keys(key, function.partition_by, execution);
-    row.partition_key_size = key.size();
-    append_sort_keys(key, function.order_by, execution);
-    row.key = key_memory.arena().copy(key);
-    key_memory.update_charge(0);
-    execution.poll();
+// Computes one function over rows that arrive sorted by partition and order. Holds one partition,
+// or nothing if the function needs only the rows before the current one.
+class WindowStage {
+ public:
+  // `input_slots` starts with the block's window slots.
+  WindowStage(const QueryBlock& block, const WindowFunction& function, SlotList input_slots,
+              Execution& execution)
+      : block_(block),
+        function_(function),
+        input_slots_(std::move(input_slots)),
+        sort_keys_(list_sort_keys(function)),
+        execution_(execution),
+        sorter_(execution, sort_keys_, input_slots_, UINT64_MAX),
+        memory_(execution) {}
+
+  // Adds the row that is in the slots.
+  void add_row() { sorter_.add_row(); }
+
+  // Restores each row to the slots, with the function's result, until `consume` returns false.
+  void emit_rows(Continuation consume) {
+    const bool is_ranking = function_.kind == Kind::kRowNumber || function_.kind == Kind::kRank ||
+                            function_.kind == Kind::kDenseRank;
+    const bool is_complete = sorter_.emit_rows([&] {
+      key_.clear();
+      append_keys(key_, function_.partition_by, execution_);
+      const std::size_t partition_key_size = key_.size();
+      append_sort_keys(key_, function_.order_by, execution_);
+      return is_ranking ? rank_row(partition_key_size, consume)
+                        : buffer_row(partition_key_size, consume);
+    });
+    if (is_complete) emit_partition(consume);
   }
-  std::stable_sort(rows.begin(), rows.end(), [&](const WindowRow& left, const WindowRow& right) {
-    execution.poll();
-    return left.key < right.key;
-  });
-}
+
+ private:
+  static std::vector<SortKey> list_sort_keys(const WindowFunction& function) {
+    std::vector<SortKey> keys;
+    keys.reserve(function.partition_by.size() + function.order_by.size());
+    for (const ExpressionPtr& expression : function.partition_by) keys.push_back({expression});
+    keys.insert(keys.end(), function.order_by.begin(), function.order_by.end());
+    return keys;
+  }
+
+  bool rank_row(std::size_t partition_key_size, Continuation consume) {
+    if (!previous_key_.starts_with(std::string_view(key_).substr(0, partition_key_size))) {
+      row_number_ = rank_ = 0;
+    }
+    ++row_number_;
+    if (function_.kind == Kind::kRowNumber || row_number_ == 1 || key_ != previous_key_) {
+      rank_ = function_.kind == Kind::kDenseRank ? rank_ + 1 : row_number_;
+    }
+    previous_key_.swap(key_);
+    execution_.slots[function_.slot] = Value::from_integer(rank_);
+    return consume();
+  }
+
+  bool buffer_row(std::size_t partition_key_size, Continuation consume) {
+    if (!rows_.empty() && !key_.starts_with(rows_.front().get_partition_key())) {
+      next_row_.clear();
+      append_slots(next_row_, execution_, input_slots_);
+      if (!emit_partition(consume)) return false;
+      restore_slots(execution_, input_slots_, next_row_.data());
+    }
+    rows_.push_back(
+        {memory_.save_slots(input_slots_), memory_.arena().copy(key_), partition_key_size});
+    memory_.update_charge(rows_.capacity() * sizeof(WindowRow));
+    return true;
+  }
+
+  bool emit_partition(Continuation consume) {
+    PartitionEvaluator evaluator(block_, function_, rows_, execution_);
+    for (std::int64_t position = 0; position < std::ssize(rows_); ++position) {
+      const RowScope scope(execution_);
+      execution_.slots[function_.slot] = evaluator.evaluate(position);
+      restore_slots(execution_, input_slots_, rows_[position].values);
+      if (!consume()) return false;
+    }
+    rows_.clear();
+    memory_.arena().reset();
+    return true;
+  }
+
+  const QueryBlock& block_;
+  const WindowFunction& function_;
+  const SlotList input_slots_;
+  const std::vector<SortKey> sort_keys_;
+  Execution& execution_;
+  Sorter sorter_;
+  std::string key_;
+
+  std::string previous_key_;
+  std::int64_t row_number_ = 0;
+  std::int64_t rank_ = 0;
+
+  OperatorMemory memory_;
+  std::vector<WindowRow> rows_;
+  std::vector<Value> next_row_;
+};
 
 }  // namespace
 
 void run_windows(const QueryBlock& block, Execution& execution,
                  absl::FunctionRef<void(Continuation)> produce, Continuation consume) {
-  OperatorMemory memory(execution);
-  std::vector<WindowRow> rows;
-  produce([&] {
-    rows.push_back({memory.save_slots(block.window_slots),
-                    memory.arena().create_array<Value>(block.windows.size()).data()});
-    memory.update_charge(rows.capacity() * sizeof(WindowRow));
-    return true;
-  });
-
-  for (std::size_t window = 0; window < block.windows.size(); ++window) {
-    OperatorMemory key_memory(execution);
-    sort_rows(block, block.windows[window], rows, key_memory, execution);
-    for (auto start = rows.begin(); start != rows.end();) {
-      const auto end = std::find_if(start, rows.end(), [&](const WindowRow& row) {
-        return row.get_partition_key() != start->get_partition_key();
-      });
-      PartitionEvaluator evaluator(block, block.windows[window], {start, end}, execution);
-      for (std::int64_t position = 0; start != end; ++start, ++position) {
-        const RowScope scope(execution);
-        start->results[window] = evaluator.evaluate(position).copy_to(memory.arena());
-      }
-    }
+  SlotList slots = block.window_slots;
+  std::unique_ptr<WindowStage> previous;
+  for (const WindowFunction& function : block.windows) {
+    auto stage = std::make_unique<WindowStage>(block, function, slots, execution);
+    const auto add_row = [&stage] {
+      stage->add_row();
+      return true;
+    };
+    previous ? previous->emit_rows(add_row) : produce(add_row);
+    previous = std::move(stage);
+    slots.push_back(function.slot);
   }
-
-  for (const WindowRow& row : rows) {
-    const RowScope scope(execution);
-    execution.poll();
-    restore_slots(execution, block.window_slots, row.values);
-    for (std::size_t window = 0; window < block.windows.size(); ++window) {
-      execution.slots[block.windows[window].slot] = row.results[window];
-    }
-    if (!consume()) return;
-  }
+  previous->emit_rows(consume);
 }
 
 }  // namespace tenantdb::sql

@@ -95,8 +95,9 @@ ExpressionPtr make_string_cast(const ExpressionPtr& operand, const Type& target,
 }
 
 Value coerce_argument(const Arguments& arguments) {
-  return arguments.node.type().is_string() ? Value::from_string(arguments.get_text(0))
-                                           : convert_argument(arguments);
+  const Type& type = arguments.node.type();
+  return type.is_string() && !type.is_uuid() ? Value::from_string(arguments.get_text(0))
+                                             : convert_argument(arguments);
 }
 
 Value round_to_type(const Arguments& arguments) {
@@ -107,6 +108,8 @@ Value round_to_type(const Arguments& arguments) {
 }  // namespace
 
 ExpressionPtr ExpressionFactory::make_cast(ExpressionPtr operand, Type target) const {
+  if (target.is_uuid()) return make_conversion(std::move(operand), target);
+  if (target.id == TypeId::kJson) return make_call("cast as json", {std::move(operand)});
   if (target.is_string()) {
     return make_string_cast(operand, target,
                             target.collation ? *target.collation : *options_.connection_collation);
@@ -140,12 +143,13 @@ ExpressionPtr ExpressionFactory::make_conversion(ExpressionPtr operand, const Ty
   const Type& source = operand->type();
   const bool has_same_values =
       source.get_value_kind() == target.get_value_kind() &&
-      source.get_charset() == target.get_charset() &&
+      source.get_charset() == target.get_charset() && (source.is_uuid() || !target.is_uuid()) &&
       (source.id == TypeId::kTimestamp) == (target.id == TypeId::kTimestamp) &&
       (target.id != TypeId::kDate || source.id == TypeId::kDate) &&
       (target.id != TypeId::kDecimal || source.scale == target.scale);
   if (source.id == TypeId::kNull || has_same_values) return operand;
-  Type type = target.with_nullable(target.is_temporal() && !source.is_temporal());
+  Type type =
+      target.with_nullable(target.is_uuid() || (target.is_temporal() && !source.is_temporal()));
   return make_function(std::move(type), {std::move(operand)}, coerce_argument);
 }
 

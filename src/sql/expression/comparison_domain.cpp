@@ -46,6 +46,11 @@ Type get_pair_domain(const Expression& left, const Expression& right) {
   if (left_type.id == TypeId::kNull && right_type.id == TypeId::kNull) return {};
   if (right_type.id == TypeId::kNull) return get_pair_domain(left, left);
   if (left_type.id == TypeId::kNull) return get_pair_domain(right, right);
+  if (left_type.is_uuid() || right_type.is_uuid()) {
+    check_uuid_operand(left_type);
+    check_uuid_operand(right_type);
+    return make_uuid_type();
+  }
   if (right_type.id == TypeId::kTimestamp) return get_temporal_domain(right, left);
   if (left_type.is_temporal()) return get_temporal_domain(left, right);
   if (right_type.is_temporal()) return get_temporal_domain(right, left);
@@ -87,6 +92,8 @@ bool is_ordered_as_domain(const Type& type, const Type& domain) {
       return is_exact_number(type) && type.get_precision() <= DBL_DIG;
     case TypeId::kDatetime:
       return type.id == TypeId::kDatetime || type.id == TypeId::kDate;
+    case TypeId::kChar:
+      return type.is_uuid();
     case TypeId::kLongText:
       return type.is_string() && type.collation == domain.collation;
     default:
@@ -135,6 +142,7 @@ Value convert_operand_value(Value value, const Type& type, const Type& domain,
                             const ConversionContext& context) {
   if (domain.id == TypeId::kYear) return convert_to_year(value, type, context);
   if (domain.is_temporal()) return convert_to_temporal(value, type, domain, context);
+  if (domain.is_uuid()) return to_uuid(value, type, context);
   if (domain.has_collation()) {
     const std::string_view text = coerce_text(value, type, domain.get_charset(), context);
     return domain.id == TypeId::kEnum ? find_ordinal(text, domain) : Value::from_string(text);
@@ -156,6 +164,8 @@ Type get_comparison_domain(const ExpressionList& operands, std::string_view oper
     if (operands[index]->type().id == TypeId::kNull) continue;
     if (next.id == domain.id || operands[1]->type().id == TypeId::kNull) {
       domain = next.scale >= domain.scale || next.id != domain.id ? next : domain;
+    } else if (next.is_uuid() || domain.is_uuid()) {
+      domain = make_uuid_type();
     } else if (next.is_temporal() || domain.is_temporal()) {
       const bool is_time = next.is_temporal() != domain.is_temporal() &&
                            (next.id == TypeId::kTime || domain.id == TypeId::kTime);
@@ -174,8 +184,8 @@ ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr 
 
   if (operand->type().id != TypeId::kNull && !is_ordered_as_domain(operand->type(), domain)) {
     const Type type = domain.id == TypeId::kYear ? get_decimal_result(4, 0) : domain;
-    operand =
-        make_function(type.with_nullable(false), {operand}, [domain](const Arguments& arguments) {
+    operand = make_function(
+        type.with_nullable(domain.is_uuid()), {operand}, [domain](const Arguments& arguments) {
           return convert_operand_value(arguments.values[0], arguments.get_type(0), domain,
                                        arguments.context);
         });

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -9,6 +11,8 @@
 #include "sql/types/conversion.h"
 
 namespace tenantdb::sql {
+
+struct Locale;
 
 // The session state that functions read and change. Names are UTF-8. Methods may throw SqlError.
 class SessionAccess {
@@ -25,6 +29,8 @@ class SessionAccess {
   virtual std::uint64_t get_found_rows() const = 0;
   virtual std::int64_t get_row_count() const = 0;
   virtual std::uint64_t get_group_concat_max_length() const = 0;
+  virtual const Locale& get_time_locale() const = 0;  // @@lc_time_names
+  virtual std::uint64_t get_max_recursive_iterations() const = 0;
 
   virtual std::uint64_t generate_random() = 0;
   // Lets other fibers run, and throws when the statement was killed or has timed out.
@@ -40,6 +46,19 @@ class SessionAccess {
   virtual std::optional<std::uint64_t> find_named_lock_holder(std::string_view name) = 0;
 };
 
+// Sets of values on disk, for DISTINCT inside an aggregate once its memory is full.
+class SpilledSets {
+ public:
+  virtual bool exceeds_memory(std::size_t byte_count) const = 0;
+  // Creates a set, and assigns `set_id`, if that is 0.
+  virtual void add_to_set(std::uint64_t& set_id, std::string_view key, Value value) = 0;
+  // Visits the first value of each key.
+  virtual void visit_set(std::uint64_t set_id, absl::FunctionRef<void(Value)> visit) = 0;
+
+ protected:
+  ~SpilledSets() = default;
+};
+
 class ExpressionStates;
 
 // Everything that changes during one execution of a statement. The executor may derive from it to
@@ -48,6 +67,7 @@ struct EvaluationContext : ConversionContext {
   std::span<Value> slots;  // The current rows' columns, as the binder numbered them.
   std::span<const Value> parameters;
   SessionAccess* session = nullptr;
+  SpilledSets* spilled_sets = nullptr;  // Set while rows are grouped.
   // Lives until the execution ends, and is not `arena` if that is rewound earlier.
   Arena* statement_arena = nullptr;
 

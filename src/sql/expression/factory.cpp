@@ -27,8 +27,8 @@ class LiteralExpression final : public Expression {
 // Built-in functions of MariaDB or MySQL that are error 1235, where an unknown name is 1305.
 constexpr std::string_view kUnsupportedFunctions =
     " add_months benchmark chr compress crc32c decode des_decrypt des_encrypt"
-    " encode encrypt extractvalue is_ipv4_compat is_ipv4_mapped json_detailed json_normalize"
-    " json_pretty lastval load_file name_const natural_sort_key nextval old_password point setval"
+    " encode encrypt extractvalue is_ipv4_compat is_ipv4_mapped json_normalize"
+    " lastval load_file name_const natural_sort_key nextval old_password point setval"
     " sformat sys_guid to_char uncompress uncompressed_length updatexml uuid_short"
     " weight_string ";
 
@@ -50,7 +50,7 @@ FunctionIndex build_function_index() {
         get_string_search_functions(), get_encoding_functions(), get_hash_functions(),
         get_regexp_functions(), get_date_part_functions(), get_date_arithmetic_functions(),
         get_date_format_functions(), get_clock_functions(), get_json_query_functions(),
-        get_json_update_functions(), get_session_functions()}) {
+        get_json_update_functions(), get_json_format_functions(), get_session_functions()}) {
     for (const FunctionDefinition& definition : table) {
       const std::vector<std::string> names = absl::StrSplit(std::string(definition.names), ',');
       for (const std::string& name : names) index.emplace(name, &definition);

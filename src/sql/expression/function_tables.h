@@ -19,6 +19,7 @@ FunctionTable get_date_part_functions();
 FunctionTable get_date_arithmetic_functions();
 FunctionTable get_date_format_functions();
 FunctionTable get_clock_functions();
+FunctionTable get_json_format_functions();
 FunctionTable get_json_query_functions();
 FunctionTable get_json_update_functions();
 FunctionTable get_session_functions();

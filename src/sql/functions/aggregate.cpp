@@ -70,7 +70,7 @@ class RowAccumulator : public Accumulator {
       values[index] = arguments[index]->evaluate(context);
       if (values[index].is_null() && !accepts_null()) return;
     }
-    if (aggregate_.call().is_distinct && !insert_distinct(values)) return;
+    if (aggregate_.call().is_distinct && !insert_distinct(values, context)) return;
     ++row_count_;
     add_values(values, context);
   }
@@ -80,6 +80,17 @@ class RowAccumulator : public Accumulator {
 
   virtual bool accepts_null() const { return false; }
   virtual void add_values(std::span<const Value> values, EvaluationContext& context) = 0;
+
+  // If true, get_result() must start with add_spilled_values(), and no row may follow it.
+  virtual bool can_spill() const { return false; }
+
+  void add_spilled_values(EvaluationContext& context) {
+    if (spilled_set_id_ == 0) return;
+    context.spilled_sets->visit_set(std::exchange(spilled_set_id_, 0), [&](Value value) {
+      ++row_count_;
+      add_values({&value, 1}, context);
+    });
+  }
 
   const Type& get_argument_type(std::size_t index = 0) const {
     return aggregate_.arguments()[index]->type();
@@ -93,16 +104,27 @@ class RowAccumulator : public Accumulator {
  private:
   using KeySet = absl::flat_hash_set<std::string_view>;
 
-  bool insert_distinct(std::span<const Value> values) {
+  // Returns whether `values` are new and are to be added now.
+  bool insert_distinct(std::span<const Value> values, EvaluationContext& context) {
     std::string key;
     for (std::size_t index = 0; index < values.size(); ++index) {
       append_key(key, values[index], get_argument_type(index));
     }
     if (distinct_keys_ == nullptr) distinct_keys_ = arena_.create<KeySet>();
-    return !distinct_keys_->contains(key) && distinct_keys_->insert(arena_.copy(key)).second;
+    if (distinct_keys_->contains(key)) return false;
+    const std::size_t byte_count =
+        arena_.allocated_bytes() + distinct_keys_->capacity() * sizeof(std::string_view);
+    if (spilled_set_id_ != 0 || (can_spill() && context.spilled_sets != nullptr &&
+                                 context.spilled_sets->exceeds_memory(byte_count))) {
+      const bool needs_value = aggregate_.kind() != AggregateKind::kCount;
+      context.spilled_sets->add_to_set(spilled_set_id_, key, needs_value ? values[0] : Value());
+      return false;
+    }
+    return distinct_keys_->insert(arena_.copy(key)).second;
   }
 
   KeySet* distinct_keys_ = nullptr;
+  std::uint64_t spilled_set_id_ = 0;
 };
 
 // A value that is replaced many times, in a buffer that grows geometrically.
@@ -127,7 +149,12 @@ class CountAccumulator final : public RowAccumulator {
   using RowAccumulator::RowAccumulator;
 
   void add_values(std::span<const Value>, EvaluationContext&) override {}
-  Value get_result(EvaluationContext&) override { return Value::from_integer(row_count_); }
+  bool can_spill() const override { return true; }
+
+  Value get_result(EvaluationContext& context) override {
+    add_spilled_values(context);
+    return Value::from_integer(row_count_);
+  }
 };
 
 // SUM and AVG.
@@ -146,7 +173,10 @@ class SumAccumulator final : public RowAccumulator {
         arena_);
   }
 
+  bool can_spill() const override { return true; }
+
   Value get_result(EvaluationContext& context) override {
+    add_spilled_values(context);
     if (row_count_ == 0) return {};
     if (aggregate_.type().is_floating()) {
       return check_double(approximate_sum_ / static_cast<double>(is_named("avg") ? row_count_ : 1),
@@ -230,7 +260,8 @@ class ConcatenationAccumulator final : public RowAccumulator {
   bool accepts_null() const override { return !is_named("group_concat"); }
 
   void add_values(std::span<const Value> values, EvaluationContext& context) override {
-    const bool is_full = aggregate_.call().order_by.empty() && byte_count_ > get_limit(context);
+    const bool is_full = aggregate_.call().order_by.empty() && aggregate_.call().offset == 0 &&
+                         byte_count_ > get_limit(context);
     if (is_full || (is_named("json_objectagg") && values[0].is_null())) return;
     std::string key;
     for (const AggregateOrder& order : aggregate_.call().order_by) {
@@ -251,6 +282,9 @@ class ConcatenationAccumulator final : public RowAccumulator {
       items.push_back(item);
     std::ranges::reverse(items);
     std::ranges::stable_sort(items, {}, &Item::sort_key);
+    const std::size_t skipped_count = std::min(aggregate_.call().offset, items.size());
+    items.erase(items.begin(), items.begin() + static_cast<std::ptrdiff_t>(skipped_count));
+    items.resize(std::min(aggregate_.call().row_limit, items.size()));
     const Charset charset = aggregate_.type().get_charset();
     const std::uint64_t limit = get_limit(context);
     std::string text;

@@ -61,6 +61,8 @@ struct AggregateCall {
   bool is_distinct = false;
   std::vector<AggregateOrder> order_by;  // GROUP_CONCAT and JSON_ARRAYAGG.
   std::string separator = ",";           // GROUP_CONCAT, in the connection's character set.
+  std::uint64_t offset = 0;  // With `row_limit`, the LIMIT of GROUP_CONCAT and JSON_ARRAYAGG.
+  std::uint64_t row_limit = UINT64_MAX;
 };
 
 bool is_aggregate_name(std::string_view name);

@@ -2,6 +2,7 @@
 #include <charconv>
 
 #include "sql/expression/function_tables.h"
+#include "sql/functions/locale.h"
 #include "sql/functions/temporal_arguments.h"
 #include "sql/types/ascii.h"
 #include "sql/types/numeric.h"
@@ -24,10 +25,16 @@ std::string_view get_ordinal_suffix(int day) {
 }
 
 std::optional<std::string> format_time(const CivilTime& time, std::string_view format,
-                                       bool allows_date);
+                                       bool allows_date, const Arguments& arguments);
 
 // Nullopt when the date lacks the field.
-std::optional<std::string> format_specifier(const CivilTime& time, char specifier) {
+std::optional<std::string> format_specifier(const CivilTime& time, char specifier,
+                                            const Arguments& arguments) {
+  const auto get_name = [&](std::string_view Locale::*names, int index) {
+    const Locale& locale = arguments.size() > 2 ? read_locale(arguments, 2)
+                                                : arguments.context.session->get_time_locale();
+    return std::string(get_localized_name(locale.*names, index, arguments));
+  };
   const auto pad = [](int number, int width = 2) { return fmt::format("{:0{}}", number, width); };
   if ((contains("Mb", specifier) && time.month == 0) ||
       (contains("Wawj", specifier) && time.month == 0 && time.year == 0)) {
@@ -39,9 +46,9 @@ std::optional<std::string> format_specifier(const CivilTime& time, char specifie
     case 'y':
       return pad(time.year % 100);
     case 'M':
-      return std::string(kMonthNames[time.month - 1]);
+      return get_name(&Locale::month_names, time.month - 1);
     case 'b':
-      return std::string(kMonthNames[time.month - 1].substr(0, 3));
+      return get_name(&Locale::short_month_names, time.month - 1);
     case 'm':
       return pad(time.month);
     case 'c':
@@ -55,9 +62,9 @@ std::optional<std::string> format_specifier(const CivilTime& time, char specifie
     case 'j':
       return pad(get_day_of_year(time), 3);
     case 'W':
-      return std::string(kWeekdayNames[get_weekday(time)]);
+      return get_name(&Locale::weekday_names, get_weekday(time));
     case 'a':
-      return std::string(kWeekdayNames[get_weekday(time)].substr(0, 3));
+      return get_name(&Locale::short_weekday_names, get_weekday(time));
     case 'w':
       return pad((get_weekday(time) + 1) % 7, 1);
     case 'U':
@@ -91,16 +98,16 @@ std::optional<std::string> format_specifier(const CivilTime& time, char specifie
     case 'p':
       return time.hour % 24 < 12 ? "AM" : "PM";
     case 'r':
-      return format_time(time, kTwelveHourFormat, false);
+      return format_time(time, kTwelveHourFormat, false, arguments);
     case 'T':
-      return format_time(time, kTwentyFourHourFormat, false);
+      return format_time(time, kTwentyFourHourFormat, false, arguments);
     default:
       return std::string(1, specifier);
   }
 }
 
 std::optional<std::string> format_time(const CivilTime& time, std::string_view format,
-                                       bool allows_date) {
+                                       bool allows_date, const Arguments& arguments) {
   std::string text;
   for (std::size_t index = 0; index < format.size() && text.size() <= kMaxResultBytes; ++index) {
     if (format[index] != '%' || index + 1 == format.size()) {
@@ -108,7 +115,7 @@ std::optional<std::string> format_time(const CivilTime& time, std::string_view f
       continue;
     }
     const char specifier = format[++index];
-    const std::optional<std::string> field = format_specifier(time, specifier);
+    const std::optional<std::string> field = format_specifier(time, specifier, arguments);
     if (!field || (!allows_date && contains(kDateSpecifiers, specifier))) return std::nullopt;
     text += *field;
   }
@@ -116,14 +123,13 @@ std::optional<std::string> format_time(const CivilTime& time, std::string_view f
 }
 
 ExpressionPtr build_format(const Call& call) {
-  if (call.size() > 2) throw_not_supported("DATE_FORMAT with a locale");
   const bool is_date = call.name == "date_format";
   const std::uint64_t length = std::uint64_t{call.get_type(1).get_display_length()} * 10;
   return convert_temporal_arguments(call, is_date ? TypeId::kDatetime : TypeId::kTime)
       .build(call.get_ascii_result(length), [is_date](const Arguments& arguments) {
         const CivilTime time = arguments.get_civil_time(0);
         const std::string_view format = arguments.get_text(1);
-        const std::optional<std::string> text = format_time(time, format, is_date);
+        const std::optional<std::string> text = format_time(time, format, is_date, arguments);
         if (format.empty() || !text) return Value();
         return arguments.make_string(time.is_negative ? "-" + *text : *text);
       });

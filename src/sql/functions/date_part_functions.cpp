@@ -1,5 +1,6 @@
 #include "sql/expression/function_tables.h"
 #include "sql/functions/interval.h"
+#include "sql/functions/locale.h"
 #include "sql/functions/temporal_arguments.h"
 
 // Functions that take a date or time apart.
@@ -74,20 +75,28 @@ ExpressionPtr build_extracted_week(const Call& call) {
       });
 }
 
+// The length of the longest name in any locale.
+constexpr std::uint64_t kMaxNameLength = 18;
+
+Value get_name(std::string_view Locale::*names, int index, const Arguments& arguments) {
+  return Value::from_string(
+      get_localized_name(arguments.context.session->get_time_locale().*names, index, arguments));
+}
+
 ExpressionPtr build_day_name(const Call& call) {
   return convert_temporal_arguments(call, TypeId::kDatetime)
-      .build(call.get_ascii_result(9), [](const Arguments& arguments) {
+      .build(call.get_ascii_result(kMaxNameLength), [](const Arguments& arguments) {
         const CivilTime date = arguments.get_civil_time(0);
         if (!check_complete_date(date, arguments.context)) return Value();
-        return Value::from_string(kWeekdayNames[get_weekday(date)]);
+        return get_name(&Locale::weekday_names, get_weekday(date), arguments);
       });
 }
 
 ExpressionPtr build_month_name(const Call& call) {
   return convert_temporal_arguments(call, TypeId::kDatetime)
-      .build(call.get_ascii_result(9), [](const Arguments& arguments) {
+      .build(call.get_ascii_result(kMaxNameLength), [](const Arguments& arguments) {
         const int month = arguments.get_civil_time(0).month;
-        return month == 0 ? Value() : Value::from_string(kMonthNames[month - 1]);
+        return month == 0 ? Value() : get_name(&Locale::month_names, month - 1, arguments);
       });
 }
 

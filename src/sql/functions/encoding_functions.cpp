@@ -6,6 +6,7 @@
 
 #include "base/coding.h"
 #include "sql/expression/function_tables.h"
+#include "sql/functions/locale.h"
 #include "sql/types/ascii.h"
 #include "sql/types/numeric.h"
 
@@ -66,6 +67,10 @@ Value encode_hex(const Arguments& arguments) {
 }
 
 ExpressionPtr build_hex(const Call& call) {
+  if (call.get_type(0).is_uuid()) {
+    const Type bytes = make_string_type(TypeId::kVarchar, get_bin_collation(Charset::kBinary));
+    return call.factory.make_call("hex", {call.factory.make_cast(call.arguments[0], bytes)});
+  }
   return call.build(call.get_ascii_result(std::max<std::uint64_t>(2 * get_byte_length(call), 16)),
                     encode_hex);
 }
@@ -148,6 +153,7 @@ ExpressionPtr build_fixed_base(const Call& call) {
 }
 
 Value format_with_separators(const Arguments& arguments) {
+  if (arguments.is_null(0) || arguments.is_null(1)) return {};
   const int scale =
       static_cast<int>(std::clamp<std::int64_t>(arguments.get_integer(1), 0, Decimal::kMaxScale));
   std::string text =
@@ -155,15 +161,19 @@ Value format_with_separators(const Arguments& arguments) {
           ? format_double_fixed(round_double(arguments.get_double(0), scale, false), scale)
           : arguments.get_decimal(0).round(scale).to_string();
   const std::size_t first_digit = text.starts_with('-');
-  for (std::size_t end = std::min(text.find('.'), text.size()); end > first_digit + 3; end -= 3) {
-    text.insert(end - 3, 1, ',');
+  const Locale& locale = arguments.size() > 2 ? read_locale(arguments, 2) : get_default_locale();
+  std::size_t end = std::min(text.find('.'), text.size());
+  if (end < text.size()) text.replace(end, 1, locale.decimal_point);
+  for (std::size_t size = locale.last_group_size; size != 0 && end > first_digit + size;
+       size = locale.other_group_size) {
+    text.insert(end -= size, locale.group_separator);
   }
   return arguments.make_string(text);
 }
 
 ExpressionPtr build_format(const Call& call) {
-  if (call.size() > 2) throw_not_supported("FORMAT with a locale");
-  return call.build(call.get_ascii_result(2 * get_byte_length(call) + 40), format_with_separators);
+  return call.build(call.get_ascii_result(2 * get_byte_length(call) + 40), format_with_separators,
+                    {.accepts_null = true});
 }
 
 // Accepts the short forms, such as 127.1.

@@ -11,6 +11,8 @@
 
 #include "base/check.h"
 #include "sql/expression/function_tables.h"
+#include "sql/types/ascii.h"
+#include "sql/types/uuid.h"
 
 // Digests, encryption and random identifiers.
 namespace tenantdb::sql {
@@ -131,38 +133,22 @@ ExpressionPtr build_random_bytes(const Call& call) {
                     {.volatility = Volatility::kPerCall});
 }
 
-constexpr std::size_t kUuidBytes = 16;
-constexpr std::array<std::size_t, 4> kUuidDashOffsets = {8, 13, 18, 23};
-
-Value format_uuid(std::string_view bytes, const Arguments& arguments) {
-  std::string text = format_hex(bytes);
-  for (std::size_t offset : kUuidDashOffsets) text.insert(offset, 1, '-');
-  return arguments.make_string(text);
-}
-
-// Accepts 32 hexadecimal digits, or the form with dashes, which may be in braces.
-std::optional<std::string> parse_uuid(std::string_view text) {
-  constexpr std::size_t kDashedLength = 2 * kUuidBytes + kUuidDashOffsets.size();
-  if (text.size() == kDashedLength + 2 && text.front() == '{' && text.back() == '}') {
-    text = text.substr(1, kDashedLength);
+// MySQL accepts 32 hexadecimal digits, or the canonical form, which may be in braces.
+std::string parse_mysql_uuid(std::string_view text) {
+  if (text.size() == kNilUuid.size() + 2 && text.front() == '{' && text.back() == '}') {
+    text = text.substr(1, kNilUuid.size());
   }
-  std::string digits(text.substr(0, kDashedLength + 1));
-  if (text.size() == kDashedLength &&
-      std::ranges::all_of(kUuidDashOffsets,
-                          [&](std::size_t offset) { return text[offset] == '-'; })) {
-    std::erase(digits, '-');
-  }
-  if (digits.size() != 2 * kUuidBytes || !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
-    return std::nullopt;
-  }
-  return absl::HexStringToBytes(digits);
+  std::string bytes = parse_uuid(text).value_or("");
+  const bool is_valid = !bytes.empty() && (text.size() == 2 * kUuidBytes ||
+                                           format_uuid(bytes) == ascii::to_lower(text));
+  return is_valid ? bytes : "";
 }
 
 // With a true second argument, the binary form starts with the most significant time field.
 Value convert_uuid(const Arguments& arguments, bool is_to_binary) {
   if (arguments.is_null(0)) return {};
   const std::string_view input = arguments.get_bytes(0);
-  std::string bytes = is_to_binary ? parse_uuid(input).value_or("") : std::string(input);
+  std::string bytes = is_to_binary ? parse_mysql_uuid(input) : std::string(input);
   if (bytes.size() != kUuidBytes) {
     throw_error(ErrorNumber::kWrongValueForFunction, "Incorrect string value: '{}' for function {}",
                 describe_value(arguments.values[0], arguments.get_type(0), arguments.context),
@@ -173,7 +159,7 @@ Value convert_uuid(const Arguments& arguments, bool is_to_binary) {
                   is_to_binary ? bytes.substr(6, 2) + bytes.substr(4, 2) + bytes.substr(0, 4)
                                : bytes.substr(4, 4) + bytes.substr(2, 2) + bytes.substr(0, 2));
   }
-  return is_to_binary ? arguments.make_string(bytes) : format_uuid(bytes, arguments);
+  return arguments.make_string(is_to_binary ? bytes : format_uuid(bytes));
 }
 
 ExpressionPtr build_uuid_conversion(const Call& call) {
@@ -189,7 +175,7 @@ Value generate_uuid(const Arguments& arguments) {
   std::string bytes = generate_random_bytes(kUuidBytes);
   bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);
   bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);
-  return format_uuid(bytes, arguments);
+  return arguments.make_string(format_uuid(bytes));
 }
 
 ExpressionPtr build_uuid(const Call& call) {

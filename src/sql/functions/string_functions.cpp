@@ -107,10 +107,14 @@ ExpressionPtr build_elt(const Call& call) {
 Value map_case(const Arguments& arguments, char32_t (*map)(char32_t)) {
   std::string_view text = arguments.get_text(0);
   if (arguments.charset == Charset::kBinary) return Value::from_string(text);
+  const bool is_turkish = arguments.node.type().collation->name.find("turkish") != text.npos;
   std::string result;
   while (!text.empty()) {
     const DecodedCharacter character = decode_character(text, arguments.charset);
-    const char32_t mapped = map(character.code_point);
+    char32_t mapped = map(character.code_point);
+    if (is_turkish && mapped != character.code_point && (character.code_point | ' ') == 'i') {
+      mapped = mapped == 'I' ? U'İ' : U'ı';
+    }
     // latin1 maps case within ISO 8859-1 only.
     const bool is_mapped = character.is_valid && (is_utf8(arguments.charset) ||
                                                   std::max(mapped, character.code_point) <= 0xFF);

@@ -49,6 +49,7 @@ struct KeyPart {
   std::string_view column_name;
   std::optional<std::uint32_t> prefix_length;
   bool is_descending = false;
+  const Expression* expression = nullptr;  // Instead of `column_name`.
 };
 
 struct IndexDefinition {

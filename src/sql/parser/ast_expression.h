@@ -41,6 +41,7 @@ enum class TypeName : std::uint8_t {
   kEnum,
   kSet,
   kJson,
+  kUuid,
 };
 
 // A column type or a cast target. As a cast target, SIGNED and UNSIGNED are kBigInt, CHAR is

@@ -125,6 +125,26 @@ struct Assignment {
 };
 
 // INSERT and REPLACE. `INSERT ... SET` appears as a column list and one row.
+// The layout of the file of LOAD DATA. The strings are bytes.
+struct FileFormat {
+  std::string_view field_terminator = "\t";
+  std::string_view enclosure;
+  std::string_view escape = "\\";
+  std::string_view line_prefix;
+  std::string_view line_terminator = "\n";
+  std::uint64_t ignored_line_count = 0;
+};
+
+// The input of LOAD DATA LOCAL INFILE.
+struct LocalFile {
+  std::string_view name;
+  std::string_view character_set;
+  FileFormat format;
+  List<const Expression*> fields;  // Columns and user variables; empty for all columns.
+  List<Assignment> assignments;
+};
+
+// Also LOAD DATA.
 struct InsertStatement : NodeOf<Statement, StatementKind::kInsert> {
   bool is_replace = false;
   bool is_ignore = false;
@@ -134,6 +154,7 @@ struct InsertStatement : NodeOf<Statement, StatementKind::kInsert> {
   const Query* query = nullptr;
   List<Assignment> on_duplicate_key;
   List<SelectItem> returning;
+  const LocalFile* file = nullptr;  // Instead of `columns`, `rows` and `query`.
 };
 
 struct UpdateStatement : NodeOf<Statement, StatementKind::kUpdate> {

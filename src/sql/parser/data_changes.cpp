@@ -1,5 +1,7 @@
-// INSERT, REPLACE, UPDATE and DELETE. Priority modifiers are skipped: as in InnoDB, they have no
-// effect with row locks.
+// INSERT, REPLACE, LOAD DATA, UPDATE and DELETE. Priority modifiers are skipped: as in InnoDB,
+// they have no effect with row locks.
+
+#include <algorithm>
 
 #include "sql/error.h"
 #include "sql/parser/grammar.h"
@@ -58,7 +60,87 @@ ast::TableName parse_delete_target(TokenStream& tokens) {
   return target;
 }
 
+std::string_view read_bytes(TokenStream& tokens) {
+  const TokenType type = tokens.get_token().type;
+  if (!tokens.is_at_string() && type != TokenType::kHexNumber && type != TokenType::kHexString) {
+    tokens.throw_syntax_error();
+  }
+  return tokens.read_contents();
+}
+
+ast::FileFormat parse_file_format(TokenStream& tokens) {
+  ast::FileFormat format;
+  const auto accept_option = [&tokens](std::string_view keyword, std::string_view& option) {
+    const bool is_present = tokens.accept(keyword, "BY");
+    if (is_present) option = read_bytes(tokens);
+    return is_present;
+  };
+  for (bool has_more = tokens.accept_any({"FIELDS", "COLUMNS"}); has_more;) {
+    has_more = accept_option("TERMINATED", format.field_terminator) ||
+               accept_option("ESCAPED", format.escape) || tokens.accept("OPTIONALLY") ||
+               accept_option("ENCLOSED", format.enclosure);
+  }
+  for (bool has_more = tokens.accept("LINES"); has_more;) {
+    has_more = accept_option("TERMINATED", format.line_terminator) ||
+               accept_option("STARTING", format.line_prefix);
+  }
+  if (tokens.accept("IGNORE")) {
+    format.ignored_line_count = tokens.read_unsigned();
+    tokens.expect_any({"LINES", "ROWS"});
+  }
+  if (format.enclosure.size() > 1 || format.escape.size() > 1) {
+    throw_error(ErrorNumber::kWrongFieldTerminators,
+                "The arguments of ENCLOSED BY and ESCAPED BY can have one byte each");
+  }
+  // Each is compared at every byte of the file.
+  constexpr std::size_t kMaxDelimiterBytes = 255;
+  if (std::max({format.field_terminator.size(), format.line_terminator.size(),
+                format.line_prefix.size()}) > kMaxDelimiterBytes) {
+    throw_error(ErrorNumber::kWrongFieldTerminators,
+                "A terminator or a line prefix can have {} bytes", kMaxDelimiterBytes);
+  }
+  if (format.field_terminator.empty() || format.line_terminator.empty() ||
+      format.field_terminator == format.line_terminator) {
+    throw_not_supported("LOAD DATA with empty or equal terminators");
+  }
+  return format;
+}
+
+const ast::Expression* parse_file_field(TokenStream& tokens) {
+  const ast::Expression* field = parse_operand(tokens, Precedence::kPrimary);
+  const auto* variable = field->try_as<ast::UserVariable>();
+  if (field->kind != ast::ExpressionKind::kColumn &&
+      (variable == nullptr || variable->assigned_value != nullptr)) {
+    tokens.throw_syntax_error();
+  }
+  return field;
+}
+
 }  // namespace
+
+ast::Statement& parse_load_data(TokenStream& tokens) {
+  auto& insert = tokens.create<ast::InsertStatement>();
+  auto& file = tokens.create<ast::LocalFile>();
+  insert.file = &file;
+  tokens.accept_any({"LOW_PRIORITY", "CONCURRENT"});
+  tokens.reject_any({"INFILE"}, "files on the server: LOAD DATA without LOCAL before ");
+  tokens.expect("LOCAL", "INFILE");
+  file.name = read_bytes(tokens);
+  insert.is_replace = tokens.accept("REPLACE");
+  insert.is_ignore = !insert.is_replace;  // LOCAL implies it.
+  if (insert.is_ignore) tokens.accept("IGNORE");
+  tokens.expect("INTO", "TABLE");
+  insert.table = tokens.read_table_name();
+  tokens.reject_any({"PARTITION"});
+  if (accept_character_set_keyword(tokens)) file.character_set = tokens.read_name();
+  file.format = parse_file_format(tokens);
+  if (tokens.accept("(")) {
+    if (!tokens.is_at(")")) file.fields = tokens.read_list(parse_file_field);
+    tokens.expect(")");
+  }
+  if (tokens.accept("SET")) file.assignments = tokens.read_list(parse_assignment);
+  return insert;
+}
 
 ast::Statement& parse_insert(TokenStream& tokens, bool is_replace) {
   auto& insert = tokens.create<ast::InsertStatement>();

@@ -61,6 +61,7 @@ constexpr auto kTypeKeywords = std::to_array<TypeKeyword>({
     {"ENUM", TypeName::kEnum},
     {"SET", TypeName::kSet},
     {"JSON", TypeName::kJson},
+    {"UUID", TypeName::kUuid},
 });
 
 // FLOAT(p) with more significant bits than this is DOUBLE.
@@ -105,7 +106,7 @@ TypeName parse_type_name(TokenStream& tokens) {
     }
   }
   tokens.reject_any({"GEOMETRY", "POINT", "LINESTRING", "POLYGON", "MULTIPOINT", "MULTILINESTRING",
-                     "MULTIPOLYGON", "GEOMETRYCOLLECTION", "INET4", "INET6", "UUID", "VECTOR"},
+                     "MULTIPOLYGON", "GEOMETRYCOLLECTION", "INET4", "INET6", "VECTOR"},
                     "type ");
   tokens.throw_syntax_error();
 }
@@ -207,8 +208,8 @@ ast::DataType parse_cast_type(TokenStream& tokens) {
     return type;
   }
   if (!tokens.is_at_any({"BINARY", "CHAR", "CHARACTER", "NCHAR", "VARCHAR", "DATE", "DATETIME",
-                         "TIME", "DECIMAL", "DEC", "DOUBLE", "FLOAT"})) {
-    tokens.reject_any({"JSON", "INTERVAL", "INET4", "INET6", "UUID"}, "CAST to ");
+                         "TIME", "DECIMAL", "DEC", "DOUBLE", "FLOAT", "JSON", "UUID"})) {
+    tokens.reject_any({"INTERVAL", "INET4", "INET6"}, "CAST to ");
     tokens.throw_syntax_error();
   }
   type = parse_column_type(tokens);

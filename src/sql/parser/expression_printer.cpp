@@ -61,6 +61,10 @@ std::string_view get_cast_keyword(const ast::DataType& type) {
       return "datetime";
     case ast::TypeName::kVarBinary:
       return "binary";
+    case ast::TypeName::kJson:
+      return "json";
+    case ast::TypeName::kUuid:
+      return "uuid";
     default:
       return "char";
   }

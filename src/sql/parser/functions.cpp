@@ -65,6 +65,7 @@ const Expression* finish_call(TokenStream& tokens, const char* start, std::strin
 
 const Expression* finish_conversion(TokenStream& tokens, const char* start,
                                     const Expression* operand, const ast::DataType& type) {
+  tokens.reject_any({"ARRAY"}, "multi-valued indexes: CAST to an ");
   tokens.expect(")");
   auto& cast = tokens.create<ast::Cast>();
   cast.operand = operand;

@@ -94,6 +94,7 @@ const ast::TableReference* parse_table_references(TokenStream& tokens);
 std::string_view parse_table_alias(TokenStream& tokens);
 
 // data_changes.cpp
+ast::Statement& parse_load_data(TokenStream& tokens);
 ast::Statement& parse_insert(TokenStream& tokens, bool is_replace);
 ast::Statement& parse_update(TokenStream& tokens);
 ast::Statement& parse_delete(TokenStream& tokens);

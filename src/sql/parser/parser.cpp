@@ -19,6 +19,9 @@ ast::Statement* try_parse_data_statement(TokenStream& tokens) {
   if (tokens.accept("UPDATE")) {
     return &parse_update(tokens);
   }
+  if (tokens.accept("LOAD", "DATA")) {
+    return &parse_load_data(tokens);
+  }
   return tokens.accept("DELETE") ? &parse_delete(tokens) : nullptr;
 }
 

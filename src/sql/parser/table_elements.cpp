@@ -27,11 +27,10 @@ const ast::Expression* parse_check(TokenStream& tokens) {
 }
 
 ast::KeyPart parse_key_part(TokenStream& tokens) {
+  ast::KeyPart part;
   if (tokens.is_at("(")) {
-    throw_not_supported("indexes on expressions");
-  }
-  ast::KeyPart part{tokens.read_identifier()};
-  if (tokens.accept("(")) {
+    part.expression = parse_parenthesized_expression(tokens);
+  } else if (part.column_name = tokens.read_identifier(); tokens.accept("(")) {
     part.prefix_length = tokens.read_length();
     tokens.expect(")");
   }

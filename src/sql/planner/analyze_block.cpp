@@ -67,10 +67,9 @@ class AssignedSlots {
   absl::flat_hash_set<Slot> slots_;
 };
 
-bool is_same_key(const SortKey& left, const SortKey& right) {
+bool has_same_value(const SortKey& left, const SortKey& right) {
   const std::optional<Slot> slot = get_slot(*left.expression);
-  return left.is_descending == right.is_descending &&
-         (left.expression == right.expression || (slot && slot == get_slot(*right.expression)));
+  return left.expression == right.expression || (slot && slot == get_slot(*right.expression));
 }
 
 bool is_column_extremum(const AggregateSlot& entry) {
@@ -131,10 +130,12 @@ void choose_desired_order(QueryBlock& block) {
     block.order_use = OrderUse::kSortBeforeGrouping;
     join.desired_order = block.order_by;
   } else if (!block.group_by.empty()) {
-    join.desired_order = block.group_by;
     const bool is_prefix = block.order_by.size() <= block.group_by.size() &&
                            std::equal(block.order_by.begin(), block.order_by.end(),
-                                      block.group_by.begin(), is_same_key);
+                                      block.group_by.begin(), has_same_value);
+    // ORDER BY overrides the direction of the groups.
+    if (is_prefix) std::ranges::copy(block.order_by, block.group_by.begin());
+    join.desired_order = block.group_by;
     block.order_use = is_prefix ? OrderUse::kGroupingAndSort : OrderUse::kGrouping;
     if (!is_prefix) return;
   } else {
@@ -144,6 +145,29 @@ void choose_desired_order(QueryBlock& block) {
     join.row_limit = {block.limit};
     if (block.offset) join.row_limit.push_back(block.offset);
   }
+}
+
+// Whether, of the rows of one table whose used columns have equal keys, only the first matters.
+// Such strings can still differ, which an expression or a condition could notice.
+bool ignores_duplicate_rows(const QueryBlock& block) {
+  const auto is_column = [&](const ExpressionPtr& value) {
+    const std::optional<Slot> slot = get_slot(*value);
+    return slot && block.join.sources.front().has_slot(*slot);
+  };
+  if (block.join.sources.size() != 1 || !block.aggregates.empty() || block.is_volatile ||
+      (block.is_grouped ? !std::ranges::all_of(block.group_by, is_column, &SortKey::expression)
+                        : !block.is_distinct || !block.windows.empty() || block.having ||
+                              !std::ranges::all_of(block.distinct_keys, is_column))) {
+    return false;
+  }
+  const Source& source = block.join.sources.front();
+  SlotUse use;
+  use.add(block.join.nest);
+  return source.kind == Source::Kind::kTable && std::ranges::none_of(use.slots, [&](Slot slot) {
+           const Slot column = slot - source.first_slot;
+           return column < source.column_count &&
+                  source.definition->columns[column].type.is_string();
+         });
 }
 
 }  // namespace
@@ -187,6 +211,7 @@ void analyze_block(QueryBlock& block, const ExpressionFactory& factory, StateId&
   block.is_volatile = use.is_volatile;
   block.join.is_correlated = !block.outer_slots.empty();
 
+  block.join.ignores_duplicate_rows = ignores_duplicate_rows(block);
   choose_desired_order(block);
   analyze_join(block.join, result_slots, factory);
   push_down_conditions(block.join, factory, state_count);

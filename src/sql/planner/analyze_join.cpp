@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/planner/access_paths.h"
 #include "sql/planner/analyzer.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
@@ -45,6 +46,7 @@ class JoinAnalyzer {
     const std::vector<SortKey> order = remove_constant_keys();
     join_.is_always_ordered = order.empty() || join_.sources.empty();
     for (Source& source : join_.sources) list_indexes(source, order);
+    if (remove_unused_outer_joins(result_slots)) return analyze(result_slots);
     join_.fixed_order = find_fixed_order(join_);
   }
 
@@ -77,15 +79,39 @@ class JoinAnalyzer {
     for (JoinNest& inner : nest.outer_joins) simplify_outer_joins(inner);
   }
 
+  // An outer join to one row of a table changes nothing unless something else reads that table.
+  bool remove_unused_outer_joins(const SlotList& result_slots) {
+    std::vector<JoinNest>& nests = join_.nest.outer_joins;
+    SourceSet used_sources = 0;
+    for (const JoinCondition& condition : join_.nest.conditions) used_sources |= condition.sources;
+    for (const JoinNest& inner : nests) used_sources |= inner.required_sources;
+    return std::erase_if(nests, [&](const JoinNest& inner) {
+             if ((inner.all_sources & used_sources) != 0 || inner.sources.size() != 1 ||
+                 !inner.outer_joins.empty() || std::ranges::any_of(inner.conditions, is_volatile)) {
+               return false;
+             }
+             const Source& source = join_.sources[inner.sources.front()];
+             return std::ranges::none_of(result_slots,
+                                         [&](Slot slot) { return source.has_slot(slot); }) &&
+                    std::ranges::any_of(source.indexes, [&](const IndexOption& index) {
+                      return make_access_path(source, index, inner.required_sources).method ==
+                             AccessPath::Method::kUniqueLookup;
+                    });
+           }) != 0;
+  }
+
+  static bool is_volatile(const JoinCondition& condition) {
+    return condition.expression->volatility() == Volatility::kPerCall;
+  }
+
   void analyze_nest(JoinNest& nest) {
     nest.required_sources = 0;
     for (JoinCondition& condition : nest.conditions) {
       const Expression& expression = *condition.expression;
       visit_slots(expression, [&](Slot slot) { used_slots_.push_back(slot); });
       const Dependencies dependencies = find_dependencies(expression, join_);
-      const bool is_volatile = expression.volatility() == Volatility::kPerCall;
-      condition.sources = dependencies.sources | (is_volatile ? nest.all_sources : 0);
-      condition.is_correlated = dependencies.has_outer_slots || is_volatile;
+      condition.sources = dependencies.sources | (is_volatile(condition) ? nest.all_sources : 0);
+      condition.is_correlated = dependencies.has_outer_slots || is_volatile(condition);
       nest.required_sources |= condition.sources;
       for (const std::uint32_t source : nest.sources) {
         if ((dependencies.sources & make_source_set(source)) != 0)

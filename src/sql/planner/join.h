@@ -220,6 +220,7 @@ struct Join {
   JoinNest nest;
   bool is_straight = false;
   bool is_correlated = false;
+  bool ignores_duplicate_rows = false;  // The consumer needs one row per value of the used columns.
   // An order of the rows that would spare the consumer a sort.
   std::vector<SortKey> desired_order;
   // Given that order, the consumer reads only as many rows as these add up to. Empty for all rows.

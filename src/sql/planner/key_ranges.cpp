@@ -193,6 +193,7 @@ class RangeBuilder {
     std::string_view prefix = literal_prefix;
     if (part.prefix_length != 0)
       prefix = get_prefix(prefix, part.prefix_length, type.get_charset());
+    prefix = type.collation->trim_contractions(prefix);
     if (prefix.empty()) return make_not_null_interval(part);
     append_key_prefix(key_, prefix, type);
     if (part.is_descending) invert_key(key_, 0);

@@ -123,7 +123,12 @@ class JoinOptimizer {
     for (const std::uint32_t source : join_.nest.sources) {
       if (tries_each_start) consider(extend_with_source({}, source), false);
       if (std::optional<AccessPath> path = estimators_[source].choose_ordered_path()) {
-        consider(extend_with_path({}, source, std::move(*path)), true);
+        PartialOrder order = extend_with_path({}, source, std::move(*path));
+        if (join_.is_correlated) {
+          // An equality with the outer row restricts the rows even if this index cannot answer it.
+          order.row_count = std::min(order.row_count, extend_with_source({}, source).row_count);
+        }
+        consider(std::move(order), true);
       }
       if (join_.is_straight) break;
     }

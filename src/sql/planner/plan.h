@@ -38,6 +38,7 @@ struct ParameterRule {
   ValueKind kind = ValueKind::kNull;
   std::uint8_t scale = 0;
   bool is_blob = false;
+  bool is_date = false;
   bool is_bound = false;   // A node reads it at run time.
   bool is_pinned = false;  // The plan depends on its value.
 };
@@ -91,7 +92,22 @@ struct InsertPlan {
     bool is_default = false;
   };
 
+  // The input of LOAD DATA, whose plan is never cached.
+  struct File {
+    // A field of a line goes to a column, or else to a user variable.
+    struct Field {
+      std::optional<std::uint32_t> column;
+      std::string_view variable;
+    };
+
+    ast::FileFormat format;
+    Type field_type;
+    std::vector<Field> fields;
+    std::vector<ColumnAssignment> assignments;
+  };
+
   WriteTarget target;
+  std::optional<File> file;
   std::vector<std::uint32_t> columns;
   std::vector<std::uint32_t> omitted_columns;  // Without the generated ones.
   std::size_t row_count = 0;

@@ -84,7 +84,8 @@ class PredicateExtractor {
       case ExpressionKind::kIn:
         return extract_list(arguments);
       case ExpressionKind::kLike:
-        if (!arguments[0]->type().is_string()) return std::nullopt;
+        if (!arguments[0]->type().is_string() || arguments[0]->type().is_uuid())
+          return std::nullopt;
         return make_leaf(Kind::kLike, *arguments[0], arguments[1].get());
       case ExpressionKind::kIsNull:
         return make_leaf(Kind::kNullSafeEqual, *arguments[0], nullptr);

@@ -21,13 +21,18 @@ bool is_run_by_executor(const ast::Statement& statement) {
   return statement.kind <= Kind::kExplain;
 }
 
-// These would let prepared statements run each other.
+const ast::LocalFile* find_local_file(const ast::Statement& statement) {
+  const auto* insert = statement.try_as<ast::InsertStatement>();
+  return insert != nullptr ? insert->file : nullptr;
+}
+
+// These would let prepared statements run each other, and only a query can request a file.
 bool is_preparable(const ast::Statement& statement) {
   if (const auto* set = statement.try_as<ast::SetStatement>()) {
     return is_preparable(*set->statement);
   }
   return statement.kind != Kind::kPrepare && statement.kind != Kind::kExecute &&
-         statement.kind != Kind::kDeallocate;
+         statement.kind != Kind::kDeallocate && find_local_file(statement) == nullptr;
 }
 
 }  // namespace
@@ -92,6 +97,12 @@ PreparedStatement Dispatcher::prepare_statement(std::string_view text, ResultSin
 const ExecutionResult& Dispatcher::run_statement(const ast::Statement& statement,
                                                  std::span<const Value> parameters,
                                                  ResultSink& sink) {
+  if (const ast::LocalFile* file = find_local_file(statement); file && !context_.has_local_file()) {
+    // Reports a missing table or privilege before the client sends the file.
+    context_.get_transactions().avoid_implicit_begin();
+    context_.get_executor().describe(statement, context_.make_statement_context());
+    return result_ = {.requested_file = std::string(file->name)};
+  }
   if (is_run_by_executor(statement)) {
     return context_.get_executor().execute(statement, parameters, context_.make_statement_context(),
                                            sink);

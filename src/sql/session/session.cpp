@@ -64,6 +64,8 @@ class LocalSession final : public Session {
     });
   }
 
+  void set_local_file(std::string_view contents) override { context_.set_local_file(contents); }
+
   const Reply& execute_prepared(const PreparedStatement& statement,
                                 std::span<const Value> parameters, ResultSink& sink) override {
     return run_statement(&sink, statement.text,
@@ -200,6 +202,10 @@ class LocalSession final : public Session {
   }
 
   void record_result(const ExecutionResult& result) {
+    if (result.requested_file) [[unlikely]] {
+      reply_ = {.outcome = Outcome::kNeedsFile, .message = *result.requested_file};
+      return;
+    }
     RowCounts& counts = context_.get_progress().counts;
     counts.affected_rows =
         result.has_result_set ? -1 : static_cast<std::int64_t>(result.affected_rows);

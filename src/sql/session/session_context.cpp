@@ -51,6 +51,9 @@ SessionContext::SessionContext(Session::Dependencies dependencies, SessionIdenti
       transactions_(std::move(dependencies.transactions), identity_.session_id,
                     settings_.variables) {
   apply_handshake_collation();
+  if (identity_.ignores_space) {
+    settings_.variables.sql_mode.flags |= SqlMode::kIgnoreSpace;
+  }
 }
 
 void SessionContext::apply_handshake_collation() {
@@ -66,6 +69,10 @@ void SessionContext::reset() {
   change_settings() = {.database = std::move(settings_.database)};
   set_settings_charge(0);
   apply_handshake_collation();
+  if (identity_.ignores_space) {
+    // A reset clears the flag. The assignment keeps it clear after a move.
+    assign_variable(settings_.variables, get_variable_definition("sql_mode"), format_sql_mode({}));
+  }
   progress_ = {};
 }
 
@@ -166,6 +173,7 @@ void SessionContext::end_statement() {
   database_override_.reset();
   sql_mode_override_.reset();
   statement_table_ = {};
+  local_file_.reset();
   table_observer_ = nullptr;
   replaced_user_variables_.clear();
 }

@@ -103,7 +103,6 @@ class SessionContext final : public StatementHost, public SessionAccess {
   // Returns `name`, or the default database for an empty one; error 1046 if there is none.
   std::string_view resolve_database(std::string_view name) const;
   QualifiedName resolve_table(const ast::TableName& name) const;
-  const Collation& get_database_collation();
   // Results of the cache are valid until the statement ends.
   CatalogCache& get_catalog() { return *catalog_; }
   txn::Transaction& get_catalog_transaction() { return transactions_.get_catalog_transaction(); }
@@ -112,8 +111,10 @@ class SessionContext final : public StatementHost, public SessionAccess {
   txn::Transaction& begin_schema_change();
   // Makes this statement's lock waits use a timeout other than innodb_lock_wait_timeout.
   void set_lock_timeout(std::uint64_t seconds) override;
-  // Both hold until the statement ends or they are replaced.
+  // Each setting holds until the statement ends or it is replaced.
   void set_statement_table(StatementTable table) { statement_table_ = table; }
+  void set_local_file(std::string_view contents) { local_file_ = contents; }
+  bool has_local_file() const { return local_file_.has_value(); }
   void set_table_observer(TableObserver observer) { table_observer_ = std::move(observer); }
 
   // Throws unless user variables and named statements have room for `byte_count` more bytes.
@@ -142,6 +143,8 @@ class SessionContext final : public StatementHost, public SessionAccess {
                           std::uint8_t access, std::string_view definer) override;
   void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
                           absl::FunctionRef<void(std::span<const Value>)> consume) override;
+  std::string_view get_local_file() const override { return local_file_.value_or(""); }
+  const Collation& get_database_collation() override;
   TypedValue get_user_variable(std::string_view name) override;
   void set_user_variable(std::string_view name, Value value, const Type& type) override;
   TypedValue get_system_variable(std::string_view name, ast::VariableScope scope,
@@ -160,6 +163,10 @@ class SessionContext final : public StatementHost, public SessionAccess {
   std::int64_t get_row_count() const override { return progress_.counts.affected_rows; }
   std::uint64_t get_group_concat_max_length() const override {
     return get_variables().group_concat_max_length;
+  }
+  const Locale& get_time_locale() const override { return *get_variables().time_locale; }
+  std::uint64_t get_max_recursive_iterations() const override {
+    return get_variables().max_recursive_iterations;
   }
   std::uint64_t generate_random() override { return runtime_.generate_random(); }
   void check_interrupt() override;
@@ -210,6 +217,7 @@ class SessionContext final : public StatementHost, public SessionAccess {
   std::optional<std::string_view> database_override_;
   std::optional<SqlMode> sql_mode_override_;
   StatementTable statement_table_;
+  std::optional<std::string_view> local_file_;
   TableObserver table_observer_;
   bool has_used_table_ = false;
   RowCounts initial_counts_;

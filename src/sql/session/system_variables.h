@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "sql/executor/statement_context.h"
 #include "sql/expression/factory.h"
+#include "sql/functions/locale.h"
 
 namespace tenantdb::sql {
 
@@ -32,6 +33,9 @@ struct SystemVariables {
   const Collation* connection_collation = &get_default_collation(Charset::kUtf8mb4);
   const Collation* result_collation = connection_collation;  // Null for NULL.
   const Collation* server_collation = connection_collation;
+  const Collation* database_collation = nullptr;  // Null unless assigned since the last USE.
+  const Locale* time_locale = &get_default_locale();
+  const Locale* message_locale = time_locale;  // Every locale has the English messages.
   IsolationLevel isolation = IsolationLevel::kRepeatableRead;
   bool is_read_only = false;
   bool is_autocommit = true;
@@ -42,9 +46,11 @@ struct SystemVariables {
   std::uint64_t select_limit = UINT64_MAX;
   std::uint64_t division_scale_increment = 4;
   std::uint64_t group_concat_max_length = 1 << 20;
+  std::uint64_t max_recursive_iterations = 1000;
   std::uint64_t row_lock_timeout_seconds = 50;
   std::uint64_t table_lock_timeout_seconds = 86'400;
-  std::uint64_t wait_timeout_seconds = 0;  // 0 selects the server's.
+  std::uint64_t wait_timeout_seconds = 0;         // 0 selects the server's.
+  std::uint64_t interactive_timeout_seconds = 0;  // Likewise.
   Duration max_statement_time{};
   Duration fixed_time{};  // @@timestamp, since 1970; 0 selects the clock.
 

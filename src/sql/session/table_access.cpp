@@ -43,6 +43,9 @@ QualifiedName SessionContext::resolve_table(const ast::TableName& name) const {
 }
 
 const Collation& SessionContext::get_database_collation() {
+  if (get_variables().database_collation != nullptr) {
+    return *get_variables().database_collation;
+  }
   const std::string_view name = get_default_database();
   const Database* database = name.empty() ? nullptr : catalog_->find_database(name);
   return database != nullptr ? *database->collation : *get_variables().server_collation;

@@ -156,6 +156,10 @@ void use_database(SessionContext& context, std::string_view name) {
   } else if (context.get_catalog().find_database(name) == nullptr) {
     throw_error(ErrorNumber::kUnknownDatabase, "Unknown database '{}'", name);
   }
+  if (context.get_variables().database_collation != nullptr) {
+    assign_variable(context.change_settings().variables,
+                    get_variable_definition("character_set_database"), "");
+  }
   if (context.get_settings().database != name) {
     context.change_settings().database = name;
   }

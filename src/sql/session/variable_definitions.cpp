@@ -39,6 +39,21 @@ Definition define_text(std::string_view name, Read read, Write write) {
   return {.name = name, .read = read, .write = write};
 }
 
+template <const Locale* Variables::*kMember>
+Definition define_locale(std::string_view name) {
+  return define_text(
+      name,
+      [](const Variables& variables, SessionContext&) {
+        return std::string((variables.*kMember)->name);
+      },
+      [](Variables& variables, std::string_view text) {
+        const Locale* locale = find_locale(text);
+        if (locale == nullptr)
+          throw_error(ErrorNumber::kUnknownLocale, "Unknown locale: '{}'", text);
+        variables.*kMember = locale;
+      });
+}
+
 Definition define_computed(std::string_view name, Kind kind, Read read) {
   return {.name = name, .kind = kind, .access = Access::kReadOnly, .read = read};
 }
@@ -53,6 +68,10 @@ Definition define_stored(std::string_view name, Access access, std::string_view 
 
 std::string format_charset(Charset charset) {
   return std::string(get_charset_name(charset));
+}
+
+std::string format_idle_timeout(std::uint64_t seconds, const SessionContext& context) {
+  return std::to_string(seconds != 0 ? seconds : context.get_options().wait_timeout_seconds);
 }
 
 std::string format_seconds(Duration duration) {
@@ -136,6 +155,8 @@ std::vector<Definition> list_text_variables() {
           [](Variables& variables, std::string_view text) {
             variables.client_charset = get_charset(text);
           }),
+      define_locale<&Variables::time_locale>("lc_time_names"),
+      define_locale<&Variables::message_locale>("lc_messages"),
       define_text(
           "sql_mode",
           [](const Variables& variables, SessionContext&) {
@@ -170,7 +191,19 @@ std::vector<Definition> list_numeric_variables() {
                     100'000'000),
       define_number("lock_wait_timeout", &Variables::table_lock_timeout_seconds, 0,
                     kSecondsPerYear),
+      define_number("max_recursive_iterations", &Variables::max_recursive_iterations, 0,
+                    UINT32_MAX),
       define_number("sql_select_limit", &Variables::select_limit, 0, UINT64_MAX),
+      // CLIENT_INTERACTIVE selects it as the initial wait_timeout, so the two have one default.
+      {.name = "interactive_timeout",
+       .kind = Kind::kUnsigned,
+       .number = &Variables::interactive_timeout_seconds,
+       .minimum = 1,
+       .maximum = kSecondsPerYear,
+       .read =
+           [](const Variables& variables, SessionContext& context) {
+             return format_idle_timeout(variables.interactive_timeout_seconds, context);
+           }},
       {.name = "wait_timeout",
        .kind = Kind::kUnsigned,
        .number = &Variables::wait_timeout_seconds,
@@ -178,9 +211,7 @@ std::vector<Definition> list_numeric_variables() {
        .maximum = kSecondsPerYear,
        .read =
            [](const Variables& variables, SessionContext& context) {
-             const std::uint64_t seconds = variables.wait_timeout_seconds;
-             return std::to_string(seconds != 0 ? seconds
-                                                : context.get_options().wait_timeout_seconds);
+             return format_idle_timeout(variables.wait_timeout_seconds, context);
            }},
       {.name = "max_statement_time",
        .kind = Kind::kSeconds,
@@ -205,10 +236,16 @@ std::vector<Definition> list_numeric_variables() {
 
 std::vector<Definition> list_computed_variables() {
   return {
-      define_computed("character_set_database", Kind::kString,
-                      [](const Variables&, SessionContext& context) {
-                        return format_charset(context.get_database_collation().charset);
-                      }),
+      // mariadb-import assigns it. An empty value selects the database's own.
+      define_text(
+          "character_set_database",
+          [](const Variables&, SessionContext& context) {
+            return format_charset(context.get_database_collation().charset);
+          },
+          [](Variables& variables, std::string_view text) {
+            variables.database_collation =
+                text.empty() ? nullptr : &get_default_collation(get_charset(text));
+          }),
       define_computed("collation_database", Kind::kString,
                       [](const Variables&, SessionContext& context) {
                         return std::string(context.get_database_collation().name);
@@ -251,7 +288,6 @@ constexpr NamedValue kHints[] = {
     {"default_storage_engine", "InnoDB"},
     {"default_tmp_storage_engine", "InnoDB"},
     {"innodb_strict_mode", "ON"},
-    {"interactive_timeout", "28800"},
     {"join_buffer_size", "262144"},
     {"low_priority_updates", "OFF"},
     {"max_heap_table_size", "16777216"},
@@ -279,8 +315,6 @@ constexpr NamedValue kFixedDefaults[] = {
     {"completion_type", "NO_CHAIN"},
     {"default_week_format", "0"},
     {"explicit_defaults_for_timestamp", "ON"},
-    {"lc_messages", "en_US"},
-    {"lc_time_names", "en_US"},
     {"max_error_count", "64"},
     {"old_mode", "UTF8_IS_UTF8MB3"},
     {"profiling", "OFF"},
@@ -291,9 +325,12 @@ constexpr NamedValue kFixedDefaults[] = {
 
 // What clients read to learn about the server.
 constexpr NamedValue kConstants[] = {
+    {"binlog_format", "ROW"},
     {"character_set_filesystem", "binary"},
     {"character_set_system", "utf8mb3"},
     {"event_scheduler", "DISABLED"},
+    {"ft_boolean_syntax", "+ -><()~*:\"\"&|"},
+    {"ft_max_word_len", "84"},
     {"ft_min_word_len", "3"},
     {"have_geometry", "NO"},
     {"have_query_cache", "NO"},
@@ -305,9 +342,11 @@ constexpr NamedValue kConstants[] = {
     {"innodb_flush_log_at_trx_commit", "1"},
     {"innodb_ft_max_token_size", "84"},
     {"innodb_ft_min_token_size", "3"},
+    {"innodb_page_size", "16384"},  // Applications derive the maximum key length from it.
     {"license", ""},
-    {"local_infile", "OFF"},
+    {"local_infile", "ON"},
     {"log_bin", "OFF"},
+    {"log_bin_trust_function_creators", "OFF"},
     {"lower_case_file_system", "OFF"},
     {"lower_case_table_names", "0"},
     {"net_buffer_length", "16384"},

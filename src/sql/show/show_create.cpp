@@ -103,8 +103,10 @@ class TableFormatter {
   std::string format_column(const ColumnDefinition& column) const {
     const Type& type = column.type;
     std::string text = quote(column.name) + ' ' + format_type(type);
-    const bool implies_binary = type.is_string() && type.get_charset() == Charset::kBinary;
-    if (type.collation != nullptr && type.collation != definition_.collation && !implies_binary) {
+    const bool implies_collation =
+        type.is_uuid() || (type.is_string() && type.get_charset() == Charset::kBinary);
+    if (type.collation != nullptr && type.collation != definition_.collation &&
+        !implies_collation) {
       text += fmt::format(" CHARACTER SET {} COLLATE {}", get_charset_name(type.get_charset()),
                           type.collation->name);
     }

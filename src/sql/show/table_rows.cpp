@@ -94,7 +94,7 @@ std::optional<std::uint64_t> get_numeric_precision(const Type& type) {
 
 // In characters and in bytes.
 std::pair<Cell, Cell> get_maximum_lengths(const Type& type) {
-  if (!type.has_collation()) {
+  if (!type.has_collation() || type.is_uuid()) {
     return {};
   }
   const std::uint64_t length = type.get_display_length();
@@ -248,7 +248,7 @@ void add_column_rows(const RowOutput& output, const Table& stored_table) {
     if (!default_text && type.is_nullable && !output.is_for_show) {
       default_text = "NULL";
     }
-    const bool is_text = type.get_charset() != Charset::kBinary;
+    const bool is_text = type.get_charset() != Charset::kBinary && !type.is_uuid();
     const bool has_scale = type.is_integer() || type.id == TypeId::kDecimal ||
                            (type.is_floating() && type.scale != kFloatingScale);
     const std::pair<Cell, Cell> lengths = get_maximum_lengths(type);

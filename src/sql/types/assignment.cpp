@@ -8,6 +8,7 @@
 #include "sql/types/conversion.h"
 #include "sql/types/format.h"
 #include "sql/types/numeric.h"
+#include "sql/types/uuid.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -21,6 +22,7 @@ class Assignment {
 
   Value convert() const {
     if (to_.is_integer()) return convert_to_integer();
+    if (to_.is_uuid()) return convert_to_uuid();
     if (to_.is_string()) return convert_to_string();
     if (to_.is_floating()) return convert_to_floating();
     switch (to_.id) {
@@ -285,8 +287,20 @@ class Assignment {
     return text.substr(0, get_valid_length(text, to_.get_charset()));
   }
 
+  Value convert_to_uuid() const {
+    const Value uuid = to_uuid(value_, from_, context_, false);
+    if (!uuid.is_null()) return uuid;
+    warn_incorrect(ErrorNumber::kTruncatedWrongValue, "uuid");
+    return Value::from_string(kNilUuid);
+  }
+
   Value convert_to_string() const {
     const bool is_binary = to_.get_charset() == Charset::kBinary;
+    if (is_binary && from_.is_uuid()) {
+      const Type bytes_type = make_string_type(TypeId::kChar, *to_.collation, kUuidBytes);
+      const Value bytes = convert_value(value_, from_, bytes_type, context_);
+      return Assignment(bytes, bytes_type, to_, target_, context_).convert();
+    }
     const bool is_rounded =
         from_.is_floating() && from_.scale == kFloatingScale && !to_.is_large_object();
     const std::string_view text =

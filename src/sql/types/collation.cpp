@@ -3,64 +3,51 @@
 #include <algorithm>
 #include <cstring>
 
-#include "sql/types/ascii.h"
+#include "sql/types/uuid.h"
 #include "sql/types/weight_table.h"
 
 namespace tenantdb::sql {
 namespace {
-
-// For each character set, the default collation comes first and the bin collation second.
-constexpr Collation kCollations[] = {
-    {45, "utf8mb4_general_ci", Charset::kUtf8mb4, true, true, &kUnicodeGeneral},
-    {46, "utf8mb4_bin", Charset::kUtf8mb4, false, true, nullptr},
-    {224, "utf8mb4_unicode_ci", Charset::kUtf8mb4, false, true, &kUnicode400},
-    {246, "utf8mb4_unicode_520_ci", Charset::kUtf8mb4, false, true, &kUnicode520},
-    {63, "binary", Charset::kBinary, true, false, nullptr},
-    {33, "utf8mb3_general_ci", Charset::kUtf8mb3, true, true, &kUnicodeGeneral},
-    {83, "utf8mb3_bin", Charset::kUtf8mb3, false, true, nullptr},
-    {192, "utf8mb3_unicode_ci", Charset::kUtf8mb3, false, true, &kUnicode400},
-    {214, "utf8mb3_unicode_520_ci", Charset::kUtf8mb3, false, true, &kUnicode520},
-    {8, "latin1_swedish_ci", Charset::kLatin1, true, true, &kLatin1Swedish},
-    {47, "latin1_bin", Charset::kLatin1, false, true, nullptr},
-    {48, "latin1_general_ci", Charset::kLatin1, false, true, &kLatin1General},
-    {49, "latin1_general_cs", Charset::kLatin1, false, true, &kLatin1GeneralCs},
-    {5, "latin1_german1_ci", Charset::kLatin1, false, true, &kLatin1German1},
-    {31, "latin1_german2_ci", Charset::kLatin1, false, true, &kLatin1German2},
-    {15, "latin1_danish_ci", Charset::kLatin1, false, true, &kLatin1Danish},
-    {94, "latin1_spanish_ci", Charset::kLatin1, false, true, &kLatin1Spanish},
-    {11, "ascii_general_ci", Charset::kAscii, true, true, &kAsciiGeneral},
-    {65, "ascii_bin", Charset::kAscii, false, true, nullptr},
-    {1069, "utf8mb4_general_nopad_ci", Charset::kUtf8mb4, false, false, &kUnicodeGeneral},
-    {1070, "utf8mb4_nopad_bin", Charset::kUtf8mb4, false, false, nullptr},
-    {1248, "utf8mb4_unicode_nopad_ci", Charset::kUtf8mb4, false, false, &kUnicode400},
-    {1270, "utf8mb4_unicode_520_nopad_ci", Charset::kUtf8mb4, false, false, &kUnicode520},
-};
-
-// The default collations of MySQL 8 and MariaDB 11, mapped to the closest that MariaDB 10.11 has,
-// so that their dumps import and ours load into MariaDB.
-struct CollationAlias {
-  std::string_view name;
-  std::uint16_t id;
-  std::uint16_t target_id;
-};
-
-constexpr CollationAlias kAliases[] = {
-    {"utf8mb4_0900_ai_ci", 255, 1270},
-    {"utf8mb4_0900_bin", 309, 1070},
-    {"utf8mb4_uca1400_ai_ci", 2304, 246},
-    {"utf8mb3_uca1400_ai_ci", 2048, 214},
-};
 
 constexpr int kEndOfText = -1;
 
 // Follows each padding weight in a key, and tells how the rest orders against more padding.
 enum PaddingMarker : char { kRestIsLess = 1, kRestIsEmpty, kRestIsGreater };
 
+// One level of a collation.
+struct Level {
+  const WeightTable* weights;
+  Charset charset;
+  bool pads_with_spaces;
+};
+
+// As in MariaDB, the levels after the first always pad.
+Level get_level(const Collation& collation, const WeightTable* weights) {
+  return {weights, collation.charset, collation.pads_with_spaces || weights != collation.weights};
+}
+
+// Whether each printable ASCII character has one weight, unless a non-ASCII character follows it.
+bool has_plain_ascii(const WeightTable* weights) {
+  return weights == nullptr || weights->base == nullptr;
+}
+
+// Returns the length of the start of `text` that completes the contraction `rule`, or 0.
+std::size_t match_contraction(const WeightRule& rule, std::string_view text, Charset charset) {
+  std::size_t length = 0;
+  for (std::size_t index = 1; index < rule.characters.size() && rule.characters[index] != 0;
+       ++index) {
+    if (length == text.size()) return 0;
+    const DecodedCharacter next = decode_character(text.substr(length), charset);
+    if (!next.is_valid || next.code_point != rule.characters[index]) return 0;
+    length += next.length;
+  }
+  return length;
+}
+
 // Yields a string's weights: its bytes when the collation has no table.
 class WeightScanner {
  public:
-  WeightScanner(const Collation& collation, std::string_view text)
-      : collation_(collation), text_(text) {}
+  WeightScanner(const Level& level, std::string_view text) : level_(level), text_(text) {}
 
   int read_weight() {
     if (!prefix_.empty()) {
@@ -72,14 +59,14 @@ class WeightScanner {
     while (!text_.empty()) {
       char32_t character = static_cast<std::uint8_t>(text_.front());
       std::size_t length = 1;
-      if (character >= 0x80 && collation_.weights != nullptr && is_utf8(collation_.charset)) {
-        const DecodedCharacter decoded = decode_character(text_, collation_.charset);
+      if (character >= 0x80 && level_.weights != nullptr && is_utf8(level_.charset)) {
+        const DecodedCharacter decoded = decode_character(text_, level_.charset);
         character = decoded.is_valid ? decoded.code_point : U'\uFFFD';
         length = decoded.length;
       }
       text_.remove_prefix(length);
-      if (collation_.weights == nullptr) return static_cast<int>(character);
-      const CharacterWeights weights = collation_.weights->get_weights(character);
+      if (level_.weights == nullptr) return static_cast<int>(character);
+      const CharacterWeights weights = read_character_weights(character);
       if (weights.is_ignorable) continue;
       if (weights.prefix.empty()) return weights.last_weight;
       prefix_ = weights.prefix.subspan(1);
@@ -90,22 +77,44 @@ class WeightScanner {
   }
 
  private:
-  const Collation& collation_;
+  // Consumes the rest of the longest contraction that `character` starts, if there is one.
+  CharacterWeights read_character_weights(char32_t character) {
+    const WeightTable& table = *level_.weights;
+    CharacterWeights weights = table.get_weights(character);
+    if (!table.has_rules() || text_.empty() ||
+        (has_plain_ascii(&table) && (text_.front() & 0x80) == 0)) {
+      return weights;
+    }
+    std::size_t longest_length = 0;
+    for (const WeightTable* source = &table; source != nullptr; source = source->base) {
+      for (const WeightRule& rule : source->find_rules(character)) {
+        if (const std::size_t length = match_contraction(rule, text_, level_.charset);
+            length > longest_length) {
+          longest_length = length;
+          weights = source->get_weights(rule);
+        }
+      }
+    }
+    text_.remove_prefix(longest_length);
+    return weights;
+  }
+
+  const Level level_;
   std::string_view text_;
   std::span<const std::uint16_t> prefix_;
   int last_weight_ = kEndOfText;
 };
 
-int get_space_weight(const Collation& collation) {
-  return collation.weights != nullptr ? collation.weights->get_weights(' ').last_weight : ' ';
+int get_space_weight(const Level& level) {
+  return level.weights != nullptr ? level.weights->get_weights(' ').last_weight : ' ';
 }
 
 constexpr std::size_t kMaxWeightBytes = 3;
 
 // Order-preserving and self-delimiting; one byte for ASCII in the general collations. Returns the
 // end of the output.
-char* write_weight(char* output, const Collation& collation, int weight) {
-  if (weight >= 0x80 && collation.weights != nullptr) {
+char* write_weight(char* output, const Level& level, int weight) {
+  if (weight >= 0x80 && level.weights != nullptr) {
     if (weight >= 0x4000) *output++ = '\xC0';
     *output++ = static_cast<char>(weight >> 8 | (weight < 0x4000 ? 0x80 : 0));
   }
@@ -113,40 +122,111 @@ char* write_weight(char* output, const Collation& collation, int weight) {
   return output;
 }
 
-void append_weight(std::string& key, const Collation& collation, int weight) {
+void append_weight(std::string& key, const Level& level, int weight) {
   char bytes[kMaxWeightBytes];
-  key.append(bytes, write_weight(bytes, collation, weight) - bytes);
+  key.append(bytes, write_weight(bytes, level, weight) - bytes);
 }
 
 bool is_printable_ascii(char byte) {
   return byte > ' ' && byte < '\x7F';
 }
 
-// The fast path for keys: a printable ASCII character has exactly one weight in every collation,
-// and it is not the space's. Returns the rest of `text`.
-std::string_view append_printable_prefix(std::string& key, const Collation& collation,
+// The fast path for the first level of keys, at which no printable ASCII character has the space's
+// weight. Requires: has_plain_ascii(). Returns the rest of `text`.
+std::string_view append_printable_prefix(std::string& key, const Level& level,
                                          std::string_view text) {
-  const std::string_view prefix(text.begin(), std::ranges::find_if_not(text, [](char byte) {
-                                  return is_printable_ascii(byte);
-                                }));
-  if (collation.weights == nullptr) {
+  std::string_view prefix(text.begin(), std::ranges::find_if_not(text, [](char byte) {
+                            return is_printable_ascii(byte);
+                          }));
+  if (level.weights == nullptr) {
     key += prefix;
   } else {
+    if (!prefix.empty() && prefix.size() < text.size()) prefix.remove_suffix(1);
     const std::size_t start = key.size();
     key.resize(start + prefix.size() * kMaxWeightBytes);
-    const WeightRun* runs = collation.weights->runs.data();
+    const WeightRun* runs = level.weights->runs.data();
     char* output = key.data() + start;
     for (char byte : prefix)
-      output = write_weight(output, collation, runs[static_cast<std::uint8_t>(byte)].last_weight);
+      output = write_weight(output, level, runs[static_cast<std::uint8_t>(byte)].last_weight);
     key.resize(output - key.data());
   }
   return text.substr(prefix.size());
 }
 
 // A collation without padding terminates its keys as if it padded with a weight below all others.
-void append_padding(std::string& key, const Collation& collation, PaddingMarker marker) {
-  append_weight(key, collation, collation.pads_with_spaces ? get_space_weight(collation) : 0);
+void append_padding(std::string& key, const Level& level, PaddingMarker marker) {
+  append_weight(key, level, level.pads_with_spaces ? get_space_weight(level) : 0);
   key += marker;
+}
+
+void append_weights(std::string& key, const Level& level, std::string_view text) {
+  const int space_weight = level.pads_with_spaces ? get_space_weight(level) : kEndOfText;
+  std::size_t pending_space_count = 0;
+  WeightScanner scanner(level, text);
+  for (int weight = scanner.read_weight(); weight != kEndOfText; weight = scanner.read_weight()) {
+    if (weight == space_weight) {
+      ++pending_space_count;
+      continue;
+    }
+    for (; pending_space_count > 0; --pending_space_count) {
+      append_padding(key, level, weight < space_weight ? kRestIsLess : kRestIsGreater);
+    }
+    append_weight(key, level, weight);
+    if (weight == 0 && !level.pads_with_spaces) key += kRestIsGreater;
+  }
+}
+
+int compare_weights(const Level& level, std::string_view left, std::string_view right) {
+  if (has_plain_ascii(level.weights)) {
+    // Equal leading characters cancel, up to an ASCII character, which may start a contraction.
+    std::size_t common_length = std::ranges::mismatch(left, right).in1 - left.begin();
+    while (common_length > 0 && (left[common_length - 1] & 0x80) != 0) --common_length;
+    if (common_length > 0 && level.weights != nullptr && level.weights->has_rules())
+      --common_length;
+    left.remove_prefix(common_length);
+    right.remove_prefix(common_length);
+  }
+  WeightScanner left_scanner(level, left);
+  WeightScanner right_scanner(level, right);
+  const int padding = level.pads_with_spaces ? get_space_weight(level) : kEndOfText;
+  while (true) {
+    const int left_weight = left_scanner.read_weight();
+    const int right_weight = right_scanner.read_weight();
+    if (left_weight == kEndOfText && right_weight == kEndOfText) return 0;
+    const int difference = (left_weight == kEndOfText ? padding : left_weight) -
+                           (right_weight == kEndOfText ? padding : right_weight);
+    if (difference != 0) return difference;
+  }
+}
+
+// LIKE compares single characters, and so knows no contractions.
+bool have_equal_weights(const Collation& collation, char32_t left, char32_t right) {
+  const auto is_equal_at = [&](const WeightTable* table) {
+    return table == nullptr || table->get_weights(left) == table->get_weights(right);
+  };
+  return collation.weights != nullptr && is_equal_at(collation.weights) &&
+         std::ranges::all_of(collation.further_levels, is_equal_at);
+}
+
+// Whether a character like `first` may start a contraction with one like the start of `rest`, or
+// with any character if `rest` is empty.
+bool may_contract(const WeightTable& table, char32_t first, std::string_view rest,
+                  Charset charset) {
+  const CharacterWeights first_weights = table.get_weights(first);
+  for (const WeightTable* source = &table; source != nullptr; source = source->base) {
+    char32_t other_character = 0;
+    for (const WeightRule& rule : source->rules) {
+      if (rule.characters[1] == 0 || rule.characters[0] == other_character) continue;
+      if (table.get_weights(rule.characters[0]) != first_weights) {
+        other_character = rule.characters[0];
+      } else if (rest.empty() ||
+                 table.get_weights(rule.characters[1]) ==
+                     table.get_weights(decode_character(rest, charset).code_point)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 struct LikeCharacter {
@@ -165,8 +245,8 @@ LikeCharacter read_like_character(std::string_view text, Charset charset) {
 std::string_view skip_mismatches(std::string_view text, std::string_view pattern,
                                  const Collation& collation, char32_t escape) {
   const char first = pattern.front();
-  if (!is_printable_ascii(first) || first == '%' || first == '_' ||
-      static_cast<char32_t>(first) == escape)
+  if (!has_plain_ascii(collation.weights) || !is_printable_ascii(first) || first == '%' ||
+      first == '_' || static_cast<char32_t>(first) == escape)
     return text;
   const auto get_weight = [table = collation.weights](char byte) -> int {
     return table != nullptr ? table->runs[byte].last_weight : byte;
@@ -198,42 +278,49 @@ LikeToken read_like_token(std::string_view pattern, Charset charset, char32_t es
 
 int Collation::compare(std::string_view left, std::string_view right) const {
   if (weights == nullptr && !pads_with_spaces) return left.compare(right);
-  // No collation has contractions, so equal leading characters cancel.
-  std::size_t common_length = std::ranges::mismatch(left, right).in1 - left.begin();
-  while (common_length > 0 && (left[common_length - 1] & 0x80) != 0) --common_length;
-  WeightScanner left_scanner(*this, left.substr(common_length));
-  WeightScanner right_scanner(*this, right.substr(common_length));
-  const int padding = pads_with_spaces ? get_space_weight(*this) : kEndOfText;
-  while (true) {
-    const int left_weight = left_scanner.read_weight();
-    const int right_weight = right_scanner.read_weight();
-    if (left_weight == kEndOfText && right_weight == kEndOfText) return 0;
-    const int difference = (left_weight == kEndOfText ? padding : left_weight) -
-                           (right_weight == kEndOfText ? padding : right_weight);
-    if (difference != 0) return difference;
+  if (is_uuid) [[unlikely]]
+    return make_uuid_key(left).compare(make_uuid_key(right));
+  int order = compare_weights(get_level(*this, weights), left, right);
+  for (const WeightTable* table : further_levels) {
+    if (order != 0 || table == nullptr) break;
+    order = compare_weights(get_level(*this, table), left, right);
   }
+  return order;
 }
 
 void Collation::append_key(std::string& key, std::string_view text) const {
+  if (is_uuid) [[unlikely]] {
+    key += make_uuid_key(text);
+    return;
+  }
   append_key_prefix(key, text);
-  append_padding(key, *this, kRestIsEmpty);
+  append_padding(key, get_level(*this, weights), kRestIsEmpty);
+  for (const WeightTable* table : further_levels) {
+    if (table == nullptr) break;
+    append_weights(key, get_level(*this, table), text);
+    append_padding(key, get_level(*this, table), kRestIsEmpty);
+  }
 }
 
 void Collation::append_key_prefix(std::string& key, std::string_view prefix) const {
-  const int space_weight = pads_with_spaces ? get_space_weight(*this) : kEndOfText;
-  std::size_t pending_space_count = 0;
-  WeightScanner scanner(*this, append_printable_prefix(key, *this, prefix));
-  for (int weight = scanner.read_weight(); weight != kEndOfText; weight = scanner.read_weight()) {
-    if (weight == space_weight) {
-      ++pending_space_count;
-      continue;
-    }
-    for (; pending_space_count > 0; --pending_space_count) {
-      append_padding(key, *this, weight < space_weight ? kRestIsLess : kRestIsGreater);
-    }
-    append_weight(key, *this, weight);
-    if (weight == 0 && !pads_with_spaces) key += kRestIsGreater;
+  const Level level = get_level(*this, weights);
+  if (has_plain_ascii(weights)) prefix = append_printable_prefix(key, level, prefix);
+  if (!prefix.empty()) append_weights(key, level, prefix);
+}
+
+std::string_view Collation::trim_contractions(std::string_view prefix) const {
+  // A longer prefix hardly narrows a range, and each character costs a pass over the rules.
+  constexpr std::size_t kMaxCheckedBytes = 256;
+  if (weights == nullptr || !weights->has_rules()) return prefix;
+  std::size_t length = 0;
+  while (length < std::min(prefix.size(), kMaxCheckedBytes)) {
+    const DecodedCharacter character = decode_character(prefix.substr(length), charset);
+    if (may_contract(*weights, character.code_point, prefix.substr(length + character.length),
+                     charset))
+      break;
+    length += character.length;
   }
+  return prefix.substr(0, length);
 }
 
 bool Collation::matches_like(std::string_view text, std::string_view pattern, char32_t escape,
@@ -255,8 +342,7 @@ bool Collation::matches_like(std::string_view text, std::string_view pattern, ch
       }
       const LikeCharacter character = read_like_character(text, charset);
       if (token.kind == LikeToken::kAnyCharacter || character.code == token.character.code ||
-          (weights != nullptr &&
-           weights->get_weights(character.code) == weights->get_weights(token.character.code))) {
+          have_equal_weights(*this, character.code, token.character.code)) {
         text.remove_prefix(character.length);
         continue;
       }
@@ -267,40 +353,6 @@ bool Collation::matches_like(std::string_view text, std::string_view pattern, ch
     pattern = *retry_pattern;
   }
   return pattern.find_first_not_of('%') == std::string_view::npos;
-}
-
-std::span<const Collation> list_collations() {
-  return kCollations;
-}
-
-const Collation* find_collation(std::string_view name) {
-  std::string canonical_name = ascii::to_lower(name);
-  if (canonical_name.starts_with("utf8_")) canonical_name.insert(4, "mb3");
-  for (const Collation& collation : kCollations) {
-    if (collation.name == canonical_name) return &collation;
-  }
-  for (const CollationAlias& alias : kAliases) {
-    if (alias.name == canonical_name) return find_collation(alias.target_id);
-  }
-  return nullptr;
-}
-
-const Collation* find_collation(std::uint16_t id) {
-  for (const Collation& collation : kCollations) {
-    if (collation.id == id) return &collation;
-  }
-  for (const CollationAlias& alias : kAliases) {
-    if (alias.id == id) return find_collation(alias.target_id);
-  }
-  return nullptr;
-}
-
-const Collation& get_default_collation(Charset charset) {
-  return *std::ranges::find(kCollations, charset, &Collation::charset);
-}
-
-const Collation& get_bin_collation(Charset charset) {
-  return (&get_default_collation(charset))[charset == Charset::kBinary ? 0 : 1];
 }
 
 std::string get_like_prefix(std::string_view pattern, Charset charset, char32_t escape) {

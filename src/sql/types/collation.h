@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -21,6 +22,9 @@ struct Collation {
   bool is_default;  // For its character set.
   bool pads_with_spaces;
   const WeightTable* weights;  // Null when strings order by their bytes.
+  // Accents, then letter case, for a collation in which they break ties. Null when unused.
+  std::array<const WeightTable*, 2> further_levels{};
+  bool is_uuid = false;  // See uuid.h.
 
   bool is_case_sensitive() const { return !name.ends_with("_ci"); }
 
@@ -28,8 +32,10 @@ struct Collation {
   int compare(std::string_view left, std::string_view right) const;
   // Appends bytes that order as `compare` does. No key is a prefix of another.
   void append_key(std::string& key, std::string_view text) const;
-  // Appends bytes that begin the key of every string that starts with `prefix`.
+  // Appends bytes that begin the key of `prefix` and of its extensions that form no contraction.
   void append_key_prefix(std::string& key, std::string_view prefix) const;
+  // The start of `prefix` that no contraction affects in any string that is LIKE `prefix`%.
+  std::string_view trim_contractions(std::string_view prefix) const;
   // Evaluates `text` LIKE `pattern` ESCAPE `escape`.
   // The time can be quadratic, so `check_interrupt` is called now and then; it may throw.
   bool matches_like(
@@ -41,6 +47,8 @@ std::span<const Collation> list_collations();
 // Ignores letter case and accepts the prefix utf8_. Both return null for an unknown collation.
 const Collation* find_collation(std::string_view name);
 const Collation* find_collation(std::uint16_t id);
+// The collation of the UUID type, which no statement can name.
+const Collation& get_uuid_collation();
 const Collation& get_default_collation(Charset charset);
 // The collation named <charset>_bin, or binary.
 const Collation& get_bin_collation(Charset charset);

@@ -1,4 +1,5 @@
 #include "sql/types/conversion.h"
+#include "sql/types/uuid.h"
 
 #include <algorithm>
 #include <charconv>
@@ -237,6 +238,26 @@ std::string describe_value(Value value, const Type& type, const ConversionContex
       convert_charset(text, type.get_charset(), Charset::kUtf8mb4, *context.arena).text);
 }
 
+void check_uuid_operand(const Type& type) {
+  if (!type.has_collation()) {
+    throw_error(ErrorNumber::kIllegalOperandTypes, "Illegal parameter data types uuid and {}",
+                get_type_name(type));
+  }
+}
+
+Value to_uuid(Value value, const Type& from, const ConversionContext& context, bool warns) {
+  if (from.is_uuid()) return value;
+  check_uuid_operand(from);
+  const std::optional<std::string> text =
+      normalize_uuid(to_text(value, from, context), from.get_charset() == Charset::kBinary);
+  if (text) return Value::from_string(context.arena->copy(*text));
+  if (warns) {
+    context.warn(ErrorNumber::kTruncatedWrongValue,
+                 fmt::format("Incorrect uuid value: '{}'", describe_value(value, from, context)));
+  }
+  return {};
+}
+
 Value convert_value(Value value, const Type& from, const Type& to,
                     const ConversionContext& context) {
   if (value.is_null()) return value;
@@ -253,6 +274,10 @@ Value convert_value(Value value, const Type& from, const Type& to,
     case ValueKind::kDouble:
       return Value::from_double(to_double(value, from, context));
     case ValueKind::kString:
+      if (to.is_uuid()) return to_uuid(value, from, context);
+      if (from.is_uuid() && to.get_charset() == Charset::kBinary) {
+        return Value::from_string(context.arena->copy(parse_uuid(value.as_string()).value_or("")));
+      }
       return Value::from_string(to_text_in_charset(value, from, to.get_charset(), context));
     case ValueKind::kDatetime:
       return convert_to_datetime(value, from, to.id, context);

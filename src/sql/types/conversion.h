@@ -61,6 +61,11 @@ Value to_number(Value value, const Type& type, const ConversionContext& context)
 // A value's text for a message: at most 128 characters of valid UTF-8.
 std::string describe_value(Value value, const Type& type, const ConversionContext& context);
 
+// Throws error 4078 for a number or a temporal type, which has no conversion to UUID.
+void check_uuid_operand(const Type& type);
+// Returns NULL for text that is no UUID, and then adds warning 1292 if `warns`.
+Value to_uuid(Value value, const Type& from, const ConversionContext& context, bool warns = true);
+
 // Converts to the representation of `to`, without enforcing its length, range or scale. NULL stays
 // NULL, and an invalid date becomes NULL.
 Value convert_value(Value value, const Type& from, const Type& to,

@@ -260,7 +260,10 @@ Type read_type(std::string_view& input) {
   type.is_nullable = (flags & kNullableFlag) != 0;
   type.scale = reader.read_fixed<std::uint8_t>();
   type.length = static_cast<std::uint32_t>(reader.read_varint());
-  if (type.has_collation()) type.collation = find_collation(reader.read_fixed<std::uint16_t>());
+  if (type.has_collation()) {
+    const auto id = reader.read_fixed<std::uint16_t>();
+    type.collation = id == get_uuid_collation().id ? &get_uuid_collation() : find_collation(id);
+  }
   if (type.id > TypeId::kSet || (type.has_collation() && !type.collation)) reader.mark_failed();
   if (type.has_members()) {
     std::vector<std::string> members;

@@ -1,4 +1,5 @@
 #include "sql/types/type.h"
+#include "sql/types/uuid.h"
 
 #include <algorithm>
 #include <limits>
@@ -107,7 +108,7 @@ std::string format_type_arguments(const Type& type) {
   if (type.id == TypeId::kDecimal || (type.is_floating() && type.scale < kFloatingScale)) {
     return fmt::format("{},{}", type.length, type.scale);
   }
-  const bool has_length = !type.is_floating() && !type.is_large_object();
+  const bool has_length = !type.is_floating() && !type.is_large_object() && !type.is_uuid();
   return has_length && type.id != TypeId::kNull ? std::to_string(type.length) : "";
 }
 
@@ -191,6 +192,10 @@ Type make_string_type(TypeId id, const Collation& collation, std::uint32_t lengt
   return {.id = id, .length = has_length ? length : 0, .collation = &collation};
 }
 
+Type make_uuid_type() {
+  return make_string_type(TypeId::kChar, get_uuid_collation(), kNilUuid.size());
+}
+
 Type make_json_type() {
   return make_string_type(TypeId::kJson, get_bin_collation(Charset::kUtf8mb4));
 }
@@ -236,6 +241,8 @@ Type get_literal_type(Value value, const Collation& collation) {
   } else if (value.kind() == ValueKind::kString) {
     type = make_string_type_for_length(collation,
                                        count_characters(value.as_string(), collation.charset));
+  } else if (value.is_date()) {
+    type = make_temporal_type(TypeId::kDate);
   } else if (!value.is_null()) {
     type = make_temporal_type(
         value.kind() == ValueKind::kTime ? TypeId::kTime : TypeId::kDatetime,
@@ -296,6 +303,7 @@ std::string format_type(const Type& type) {
 }
 
 std::string_view get_type_name(const Type& type) {
+  if (type.is_uuid()) return "uuid";
   const TypeTraits& traits = get_traits(type.id);
   const bool is_binary = type.get_charset() == Charset::kBinary && !traits.binary_name.empty();
   return is_binary ? traits.binary_name : traits.name;
@@ -328,6 +336,7 @@ Value get_implicit_default(const Type& type) {
     case ValueKind::kString:
       break;
   }
+  if (type.is_uuid()) return Value::from_string(kNilUuid);
   const bool is_padded = type.id == TypeId::kChar && type.get_charset() == Charset::kBinary;
   return Value::from_string({kZeroBytes, is_padded ? std::min(type.length, kMaxCharLength) : 0});
 }
@@ -335,7 +344,9 @@ Value get_implicit_default(const Type& type) {
 ColumnMetadata get_column_metadata(const Type& type, const Collation* result_collation) {
   const Collation* collation = &get_default_collation(Charset::kBinary);
   if (type.get_charset() != Charset::kBinary) {
-    collation = result_collation != nullptr ? result_collation : type.collation;
+    collation = result_collation != nullptr ? result_collation
+                : type.is_uuid()            ? &get_default_collation(Charset::kAscii)
+                                            : type.collation;
   }
   const std::uint64_t length =
       std::uint64_t{type.get_display_length()} * get_max_character_bytes(collation->charset);

@@ -117,6 +117,7 @@ Type unify_strings(std::span<const Type> types, std::string_view operation) {
 Type unify_non_null_types(std::span<const Type> types, std::string_view operation) {
   const bool have_same_id =
       std::ranges::all_of(types, [&](const Type& type) { return type.id == types.front().id; });
+  if (std::ranges::any_of(types, &Type::is_uuid)) return make_uuid_type();
   Type result;
   if (have_same_id && (types.front().id == TypeId::kBit || types.front().id == TypeId::kYear)) {
     result = std::ranges::max(types, {}, &Type::length);
@@ -142,9 +143,10 @@ UnifiedCollation unify_collations(std::span<const Type> types, std::string_view 
   bool has_conflict = false;
   for (const Type& type : types) {
     if (!type.has_collation() && type.id != TypeId::kBit) continue;
-    const UnifiedCollation next{
+    UnifiedCollation next{
         type.has_collation() ? type.collation : &get_default_collation(Charset::kBinary),
         type.coercibility};
+    if (type.is_uuid()) next = {&get_default_collation(Charset::kAscii), Coercibility::kNumeric};
     const auto unified = result.collation != nullptr ? unify_pair(result, next) : next;
     has_conflict = has_conflict || !unified;
     result = unified.value_or(result);

@@ -48,6 +48,12 @@ class Value {
     value.is_blob_ = true;
     return value;
   }
+  // A temporal parameter whose type is DATE instead of DATETIME.
+  static Value from_date(std::int64_t packed) {
+    Value value = from_datetime(packed);
+    value.is_date_ = true;
+    return value;
+  }
   static Value from_small_decimal(std::int64_t coefficient, int scale) {
     Value value(ValueKind::kDecimal, coefficient);
     value.scale_ = static_cast<std::uint8_t>(scale);
@@ -59,6 +65,7 @@ class Value {
   bool is_null() const { return kind_ == ValueKind::kNull; }
   bool is_integral() const { return kind_ == ValueKind::kInteger || kind_ == ValueKind::kUnsigned; }
   bool is_blob() const { return is_blob_; }
+  bool is_date() const { return is_date_; }
   bool is_small_decimal() const { return kind_ == ValueKind::kDecimal && size_ == 0; }
 
   // The accessors do not convert (see conversion.h). The first two reinterpret the 64 bits of an
@@ -99,6 +106,7 @@ class Value {
   ValueKind kind_ = ValueKind::kNull;
   std::uint8_t scale_ = 0;
   bool is_blob_ = false;
+  bool is_date_ = false;
 };
 
 // A value that owns its memory, for literals, defaults and variables.

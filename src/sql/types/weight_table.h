@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <span>
 
@@ -15,6 +16,12 @@ struct WeightRun {
   std::uint16_t step : 1 = 0;
 };
 
+// The weights of a contraction, such as the Czech "ch", or of a character that a language moves.
+struct WeightRule {
+  std::array<char32_t, 3> characters;  // Padded with zeros.
+  std::uint16_t weights_offset;        // In the table's `prefixes`.
+};
+
 struct CharacterWeights {
   std::span<const std::uint16_t> prefix;
   std::uint16_t last_weight;
@@ -22,7 +29,7 @@ struct CharacterWeights {
 
   bool operator==(const CharacterWeights& other) const {
     return last_weight == other.last_weight && is_ignorable == other.is_ignorable &&
-           prefix.data() == other.prefix.data();
+           std::ranges::equal(prefix, other.prefix);
   }
 };
 
@@ -31,9 +38,20 @@ struct WeightTable {
   static constexpr std::uint16_t kIgnorableOffset = 1;
 
   std::span<const WeightRun> runs;  // Each ASCII character is a run of its own.
-  const std::uint16_t* prefixes;    // Each is a length, then the weights. No two are equal.
+  const std::uint16_t* prefixes;    // Each is a length, then the weights.
+  // Sorted. Without a `base`, all are contractions with no ASCII character after the first.
+  std::span<const WeightRule> rules{};
+  // Set for a language, which has no runs, and whose rules take precedence over those of `base`.
+  const WeightTable* base = nullptr;
+
+  bool has_rules() const { return !rules.empty(); }
+  // The rules of this table alone that start with `character`.
+  std::span<const WeightRule> find_rules(char32_t character) const;
+  CharacterWeights get_weights(const WeightRule& rule) const;
 
   CharacterWeights get_weights(char32_t character) const {
+    if (base != nullptr) [[unlikely]]
+      return get_tailored_weights(character);
     const WeightRun& run =
         character < 0x80
             ? runs[character]
@@ -43,6 +61,7 @@ struct WeightTable {
         static_cast<std::uint16_t>(run.last_weight + run.step * (character - run.first_character)),
         run.prefix_offset == kIgnorableOffset};
   }
+  CharacterWeights get_tailored_weights(char32_t character) const;
 };
 
 extern const WeightTable kAsciiGeneral, kLatin1Swedish, kLatin1General, kLatin1GeneralCs,

@@ -1,0 +1,54 @@
+"""Every Unicode collation orders, compares and matches as it does on MariaDB."""
+
+import random
+from typing import Any
+
+from harness import Account, MariaDb
+from harness.sql import Connection, query_rows
+from harness.tenant import Tenant
+
+# Letters that languages move, the parts of their contractions, and characters without a weight.
+SYLLABLES = [
+    *"aAbcCdehHiIlLnsvwyzZ -1\t", *"áÁäÄåæçčČďđéèğıİłñöøőřșşšßţüűýžþðăâơĉ", *"ийЙеёαά中😀·\u0301\u0306\u00ad",
+    "ch", "Ch", "CH", "cH", "ll", "aa", "AA", "Aa", "dž", "lj", "nj", "l·", "и\u0306", "เก", "กเ",
+]
+
+
+def make_words(word_count: int) -> list[str]:
+    generator = random.Random(1)
+    return ["", *SYLLABLES, *("".join(generator.choices(SYLLABLES, k=generator.randint(2, 3)))
+                              for _ in range(word_count))]
+
+
+def read_results(connection: Connection, collation: str, index_hint: str) -> list[Any]:
+    """`index_hint` applies to LIKE, for which MariaDB's own index ranges lose rows."""
+    query_rows(connection, f"CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, "
+               f"word VARCHAR(20) COLLATE {collation}, KEY (word))")
+    query_rows(connection, "INSERT IGNORE INTO t SELECT * FROM words")
+    return [query_rows(connection, query) for query in [
+        "SELECT id FROM t IGNORE INDEX (word) ORDER BY word, id",
+        "SELECT SUM(CRC32(CONCAT(a.id, STRCMP(a.word, b.word), b.id))) FROM t a, t b WHERE a.id < 99",
+        "SELECT UPPER(word), LOWER(word) FROM t WHERE id < 30 ORDER BY id",
+        *(f"SELECT id FROM t {index_hint} INDEX (word) WHERE word LIKE '{prefix}%' ORDER BY id"
+          for prefix in ["c", "ch", "ç", "a", "aa", "l", "ä", "и", "dž", "b "]),
+    ]]
+
+
+def test_collations_match_mariadb(account: Account, mariadb: MariaDb) -> None:
+    with Tenant.create_in_account(account).connect() as actual:
+        with Tenant.create_in_mariadb(mariadb).connect() as expected:
+            for connection in (actual, expected):
+                query_rows(connection, "CREATE TABLE words (id INT, word TEXT)")
+                connection.cursor().executemany(
+                    "INSERT INTO words VALUES (%s, %s)", list(enumerate(make_words(200))))
+            # The four strengths and two paddings share their tables, so a sample covers them.
+            names = [row[0] for row in query_rows(actual, "SHOW COLLATION LIKE 'utf8%'")]
+            sample = [name for name in names if "uca1400" not in name or name.startswith(
+                ("utf8mb4_uca1400_a", "utf8mb4_uca1400_nopad", "utf8mb4_uca1400_czech"))
+                or name.startswith("utf8mb4") and name.endswith("nopad_as_cs")]
+            assert len(sample) > 90
+            assert [name for name in sample if read_results(actual, name, "FORCE")
+                    != read_results(expected, name, "IGNORE")] == []
+            assert read_results(actual, "utf8mb4_czech_ci", "FORCE") != read_results(
+                expected, "utf8mb4_unicode_ci", "IGNORE")
+    account.verify()
