@@ -9,7 +9,8 @@ from harness.tenant import Tenant
 
 # Letters that languages move, the parts of their contractions, and characters without a weight.
 SYLLABLES = [
-    *"aAbcCdehHiIlLnsvwyzZ -1\t", *"áÁäÄåæçčČďđéèğıİłñöøőřșşšßţüűýžþðăâơĉ", *"ийЙеёαά中😀·\u0301\u0306\u00ad",
+    *"aAbcCdehHiIlLnsvwyzZ -1\t", *"áÁäÄåæçčČďđéèğıİłñöøőřșşšßţüűýžþðăâơĉ",
+    *"ийЙеёαά中😀·\u0301\u0306\u00ad",
     "ch", "Ch", "CH", "cH", "ll", "aa", "AA", "Aa", "dž", "lj", "nj", "l·", "и\u0306", "เก", "กเ",
 ]
 
@@ -27,7 +28,8 @@ def read_results(connection: Connection, collation: str, index_hint: str) -> lis
     query_rows(connection, "INSERT IGNORE INTO t SELECT * FROM words")
     return [query_rows(connection, query) for query in [
         "SELECT id FROM t IGNORE INDEX (word) ORDER BY word, id",
-        "SELECT SUM(CRC32(CONCAT(a.id, STRCMP(a.word, b.word), b.id))) FROM t a, t b WHERE a.id < 99",
+        "SELECT SUM(CRC32(CONCAT(a.id, STRCMP(a.word, b.word), b.id))) FROM t a, t b"
+        " WHERE a.id < 99",
         "SELECT UPPER(word), LOWER(word) FROM t WHERE id < 30 ORDER BY id",
         *(f"SELECT id FROM t {index_hint} INDEX (word) WHERE word LIKE '{prefix}%' ORDER BY id"
           for prefix in ["c", "ch", "ç", "a", "aa", "l", "ä", "и", "dž", "b "]),

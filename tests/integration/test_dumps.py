@@ -122,7 +122,8 @@ def test_index_on_an_expression_loads_into_mariadb(account: Account, mariadb: Ma
     for tenant in [Tenant.create_in_mariadb(mariadb), source]:
         import_dump(tenant, dump)
         assert tenant.execute(
-            "INSERT IGNORE INTO t VALUES (12), (21)", "SELECT * FROM t ORDER BY a") == [(11,), (21,)]
+            "INSERT IGNORE INTO t VALUES (12), (21)", "SELECT * FROM t ORDER BY a",
+        ) == [(11,), (21,)]
 
 
 @pytest.mark.parametrize("convert", [

@@ -41,13 +41,15 @@ def test_generated_files_match_mariadb(account: Account, mariadb: MariaDb, tmp_p
         with Tenant.create_in_mariadb(mariadb).connect(local_infile=True) as expected:
             for connection in (actual, expected):
                 query_rows(connection, "CREATE TABLE t (a VARCHAR(4), b TEXT NOT NULL, "
-                           "c VARCHAR(30) DEFAULT 'c', id INT AUTO_INCREMENT PRIMARY KEY INVISIBLE)")
+                           "c VARCHAR(30) DEFAULT 'c', id SERIAL INVISIBLE)")
             for _ in range(400):
-                contents = "".join(generator.choices(FRAGMENTS, k=generator.randint(0, 25))).encode()
+                fragments = generator.choices(FRAGMENTS, k=generator.randint(0, 25))
+                contents = "".join(fragments).encode()
                 # MariaDB takes a closing quote at the end of a file for an escape character.
                 path.write_bytes(contents.rstrip(b'"'))
-                statement = (f"LOAD DATA LOCAL INFILE '{path}' {generator.choice(['', 'REPLACE'])} "
-                             f"INTO TABLE t {generator.choice(FORMATS)} {generator.choice(TARGETS)}")
+                statement = " ".join([
+                    f"LOAD DATA LOCAL INFILE '{path}'", generator.choice(["", "REPLACE"]),
+                    "INTO TABLE t", generator.choice(FORMATS), generator.choice(TARGETS)])
                 assert get_outcome(actual, statement) == get_outcome(expected, statement), (
                     statement, contents)
 

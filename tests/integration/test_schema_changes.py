@@ -117,6 +117,17 @@ def test_table_moves_between_databases_atomically(account: Account) -> None:
     account.verify()
 
 
+def test_renames_in_opposite_orders_do_not_deadlock(tenant: Tenant) -> None:
+    tenant.execute("CREATE TABLE a (n INT)", "CREATE TABLE b (n INT)", "INSERT INTO a VALUES (1)")
+    with ThreadPoolExecutor() as pool:
+        runs = [pool.submit(tenant.execute, f"SET autocommit = {autocommit}",
+                            *[f"RENAME TABLE {x} TO {x}_old, {y} TO {x}, {x}_old TO {y}"] * 100)
+                for x, y, autocommit in [("a", "b", 0), ("b", "a", 1)]]
+    for run in runs:
+        run.result()
+    assert tenant.execute("SELECT n FROM a") == [(1,)]
+
+
 @pytest.mark.parametrize("has_writers", [False, True])
 def test_alterations_of_linked_tables_do_not_deadlock(account: Account, has_writers: bool) -> None:
     tenant = Tenant.create_in_account(account)

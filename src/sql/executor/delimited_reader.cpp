@@ -65,7 +65,8 @@ std::optional<Value> DelimitedReader::read_field() {
 bool DelimitedReader::finish_line() {
   if (std::exchange(is_at_line_end_, false)) return false;
   bool has_text = false;
-  while (!rest_.empty() && !consume_text(format_.line_terminator)) {
+  while (!consume_text(format_.line_terminator)) {
+    if (rest_.empty()) return false;
     if (rest_.size() % kBytesPerYield == 0) yield_if_due();
     has_text = true;
     consume_text(format_.escape);

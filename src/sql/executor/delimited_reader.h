@@ -19,7 +19,7 @@ class DelimitedReader {
   bool start_line();
   // Returns a string that is valid until the next call, NULL, or nothing after the last field.
   std::optional<Value> read_field();
-  // Returns whether the line had unread text.
+  // Returns whether there was unread text before a line terminator.
   bool finish_line();
 
  private:

@@ -8,6 +8,7 @@
 #include "sql/parser/parser.h"
 #include "sql/session/commands.h"
 #include "sql/show/show.h"
+#include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -33,6 +34,29 @@ bool is_preparable(const ast::Statement& statement) {
   }
   return statement.kind != Kind::kPrepare && statement.kind != Kind::kExecute &&
          statement.kind != Kind::kDeallocate && find_local_file(statement) == nullptr;
+}
+
+// A schema change is a transaction of its own, so a deadlock's victim can start again. The locks of
+// LOCK TABLES and changes to temporary tables would outlast the rollback.
+void retry_after_deadlock(SessionContext& context, absl::FunctionRef<void()> change_schema,
+                          bool is_repeatable = true) {
+  constexpr int kMaxAttemptCount = 100;
+  constexpr double kDelayStepSeconds = 0.001;
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return change_schema();
+    } catch (const StorageError& error) {
+      if (error.cause().code != ErrorCode::kDeadlock || !is_repeatable ||
+          attempt == kMaxAttemptCount || context.get_transactions().is_multi_statement() ||
+          !context.get_settings().table_locks.empty() ||
+          !context.get_settings().temporary_tables.empty()) {
+        throw;
+      }
+    }
+    context.get_transactions().discard_transaction();
+    context.get_diagnostics().clear();
+    context.sleep(kDelayStepSeconds * static_cast<double>(1 + context.generate_random() % attempt));
+  }
 }
 
 }  // namespace
@@ -152,8 +176,10 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
       result_ = maintain_tables(context_, statement.as<ast::MaintainTable>(), sink);
       return;
     case Kind::kCreateTable:
-      result_ = create_table(context_, statement.as<ast::CreateTable>(), parameters);
-      return;
+      return retry_after_deadlock(
+          context_,
+          [&] { result_ = create_table(context_, statement.as<ast::CreateTable>(), parameters); },
+          statement.as<ast::CreateTable>().query == nullptr);
     case Kind::kPrepare:
       return prepare_named(statement.as<ast::Prepare>());
     case Kind::kDeallocate: {
@@ -163,7 +189,7 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
       return;
     }
     default:
-      return run_schema_change(statement);
+      return retry_after_deadlock(context_, [&] { run_schema_change(statement); });
   }
 }
 
