@@ -1,11 +1,13 @@
 #include "server/process.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdlib>
 
@@ -38,6 +40,10 @@ void raise_descriptor_limit(std::size_t max_connections) {
     log_warning("the file descriptor limit is too low for sql.max_connections: limit={} needed={}",
                 limit.rlim_cur, max_connections + kStorageDescriptorCount);
   }
+  // Once there are threads, each doubling of the kernel's descriptor table blocks every open() and
+  // accept() for an RCU grace period, of 20 ms or more. This sizes the table beforehand.
+  const rlim_t count = std::min<rlim_t>(limit.rlim_cur, max_connections + kStorageDescriptorCount);
+  close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, count - 1));
 }
 
 // The protocol of sd_notify(3), for a unit of Type=notify.

@@ -2,6 +2,7 @@
 
 import json
 import re
+import resource
 from pathlib import Path
 from typing import Callable, Optional
 
@@ -111,3 +112,9 @@ def test_flags_override_the_file(configuration_path: Path) -> None:
 def test_manual_lists_every_setting_with_its_default() -> None:
     manual = (REPOSITORY / "docs/configuration.md").read_text()
     assert run_tenantdb("default-config").stdout in manual
+
+
+def test_descriptor_table_need_not_grow_under_load(cluster: Cluster) -> None:
+    status = Path(f"/proc/{cluster.servers[0].pid}/status").read_text()
+    table_size = int(status.partition("FDSize:")[2].split()[0])
+    assert table_size >= min(8192, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
