@@ -125,7 +125,7 @@ The cause, found by reading, is the pacing: a sample that holds only a small fil
 sets the rate to bytes per second, and the next chunk then reserves minutes of a schedule that all
 transfers share. The rate now stays above 8 MiB/s. In two further runs no move hung.
 
-## Open: cutover probes saturate etcd
+## Cutover probes saturate etcd
 
 Those two runs moved fewer accounts, 158,000 and 281,000 an hour against 771,000. etcd's leader served
 5,000 requests/s, of which only 160 were writes. The likely cycle: a probe reads the directory, a slow
@@ -133,16 +133,112 @@ read makes the predicted pause too long, and the source probes again after 5 ms.
 count against the window, so at a window of 1 they starve ordinary writes, and starts of moves fail.
 The binary and the placement differed from the first run too, so the comparison is not clean.
 
-Two changes suggest themselves: wait a multiple of the probe's latency before the next probe, and count
-only ordinary requests in the window. Neither has been measured.
+One busy machine reproduces the refusals with ten servers, 60 moves at a time, and 50 ms added to each
+etcd request by the [delay relay](#distant-servers). Each run took 8 s.
+
+| Build | Reads for each move | Moves per hour | Failed starts | Client stall p50, ms |
+|---|---|---|---|---|
+| Before, three runs | 36-41 | 15,000-20,000 | 20-33 | 110-149 |
+| Urgent requests are outside the window, two runs | 19 | 31,000-33,000 | 0 | 201-203 |
+| Also slow probes are further apart, three runs | 9.8-10.3 | 42,000-46,000 | 0 | 143-169 |
+
+The first change ends the starvation. It also halves the reads, presumably because more moves then
+share each merged read. The stall rose a little, with twice as many switches in the same time.
+
+The interval between probes is six times the lesser of the last two latencies, less the link's round
+trips. A multiple of the last latency alone was rejected unmeasured: one probe behind a backlog would
+delay every standard move, and so would each probe on a long link.
+
+**A saturated etcd gained nothing.** With 100 servers, 400 moves and etcd on one CPU, neither build
+refused a start. Reads fell only from 12.9 to 11.9 for each move, the rate from 522,000 to 458,000 an
+hour, and the median move rose from 213 to 469 ms. That is one run each, with Python clients that may
+have been a limit too. The calls for each move, before merging, are now spread evenly (60 servers):
+
+| Caller | Calls for each move |
+|---|---|
+| Probes | 3.1 |
+| Checks of the record before an attach, a new copy and a promotion | 1.35 each |
+| The destination's registration; other addresses | 1.0; 0.9 |
+| The list of peers | 0.7 |
+| Writes | 3.7 |
+
+The three checks are safety rules, so they stay. 400 servers on separate machines were not run again.
 
 ## Other findings
 
 - Eight simultaneous `account list` commands kept three cores of each etcd member busy for 8 s. etcd
-  3.4 walks its index to the end of the range for every page.
+  3.4 walks its index to the end of the range for every page. With pages of 25,000 instead of 1,000,
+  listing 100,000 accounts takes 0.5-0.75 s instead of 1.6-2.2, and 0.23-0.32 s of etcd's CPU time
+  instead of 1.7-2.1 (three alternating runs). The term is still quadratic, but 25 times smaller.
 - One busy server had a p99 of 99 and 302 ms where the other two had 34 to 75 ms. It was not examined.
 - In the second fault run, 20 first logins failed because their directory read did. The likely moment
-  is the election, which can outlast the read's 500 ms timeout; the lookup is not repeated. Not fixed.
+  is the election, which can outlast the read's 500 ms timeout; the lookup is now repeated for
+  5 s. A longer wait would let unknown logins fill the connection limit during an outage.
 - Moving one account 200 times between machines does not work: at 70 MB/s its history grows faster
-  than the moves finish, to 1 GB after 12 moves. Hence the rounds of `bench/remote_move.py`.
+  than the moves finish, to 1 GB after 12 moves. Hence the rounds in the table below.
 - The guests' kernel has no `netem`, so no round trip below the tunnel's 2 ms could be set up.
+
+## The standard move between machines
+
+`bench/remote_move.py`, since removed, ran on the first of three 8-core machines, on commit `e0f598d`,
+with `--connections 600` for the longer round trip. Each round moves a new account ten times, and the
+account's history grows meanwhile. Clients stay connected to the first server, so each statement
+crosses the network while the account is elsewhere. Other benchmarks used etcd's machines meanwhile.
+
+| Round trip between servers; to etcd | 2 ms; 2.5 ms | 32 ms; 17 ms |
+|---|---|---|
+| Moves; client errors | 80; 0 | 70; 0 |
+| Client stall p50, p90, maximum | 186, 374, 582 ms | 644, 822, 973 ms |
+| Longest wait in a window without a move, p50 | 80 ms | 429 ms |
+| The server's write pause, p50 | 15 ms | 71 ms |
+| Duration p50; bytes copied | 6.2 s; 445 MB | 6.4 s; 562 MB |
+| The account's transactions/s, of 3,000 offered | 780 | 2,920 |
+| Its neighbours' commits/s, of 17,000 offered | 17,000 | 14,900 |
+
+The last five rows are medians over the rounds. **The targets of 20 ms and 2 s were missed there**, and
+the standard load was not reached. The copy saturates the tunnel that the statements share. The
+test bed has no round trip of 1 ms.
+
+## Distant servers
+
+`bench/delay_relay.cpp` replaces that test bed. It holds each byte for half the round trip, counted from
+the kernel's receive timestamp. On an idle machine, a Python echo measures 1.2 ms for 1 and 30.6-30.9 for
+30, and one connection carries 1.5 GB/s. It has no loss and no TCP congestion window, so a real path
+may be slower. The delay applies from the start: the bulk lane remembers its least round trip, and
+would take a later rise for a queue. **A real route change of over 20 ms would do the same**, and shrink
+the window to 16 KiB until the connection closes after an idle minute. That is not fixed.
+
+At 30 ms, the standard move took 2.6 s, of which 2.0 s sent 690 MB. Two limits explain that rate: four
+streams with 4 MiB of credit each, and a drained stream after every 16 MiB, for its sync. The credit now
+also covers the measured bytes in transit, and a sync overlaps with the next batch. The changes went in
+together. With light neighbours and two moves of 665 MB each:
+
+| | Sending, ms | Move, ms |
+|---|---|---|
+| Before | 1,751 | 2,346 |
+| After | 812 | 1,397 |
+
+A fixed credit of 16 MiB was rejected: it would buffer 384 MiB for six transfers on a short link too.
+About eight round trips precede the copy, and five follow it until the fence. They were left alone.
+
+## Drain
+
+The drains of 10.4 and 11.1 s had four transfers in one case and a busy host in the other. Single runs
+of `bench/run drain` with the current defaults, on a machine that was idle but whose host was not:
+
+| Build | Duration, s | Stolen CPUs | Snapshot, send, install, ms | Longest stall; p99, ms |
+|---|---|---|---|---|
+| `906881a` | 5.2 | Not recorded | 57, 114, 27 | 30; 16 |
+| The same | 7.9 | 1.6 | 81, 225, 30 | 66; 18 |
+| `30cba07` | 9.0 | Not recorded | 90, 254, 34 | 53; 21 |
+| `828b6df` | 7.4 | 0.06 | 54, 244, 28 | 24; 16 |
+| `54493a4`: no wait for removals | 6.0 | 0.03 | 36, 195, 24 | 25; 17 |
+| The same without pacing | 6.3 | 3.4 | 78, 127, 53 | 97; 30 |
+
+The guess was that files and syncs limit the drain. They do not: the profile of the copying threads is
+flat, and the spread is in the send time, which the pacing sets. Each of the two remaining servers sends
+and receives 2.1 GB through one pacer. The roofline is 4.2 GB at the disk's 1.3-1.7 GB/s, or about 3 s.
+
+One fixed cost did matter. To keep the pinned-bytes budget, each snapshot first waited for the server's
+whole removal queue: 49 ms on average and up to 218 in the third row, and by estimate over a minute
+after a 30 GB account has left. Released snapshots now count against the budget until they are gone.
