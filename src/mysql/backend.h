@@ -111,6 +111,9 @@ class Backend {
 
   // Flushes `channel` only within a long reply, after a row or a whole statement.
   virtual Response execute(const Request& request, ReplyChannel& channel) = 0;
+  // Announces the request that will follow the next one if that succeeds. Returns true if both will
+  // be sent together; after kOwnerLost for the first, `request` may then have run.
+  virtual bool pipeline_request(const Request& /*request*/) { return false; }
   // The state as of the last response that arrived.
   virtual SessionState export_state() const = 0;
   // While no request is running: kAnswered if the backend is usable, or else kNotOwner or kClosed.

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -25,9 +26,13 @@ class HandoverTracker {
  public:
   struct Session {
     const SessionId id;
+    // Called 100 ms after a change of the route, unless the session has followed it. It runs on
+    // another task and must not suspend.
+    const std::function<void()> wake;
     // The newest version of the route on whose owner the session is known to run.
     std::atomic<std::uint64_t> route_version = 0;
     std::atomic<bool> is_tracked = false;  // Changes under the tracker's lock.
+    bool is_woken = false;                 // Guarded by the tracker's lock.
   };
 
   HandoverTracker(Runtime& runtime, net::RpcNode& rpc)
@@ -49,6 +54,9 @@ class HandoverTracker {
 
   // Returns when the account has nothing more to report.
   void send_reports(cluster::AccountRoute& route, Account& account);
+  // Wakes the pending sessions and forgets the others. Requires: `lock_` is held.
+  static std::vector<SessionId> collect_pending_sessions(const cluster::AccountRoute& route,
+                                                         Account& account);
   void send_report(cluster::AccountRoute& route, const HandoverReport& report);
 
   Runtime& runtime_;

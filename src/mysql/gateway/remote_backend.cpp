@@ -43,15 +43,32 @@ Response RemoteBackend::execute(const Request& request, ReplyChannel& channel) {
   const TimePoint deadline = opens_session(request.kind)
                                  ? context_.runtime.now() + context_.options.routing_timeout
                                  : kNoDeadline;
+  if (!std::exchange(is_next_request_sent_, false)) {
+    if (const Result<void> sent = send_request(request, channel, deadline); !sent) {
+      return {.completion = classify_failure(sent.error(), Completion::kNotOwner)};
+    }
+  }
+  if (const Request* const next_request = std::exchange(pipelined_request_, nullptr)) {
+    is_next_request_sent_ = send_request(*next_request, channel, deadline).ok();
+  }
+  return receive_response(request, channel, deadline);
+}
+
+bool RemoteBackend::pipeline_request(const Request& request) {
+  pipelined_request_ = &request;
+  return true;
+}
+
+Result<void> RemoteBackend::send_request(const Request& request, ReplyChannel& channel,
+                                         TimePoint deadline) {
   encode_request({request, channel.get_writer().get_sequence_id()}, message_);
-  const Result<void> sent =
+  Result<void> sent =
       wait_for_owner(deadline, [&](TimePoint until) { return stream_->send(message_, until); });
   clear_buffer(message_);
-  if (!sent) {
-    return {.completion = classify_failure(sent.error(), Completion::kNotOwner)};
+  if (sent) {
+    context_.counters.increment(&ServerStatistics::forwarded_request_count);
   }
-  context_.counters.increment(&ServerStatistics::forwarded_request_count);
-  return receive_response(request, channel, deadline);
+  return sent;
 }
 
 Completion RemoteBackend::check_health() {

@@ -28,6 +28,7 @@ class RemoteBackend final : public Backend {
                 std::function<void()> on_stream_end);
 
   Response execute(const Request& request, ReplyChannel& channel) override;
+  bool pipeline_request(const Request& request) override;
   SessionState export_state() const override { return state_; }
   Completion check_health() override;
 
@@ -37,6 +38,7 @@ class RemoteBackend final : public Backend {
   template <typename Operation>
   auto wait_for_owner(TimePoint deadline, Operation operation);
   bool is_owner_lost();
+  Result<void> send_request(const Request& request, ReplyChannel& channel, TimePoint deadline);
   Response receive_response(const Request& request, ReplyChannel& channel, TimePoint deadline);
   Completion classify_failure(const Error& error, Completion otherwise) const;
 
@@ -46,6 +48,8 @@ class RemoteBackend final : public Backend {
   const std::shared_ptr<const cluster::Route> route_;
   SessionState state_;
   std::string message_;
+  const Request* pipelined_request_ = nullptr;  // Not sent yet.
+  bool is_next_request_sent_ = false;
   const std::unique_ptr<net::RpcStream> stream_;
 };
 

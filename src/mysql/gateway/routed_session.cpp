@@ -8,9 +8,10 @@
 namespace tenantdb::mysql {
 namespace {
 
-// After a switch, sessions with a statement to run change owner at once. Idle ones wait for one to
-// two times this delay, so that they do not lengthen the others' stall; a command ends the wait.
-constexpr Duration kIdleResumeDelay = 100ms;
+// After a switch, sessions with a statement to run change owner at once. Idle ones are woken by the
+// HandoverTracker and then wait for one to two times this delay, so that they do not lengthen the
+// others' stall; a command ends the wait.
+constexpr Duration kIdleResumeDelay = 50ms;
 constexpr Duration kIdleResumeRetryDelay = 500ms;
 // Bounds each wait for a route, so that a closed client is noticed.
 constexpr Duration kRouteWaitInterval = 250ms;
@@ -32,11 +33,9 @@ RoutedSession::RoutedSession(Context& context, net::Stream& client,
       client_(client),
       account_(std::move(account)),
       header_(std::move(header)),
-      handover_{header_.identity.session_id},
-      subscription_(account_->subscribe([this] {
-        context_.handovers.track_session(account_, handover_);
-        request_attention();
-      })) {}
+      handover_{header_.identity.session_id, [this] { request_attention(); }},
+      subscription_(
+          account_->subscribe([this] { context_.handovers.track_session(account_, handover_); })) {}
 
 RoutedSession::~RoutedSession() {
   backend_.reset();
@@ -51,20 +50,13 @@ Response RoutedSession::log_in(const Request& request, ReplyChannel& channel) {
 }
 
 Response RoutedSession::execute(Request request, ReplyChannel& channel) {
-  if (needs_attention_ && !check_backend(channel)) {
+  if ((needs_attention_ || account_->get_version() != handover_.route_version) &&
+      !check_backend(channel)) {
     return kClosedResponse;
   }
   const std::size_t text_bytes = request.text.size();
   while (true) {
-    if (backend_ == nullptr) {
-      const Response resumed =
-          resume_session(channel, context_.runtime.now() + context_.options.routing_timeout);
-      if (backend_ == nullptr) {
-        return resumed.completion == Completion::kNotOwner ? report_missing_owner(channel)
-                                                           : kClosedResponse;
-      }
-    }
-    Response response = run_on_backend(request, channel);
+    Response response = attempt_request(request, channel);
     if (is_final(response)) {
       response.executed_text_bytes += text_bytes - request.text.size();
       return response;
@@ -75,11 +67,28 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
                header_.account_name, route_->server);
       return {.completion = Completion::kOutcomeUnknown};
     }
-    detach_backend();
+    if (backend_ != nullptr) {
+      detach_backend();
+    }
     if (client_.is_closed()) {
       return kClosedResponse;
     }
   }
+}
+
+Response RoutedSession::attempt_request(const Request& request, ReplyChannel& channel) {
+  if (backend_ == nullptr) {
+    const Response resumed = resume_session(
+        channel, context_.runtime.now() + context_.options.routing_timeout, &request);
+    if (resumed.completion == Completion::kOwnerLost) {
+      return resumed;
+    }
+    if (backend_ == nullptr) {
+      return resumed.completion == Completion::kNotOwner ? report_missing_owner(channel)
+                                                         : kClosedResponse;
+    }
+  }
+  return run_on_backend(request, channel);
 }
 
 std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
@@ -141,7 +150,7 @@ void RoutedSession::detach_backend() {
 }
 
 Response RoutedSession::attach_backend(const Request& first_request, ReplyChannel& channel,
-                                       TimePoint deadline) {
+                                       TimePoint deadline, const Request* next_request) {
   for (TimePoint now = context_.runtime.now(); now < deadline; now = context_.runtime.now()) {
     const TimePoint until = std::min(deadline, now + kRouteWaitInterval);
     auto route = route_ ? account_->get_next_route(*route_, until) : account_->get_route(until);
@@ -149,15 +158,20 @@ Response RoutedSession::attach_backend(const Request& first_request, ReplyChanne
       return reply_with_error(channel, kAccessDenied, "Access denied: the account was dropped");
     }
     if (route) {
+      // A server that has just taken the account over is as likely to answer as any owner. On a
+      // retry, a write that was sent along would needlessly get an unknown outcome.
+      const bool is_new_owner = route_ != nullptr && route_->server != (*route)->server;
       route_ = std::move(*route);
       backend_ = create_backend();
+      const bool is_pipelined =
+          next_request != nullptr && is_new_owner && backend_->pipeline_request(*next_request);
       const Response response = run_on_backend(first_request, channel);
       if (response.completion != Completion::kAnswered || response.error_code != 0) {
         backend_.reset();
       } else {
         handover_.route_version = route_->version;
       }
-      if (is_final(response)) {
+      if (is_final(response) || (is_pipelined && response.completion == Completion::kOwnerLost)) {
         return response;
       }
     } else {
@@ -178,9 +192,10 @@ std::unique_ptr<Backend> RoutedSession::create_backend() {
                                          route_, header_, state_, [this] { request_attention(); });
 }
 
-Response RoutedSession::resume_session(ReplyChannel& channel, TimePoint deadline) {
-  return attach_backend({RequestKind::kResume, state_.settings, state_.progress}, channel,
-                        deadline);
+Response RoutedSession::resume_session(ReplyChannel& channel, TimePoint deadline,
+                                       const Request* next_request) {
+  return attach_backend({RequestKind::kResume, state_.settings, state_.progress}, channel, deadline,
+                        next_request);
 }
 
 Response RoutedSession::run_on_backend(const Request& request, ReplyChannel& channel) {

@@ -39,10 +39,15 @@ class RoutedSession {
   bool check_backend(ReplyChannel& channel);
   void detach_backend();
   // Creates backends until one answers `first_request`; keeps it if the answer is no error. Returns
-  // kNotOwner at `deadline`.
-  Response attach_backend(const Request& first_request, ReplyChannel& channel, TimePoint deadline);
+  // kNotOwner at `deadline`. It may send `next_request` along, and returns kOwnerLost if that may
+  // have run.
+  Response attach_backend(const Request& first_request, ReplyChannel& channel, TimePoint deadline,
+                          const Request* next_request = nullptr);
   std::unique_ptr<Backend> create_backend();
-  Response resume_session(ReplyChannel& channel, TimePoint deadline);
+  Response resume_session(ReplyChannel& channel, TimePoint deadline,
+                          const Request* next_request = nullptr);
+  // Runs `request` once, on a new backend if there is none.
+  Response attempt_request(const Request& request, ReplyChannel& channel);
   Response run_on_backend(const Request& request, ReplyChannel& channel);
   // Changes `request` to what the next backend must run. Returns false if no backend may run it.
   bool prepare_next_attempt(Request& request, const Response& response) const;

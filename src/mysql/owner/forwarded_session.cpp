@@ -20,7 +20,8 @@ class ForwardedSession final : private ReplyChannel {
             /*requires_resume_token=*/caller != net::PeerRole::kServer) {}
 
   Result<void> serve_requests() {
-    // A gateway sends nothing while a request runs, so only the end of the stream can arrive then.
+    // A gateway sends nothing while a statement runs, so only the end of the stream can arrive
+    // then.
     stream_.set_idle_callback([this] {
       if (is_executing_) {
         session_.cancel_statement();
@@ -31,7 +32,7 @@ class ForwardedSession final : private ReplyChannel {
       TDB_ASSIGN(const std::string message, stream_.receive());
       TDB_ASSIGN(const ForwardedRequest forwarded, decode_request(message, statement_));
       get_writer().set_sequence_id(forwarded.sequence_id);
-      is_executing_ = true;
+      is_executing_ = forwarded.request.kind != RequestKind::kResume;
       const Response response = session_.execute(forwarded.request, *this);
       is_executing_ = false;
       TDB_TRY(send_final_reply(forwarded.request, response));
