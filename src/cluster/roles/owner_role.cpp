@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kChoiceInterval = 2s;
 constexpr Duration kSingleServerChoiceInterval = 10s;
 constexpr Duration kSyncTimeout = 1s;
+// After a switch, changes of the standby wait this long. They write to the directory and make
+// commits wait for a third copy, just when the held statements are catching up.
+constexpr Duration kPromotionDelay = 20ms;
 constexpr Duration kFirstWriteTimeout = 250ms;
 
 }  // namespace
@@ -48,7 +51,11 @@ TimePoint OwnerRole::step() {
   update_move();
   TimePoint next_time = update_replicas();
   if (!move_ || !move_->is_fenced()) {
-    if (const OwnerAction action = choose_owner_action(make_view()); action != OwnerAction::kWait) {
+    const OwnerAction action = choose_owner_action(make_view());
+    if ((action == OwnerAction::kBeginPromotion || action == OwnerAction::kRetireReplicas) &&
+        context_.now() < promotion_time_) {
+      next_time = std::min(next_time, promotion_time_);
+    } else if (action != OwnerAction::kWait) {
       const Result<void> result = perform_action(action);
       if (result.ok() || result.has_error(ErrorCode::kAborted)) {
         last_error_.reset();
@@ -235,6 +242,7 @@ Result<void> OwnerRole::start_serving() {
         to_milliseconds(durable_time_ - start_time_), to_milliseconds(attach_time - durable_time_),
         to_milliseconds(context_.now() - attach_time));
     log_first_write();
+    promotion_time_ = context_.now() + kPromotionDelay;
   }
   carried_transactions_ = {};
   is_serving_ = true;

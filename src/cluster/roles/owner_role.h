@@ -97,6 +97,7 @@ class OwnerRole {
 
   std::map<CopyId, ReplicaTracker> trackers_;
   std::optional<Promotion> promotion_;
+  TimePoint promotion_time_ = TimePoint::min();  // The earliest one.
   std::optional<Move> move_;
   bool has_failed_copy_ = false;
   bool has_chosen_candidate_ = false;  // Rather than inherited it from the previous owner.
