@@ -293,6 +293,14 @@ bool Snapshot::may_differ_from(const Snapshot& earlier, KeyRange range) const {
   return find_overlapping_tombstone(active, range) > to_number(earlier.sequence_);
 }
 
+void Snapshot::visit_recent_keys(std::uint64_t commit_count,
+                                 absl::FunctionRef<void(std::string_view)> visitor) const {
+  const std::uint64_t last = to_number(sequence_);
+  generation_->layers.active->visit_writes(
+      last - std::min(last, commit_count), last,
+      [&](const Memtable::Version& version) { visitor(version.get_node().get_key()); });
+}
+
 double Snapshot::estimate_fraction(KeyRange part, KeyRange whole) const {
   constexpr double kAssumedBytesPerKey = 32;
   double part_bytes = 0;

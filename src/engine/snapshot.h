@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -79,6 +81,10 @@ class Snapshot {
   std::optional<Snapshot> rewind(Sequence sequence) const;
   // Returns false only if no key in `range` differs between this snapshot and `earlier`.
   bool may_differ_from(const Snapshot& earlier, KeyRange range) const;
+  // Visits the keys that the last `commit_count` commits wrote, unless a flush has taken them. The
+  // views are valid as long as the snapshot.
+  void visit_recent_keys(std::uint64_t commit_count,
+                         absl::FunctionRef<void(std::string_view)> visitor) const;
   // Estimates which fraction of the data in `whole` lies in `part`. May suspend.
   double estimate_fraction(KeyRange part, KeyRange whole) const;
 

@@ -201,6 +201,10 @@ class Account {
   // Passes on the owner's Progress::committed; it is capped at this copy's sequenced commit. Replay
   // follows in the background. Never suspends.
   virtual void commit_through(Sequence sequence) = 0;
+  // Prepares for a switch to this copy: opens it, warms its caches, and imports the result of
+  // TransactionManager::export_ahead(). become_owner() completes that, if it follows within 10 s.
+  // Requires: all that the owner had published at the export is applied.
+  virtual Result<void> prepare_ownership(std::string_view exported_ahead) = 0;
   // Durably removes the commits after `sequence`. kFailedPrecondition if one is committed.
   virtual Result<void> discard_after(Sequence sequence) = 0;
 

@@ -46,6 +46,12 @@ struct TransactionStatistics {
   std::uint64_t deadlock_count = 0;
 };
 
+// See TransactionManager::export_ahead().
+struct AdvanceExport {
+  std::string bytes;
+  bool is_complete = true;  // Otherwise it has reached its size limit.
+};
+
 // State that a higher layer keeps per account, such as SQL's catalog and plan caches.
 class Attachment {
  public:
@@ -69,7 +75,7 @@ class TransactionManager {
     TransactionLimits limits;
   };
 
-  // Requires: every staged commit is published.
+  // Requires: every staged commit is published, now or before import_transactions().
   static std::shared_ptr<TransactionManager> create(Dependencies dependencies);
   virtual ~TransactionManager() = default;
 
@@ -96,6 +102,14 @@ class TransactionManager {
 
   // See CommitPipeline::check_ownership().
   virtual Result<void> check_ownership() = 0;
+
+  // Serializes the transactions that are between two statements, without stopping any. Later
+  // exports only refer to those that have not changed, so the destination must import each export
+  // since the one with `is_first`. Suspends.
+  virtual AdvanceExport export_ahead(bool is_first) = 0;
+  // Keeps them for import_transactions(). kAborted if an earlier export is missing. Requires: the
+  // engine has published all that the source had at the export, and no transaction has begun here.
+  virtual Result<void> import_ahead(std::string_view exported) = 0;
 
   // Suspends new statements, and running ones at their next lock, write or commit; plain reads
   // that are running go on. Waits only for calls in progress, not for statements or transactions.

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kInitialBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
 constexpr int kMaxCopyFailures = 3;
+// Probes that only send further open transactions ahead of the fence.
+constexpr int kMaxExtraProbeCount = 16;
 // A tail below this size is not what exhausts the pinned-bytes budget.
 constexpr std::uint64_t kMinAbortedTailBytes = std::uint64_t{1} << 20;
 
@@ -140,8 +142,10 @@ TimePoint Move::probe_destination(OutgoingFeed& feed, const FeedStatus& feed_sta
     if (std::exchange(status_.phase, MovePhase::kSwitching) != MovePhase::kSwitching) {
       context_.route_publisher.announce_move(*record_);
     }
-    probed_feed_ = feed.get_id();
-    feed.send_probe();
+    if (const Result<void> result = send_probe(feed); !result.ok()) {
+      back_off(result.error().message);
+      return next_probe_time_;
+    }
     return kNoDeadline;
   }
   if (!feed_status.probe_latency && !feed_status.refusal) {
@@ -149,6 +153,7 @@ TimePoint Move::probe_destination(OutgoingFeed& feed, const FeedStatus& feed_sta
   }
   probed_feed_.reset();
   if (feed_status.refusal) {
+    exported_feed_.reset();
     // A destination that is still replaying a backlog is making progress.
     const bool is_replaying =
         feed_status.applied > std::exchange(probed_applied_, feed_status.applied);
@@ -159,6 +164,9 @@ TimePoint Move::probe_destination(OutgoingFeed& feed, const FeedStatus& feed_sta
     return next_probe_time_ = now + kRetryInterval;
   }
   passed_probe_time_ = now;
+  if (has_unexported_transactions_ && ++extra_probe_count_ <= kMaxExtraProbeCount) {
+    return next_probe_time_ = now;
+  }
   if (!fence_timer_.add_probe(now, *feed_status.probe_latency, feed_status.round_trip) ||
       record_.is_uncertain()) {
     delay_reason_ = fmt::format("waiting for a shorter pause: predicted_ms={:.1f}",
@@ -172,6 +180,16 @@ TimePoint Move::probe_destination(OutgoingFeed& feed, const FeedStatus& feed_sta
   }
   delay_reason_.clear();
   return get_switch_deadline();
+}
+
+Result<void> Move::send_probe(OutgoingFeed& feed) {
+  TDB_ASSIGN(const auto transactions, account_.get_transactions());
+  txn::AdvanceExport exported = transactions->export_ahead(
+      /*is_first=*/std::exchange(exported_feed_, feed.get_id()) != feed.get_id());
+  has_unexported_transactions_ = !exported.is_complete;
+  probed_feed_ = feed.get_id();
+  feed.send_probe(std::move(exported.bytes));
+  return {};
 }
 
 Result<void> Move::fence_account(OutgoingFeed& feed) {

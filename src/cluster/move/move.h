@@ -47,6 +47,7 @@ class Move {
   std::optional<std::string> find_failure(const ReplicaTracker& destination) const;
   TimePoint await_switch(const ReplicaTracker& destination);
   TimePoint probe_destination(OutgoingFeed& feed, const FeedStatus& feed_status);
+  Result<void> send_probe(OutgoingFeed& feed);
   Result<void> fence_account(OutgoingFeed& feed);
   void record_pause(TimePoint start_time);
   void back_off(std::string reason);
@@ -60,7 +61,10 @@ class Move {
   int copy_failure_count_ = 0;
 
   FenceTimer fence_timer_;
-  std::optional<FeedId> probed_feed_;  // Has an unanswered probe.
+  std::optional<FeedId> probed_feed_;    // Has an unanswered probe.
+  std::optional<FeedId> exported_feed_;  // Has received every export ahead, and refused none.
+  bool has_unexported_transactions_ = false;
+  int extra_probe_count_ = 0;
   Sequence probed_applied_{};
   TimePoint next_probe_time_;
   TimePoint passed_probe_time_;  // Or the time at which probing began.

@@ -104,8 +104,9 @@ void IncomingFeed::handle_message(wire::FeedMessage& message) {
   if (message.has_probe()) {
     context_.tasks.spawn(
         "cutover probe",
-        [self = shared_from_this(), sequence = Sequence{message.probe()}] {
-          self->answer_probe(self->run_probe(sequence));
+        [self = shared_from_this(), sequence = Sequence{message.probe()},
+         transactions = std::move(*message.mutable_transactions_ahead())] {
+          self->answer_probe(self->run_probe(sequence, transactions));
         },
         Placement::kControlLoop);
   }
@@ -188,7 +189,7 @@ Result<void> IncomingFeed::append_records(std::string_view records, Sequence com
   });
 }
 
-Result<void> IncomingFeed::run_probe(Sequence sequence) {
+Result<void> IncomingFeed::run_probe(Sequence sequence, std::string_view transactions_ahead) {
   TDB_TRY(context_.check_admission());
   TDB_ASSIGN(const auto account, get_account());
   // The new owner needs a link to the source, a live directory connection and an open account.
@@ -197,10 +198,7 @@ Result<void> IncomingFeed::run_probe(Sequence sequence) {
   }
   TDB_TRY(context_.directory.read_account(account_name_));
   TDB_TRY(account->wait_until_applied(sequence, context_.runtime.now() + kProbeTimeout));
-  if (!account->get_statistics().is_open) {
-    TDB_TRY(account->get_contents());
-  }
-  return {};
+  return account->prepare_ownership(transactions_ahead);
 }
 
 void IncomingFeed::answer_probe(const Result<void>& result) {

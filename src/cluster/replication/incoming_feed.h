@@ -66,7 +66,7 @@ class IncomingFeed final : public Link::Endpoint,
   Result<void> run_catch_up_step(const wire::CatchUpRequest& request);
   Result<void> create_copy(std::optional<changelog::Head> snapshot_head);
   Result<void> start_following(Sequence owner_sequence);
-  Result<void> run_probe(Sequence sequence);
+  Result<void> run_probe(Sequence sequence, std::string_view transactions_ahead);
   void answer_probe(const Result<void>& result);
 
   ReplicationContext& context_;

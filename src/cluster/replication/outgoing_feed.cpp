@@ -90,11 +90,12 @@ void OutgoingFeed::send_record(const AccountRecord& record) {
   link_->send_message(get_id(), std::move(message));
 }
 
-void OutgoingFeed::send_probe() {
+void OutgoingFeed::send_probe(std::string transactions_ahead) {
   const Sequence sequence = account_.get_progress().sequenced.sequence;
   {
     const std::lock_guard guard(lock_);
     unsent_probe_ = sequence;
+    unsent_transactions_ = std::move(transactions_ahead);
     probe_time_ = context_.runtime.now();
     status_.probe_latency.reset();
     status_.refusal.reset();
@@ -147,6 +148,7 @@ bool OutgoingFeed::fill_message(wire::FeedMessage& message) {
   }
   if (unsent_probe_ && sent >= *unsent_probe_) {
     message.set_probe(to_number(*std::exchange(unsent_probe_, std::nullopt)));
+    message.set_transactions_ahead(std::exchange(unsent_transactions_, {}));
   }
   if (unsent_fence_ && sent >= Sequence{unsent_fence_->head().sequence()}) {
     *message.mutable_fence() = *std::exchange(unsent_fence_, std::nullopt);

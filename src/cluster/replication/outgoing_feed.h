@@ -62,7 +62,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   // Tells the replica of a new epoch, and so of its role.
   void send_record(const AccountRecord& record);
   // These follow the records that have been sequenced. Require: kFollowing.
-  void send_probe();
+  void send_probe(std::string transactions_ahead);
   void send_fence(wire::Fence fence);
 
  private:
@@ -99,6 +99,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   std::optional<Sequence> watched_sequence_;
   std::optional<Sequence> unsent_follow_;
   std::optional<Sequence> unsent_probe_;
+  std::string unsent_transactions_;  // Of `unsent_probe_`.
   std::optional<wire::Fence> unsent_fence_;
   TimePoint probe_time_;
   Sequence sent_committed_{};

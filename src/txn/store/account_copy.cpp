@@ -3,6 +3,7 @@
 #include "base/coding.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "txn/store/cache_warmer.h"
 #include "txn/store/quarantine_file.h"
 
 namespace tenantdb::txn {
@@ -10,6 +11,7 @@ namespace {
 
 // How long a new owner's first statements wait for redo and for commits in doubt.
 constexpr Duration kRedoTimeout = 30s;
+constexpr Duration kPreparationLifetime = 10s;
 // Above an owner's share, so that a standby does not hold up its link.
 constexpr std::size_t kReplicaWalShareBytes = std::size_t{512} << 10;
 
@@ -46,6 +48,7 @@ AccountCopy::AccountCopy(StoreContext& context, CopyImage image, const StorageSu
 
 void AccountCopy::close_if_idle() {
   const TimePoint now = context_.runtime.now();
+  take_prepared_sequencer(now - kPreparationLifetime);
   bool is_used = storage_manager_.take_usage();
   {
     const std::lock_guard guard(lock_);
@@ -152,7 +155,7 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::open_sequencer() {
   const std::shared_ptr<const Term> term = term_;
   lock.unlock();
   if (term != nullptr) {
-    TDB_ASSIGN(auto sequencer, create_sequencer(term));
+    TDB_ASSIGN(auto sequencer, start_sequencer(term, nullptr));
     if (publish_sequencer(term, sequencer)) {
       return sequencer;
     }
@@ -161,10 +164,18 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::open_sequencer() {
   return make_not_owner_error();
 }
 
-Result<std::shared_ptr<Sequencer>> AccountCopy::create_sequencer(
-    const std::shared_ptr<const Term>& term) {
-  // Opening first can show that commits in doubt have already been applied and flushed.
+Result<std::shared_ptr<Sequencer>> AccountCopy::create_sequencer() {
   TDB_ASSIGN(auto storage, storage_manager_.open());
+  return Sequencer::create(
+      {context_, log_, applier_, storage_manager_, policy_, order_mutex_, std::move(storage)});
+}
+
+Result<std::shared_ptr<Sequencer>> AccountCopy::start_sequencer(
+    const std::shared_ptr<const Term>& term, std::shared_ptr<Sequencer> sequencer) {
+  // Opening first can show that commits in doubt have already been applied and flushed.
+  if (sequencer == nullptr) {
+    TDB_ASSIGN(sequencer, create_sequencer());
+  }
   const Result<void> redone =
       log_.wait_for_progress(&Progress::applied, log_.get_end().head.sequence,
                              context_.runtime.now() + kRedoTimeout, term.get());
@@ -172,8 +183,8 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::create_sequencer(
     return Error{ErrorCode::kUnavailable, "the account is recovering: " + redone.error().message};
   }
   TDB_TRY(redone);
-  return Sequencer::create({context_, log_, applier_, storage_manager_, policy_, order_mutex_,
-                            std::move(storage), term});
+  sequencer->begin_term(term);
+  return sequencer;
 }
 
 bool AccountCopy::publish_sequencer(const std::shared_ptr<const Term>& term,
@@ -225,7 +236,10 @@ Result<void> AccountCopy::become_owner(const OwnerOptions& options) {
 
 Result<std::shared_ptr<Sequencer>> AccountCopy::import_transactions(
     const std::shared_ptr<const Term>& term, const OwnerOptions& options) {
-  TDB_ASSIGN(auto sequencer, create_sequencer(term));
+  std::unique_lock sequencer_lock(sequencer_mutex_);
+  std::shared_ptr<Sequencer> prepared = take_prepared_sequencer();
+  sequencer_lock.unlock();
+  TDB_ASSIGN(auto sequencer, start_sequencer(term, std::move(prepared)));
   TDB_TRY(sequencer->get_transactions().import_transactions(options.carried_transactions,
                                                             options.carried_age));
   return sequencer;
@@ -238,6 +252,7 @@ void AccountCopy::become_replica() {
   const std::shared_ptr<Sequencer> sequencer = std::move(sequencer_);
   lock.unlock();
   policy_.wake_waiters();
+  take_prepared_sequencer();
   if (sequencer != nullptr) {
     sequencer->get_transactions().close();
   }
@@ -273,6 +288,33 @@ Result<void> AccountCopy::append_records(std::string_view records) {
     TDB_TRY(end.advance(changelog::take_record(rest).header, ErrorCode::kFailedPrecondition));
   }
   return log_.append(std::string(records), end, nullptr);
+}
+
+Result<void> AccountCopy::prepare_ownership(std::string_view exported_ahead) {
+  const std::lock_guard sequencer_guard(sequencer_mutex_);
+  std::shared_ptr<Sequencer> sequencer = take_prepared_sequencer();
+  if (sequencer == nullptr) {
+    TDB_ASSIGN(sequencer, create_sequencer());
+    TDB_ASSIGN(const engine::Snapshot snapshot, get_snapshot());
+    TDB_TRY(storage_manager_.report_corruption(warm_caches(context_.runtime, snapshot)));
+  }
+  const Result<void> result = sequencer->get_transactions().import_ahead(exported_ahead);
+  {
+    const std::lock_guard guard(lock_);
+    prepared_sequencer_ = std::move(sequencer);
+    preparation_time_ = context_.runtime.now();
+  }
+  // A deletion or a stop in the meantime has found nothing to release.
+  if (const Result<void> health = log_.check_health(); !health.ok()) {
+    take_prepared_sequencer();
+    return health;
+  }
+  return result;
+}
+
+std::shared_ptr<Sequencer> AccountCopy::take_prepared_sequencer(TimePoint time) {
+  const std::lock_guard guard(lock_);
+  return preparation_time_ <= time ? std::move(prepared_sequencer_) : nullptr;
 }
 
 Result<void> AccountCopy::discard_after(Sequence sequence) {

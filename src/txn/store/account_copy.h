@@ -65,6 +65,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
 
   Result<void> append_records(std::string_view records) override;
   void commit_through(Sequence sequence) override { log_.decide_through(sequence, false); }
+  Result<void> prepare_ownership(std::string_view exported_ahead) override;
   Result<void> discard_after(Sequence sequence) override;
 
   Result<Head> find_head(Sequence sequence) override;
@@ -92,7 +93,12 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
 
  private:
   History get_history() { return {context_, log_, storage_manager_, shared_from_this()}; }
-  Result<std::shared_ptr<Sequencer>> create_sequencer(const std::shared_ptr<const Term>& term);
+  Result<std::shared_ptr<Sequencer>> create_sequencer();
+  // Waits for redo, and gives `term` to `sequencer`, or to a new one if that is null.
+  Result<std::shared_ptr<Sequencer>> start_sequencer(const std::shared_ptr<const Term>& term,
+                                                     std::shared_ptr<Sequencer> sequencer);
+  // Returns null unless there is one that was last prepared by `time`.
+  std::shared_ptr<Sequencer> take_prepared_sequencer(TimePoint time = kNoDeadline);
   Result<std::shared_ptr<Sequencer>> open_sequencer();
   Result<std::shared_ptr<Sequencer>> import_transactions(const std::shared_ptr<const Term>& term,
                                                          const OwnerOptions& options);
@@ -110,8 +116,8 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   StorageManager storage_manager_;
   CopyCheckpointer checkpointer_;
   OwnerPolicy policy_;
-  Mutex order_mutex_;        // Held by whoever changes the end of `log_`.
-  Mutex sequencer_mutex_;    // Held while a sequencer is opened or closed within a term.
+  Mutex order_mutex_;      // Held by whoever changes the end of `log_`.
+  Mutex sequencer_mutex_;  // Held while a sequencer is prepared, or opened or closed within a term.
   TimePoint last_use_time_;  // Used by close_if_idle() only.
 
   mutable SpinLock lock_;
@@ -119,6 +125,8 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   std::shared_ptr<const Term> term_;
   std::shared_ptr<Sequencer> sequencer_;
   bool is_sequencer_used_ = false;
+  std::shared_ptr<Sequencer> prepared_sequencer_;  // Of prepare_ownership(); it has no term.
+  TimePoint preparation_time_;
 };
 
 }  // namespace tenantdb::txn

@@ -64,9 +64,12 @@ Sequencer::Sequencer(Dependencies dependencies)
       storage_manager_(dependencies.storage_manager),
       policy_(dependencies.policy),
       order_mutex_(dependencies.order_mutex),
-      storage_(std::move(dependencies.storage)),
-      term_(std::move(dependencies.term)),
-      end_(storage_->get_end()) {}
+      storage_(std::move(dependencies.storage)) {}
+
+void Sequencer::begin_term(std::shared_ptr<const Term> term) {
+  term_ = std::move(term);
+  end_ = storage_->get_end();
+}
 
 Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
                                      std::uint64_t max_commits_per_second) {

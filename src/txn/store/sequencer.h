@@ -29,12 +29,14 @@ class Sequencer final : public CommitPipeline {
     OwnerPolicy& policy;
     Mutex& order_mutex;  // Held by whoever changes the end of `log`.
     std::shared_ptr<AccountStorage> storage;
-    std::shared_ptr<const Term> term;
   };
 
-  // Requires: all of the log is applied.
+  // Until begin_term(), its transaction manager can only import transactions ahead.
   static std::shared_ptr<Sequencer> create(Dependencies dependencies);
   explicit Sequencer(Dependencies dependencies);
+
+  // Requires: all of the log is applied.
+  void begin_term(std::shared_ptr<const Term> term);
 
   TransactionManager& get_transactions() { return *transactions_; }
 
@@ -71,7 +73,7 @@ class Sequencer final : public CommitPipeline {
   OwnerPolicy& policy_;
   Mutex& order_mutex_;
   const std::shared_ptr<AccountStorage> storage_;
-  const std::shared_ptr<const Term> term_;
+  std::shared_ptr<const Term> term_;
   Combiner<QueuedCommit> combiner_;
 
   // Guarded by `order_mutex_`. As of the last sealed record; other databases are as applied.

@@ -46,6 +46,7 @@ void LocalTransaction::set_references(std::shared_ptr<void> manager,
 
 Result<Gate::Entry> LocalTransaction::begin_change() {
   if (is_carried()) {
+    set_idle(false);
     return shared_.gate.enter();
   }
   TDB_TRY(shared_.gate.pass());
@@ -59,6 +60,7 @@ std::string_view LocalTransaction::make_engine_key(Space space, std::string_view
 }
 
 Result<void> LocalTransaction::begin_statement(const StatementOptions& options) {
+  set_idle(false);
   statement_ = options;
   TDB_TRY(shared_.pipeline.check_ownership());
   return shared_.gate.pass();
@@ -90,6 +92,7 @@ Result<void> LocalTransaction::end_statement() {
     TDB_TRY(compact_writes());
     statement_start_ = writes_.get_mark();
   }
+  set_idle(is_carried());
   return {};
 }
 
@@ -108,6 +111,7 @@ Result<void> LocalTransaction::rollback_statement() {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
     writes_.roll_back_to(statement_start_);
   }
+  set_idle(is_carried());
   return {};
 }
 
@@ -161,6 +165,16 @@ void LocalTransaction::set_view_in_use(bool is_in_use) {
   }
 }
 
+void LocalTransaction::set_idle(bool is_idle) {
+  if (is_idle_ != is_idle) {
+    const std::lock_guard guard(view_lock_);
+    is_idle_ = is_idle;
+    if (export_stamp_ != 0) {
+      export_stamp_ = 0;
+    }
+  }
+}
+
 void LocalTransaction::visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor) {
   const std::lock_guard guard(view_lock_);
   if (carries_snapshot() && !is_view_in_use_ && read_view_) {
@@ -173,7 +187,7 @@ Result<Sequence> LocalTransaction::acquire_snapshot() {
   if (!read_view_) {
     Gate::Entry entry;
     if (carries_snapshot()) {
-      TDB_ASSIGN(entry, shared_.gate.enter());
+      TDB_ASSIGN(entry, begin_change());
     }
     engine::Snapshot snapshot = shared_.engine.get_snapshot();
     const Sequence sequence = snapshot.get_sequence();

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -31,6 +32,11 @@ class LocalTransaction final : public Transaction {
   void set_references(std::shared_ptr<void> manager, std::shared_ptr<void> account);
   // Returns false if the transaction has spilled. Requires: the Gate is fenced.
   bool export_state(std::string& output);
+  // As export_state(), for any task and without a fence. Returns false during a statement, or if
+  // the writes and locks are larger than about `max_bytes`.
+  bool export_if_idle(std::uint64_t stamp, std::size_t max_bytes, std::string& output);
+  // Of the last export_if_idle(); 0 if the transaction may have changed since.
+  std::uint64_t get_export_stamp() const { return export_stamp_; }
   // Marks `input` as failed if it is malformed.
   static std::unique_ptr<LocalTransaction> import_state(SharedState& shared, ByteReader& input);
   // Calls `visitor` unless there is no view or a statement is using it. For any task.
@@ -123,6 +129,7 @@ class LocalTransaction final : public Transaction {
   Result<std::uint64_t> change_counter(Space space, std::uint64_t minimum, std::uint64_t count);
   Result<std::uint32_t> allocate_identifier(DatabaseId database, std::uint64_t minimum);
   void set_view_in_use(bool is_in_use);
+  void set_idle(bool is_idle);
   Result<void> finish_statement();
   Result<void> compact_writes();
 
@@ -149,6 +156,9 @@ class LocalTransaction final : public Transaction {
   LockOwner locks_;
   SpinLock view_lock_;
   bool is_view_in_use_ = false;  // Changes under `view_lock_`.
+  // Changes under `view_lock_`. While it is set, the exported members and the locks are constant.
+  bool is_idle_ = false;
+  std::atomic<std::uint64_t> export_stamp_ = 0;
 
   // The exported members.
   std::optional<ReadView> read_view_;

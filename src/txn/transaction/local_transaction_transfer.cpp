@@ -1,11 +1,14 @@
 // The form in which a move carries a LocalTransaction.
 
 #include <algorithm>
+#include <mutex>
 
 #include "txn/transaction/local_transaction.h"
 
 namespace tenantdb::txn {
 namespace {
+
+constexpr std::size_t kBytesPerLockWeight = 64;
 
 bool read_flag(ByteReader& input) {
   return input.read_fixed<std::uint8_t>() != 0;
@@ -64,6 +67,17 @@ bool LocalTransaction::export_state(std::string& output) {
   return true;
 }
 
+bool LocalTransaction::export_if_idle(std::uint64_t stamp, std::size_t max_bytes,
+                                      std::string& output) {
+  const std::lock_guard guard(view_lock_);
+  if (!is_idle_ || writes_.get_mark() + locks_.weight * kBytesPerLockWeight > max_bytes ||
+      !export_state(output)) {
+    return false;
+  }
+  export_stamp_ = stamp;
+  return true;
+}
+
 std::unique_ptr<LocalTransaction> LocalTransaction::import_state(SharedState& shared,
                                                                  ByteReader& input) {
   const auto id = input.read_fixed<TransactionId>();
@@ -72,6 +86,7 @@ std::unique_ptr<LocalTransaction> LocalTransaction::import_state(SharedState& sh
   options.isolation = read_flag(input) ? Isolation::kRepeatableRead : Isolation::kReadCommitted;
   auto transaction = std::make_unique<LocalTransaction>(shared, id, options);
   transaction->import_members(input);
+  transaction->set_idle(true);
   return transaction;
 }
 

@@ -78,9 +78,19 @@ std::shared_ptr<TransactionManager> TransactionTest::create_manager() {
 void TransactionTest::move_account(bool force) {
   manager_->fence(kNoDeadline).value();
   const std::string exported = manager_->export_transactions(force).value();
-  const std::shared_ptr<TransactionManager> source = std::exchange(manager_, create_manager());
+  const std::shared_ptr<TransactionManager> source =
+      std::exchange(manager_, destination_ ? std::move(destination_) : create_manager());
   manager_->import_transactions(exported, {}).value();
   source->close();
+}
+
+std::size_t TransactionTest::send_ahead() {
+  const AdvanceExport exported = manager_->export_ahead(/*is_first=*/destination_ == nullptr);
+  if (destination_ == nullptr) {
+    destination_ = create_manager();
+  }
+  destination_->import_ahead(exported.bytes).value();
+  return exported.bytes.size();
 }
 
 std::unique_ptr<Transaction> TransactionTest::begin(const TransactionOptions& options) {

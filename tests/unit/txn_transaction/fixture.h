@@ -65,6 +65,8 @@ class TransactionTest : public testing::Test {
   std::shared_ptr<TransactionManager> create_manager();
   // Fences the manager, and replaces it with one that has imported its transactions.
   void move_account(bool force = false);
+  // Exports ahead of the next move_account(). Returns the export's size.
+  std::size_t send_ahead();
   std::unique_ptr<Transaction> begin(const TransactionOptions& options = {});
   std::unique_ptr<Transaction> resume(std::unique_ptr<Transaction> transaction);
   void commit_rows(const Contents& rows);
@@ -81,6 +83,7 @@ class TransactionTest : public testing::Test {
   engine::Environment environment_{runtime_, get_posix_file_system()};
   std::unique_ptr<engine::Engine> engine_;
   std::unique_ptr<EnginePipeline> pipeline_;
+  std::shared_ptr<TransactionManager> destination_;  // After send_ahead().
   TransactionLimits limits_{.write_set_memory_bytes = 64 << 10, .lock_escalation_count = 100};
   std::shared_ptr<TransactionManager> manager_;
 };

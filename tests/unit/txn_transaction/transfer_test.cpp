@@ -120,6 +120,78 @@ TEST_F(TransferTest, RollsBackOnlyTheUnresumedTransactionsOfOneSession) {
   EXPECT_TRUE(resumed->begin_statement({}).ok());
 }
 
+TEST_F(TransferTest, UnchangedTransactionIsSentOnlyOnce) {
+  const std::string value(10'000, 'x');
+  auto transaction = begin();
+  write(*transaction, "a", value).value();
+  transaction->end_statement().value();
+  EXPECT_GT(send_ahead(), value.size());
+  EXPECT_LT(send_ahead(), 100);
+  manager_->fence(kNoDeadline).value();
+  EXPECT_LT(manager_->export_transactions(false).value().size(), 100);
+  move_account();
+  EXPECT_TRUE(lock_row(*begin(), "a", {LockMode::kExclusive, LockWait::kNoWait})
+                  .has_error(ErrorCode::kLockTimeout));
+  resume(std::move(transaction))->commit().value();
+  EXPECT_EQ(read(*begin(), "a"), value);
+}
+
+TEST_F(TransferTest, ChangesAfterAnExportAheadAreCarried) {
+  auto writer = begin();
+  auto locker = begin();
+  auto rewinder = begin();
+  const auto committer = begin();
+  write(*writer, "a", "1").value();
+  rewinder->set_savepoint("point").value();
+  write(*rewinder, "b", "1").value();
+  write(*committer, "c", "1").value();
+  for (Transaction* transaction : {writer.get(), locker.get(), rewinder.get(), committer.get()}) {
+    transaction->end_statement().value();
+  }
+  send_ahead();
+  writer->begin_statement({}).value();
+  write(*writer, "a", "2").value();
+  writer->end_statement().value();
+  locker->begin_statement({}).value();
+  read(*locker, "d", kForUpdate);
+  rewinder->rollback_to_savepoint("point").value();
+  committer->commit().value();
+  move_account();
+
+  const ReadOptions no_wait{LockMode::kExclusive, LockWait::kNoWait};
+  EXPECT_TRUE(lock_row(*begin(), "c", no_wait).ok());
+  EXPECT_TRUE(lock_row(*begin(), "d", no_wait).has_error(ErrorCode::kLockTimeout));
+  resume(std::move(writer))->commit().value();
+  resume(std::move(rewinder))->commit().value();
+  EXPECT_EQ(scan(*begin()), (Contents{{"a", "2"}, {"c", "1"}}));
+}
+
+TEST_F(TransferTest, MissedExportNeverRestoresAnOutdatedTransaction) {
+  const auto transaction = begin();
+  transaction->end_statement().value();
+  send_ahead();
+  transaction->begin_statement({}).value();
+  write(*transaction, "a", "1").value();
+  transaction->end_statement().value();
+  manager_->export_ahead(/*is_first=*/false);
+  EXPECT_TRUE(create_manager()
+                  ->import_ahead(manager_->export_ahead(/*is_first=*/false).bytes)
+                  .has_error(ErrorCode::kAborted));
+  move_account();
+  EXPECT_TRUE(manager_->resume({}, transaction->get_id()).has_error(ErrorCode::kAborted));
+}
+
+TEST_F(TransferTest, FirstExportAheadNeedsNoEarlierOne) {
+  auto transaction = begin();
+  write(*transaction, "a", "1").value();
+  transaction->end_statement().value();
+  manager_->export_ahead(/*is_first=*/true);
+  send_ahead();
+  move_account();
+  resume(std::move(transaction))->commit().value();
+  EXPECT_EQ(read(*begin(), "a"), "1");
+}
+
 TEST_F(TransferTest, TruncatedExportIsRefusedOrHoldsNoTransaction) {
   const auto transaction = begin();
   write(*transaction, "a", "1").value();
