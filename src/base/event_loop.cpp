@@ -230,8 +230,8 @@ void EventLoop::poll_descriptors() {
     may_sleep = is_sleeping_ = remote_ready_.empty();
   }
   Duration timeout = 0s;
+  const TimePoint now = may_sleep ? std::chrono::steady_clock::now() : TimePoint();
   if (may_sleep) {
-    const TimePoint now = std::chrono::steady_clock::now();
     timeout = timers_.empty() ? 1h : std::max(timers_.begin()->first, now) - now;
   }
   const timespec timeout_argument = absl::ToTimespec(absl::FromChrono(timeout));
@@ -239,6 +239,9 @@ void EventLoop::poll_descriptors() {
   const int event_count =
       epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_argument, nullptr);
   TDB_CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2: {}", std::strerror(errno));
+  if (may_sleep) {
+    idle_time_ += std::chrono::steady_clock::now() - now;
+  }
   watch_count_.load(std::memory_order_acquire);
   for (int index = 0; index < event_count; ++index) {
     __builtin_prefetch(events[index].data.ptr);

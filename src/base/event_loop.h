@@ -43,6 +43,8 @@ class EventLoop {
   std::size_t get_index() const { return index_; }
   ThreadKind get_thread_kind() const { return thread_kind_; }
   std::size_t get_fiber_count() const { return fiber_count_.load(std::memory_order_relaxed); }
+  // The total time spent waiting for work. Only for the loop's own thread.
+  Duration get_idle_time() const { return idle_time_; }
   void spawn_fiber(TaskFunction function);
 
   void watch_descriptor(int descriptor, ReadinessObserver& observer);
@@ -72,6 +74,7 @@ class EventLoop {
   std::vector<FiberTask*> ready_;
   std::vector<FiberTask*> burst_;  // In wait_for_burst().
   bool is_burst_open_ = false;
+  Duration idle_time_{};
   // Fibers that used up their time slice. One of them runs per iteration, so that any number of
   // long computations delays a short request by at most one slice.
   std::deque<FiberTask*> preempted_;

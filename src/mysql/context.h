@@ -7,6 +7,7 @@
 
 #include "mysql/gateway/buffer_budget.h"
 #include "mysql/gateway/handover_tracker.h"
+#include "mysql/gateway/loop_balancer.h"
 #include "mysql/owner/session_registry.h"
 #include "mysql/server.h"
 
@@ -48,7 +49,9 @@ struct Context : Server::Dependencies {
   Counters counters{runtime};
   SessionRegistry registry;
   HandoverTracker handovers{runtime, rpc};
+  LoopBalancer loop_balancer{runtime.get_loop_count()};
   BufferBudget buffer_budget{std::max<std::size_t>(512 << 20, 8 * sql_options.max_allowed_packet)};
+  std::atomic<std::size_t> extra_fiber_count = 0;  // See LoopAffinity.
   std::atomic<bool> is_stopping = false;
 };
 

@@ -23,7 +23,7 @@ constexpr std::array kTotals = {
     &ServerStatistics::failed_login_count,        &ServerStatistics::statement_count,
     &ServerStatistics::failed_statement_count,    &ServerStatistics::slow_query_count,
     &ServerStatistics::forwarded_request_count,   &ServerStatistics::resumed_session_count,
-    &ServerStatistics::unknown_outcome_count};
+    &ServerStatistics::unknown_outcome_count,     &ServerStatistics::loop_migration_count};
 
 }  // namespace
 

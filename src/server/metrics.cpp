@@ -92,6 +92,9 @@ std::string format_sql_metrics(const mysql::ServerStatistics& statistics) {
                       statistics.forwarded_request_count);
   metrics.add_counter("tenantdb_sessions_resumed_total", "Sessions resumed on a new owner.",
                       statistics.resumed_session_count);
+  metrics.add_counter("tenantdb_connection_migrations_total",
+                      "Connections that left a saturated event loop for another.",
+                      statistics.loop_migration_count);
   metrics.add_counter("tenantdb_unknown_outcomes_total",
                       "Connections dropped because a commit was in doubt.",
                       statistics.unknown_outcome_count);

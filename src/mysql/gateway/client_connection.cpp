@@ -5,6 +5,7 @@
 #include "base/event_loop.h"
 #include "mysql/gateway/authenticator.h"
 #include "mysql/gateway/client_channel.h"
+#include "mysql/gateway/loop_affinity.h"
 #include "mysql/gateway/routed_session.h"
 #include "mysql/gateway/statement_table.h"
 #include "mysql/protocol/constants.h"
@@ -28,21 +29,36 @@ class ClientConnection {
   void serve_commands() {
     start_session(authenticator_.perform_handshake());
     allows_multiple_statements_ = (authenticator_.get_capabilities() & kClientMultiStatements) != 0;
-    while (channel_.flush() && session_ != nullptr && wait_for_command()) {
+    affinity_.run_on_selected_loops([this] { return serve_until_migration(); });
+  }
+
+ private:
+  bool serve_until_migration() {
+    while (channel_.flush() && session_ != nullptr) {
+      // A forwarded session stays on the loop of its connection to the owner.
+      if (!session_->get_status().is_in_transaction && session_->is_local() &&
+          affinity_.should_migrate(session_->get_account_id())) {
+        return true;
+      }
+      if (!wait_for_command()) {
+        return false;
+      }
+      const TimePoint start_time = context_.runtime.now();
       BufferReservation reservation(context_.buffer_budget, session_->get_account_id());
       const auto packet = channel_.read_command(reservation);
       if (!packet) {
-        return;
+        return false;
       }
       if (!handle_command(ByteReader(*packet))) {
         session_.reset();
       }
       // Consecutive sends find the kernel's code cached, and wake a local peer less often.
       EventLoop::wait_for_burst();
+      affinity_.record_command(start_time);
     }
+    return false;
   }
 
- private:
   void start_session(std::unique_ptr<RoutedSession> session) {
     session_ = std::move(session);
     if (session_ != nullptr) {
@@ -243,6 +259,7 @@ class ClientConnection {
   Context& context_;
   ClientChannel channel_;
   Authenticator authenticator_;
+  LoopAffinity affinity_{context_};
   std::unique_ptr<RoutedSession> session_;
   std::optional<StatementTable> statements_;
   std::uint32_t last_prepared_id_ = 0;  // 0 after a failure; no statement has that id.

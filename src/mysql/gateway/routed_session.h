@@ -29,6 +29,7 @@ class RoutedSession {
   std::optional<TimePoint> follow_owner(ReplyChannel& channel);
 
   AccountId get_account_id() const { return header_.account_id; }
+  bool is_local() const { return backend_ != nullptr && route_->local_account != nullptr; }
   // As of the last response.
   const sql::SessionStatus& get_status() const { return summary_.status; }
   Duration get_wait_timeout() const { return summary_.wait_timeout; }

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <mutex>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace tenantdb::mysql {
+
+// Assigns long-lived connections to event loops. An account's connections share as few loops as an
+// even load allows, so that its locks, catalog and recent rows stay in one CPU's caches. This is
+// rendezvous hashing with bounded loads. Thread-safe.
+class LoopBalancer {
+ public:
+  // How often an active connection calls update_assignment().
+  static constexpr Duration kInterval = 200ms;
+
+  // One connection's part of a loop's load. It expires a few intervals after the last call.
+  struct Assignment {
+    std::size_t loop_index = 0;
+    double load = 0;
+    std::int64_t epoch = 0;
+  };
+
+  struct Report {
+    AccountId account{};
+    // The share of the time since the previous report during which a command was in progress.
+    double busy_fraction = 0;
+    bool may_migrate = true;
+  };
+
+  explicit LoopBalancer(std::size_t loop_count) : loops_(loop_count) {}
+
+  void update_assignment(Assignment& assignment, const Report& report, TimePoint now);
+
+ private:
+  // By the epoch of the assignments.
+  struct LoopLoad {
+    double current = 0;
+    double previous = 0;
+
+    double get_total() const { return current + previous; }
+  };
+
+  void advance_epoch(TimePoint now);
+  std::size_t find_best_loop(const Assignment& assignment, AccountId account) const;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::vector<LoopLoad> loops_;
+  std::int64_t epoch_ = 0;
+};
+
+}  // namespace tenantdb::mysql
