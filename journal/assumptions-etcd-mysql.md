@@ -50,32 +50,56 @@ Connector/Node.js (`d1a212a`); the `COM_CHANGE_USER` pages of MariaDB and MySQL 
 
 | Assumption | Source opened, or comparison | Verdict |
 |---|---|---|
-| Capability and status bits; messages of at most 511 bytes | `mariadb_com.h` | Agree. It has no `CLIENT_DEPRECATE_EOF`; that bit was not read. |
+| Capability and status bits; messages of at most 511 bytes | `mariadb_com.h` | Agree |
 | Without bit 0, a client reads MariaDB's extended capabilities, which are zero | `mariadb_lib.c` | Agrees |
 | The text of an OK packet has a length prefix | `ma_read_ok_packet` | Agrees |
 | Layout of the reply to `COM_STMT_PREPARE` | `send_prep_stmt` | Agrees |
 | Layout of `COM_CHANGE_USER`; OK is a valid reply | Both manuals | Agrees with MariaDB; MySQL always switches the plugin |
 | A cursor may be declined | `mariadb_stmt.c` | Agrees: the client tests `SERVER_STATUS_CURSOR_EXISTS` |
-| Integer, float, decimal and temporal parameters; long data precedes the NULL bitmap | `set_param_*`, `insert_params`; compared | Agree. A `TIME` over 838 hours is an error here, and is clamped there. |
+| Integer, float, decimal and temporal parameters; long data precedes the NULL bitmap | `set_param_*`, `insert_params`; compared | Agree, except for **mismatch M5** |
 | `COM_RESET_CONNECTION`, `COM_SET_OPTION`, empty commands | Compared | Equal |
 | All string parameters are text in the client's character set | `setup_conversion_blob`; compared | **Mismatch M1** |
 | Clients name only statement ids that they have received | `find_prepared_statement`; all three connectors | **Mismatch M2** |
 | Any collation id of the handshake can fall back to the default | Compared | **Mismatch M3** |
 | A NUL cannot end a query; `CLIENT_IGNORE_SPACE` needs no action | Compared | **Mismatch M4** |
-| A `BIT` parameter can be a string | Compared | Differs: MariaDB reads it as NULL |
-| A `DATE` parameter can be a string | Compared | Differs: `? + 0` is 2021, not 20210203. The manual lists it. |
+| A `BIT` or `DATE` parameter can be a string | Compared, for 15 type codes; `store_param` in `mariadb_stmt.c` | **Mismatch M5** |
 
-Not read: framing at 16 MiB, TLS negotiation and the password exchange, which `tests/integration/`
-runs against real drivers; and binary rows, which it reads with them.
+A second reading covered the rest. Sources: MariaDB's `sql/sql_acl.cc` (`002075f`) and `sql/net_serv.cc`
+(`068c619`, an older version); Connector/C `v3.3.10`; MySQL's protocol pages on OK, EOF and binary rows;
+MariaDB's page on result sets. Its author also wrote the fixes.
+
+| Assumption | Source opened | Verdict |
+|---|---|---|
+| A frame of 2^24 - 1 bytes is continued, if need be by an empty one; each frame takes a sequence id | `my_net_write`, `my_net_read`, `ma_net_write`, `ma_net_read` | Agrees |
+| An oversized packet is read to its end before the error | `my_real_read` | Agrees |
+| A command may have `max_allowed_packet` bytes | `net_realloc` | **Mismatch M6** |
+| The handshake response follows the TLS request with the next sequence id, and repeats its flags | `send_client_reply_packet` | Agrees |
+| A TLS request has exactly 32 bytes | `parse_client_handshake_packet` | **Mismatch M7** |
+| The response is SHA1(password) XOR SHA1(challenge, SHA1(SHA1(password))); an empty one matches only no password; the challenge has 20 bytes and a NUL | `ma_scramble_41`, `native_password_auth_client`, `native_password_authenticate` | Agrees |
+| `COM_CHANGE_USER` and a plugin switch reuse the first challenge | The same | Agrees |
+| A response of another length is a wrong password; the plugin name compares exactly, and an empty one means ours; the user name is UTF-8 | `native_password_authenticate`, `parse_client_handshake_packet` | **Mismatch M8** |
+| `CLIENT_INTERACTIVE` needs no action | `parse_client_handshake_packet` | **Mismatch M9** |
+| With `CLIENT_DEPRECATE_EOF`, no packet follows the columns, and an OK with header `FE`, shorter than 8 bytes, ends the rows | The pages | Agrees |
+| Binary rows: header 0, a NULL bitmap with offset 2, value sizes, temporal lengths | The page; `mthd_stmt_fetch_to_bind`, `convert_to_datetime` | Agrees |
+| A client sends a local file in packets and ends with an empty one, also if it cannot open it | `mysql_handle_local_infile` | Agrees |
 
 | | Difference | Result |
 |---|---|---|
 | M1 | A `BLOB` parameter is binary. `? = 'A'` was true for `a`, and with `latin1` its bytes were converted on their way into a `utf8mb4` column. | Fixed in `9013dd1` |
 | M2 | Id `0xFFFFFFFF` means the last prepared statement, and got error 1243. The C and Java connectors send it only with the bulk capability, but Node's does whenever the version is MariaDB's. | Fixed in `9013dd1` |
 | M3 | A client that announced `gbk` was read as `utf8mb4`. | Refused since `9013dd1` |
-| M4 | A trailing NUL was error 1064, and the flag did not set the SQL mode. | The NUL is accepted since `9013dd1`. The flag is still ignored. |
+| M4 | A trailing NUL was error 1064, and the flag did not set the SQL mode. | Fixed; as in MariaDB, a reset clears the mode |
+| M5 | A `DATE` was a string, so `? + 0` was 2021. A `TIME` over 838 hours was an error. Any unknown type code was a string. | Fixed: a date; clamped; error 1210 |
+| M6 | MariaDB refuses exactly that size. | Fixed |
+| M7 | The flag decides. A longer packet with it was read as a login without TLS. | Fixed |
+| M8 | Another length is error 1043. The name ignores case, and an empty one is switched. The user name is in the client's character set and may be quoted. | Fixed |
+| M9 | It selects `interactive_timeout`, which we reported as 28,800 s whatever `wait_timeout` was. | Fixed: both have the configured default |
 
-The comparison was repeated at `1df2157`; only the differences named here as open remained.
+`test_protocol_conformance.py` runs M4, M5 and M8 on both servers; `test_protocol.py` has M6, M7 and M9.
+
+One behaviour was deliberately not copied. MariaDB reads a `BIT`, `GEOMETRY`, `YEAR` or `INT24`
+parameter as NULL without consuming its bytes, so the next parameter gets them. Connector/C refuses to
+send the first two, which get error 1210 here, and sends the others as integers, as we read them.
 
 A wrong guess: collation id 255 gives another collation than in MariaDB, which does not know it. That
 is the intended alias of MySQL's `utf8mb4_0900_ai_ci`.

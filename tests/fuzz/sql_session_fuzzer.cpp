@@ -96,6 +96,7 @@ class SampleAccount final : private SessionHost {
     }
     while (!text.empty()) {
       CheckingSink sink;
+      session->set_local_file(text);  // LOAD DATA reads the input itself.
       const Reply& reply = session->execute(text, true, sink);
       if (reply.outcome != Outcome::kSucceeded) {
         TDB_CHECK(reply.outcome == Outcome::kFailed, "outcome={}", to_number(reply.outcome));

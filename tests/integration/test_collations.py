@@ -1,10 +1,10 @@
-"""Every Unicode collation orders, compares and matches as it does on MariaDB."""
+"""Every collation orders, compares and matches as it does on MariaDB."""
 
 import random
 from typing import Any
 
 from harness import Account, MariaDb
-from harness.sql import Connection, query_rows
+from harness.sql import Connection, get_error_number, query_rows
 from harness.tenant import Tenant
 
 # Letters that languages move, the parts of their contractions, and characters without a weight.
@@ -54,3 +54,40 @@ def test_collations_match_mariadb(account: Account, mariadb: MariaDb) -> None:
             assert read_results(actual, "utf8mb4_czech_ci", "FORCE") != read_results(
                 expected, "utf8mb4_unicode_ci", "IGNORE")
     account.verify()
+
+
+def read_code_page(connection: Connection, collation: str) -> list[Any]:
+    charset = collation.partition("_")[0]
+    query_rows(connection, f"CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, "
+               f"word VARCHAR(2) COLLATE {collation}, KEY (word))")
+    query_rows(connection, "INSERT INTO t VALUES " + ", ".join(
+        f"({byte}, x'{byte:02x}41'), ({byte + 256}, x'41{byte:02x}')" for byte in range(256)))
+    query_rows(connection, "INSERT INTO t VALUES (512, 'A')")
+    return [query_rows(connection, query) for query in [
+        "SELECT id, word, HEX(UPPER(word)), HEX(LOWER(word)) FROM t ORDER BY word, id",
+        f"SELECT HEX(CONVERT('ąčжαא€ğ' USING {charset}))",
+        f"SELECT id FROM t WHERE word LIKE _{charset} x'e825' OR word = 'ab' ORDER BY id",
+    ]]
+
+
+def test_code_pages_match_mariadb(account: Account, mariadb: MariaDb) -> None:
+    with Tenant.create_in_account(account).connect() as actual:
+        with Tenant.create_in_mariadb(mariadb).connect() as expected:
+            names = [row[0] for row in query_rows(actual, "SHOW COLLATION")
+                     if not row[0].startswith(("utf8", "ascii", "binary"))]
+            assert len(names) >= 40
+            assert [name for name in names
+                    if read_code_page(actual, name) != read_code_page(expected, name)] == []
+
+
+def test_client_in_a_code_page(tenant: Tenant) -> None:
+    with tenant.connect(charset="cp1251") as connection:
+        query_rows(connection, "CREATE TABLE товар (имя TEXT DEFAULT 'ёж', a TEXT CHARSET koi8r,"
+                   " b TEXT CHARSET latin2, FULLTEXT (a))")
+        query_rows(connection, "INSERT INTO товар (a) VALUES ('Синий чайник')")
+        assert query_rows(
+            connection, "SELECT имя, a FROM товар WHERE MATCH (a) AGAINST ('ЧАЙНИК')"
+            " AND a REGEXP '^с' AND имя = 'ЁЖ'") == [("ёж", "Синий чайник")]
+        assert get_error_number(connection, "SELECT a = b FROM товар") == 1267
+        assert get_error_number(connection, "UPDATE товар SET b = a") == 1366
+    assert tenant.execute("SELECT HEX(a), имя FROM товар") == [("F3C9CEC9CA20DEC1CACEC9CB", "ёж")]

@@ -3,7 +3,7 @@
 import pymysql
 import pytest
 
-from harness import Account
+from harness import Account, query_rows
 from harness.tenant import Tenant
 
 
@@ -37,3 +37,25 @@ def test_index_follows_schema_changes(account: Account) -> None:
     tenant.execute("DROP INDEX u ON t")
     assert [row[0] for row in tenant.execute("DESCRIBE t")] == ["id", "b", "s", "body", "z"]
     account.verify()
+
+
+def test_conditions_use_the_index(account: Account) -> None:
+    tenant = Tenant.create_in_account(account)
+    tenant.execute(
+        "CREATE TABLE t (id INT PRIMARY KEY, email VARCHAR(20), n INT, KEY folded ((LOWER(email))),"
+        " KEY suffix ((CONCAT(email, _utf8mb4'x'))), KEY filled ((IFNULL(n, 5))))",
+        "INSERT INTO t WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s"
+        " WHERE n < 500) SELECT n, CONCAT('U', n), NULLIF(n, 9) FROM s",
+    )
+    with tenant.connect() as connection:
+        for clauses, expected_index, expected_ids in [
+            ("WHERE lower(t.Email) = 'u7'", "folded", [7]),
+            ("WHERE CONCAT(email, 'x') IN ('U7x', 'U8y')", "suffix", [7]),
+            ("WHERE CONCAT(email, 'y') IN ('U7x', 'U8y')", None, [8]),
+            ("WHERE IFNULL(n, 5) = 5", "filled", [5, 9]),
+            ("WHERE IFNULL(n, 6) = 5", None, [5]),
+            ("LEFT JOIN t u ON 0 WHERE IFNULL(u.n, 5) = 5 AND t.id = 1", "PRIMARY", [1]),
+        ]:
+            query = f"SELECT t.id, t.email FROM t {clauses}"
+            assert query_rows(connection, "EXPLAIN " + query)[0][5] == expected_index, query
+            assert sorted(row[0] for row in query_rows(connection, query)) == expected_ids, query

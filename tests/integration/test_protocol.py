@@ -231,7 +231,8 @@ def test_tls_unix_socket_and_server_limits(
     socket_path = str(tmp_path / "mysql.sock")
     server.configure({
         "sql.socket": socket_path, "sql.require_tls": True, "sql.handshake_timeout": "3s",
-        "sql.max_connections": 3, "sql.certificate": server.get_setting("tls.certificate"),
+        "sql.wait_timeout": 3600, "sql.max_connections": 3,
+        "sql.certificate": server.get_setting("tls.certificate"),
         "sql.private_key": server.get_setting("tls.private_key"),
     })
     cluster.start()
@@ -255,3 +256,4 @@ def test_tls_unix_socket_and_server_limits(
         account.connect()
     with account.connect(unix_socket=socket_path) as connection:
         assert query_rows(connection, "SELECT USER()") == [(f"{account.name}@localhost",)]
+        assert query_rows(connection, "SELECT @@interactive_timeout") == [(3600,)]

@@ -39,12 +39,9 @@ void decode_user_name(LoginPacket& login) {
   if (login.user.size() > 1 && login.user.starts_with('\'') && login.user.ends_with('\'')) {
     login.user = login.user.substr(1, login.user.size() - 2);
   }
-  const sql::Collation* collation = sql::find_collation(login.collation_id);
-  if (collation != nullptr && collation->charset == sql::Charset::kLatin1) {
+  if (const sql::Collation* collation = sql::find_collation(login.collation_id)) {
     sql::Arena arena;
-    login.user = std::string(
-        sql::convert_charset(login.user, sql::Charset::kLatin1, sql::Charset::kUtf8mb4, arena)
-            .text);
+    login.user = std::string(sql::convert_code_page_to_utf8(login.user, collation->charset, arena));
   }
 }
 

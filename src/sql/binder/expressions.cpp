@@ -75,7 +75,10 @@ ExpressionPtr StatementBinder::bind(const ast::Expression& expression, Scope& sc
     }
     case ast::ExpressionKind::kCollate: {
       const auto& collate = expression.as<ast::Collate>();
-      return factory_.make_collate(bind(*collate.operand, scope), get_collation(collate.collation));
+      ExpressionPtr operand = bind(*collate.operand, scope);
+      const std::string name =
+          qualify_collation_name(collate.collation, operand->type().get_charset());
+      return factory_.make_collate(std::move(operand), get_collation(name));
     }
     case ast::ExpressionKind::kSubquery:
       return bind_subquery(expression.as<ast::Subquery>(), scope, false);
@@ -134,8 +137,14 @@ ExpressionPtr StatementBinder::bind_call(const ast::Call& call, Scope& scope) {
                                          &std::pair<std::string_view, std::string_view>::first);
   plan_.changes_named_locks |=
       call.name == "get_lock" || call.name == "release_lock" || call.name == "release_all_locks";
+  ExpressionList arguments = bind_list(call.arguments, scope);
+  if (scope.clause == Clause::kWhere && !arguments.empty() &&
+      (is_comparison(call.name) || call.name == "in" || call.name == "between" ||
+       call.name == "like")) {
+    use_indexed_expression(*call.arguments.front(), arguments.front(), scope);
+  }
   return factory_.make_call(renamed == kRenamedOperators.end() ? call.name : renamed->second,
-                            bind_list(call.arguments, scope));
+                            std::move(arguments));
 }
 
 // Returns null for a call that needs nothing more than its bound arguments.

@@ -90,6 +90,7 @@ class StatementBinder {
   // The elements of a row, which may be nested; otherwise the one expression.
   ExpressionList bind_row(const ast::Expression& expression, Scope& scope);
   ExpressionPtr bind_call(const ast::Call& call, Scope& scope);
+  void use_indexed_expression(const ast::Expression& syntax, ExpressionPtr& bound, Scope& scope);
   ExpressionPtr bind_special_call(const ast::Call& call, Scope& scope);
   ExpressionPtr bind_case(const ast::Call& call, Scope& scope);
   ExpressionPtr bind_null_test(const ast::Expression& operand, Scope& scope, bool is_negated);

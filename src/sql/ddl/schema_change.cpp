@@ -281,7 +281,7 @@ void SchemaChange::commit() {
   if (!annotations_.empty()) {
     const Charset charset = context_.get_variables().client_charset;
     const std::string_view text =
-        convert_charset(statement_text_, charset == Charset::kLatin1 ? charset : Charset::kBinary,
+        convert_charset(statement_text_, is_code_page(charset) ? charset : Charset::kBinary,
                         Charset::kUtf8mb4, context_.get_arena())
             .text;
     for (auto& [database, annotation] : annotations_) {

@@ -140,23 +140,31 @@ std::optional<JsonPathStep> consume_member_step(std::string_view& text) {
   return step.name.empty() ? std::nullopt : std::optional(step);
 }
 
-std::optional<JsonPathStep> consume_element_step(std::string_view& text) {
-  JsonPathStep step{JsonPathStep::kElement};
-  const auto consume_index = [&] {
+// "n", "last" or "last - n".
+bool consume_array_index(std::string_view& text, std::int64_t& index) {
+  text = ascii::skip_spaces(text);
+  const bool is_from_end = consume_word(text, "last");
+  std::int32_t number = 0;
+  if (!is_from_end || consume_token(text, '-')) {
     text = ascii::skip_spaces(text);
-    std::int32_t index = 0;
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), index);
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+    if (error != std::errc()) return false;
     text.remove_prefix(end - text.begin());
-    step.index = index;
-    return error == std::errc();
-  };
-  if (consume_token(text, '*')) {
-    step.kind = JsonPathStep::kAnyElement;
-  } else if (consume_word(text, "last")) {
-    if (consume_token(text, '-') && !consume_index()) return std::nullopt;
-    step.index = -1 - step.index;
-  } else if (!consume_index()) {
-    return std::nullopt;
+  }
+  index = is_from_end ? std::int64_t{-1} - number : number;
+  return true;
+}
+
+std::optional<JsonPathStep> consume_element_step(std::string_view& text) {
+  JsonPathStep step{JsonPathStep::kAnyElement};
+  if (!consume_token(text, '*')) {
+    if (!consume_array_index(text, step.index)) return std::nullopt;
+    text = ascii::skip_spaces(text);
+    if (!consume_word(text, "to")) {
+      step.kind = JsonPathStep::kElement;
+    } else if (!consume_array_index(text, step.last_index)) {
+      return std::nullopt;
+    }
   }
   return consume_token(text, ']') ? std::optional(step) : std::nullopt;
 }
@@ -183,7 +191,14 @@ struct JsonSearch {
     if (selected != nullptr) visit(*selected, steps.subspan(1));
     if (step.kind == JsonPathStep::kAnyDepth ||
         step.kind == (is_array ? JsonPathStep::kAnyElement : JsonPathStep::kAnyMember)) {
-      for (JsonNode* child = node.first_child; child != nullptr; child = child->next_sibling) {
+      const std::int64_t count = node.count_children();
+      const auto resolve_index = [count](std::int64_t index) {
+        return index < 0 ? index + count : index;
+      };
+      std::int64_t index = 0;
+      for (JsonNode* child = node.first_child; child != nullptr;
+           child = child->next_sibling, ++index) {
+        if (index < resolve_index(step.index) || index > resolve_index(step.last_index)) continue;
         visit(*child, steps.subspan(step.kind == JsonPathStep::kAnyDepth ? 0 : 1));
       }
     }

@@ -45,7 +45,8 @@ void append_as_json(std::string& output, Value value, const Type& type,
 struct JsonPathStep {
   enum Kind { kMember, kElement, kAnyMember, kAnyElement, kAnyDepth } kind;
   std::string name;
-  std::int64_t index = 0;  // A negative index counts from the end.
+  std::int64_t index = 0;        // A negative index counts from the end.
+  std::int64_t last_index = -1;  // kAnyElement selects the elements from `index` to this one.
 };
 
 struct JsonPath {

@@ -107,6 +107,12 @@ ExpressionPtr build_elt(const Call& call) {
 Value map_case(const Arguments& arguments, char32_t (*map)(char32_t)) {
   std::string_view text = arguments.get_text(0);
   if (arguments.charset == Charset::kBinary) return Value::from_string(text);
+  if (is_code_page(arguments.charset) && arguments.charset != Charset::kLatin1) {
+    std::string bytes(text);
+    for (char& byte : bytes)
+      byte = map_code_page_case(byte, arguments.charset, map == to_upper_case);
+    return arguments.make_string(bytes);
+  }
   const bool is_turkish = arguments.node.type().collation->name.find("turkish") != text.npos;
   std::string result;
   while (!text.empty()) {

@@ -168,8 +168,8 @@ void TreePrinter::write_literal(const ast::Literal& literal) {
 // Bytes that are not UTF-8 are written in hexadecimal, after an introducer.
 void TreePrinter::write_string(std::string_view value, std::string_view character_set) {
   Arena arena;
-  if (character_set.empty() && options_.literal_charset == Charset::kLatin1) {
-    value = convert_charset(value, Charset::kLatin1, Charset::kUtf8mb4, arena).text;
+  if (character_set.empty()) {
+    value = convert_code_page_to_utf8(value, options_.literal_charset, arena);
   }
   const bool is_text = get_valid_length(value, Charset::kUtf8mb4) == value.size();
   if (!character_set.empty() || !is_text) {

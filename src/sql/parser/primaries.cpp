@@ -13,15 +13,15 @@ namespace {
 using ast::Expression;
 using ast::LiteralType;
 
-// Unsupported character sets are listed too, so that they are not mistaken for column names.
-constexpr auto kIntroducers = std::to_array<std::string_view>(
-    {"_BINARY", "_UTF8MB4", "_UTF8", "_UTF8MB3", "_LATIN1", "_ASCII", "_LATIN2", "_CP1250",
-     "_CP1251", "_KOI8R", "_UCS2", "_UTF16", "_UTF32", "_BIG5", "_GBK", "_SJIS", "_UJIS"});
+// These character sets are not supported, but must not be mistaken for column names.
+constexpr auto kUnsupportedIntroducers = std::to_array<std::string_view>(
+    {"_UCS2", "_UTF16", "_UTF32", "_BIG5", "_GBK", "_SJIS", "_UJIS"});
 
 bool is_introducer(const Token& token) {
   return token.text.starts_with('_') &&
-         std::ranges::any_of(kIntroducers,
-                             [&token](std::string_view name) { return token.matches(name); });
+         (find_charset(token.text.substr(1)) ||
+          std::ranges::any_of(kUnsupportedIntroducers,
+                              [&token](std::string_view name) { return token.matches(name); }));
 }
 
 ast::Literal& read_literal(TokenStream& tokens, LiteralType type) {

@@ -186,7 +186,7 @@ std::string_view TokenStream::to_utf8(std::string_view text) {
   if (is_ascii(text)) {
     return text;
   }
-  const Charset source = dialect_.charset == Charset::kLatin1 ? Charset::kLatin1 : Charset::kBinary;
+  const Charset source = is_code_page(dialect_.charset) ? dialect_.charset : Charset::kBinary;
   const ConvertedText converted = convert_charset(text, source, Charset::kUtf8mb4, arena_);
   if (converted.error_offset) {
     throw_error(ErrorNumber::kInvalidCharacterString, "Invalid utf8mb4 character string: '{}'",

@@ -83,12 +83,9 @@ class LocalSession final : public Session {
 
   const Reply& use_database(std::string_view name) override {
     return run_statement(nullptr, std::nullopt, [&]() -> const ExecutionResult* {
-      const bool is_latin1 = context_.get_variables().client_charset == Charset::kLatin1;
-      sql::use_database(context_, is_latin1
-                                      ? convert_charset(name, Charset::kLatin1, Charset::kUtf8mb4,
-                                                        context_.get_arena())
-                                            .text
-                                      : name);
+      sql::use_database(context_,
+                        convert_code_page_to_utf8(name, context_.get_variables().client_charset,
+                                                  context_.get_arena()));
       return nullptr;
     });
   }

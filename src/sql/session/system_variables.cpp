@@ -1,7 +1,6 @@
 #include "sql/session/system_variables.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <charconv>
@@ -203,12 +202,8 @@ const Collation& resolve_collation(std::string_view charset_name, std::string_vi
   if (collation_name.empty()) {
     return charset_name.empty() ? inherited : get_default_collation(get_charset(charset_name));
   }
-  // MariaDB's uca1400 names apply to any Unicode character set.
-  if (absl::StartsWithIgnoreCase({collation_name.data(), collation_name.size()}, "uca1400_")) {
-    const Charset charset = charset_name.empty() ? inherited.charset : get_charset(charset_name);
-    return get_collation(fmt::format("{}_{}", get_charset_name(charset), collation_name));
-  }
-  const Collation& collation = get_collation(collation_name);
+  const Collation& collation = get_collation(qualify_collation_name(
+      collation_name, charset_name.empty() ? inherited.charset : get_charset(charset_name)));
   if (!charset_name.empty() && get_charset(charset_name) != collation.charset) {
     throw_error(ErrorNumber::kCollationCharsetMismatch,
                 "COLLATION '{}' is not valid for CHARACTER SET '{}'", collation.name, charset_name);

@@ -285,21 +285,26 @@ using NamedValue = std::pair<std::string_view, std::string_view>;
 // Tuning and permissions to skip work. They are remembered, and no value changes a result.
 constexpr NamedValue kHints[] = {
     {"big_tables", "OFF"},
+    {"bulk_insert_buffer_size", "8388608"},
     {"default_storage_engine", "InnoDB"},
     {"default_tmp_storage_engine", "InnoDB"},
+    {"in_predicate_conversion_threshold", "1000"},
     {"innodb_strict_mode", "ON"},
     {"join_buffer_size", "262144"},
     {"low_priority_updates", "OFF"},
     {"max_heap_table_size", "16777216"},
     {"max_join_size", "18446744073709551615"},
     {"max_sort_length", "1024"},
+    {"myisam_sort_buffer_size", "134216704"},
     {"net_read_timeout", "30"},
     {"net_write_timeout", "60"},
     {"note_verbosity", "basic,explain"},
     {"optimizer_search_depth", "62"},
     {"optimizer_switch", ""},
+    {"optimizer_use_condition_selectivity", "4"},
     {"query_cache_type", "OFF"},
     {"read_buffer_size", "131072"},
+    {"read_rnd_buffer_size", "262144"},
     {"sort_buffer_size", "2097152"},
     {"sql_big_selects", "ON"},
     {"sql_buffer_result", "OFF"},
@@ -308,6 +313,7 @@ constexpr NamedValue kHints[] = {
     {"storage_engine", "InnoDB"},
     {"tmp_table_size", "16777216"},
     {"unique_checks", "ON"},
+    {"use_stat_tables", "NEVER"},
 };
 
 constexpr NamedValue kFixedDefaults[] = {

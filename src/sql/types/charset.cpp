@@ -1,6 +1,7 @@
 #include "sql/types/charset.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/coding.h"
 #include "sql/types/ascii.h"
@@ -8,8 +9,31 @@
 namespace tenantdb::sql {
 namespace {
 
-constexpr Charset kCharsets[] = {Charset::kBinary, Charset::kAscii, Charset::kLatin1,
-                                 Charset::kUtf8mb3, Charset::kUtf8mb4};
+struct CodePage {
+  std::string_view name;
+  std::string_view description;
+  std::array<char16_t, 128> code_points;  // Of the bytes from 0x80; 0 for an unassigned one.
+  std::array<std::uint8_t, 256> upper_case;
+  std::array<std::uint8_t, 256> lower_case;
+};
+
+// The character sets between latin1 and utf8mb3.
+constexpr CodePage kCodePages[] = {
+#include "sql/types/code_pages.inc"
+};
+static_assert(std::size(kCodePages) ==
+              static_cast<int>(Charset::kUtf8mb3) - static_cast<int>(Charset::kLatin2));
+
+const CodePage* find_code_page(Charset charset) {
+  return charset > Charset::kLatin1 && !is_utf8(charset)
+             ? &kCodePages[static_cast<int>(charset) - static_cast<int>(Charset::kLatin2)]
+             : nullptr;
+}
+
+// The index in the lists of the other character sets.
+std::size_t get_list_index(Charset charset) {
+  return static_cast<std::size_t>(charset) - (is_utf8(charset) ? std::size(kCodePages) : 0);
+}
 
 // MySQL's latin1 is Windows-1252, which differs from Unicode in the bytes 0x80 to 0x9F.
 constexpr char32_t kWindows1252[] = {
@@ -54,13 +78,16 @@ bool append_utf8(std::string& output, char32_t code_point, std::uint32_t max_len
 
 }  // namespace
 
-std::span<const Charset> list_charsets() {
-  return kCharsets;
+std::vector<Charset> list_charsets() {
+  std::vector<Charset> charsets(static_cast<std::size_t>(Charset::kUtf8mb4) + 1);
+  for (std::size_t index = 0; index < charsets.size(); ++index)
+    charsets[index] = static_cast<Charset>(index);
+  return charsets;
 }
 
 std::optional<Charset> find_charset(std::string_view name) {
   if (ascii::equals_ignoring_case(name, "utf8")) return Charset::kUtf8mb3;
-  for (Charset charset : kCharsets) {
+  for (Charset charset : list_charsets()) {
     if (ascii::equals_ignoring_case(name, get_charset_name(charset))) return charset;
   }
   return std::nullopt;
@@ -68,20 +95,26 @@ std::optional<Charset> find_charset(std::string_view name) {
 
 std::string_view get_charset_name(Charset charset) {
   static constexpr std::string_view kNames[] = {"binary", "ascii", "latin1", "utf8mb3", "utf8mb4"};
-  return kNames[static_cast<int>(charset)];
+  const CodePage* page = find_code_page(charset);
+  return page != nullptr ? page->name : kNames[get_list_index(charset)];
 }
 
 std::string_view get_charset_description(Charset charset) {
   static constexpr std::string_view kDescriptions[] = {"Binary pseudo charset", "US ASCII",
                                                        "cp1252 West European", "UTF-8 Unicode",
                                                        "UTF-8 Unicode"};
-  return kDescriptions[static_cast<int>(charset)];
+  const CodePage* page = find_code_page(charset);
+  return page != nullptr ? page->description : kDescriptions[get_list_index(charset)];
 }
 
 DecodedCharacter decode_character(std::string_view text, Charset charset) {
   const auto byte = static_cast<std::uint8_t>(text.front());
   if (byte < 0x80) return {byte, 1, true};
   if (is_utf8(charset)) return decode_utf8(text, get_max_character_bytes(charset));
+  if (const CodePage* page = find_code_page(charset)) {
+    const char32_t code_point = page->code_points[byte - 0x80];
+    return {code_point != 0 ? code_point : byte, 1, code_point != 0};
+  }
   if (charset == Charset::kLatin1 && byte < 0xA0) return {kWindows1252[byte - 0x80], 1, true};
   return {byte, 1, charset != Charset::kAscii};
 }
@@ -89,6 +122,11 @@ DecodedCharacter decode_character(std::string_view text, Charset charset) {
 bool append_character(std::string& output, char32_t code_point, Charset charset) {
   if (code_point >= 0x80) {
     if (is_utf8(charset)) return append_utf8(output, code_point, get_max_character_bytes(charset));
+    if (const CodePage* page = find_code_page(charset)) {
+      const auto* entry = std::ranges::find(page->code_points, code_point);
+      if (entry == page->code_points.end()) return false;
+      code_point = 0x80 + (entry - page->code_points.begin());
+    }
     if (charset == Charset::kLatin1 && (code_point < 0xA0 || code_point > 0xFF)) {
       const char32_t* entry = std::ranges::find(kWindows1252, code_point);
       if (entry == std::end(kWindows1252)) return false;
@@ -100,12 +138,18 @@ bool append_character(std::string& output, char32_t code_point, Charset charset)
   return true;
 }
 
+char map_code_page_case(char byte, Charset charset, bool is_to_upper) {
+  const CodePage& page = *find_code_page(charset);
+  return static_cast<char>(
+      (is_to_upper ? page.upper_case : page.lower_case)[static_cast<std::uint8_t>(byte)]);
+}
+
 bool is_ascii(std::string_view text) {
   return get_ascii_length(text) == text.size();
 }
 
 std::size_t get_valid_length(std::string_view text, Charset charset) {
-  if (charset == Charset::kBinary || charset == Charset::kLatin1) return text.size();
+  if (charset == Charset::kBinary || is_code_page(charset)) return text.size();
   std::size_t length = get_ascii_length(text);
   while (length < text.size()) {
     const DecodedCharacter character = decode_character(text.substr(length), charset);

@@ -3,18 +3,35 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/types/arena.h"
 
 namespace tenantdb::sql {
 
 // A string value holds bytes in the character set of its type.
-enum class Charset : std::uint8_t { kBinary, kAscii, kLatin1, kUtf8mb3, kUtf8mb4 };
+enum class Charset : std::uint8_t {
+  kBinary,
+  kAscii,
+  kLatin1,
+  kLatin2,
+  kLatin5,
+  kLatin7,
+  kCp1250,
+  kCp1251,
+  kCp1256,
+  kCp1257,
+  kGreek,
+  kHebrew,
+  kKoi8r,
+  kKoi8u,
+  kUtf8mb3,
+  kUtf8mb4
+};
 
-std::span<const Charset> list_charsets();
+std::vector<Charset> list_charsets();
 // Ignores letter case; "utf8" is utf8mb3.
 std::optional<Charset> find_charset(std::string_view name);
 std::string_view get_charset_name(Charset charset);
@@ -22,6 +39,10 @@ std::string_view get_charset_description(Charset charset);
 
 inline bool is_utf8(Charset charset) {
   return charset >= Charset::kUtf8mb3;
+}
+// Whether each byte is a character, and those above ASCII have a meaning.
+inline bool is_code_page(Charset charset) {
+  return charset >= Charset::kLatin1 && !is_utf8(charset);
 }
 inline std::uint32_t get_max_character_bytes(Charset charset) {
   return charset == Charset::kUtf8mb4 ? 4 : charset == Charset::kUtf8mb3 ? 3 : 1;
@@ -38,6 +59,9 @@ DecodedCharacter decode_character(std::string_view text, Charset charset);
 // Appends nothing and returns false when `charset` lacks the character.
 bool append_character(std::string& output, char32_t code_point, Charset charset);
 
+// Requires: is_code_page(charset), other than latin1.
+char map_code_page_case(char byte, Charset charset, bool is_to_upper);
+
 bool is_ascii(std::string_view text);
 // The length in bytes of the longest well-formed prefix.
 std::size_t get_valid_length(std::string_view text, Charset charset);
@@ -53,5 +77,10 @@ struct ConvertedText {
 
 // Returns `text` itself when no byte changes. Binary input is validated, not converted.
 ConvertedText convert_charset(std::string_view text, Charset from, Charset to, Arena& arena);
+// Converts a name or a statement from a client's character set. UTF-8 is not validated.
+inline std::string_view convert_code_page_to_utf8(std::string_view text, Charset from,
+                                                  Arena& arena) {
+  return is_code_page(from) ? convert_charset(text, from, Charset::kUtf8mb4, arena).text : text;
+}
 
 }  // namespace tenantdb::sql

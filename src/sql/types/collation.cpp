@@ -131,8 +131,8 @@ bool is_printable_ascii(char byte) {
   return byte > ' ' && byte < '\x7F';
 }
 
-// The fast path for the first level of keys, at which no printable ASCII character has the space's
-// weight. Requires: has_plain_ascii(). Returns the rest of `text`.
+// The fast path for the first level of keys. Requires: has_plain_ascii(). Returns the rest of
+// `text`.
 std::string_view append_printable_prefix(std::string& key, const Level& level,
                                          std::string_view text) {
   std::string_view prefix(text.begin(), std::ranges::find_if_not(text, [](char byte) {
@@ -146,8 +146,15 @@ std::string_view append_printable_prefix(std::string& key, const Level& level,
     key.resize(start + prefix.size() * kMaxWeightBytes);
     const WeightRun* runs = level.weights->runs.data();
     char* output = key.data() + start;
-    for (char byte : prefix)
-      output = write_weight(output, level, runs[static_cast<std::uint8_t>(byte)].last_weight);
+    const int space_weight = runs[' '].last_weight;
+    for (const char& byte : prefix) {
+      const int weight = runs[static_cast<std::uint8_t>(byte)].last_weight;
+      if (weight == space_weight) [[unlikely]] {
+        prefix = {prefix.data(), &byte};
+        break;
+      }
+      output = write_weight(output, level, weight);
+    }
     key.resize(output - key.data());
   }
   return text.substr(prefix.size());

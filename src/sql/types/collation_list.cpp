@@ -11,6 +11,7 @@
 namespace tenantdb::sql {
 namespace {
 
+#include "sql/types/code_page_weights.inc"
 #include "sql/types/uca_weights.inc"
 
 // For each character set, the default collation comes first and the bin collation second.
@@ -42,6 +43,7 @@ constexpr Collation kCollations[] = {
     {1107, "utf8mb3_nopad_bin", Charset::kUtf8mb3, false, false, nullptr},
     {1216, "utf8mb3_unicode_nopad_ci", Charset::kUtf8mb3, false, false, &kUnicode400},
     {1238, "utf8mb3_unicode_520_nopad_ci", Charset::kUtf8mb3, false, false, &kUnicode520},
+#include "sql/types/code_page_collations.inc"
 #include "sql/types/uca_collations.inc"
 };
 
@@ -116,6 +118,12 @@ const Collation* find_collation(std::uint16_t id) {
     if (alias.id == id) return find_collation(alias.target_name);
   }
   return nullptr;
+}
+
+std::string qualify_collation_name(std::string_view name, Charset charset) {
+  return ascii::to_lower(name).starts_with("uca1400_")
+             ? fmt::format("{}_{}", get_charset_name(charset), name)
+             : std::string(name);
 }
 
 const Collation& get_uuid_collation() {

@@ -32,7 +32,9 @@ namespace {
 bool absorbs_charset(const UnifiedCollation& winner, const UnifiedCollation& other) {
   if (winner.coercibility > other.coercibility) return false;
   const bool is_stronger = winner.coercibility < other.coercibility;
-  const bool is_superset = winner.collation->charset > other.collation->charset;
+  const bool is_superset =
+      winner.collation->charset > other.collation->charset &&
+      (is_utf8(winner.collation->charset) || !is_code_page(other.collation->charset));
   return is_superset || (is_stronger && (is_utf8(winner.collation->charset) ||
                                          other.coercibility >= Coercibility::kSystemConstant));
 }

@@ -31,3 +31,5 @@ SELECT COUNT(*) FROM sale LEFT JOIN shop ON shop.id = sale.shop WHERE shop.id IS
 SELECT COUNT(b.id) FROM sale LEFT JOIN shop a ON a.id = sale.shop LEFT JOIN shop b ON b.id = a.code;
 SELECT COUNT(*) FROM sale LEFT JOIN shop a ON a.id = sale.shop LEFT JOIN shop b ON b.id = a.code;
 SELECT id, (SELECT MAX(amount) FROM sale WHERE shop = shop.id) FROM shop;
+SELECT JSON_EXTRACT('[1,2,3,4]', '$[1 to 2]'), JSON_EXTRACT('[1,2,3,4]', '$[last-1 to last]'), JSON_EXTRACT('[1,2]', '$[1 to 9]'), JSON_EXTRACT('[1,2]', '$[5 to 9]');
+SELECT 'a' COLLATE uca1400_as_cs = 'A', _utf8mb3'ß' COLLATE uca1400_ai_ci = 'ss';

@@ -23,7 +23,20 @@ TEST(CollationTest, PrintableAsciiHasOneWeightAboveZero) {
     for (char32_t character = '!'; character <= '~' && collation.weights != nullptr; ++character) {
       const CharacterWeights weights = collation.weights->get_weights(character);
       EXPECT_TRUE(weights.prefix.empty() && weights.last_weight != 0) << collation.name;
-      EXPECT_NE(weights.last_weight, collation.weights->get_weights(' ').last_weight);
+    }
+  }
+}
+
+// Some code pages give a printable character the weight of the space.
+TEST(CollationTest, KeysAreEqualWhenStringsAre) {
+  for (const Collation& collation : list_collations()) {
+    for (char character = '!'; character <= '~'; ++character) {
+      const std::string text{'a', character, 'b'};
+      std::string key;
+      std::string spaced_key;
+      collation.append_key(key, text);
+      collation.append_key(spaced_key, "a b");
+      EXPECT_EQ(key == spaced_key, collation.compare(text, "a b") == 0) << collation.name;
     }
   }
 }

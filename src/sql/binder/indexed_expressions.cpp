@@ -1,0 +1,64 @@
+// Lets a condition use an index on an expression.
+
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/parser/parser.h"
+#include "sql/parser/printer.h"
+#include "sql/types/ascii.h"
+
+namespace tenantdb::sql {
+namespace {
+
+bool is_foreign_node(const ast::Expression& node) {
+  using Kind = ast::ExpressionKind;
+  return node.kind != Kind::kLiteral && node.kind != Kind::kColumn && node.kind != Kind::kCall &&
+         node.kind != Kind::kCast && node.kind != Kind::kCollate;
+}
+
+// Omits qualifiers, and the introducer that MySQL's dumps give each string.
+std::string print_for_comparison(const ast::Expression& expression) {
+  return absl::StrReplaceAll(
+      print_expression(
+          expression,
+          {.map_column = [](const ast::Column& column) { return ascii::to_lower(column.name); }}),
+      {{"(_utf8mb4'", "('"}, {",_utf8mb4'", ",'"}});
+}
+
+}  // namespace
+
+// Replaces `bound` by the column that stores the same expression of the same row.
+void StatementBinder::use_indexed_expression(const ast::Expression& syntax, ExpressionPtr& bound,
+                                             Scope& scope) {
+  if (get_slot(*bound) || scope.relation == nullptr) return;
+  for (const NamedColumn* column : scope.relation->columns) {
+    if (!column->is_invisible || !column->origin) continue;
+    const ColumnOrigin& origin = *column->origin;
+    const TableDefinition& table = *plan_.tables[origin.table].definition;
+    const ColumnDefinition& definition = table.columns[origin.column];
+    if (!definition.is_index_expression() || contains_node(syntax, is_foreign_node)) continue;
+    // In a row that an outer join has added, the column is NULL but the expression need not be.
+    const bool is_own_row =
+        std::ranges::all_of(
+            list_slots(*bound),
+            [&](Slot slot) { return slot - origin.first_slot < table.columns.size(); }) &&
+        scope.block != nullptr && scope.block->join.nest.outer_joins.empty();
+    const Type& type = bound->type();
+    // Storing rounds a fraction, and drops the text's meaning as a date.
+    const bool is_exact = (!type.is_numeric() || type.is_integer()) && !type.is_temporal_text;
+    if (is_own_row && is_exact && type.collation == definition.type.collation &&
+        print_for_comparison(syntax) ==
+            print_for_comparison(parse_expression(definition.generated_expression, arena_))) {
+      const ScopedValue pins_literals(pins_literals_, true);
+      bind(syntax, scope);  // The plan now depends on the expression's literals.
+      Type stored_type = use_column(*column, scope)->type();
+      stored_type.coercibility = type.coercibility;
+      bound = std::make_shared<SlotNode>(origin.first_slot + origin.column, stored_type);
+      return;
+    }
+  }
+}
+
+}  // namespace tenantdb::sql
