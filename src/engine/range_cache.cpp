@@ -9,8 +9,11 @@
 namespace tenantdb::engine {
 namespace {
 
-// An eviction step visits this fraction of an index, so that all pages age at the same rate.
-constexpr std::size_t kEvictionDivisor = 256;
+constexpr std::size_t kPagesPerEvictionStep = 4;
+// Bounds the work of one insert, which runs on an event loop.
+constexpr int kMaxEvictionSteps = 32;
+// The largest index is searched anew after eviction has visited this fraction of the capacity.
+constexpr std::size_t kVictimDivisor = 256;
 constexpr std::size_t kPagesFreedAtOnce = 32;
 
 std::shared_ptr<const Page> mark_referenced(std::shared_ptr<const Page> page) {
@@ -53,6 +56,9 @@ RangeCache::Index::Index(RangeCache& cache) : cache_(cache) {
 RangeCache::Index::~Index() {
   const std::lock_guard guard(cache_.mutex_);
   cache_.indexes_.erase(position_);
+  if (cache_.victim_ == this) {
+    cache_.victim_ = nullptr;
+  }
   cache_.used_bytes_ -= used_bytes_;
   // The last reader of a flushed state should not pay for freeing all its pages.
   if (pages_.size() > kPagesFreedAtOnce) {
@@ -96,17 +102,17 @@ std::shared_ptr<const Page> RangeCache::Index::find_covering_page(std::string_vi
 }
 
 void RangeCache::Index::insert(std::shared_ptr<const Page> page) {
-  {
-    const std::lock_guard guard(mutex_);
-    const auto next = pages_.lower_bound(Bound(page->range.upper));
-    if (next != pages_.begin() && std::prev(next)->second->range.upper > page->range.lower) {
-      return;
-    }
-    add_used_bytes(page->get_memory_bytes());
-    const std::string_view lower = page->range.lower;
-    pages_.emplace_hint(next, lower, std::move(page));
+  if (!has_capacity_for(*page) && !cache_.evict_for(page->get_memory_bytes())) {
+    return;
   }
-  cache_.evict_excess();
+  const std::lock_guard guard(mutex_);
+  const auto next = pages_.lower_bound(Bound(page->range.upper));
+  if (next != pages_.begin() && std::prev(next)->second->range.upper > page->range.lower) {
+    return;
+  }
+  add_used_bytes(page->get_memory_bytes());
+  const std::string_view lower = page->range.lower;
+  pages_.emplace_hint(next, lower, std::move(page));
 }
 
 void RangeCache::Index::adopt_pages(Index& source, FindLastChange find_last_change) {
@@ -128,31 +134,37 @@ void RangeCache::Index::adopt_pages(Index& source, FindLastChange find_last_chan
   }
 }
 
-void RangeCache::Index::evict_some_pages() {
+std::size_t RangeCache::Index::evict_some_pages() {
   const std::lock_guard guard(mutex_);
+  std::size_t visited_bytes = 0;
   auto entry = pages_.lower_bound(Bound(clock_hand_));
-  for (std::size_t count = pages_.size() / kEvictionDivisor + 1; count > 0 && entry != pages_.end();
-       --count) {
+  for (std::size_t count = kPagesPerEvictionStep; count > 0 && entry != pages_.end(); --count) {
+    const std::size_t byte_count = entry->second->get_memory_bytes();
+    visited_bytes += byte_count;
     if (entry->second->is_referenced.exchange(false, std::memory_order_relaxed)) {
       ++entry;
     } else {
-      add_used_bytes(-entry->second->get_memory_bytes());
+      add_used_bytes(-byte_count);
       entry = pages_.erase(entry);
     }
   }
   clock_hand_ = entry == pages_.end() ? std::string_view() : entry->first.bytes;
+  return visited_bytes;
 }
 
-void RangeCache::evict_excess() {
-  if (get_used_bytes() <= capacity_bytes_) {
-    return;
-  }
-  // If another thread is evicting, it will cover this excess too.
+bool RangeCache::evict_for(std::size_t byte_count) {
+  const auto has_room = [&] { return get_used_bytes() + byte_count <= capacity_bytes_; };
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  while (lock.owns_lock() && get_used_bytes() > capacity_bytes_) {
-    indexes_.front()->evict_some_pages();
-    indexes_.splice(indexes_.end(), indexes_, indexes_.begin());
+  for (int step = 0; lock.owns_lock() && step < kMaxEvictionSteps && !has_room(); ++step) {
+    if (victim_ == nullptr || victim_->used_bytes_ == 0 ||
+        victim_visited_bytes_ > capacity_bytes_ / kVictimDivisor) {
+      victim_ = std::ranges::max(indexes_, {},
+                                 [](const Index* index) { return index->used_bytes_.load(); });
+      victim_visited_bytes_ = 0;
+    }
+    victim_visited_bytes_ += victim_->evict_some_pages();
   }
+  return has_room();
 }
 
 }  // namespace tenantdb::engine

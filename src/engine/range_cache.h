@@ -45,8 +45,9 @@ struct Page {
   mutable std::atomic<bool> is_referenced = false;
 };
 
-// Caches the results of scans of SST files, for all engines, with CLOCK eviction. A cached scan
-// walks an array, where RocksDB merges its levels anew for every key. Thread-safe.
+// Caches the results of scans of SST files, for all engines. A cached scan walks an array, where
+// RocksDB merges its levels anew for every key. The largest index loses pages first, by CLOCK, so
+// one account's scans cannot evict the few pages of the others. Thread-safe.
 class RangeCache {
  public:
   // The disjoint pages of one flushed state. They go when it does.
@@ -59,7 +60,7 @@ class RangeCache {
     // sets `gap` to the start of `range`, up to the next page. Requires: an upper bound.
     std::shared_ptr<const Page> find(KeyRange range, Direction direction, OwnedKeyRange& gap) const;
     std::shared_ptr<const Page> find_covering_page(std::string_view key) const;
-    // Does nothing if another page overlaps it.
+    // Does nothing if another page overlaps it, or if a short eviction makes no room.
     void insert(std::shared_ptr<const Page> page);
     // Empties `source`, and inserts its unchanged pages. Of a changed page without entries, the
     // part above the last change remains: after appends, it still marks the end of the table.
@@ -84,14 +85,15 @@ class RangeCache {
       std::string_view bytes;
     };
 
-    void evict_some_pages();
+    // Returns the bytes of the pages that it has visited.
+    std::size_t evict_some_pages();
     void add_used_bytes(std::ptrdiff_t byte_count);
 
     RangeCache& cache_;
     std::list<Index*>::iterator position_;
     mutable std::shared_mutex mutex_;
     absl::btree_map<Bound, std::shared_ptr<const Page>> pages_;  // By lower bound.
-    std::size_t used_bytes_ = 0;
+    std::atomic<std::size_t> used_bytes_ = 0;
     std::string clock_hand_;
   };
 
@@ -101,12 +103,15 @@ class RangeCache {
   std::size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
 
  private:
-  void evict_excess();
+  // Returns whether `byte_count` more bytes fit afterwards.
+  bool evict_for(std::size_t byte_count);
 
   const std::size_t capacity_bytes_;
   std::atomic<std::size_t> used_bytes_ = 0;
-  std::mutex mutex_;           // Taken before an index's.
-  std::list<Index*> indexes_;  // Eviction takes them in turn.
+  std::mutex mutex_;  // Guards the three members below. Taken before an index's.
+  std::list<Index*> indexes_;
+  Index* victim_ = nullptr;
+  std::size_t victim_visited_bytes_ = 0;
   TaskGroup tasks_;
 };
 
