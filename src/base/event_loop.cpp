@@ -171,6 +171,8 @@ void EventLoop::run_loop() {
       FiberTask& task = *preempted_.front();
       preempted_.pop_front();
       run_task(task);
+      // The loop will not sleep, so the WAL's thread would wait for the kernel's next tick.
+      std::this_thread::yield();
     }
 
     const std::lock_guard guard(remote_lock_);

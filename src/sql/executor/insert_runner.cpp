@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/task.h"
 #include "sql/executor/auto_increment.h"
 #include "sql/executor/delimited_reader.h"
 #include "sql/executor/query_runner.h"
@@ -76,6 +77,7 @@ class InsertRunner {
     if (plan_.reads_target) run_subqueries();
     const std::size_t width = plan_.columns.size();
     for (std::size_t row = 0; row < plan_.row_count; ++row) {
+      if (row > 0) yield_if_due();  // Storing a row costs far more than the step of a scan.
       const RowScope scope(execution_);
       begin_row();
       const std::span<const InsertPlan::Cell> cells(plan_.cells.data() + row * width, width);
