@@ -86,6 +86,10 @@ void bind_limit_settings(Settings& settings, Configuration& configuration) {
       "limits.transaction_memory", configuration.store.transactions.account_memory_bytes, kMiB,
       "The most memory for the uncommitted writes and row locks of one account. Beyond a quarter "
       "of it, writes spill to disk sooner.");
+  settings.add_byte_count(
+      "limits.large_commit_rate", configuration.store.large_commit_rate, 0,
+      "The bytes per second of one account's commits of 16 KiB or more, while other accounts are "
+      "committing; 0 removes the limit. It protects their latency from an import.");
 }
 
 void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {

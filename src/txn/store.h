@@ -32,6 +32,9 @@ struct StoreOptions {
   std::uint64_t account_flush_bytes = std::uint64_t{64} << 20;
   // An account's unapplied records beyond this size overflow to disk.
   std::uint64_t account_queue_bytes = std::uint64_t{16} << 20;
+  // Bytes per second of one account's large commits, while other accounts commit small ones. 0
+  // removes the limit.
+  std::uint64_t large_commit_rate = std::uint64_t{32} << 20;
   Duration idle_timeout = std::chrono::seconds(30);
   Duration lease_timeout = std::chrono::seconds(1);
 

@@ -44,7 +44,7 @@ AccountCopy::AccountCopy(StoreContext& context, CopyImage image, const StorageSu
       storage_manager_(context, log_, key_, summary,
                        [this](const Error& error) { quarantine(error); }),
       checkpointer_(context, log_, storage_manager_),
-      policy_(context.runtime, context.options.lease_timeout) {}
+      policy_(context) {}
 
 void AccountCopy::close_if_idle() {
   const TimePoint now = context_.runtime.now();

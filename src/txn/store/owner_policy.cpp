@@ -10,6 +10,19 @@ namespace {
 // However low the limit or large the commit, no write stalls for longer than this.
 constexpr Duration kMaxThrottleDelay = 1s;
 constexpr Duration kCommitBurstDuration = 1s;
+constexpr std::uint64_t kLargeCommitBytes = std::uint64_t{16} << 10;
+// An account that has made no small, or no large, commit for this long counts as having stopped.
+constexpr Duration kActivityWindow = 1s;
+constexpr Duration kActivityResolution = 10ms;
+
+// When a write of `byte_count` bytes that starts at `start_time` has used up its share.
+TimePoint get_next_turn(TimePoint now, TimePoint start_time, std::uint64_t byte_count,
+                        std::uint64_t bytes_per_second) {
+  using Seconds = std::chrono::duration<double>;
+  const Seconds cost(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
+  return now + std::chrono::duration_cast<Duration>(
+                   std::min<Seconds>(start_time - now + cost, kMaxThrottleDelay));
+}
 
 }  // namespace
 
@@ -37,7 +50,7 @@ Result<void> OwnerPolicy::check_lease(const Term& term) {
   if (!has_lease()) {
     TDB_PROBE("store.lease_expired");
     std::unique_lock lock(lock_);
-    if (!changed_.wait_until(lock, runtime_.now() + lease_timeout_,
+    if (!changed_.wait_until(lock, runtime_.now() + context_.options.lease_timeout,
                              [&] { return !term.is_active || has_lease(); })) {
       return make_error(ErrorCode::kNotOwner,
                         "this server's lease on the account has expired: epoch={}",
@@ -57,13 +70,10 @@ void OwnerPolicy::throttle_commit(std::uint64_t byte_count, const Term& term) {
   if (bytes_per_second == 0) {
     return;
   }
-  using Seconds = std::chrono::duration<double>;
-  const Seconds cost(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
   const TimePoint now = runtime_.now();
   std::unique_lock lock(lock_);
   const TimePoint commit_time = std::max(now, next_commit_time_);
-  next_commit_time_ = now + std::chrono::duration_cast<Duration>(
-                                std::min<Seconds>(commit_time - now + cost, kMaxThrottleDelay));
+  next_commit_time_ = get_next_turn(now, commit_time, byte_count, bytes_per_second);
   if (commit_time > now) {
     changed_.wait_until(lock, commit_time,
                         [&] { return bytes_per_second_ == 0 || !term.is_active; });
@@ -80,6 +90,31 @@ void OwnerPolicy::limit_commit_rate(std::uint64_t commits_per_second, const Term
   last_turn_time_ = std::max(last_turn_time_, now - kCommitBurstDuration) + interval;
   if (const TimePoint turn_time = last_turn_time_; turn_time > now) {
     changed_.wait_until(lock, turn_time, [&] { return !term.is_active; });
+  }
+}
+
+// Each byte is written about four times, and brings the next checkpoint of all accounts closer.
+void OwnerPolicy::limit_large_commits(std::uint64_t byte_count, const Term& term) {
+  const TimePoint now = runtime_.now();
+  const TimePoint small_commit_time = context_.small_commit_time.load(std::memory_order_relaxed);
+  if (byte_count < kLargeCommitBytes) {
+    if (now > small_commit_time + kActivityResolution &&
+        now > large_commit_time_.load(std::memory_order_relaxed) + kActivityWindow) {
+      context_.small_commit_time.store(now, std::memory_order_relaxed);
+    }
+    return;
+  }
+  large_commit_time_.store(now, std::memory_order_relaxed);
+  const std::uint64_t bytes_per_second = context_.options.large_commit_rate;
+  if (bytes_per_second == 0 || now > small_commit_time + kActivityWindow) {
+    return;
+  }
+  std::unique_lock lock(lock_);
+  const TimePoint commit_time = std::max(now - kCommitBurstDuration, next_large_commit_time_);
+  next_large_commit_time_ = get_next_turn(now, commit_time, byte_count, bytes_per_second);
+  if (commit_time > now) {
+    TDB_PROBE("store.large_commit_delayed");
+    changed_.wait_until(lock, commit_time, [&] { return !term.is_active; });
   }
 }
 

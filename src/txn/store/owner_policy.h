@@ -8,14 +8,14 @@
 #include "base/runtime.h"
 #include "base/sync.h"
 #include "txn/store/account_log.h"
+#include "txn/store/store_context.h"
 
 namespace tenantdb::txn {
 
 // The conditions that higher layers put on an owner's statements and commits. Thread-safe.
 class OwnerPolicy {
  public:
-  OwnerPolicy(Runtime& runtime, Duration lease_timeout)
-      : runtime_(runtime), lease_timeout_(lease_timeout) {}
+  explicit OwnerPolicy(StoreContext& context) : context_(context), runtime_(context.runtime) {}
 
   Epoch get_epoch() const { return epoch_; }
   void set_epoch(Epoch epoch) { epoch_ = epoch; }
@@ -30,20 +30,24 @@ class OwnerPolicy {
   void throttle_commit(std::uint64_t byte_count, const Term& term);
   // Waits for the commit's turn under CommitLimits::max_commits_per_second, or until the term ends.
   void limit_commit_rate(std::uint64_t commits_per_second, const Term& term);
+  // Waits for the commit's turn under StoreOptions::large_commit_rate, or until the term ends.
+  void limit_large_commits(std::uint64_t byte_count, const Term& term);
 
  private:
   bool has_lease() const;
 
+  StoreContext& context_;
   Runtime& runtime_;
-  const Duration lease_timeout_;
   std::atomic<Epoch> epoch_{};
   std::atomic<TimePoint> lease_deadline_{kNoDeadline};
   std::atomic<std::uint64_t> bytes_per_second_ = 0;
+  std::atomic<TimePoint> large_commit_time_{};
 
   SpinLock lock_;
   ConditionVariable changed_;
-  TimePoint next_commit_time_;  // Guarded by `lock_`.
-  TimePoint last_turn_time_;    // Of limit_commit_rate(). Guarded by `lock_`.
+  TimePoint next_commit_time_;        // Guarded by `lock_`.
+  TimePoint last_turn_time_;          // Of limit_commit_rate(). Guarded by `lock_`.
+  TimePoint next_large_commit_time_;  // Guarded by `lock_`.
 };
 
 }  // namespace tenantdb::txn

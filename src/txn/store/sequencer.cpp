@@ -75,6 +75,7 @@ Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
                                      std::uint64_t max_commits_per_second) {
   policy_.limit_commit_rate(max_commits_per_second, *term_);
   policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, *term_);
+  policy_.limit_large_commits(byte_count, *term_);
   TDB_TRY(context_.wait_for_wal_capacity(byte_count));
   return applier_.wait_for_flush_capacity(*storage_);
 }

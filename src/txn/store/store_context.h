@@ -31,6 +31,8 @@ struct StoreContext {
   std::atomic<bool> is_stopping = false;
   // What each account may retain so that all of them stay within the change log budget.
   std::atomic<std::uint64_t> max_account_log_bytes = std::numeric_limits<std::uint64_t>::max();
+  // The last commit of an account that has made no large one recently.
+  std::atomic<TimePoint> small_commit_time{};
 
   // Suspends while checkpoints lag so far behind that recovery time and memory would be unbounded.
   // Large writes wait sooner, so that they cannot make the other accounts wait.

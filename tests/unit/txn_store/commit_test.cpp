@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "base/task_group.h"
 #include "store_fixture.h"
 #include "txn/replay.h"
@@ -198,6 +199,33 @@ TEST_F(CommitTest, ThrottleDelaysCommits) {
   const TimePoint start_time = runtime_.now();
   commit_rows(account, "key", 11, 500);
   EXPECT_GE(runtime_.now() - start_time, 100ms);
+}
+
+TEST_F(CommitTest, LargeCommitsAreLimitedOnlyWhileAnotherAccountCommits) {
+  // At this rate, each large commit after the first waits for a second.
+  TestServer server(runtime_, [](StoreOptions& options) { options.large_commit_rate = 1; });
+  Account& account = server.create_owner();
+  Account& neighbour = server.create_owner(kOtherKey);
+  const std::string large_value(20'000, 'v');
+  const std::uint64_t initial_count = get_probe_counts()["store.large_commit_delayed"];
+  for (const char* key : {"first", "second", "third"}) {
+    ASSERT_TRUE(commit_row(account, key, large_value).ok());
+  }
+  EXPECT_EQ(get_probe_counts()["store.large_commit_delayed"], initial_count);
+
+  std::atomic<bool> is_done = false;
+  ASSERT_TRUE(commit_row(neighbour, "key").ok());
+  TaskGroup tasks(runtime_);
+  tasks.spawn("neighbour", [&] {
+    for (int index = 0; !is_done; ++index) {
+      ASSERT_TRUE(commit_row(neighbour, "key", std::to_string(index)).ok());
+    }
+  });
+  const TimePoint start_time = runtime_.now();
+  EXPECT_TRUE(commit_row(account, "fourth", large_value).ok());
+  EXPECT_TRUE(commit_row(account, "fifth", large_value).ok());
+  EXPECT_GE(runtime_.now() - start_time, 1s);
+  is_done = true;
 }
 
 TEST_F(CommitTest, ClosesAnIdleAccountAndReopensItOnDemand) {
