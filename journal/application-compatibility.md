@@ -37,13 +37,13 @@ large ratios mean anything.
 | A correlated `MAX` for 20 customers | 14 to 20 | 766 | 51 | An ordered index's estimate now counts the equality with the outer row |
 | `GROUP BY id ORDER BY id DESC LIMIT 10` over a join | 1 to 5 | 502 | 1 | The groups take the direction of `ORDER BY` |
 | `DISTINCT` of an indexed column | 1 | 69, 103 | 3, 2 | Seeks past equal entries |
+| A few rows joined to a grouped derived table | 1 | 19 | 1 | Only the joined groups are computed |
 | A `LEFT JOIN` that nothing reads | 27 to 49 | 233 | 59 | The join is removed |
 
 Still slower, and left:
 
 | Query | MariaDB | tenantdb | Cause |
 |---|---|---|---|
-| A few rows joined to a grouped derived table | 1 | 19 | MariaDB computes only the joined groups |
 | `status, MAX(id) … GROUP BY status` | 1 | 17 | It seeks once per group |
 | 40,000 index lookups just after a restart | 120 (warm) | 636; 53 when warm | Empty caches |
 | `AVG` over a sliding frame of 100 rows | 137 | 526 | We add the whole frame for each row |

@@ -64,3 +64,12 @@ def test_user_name_is_converted_and_unquoted(tenant: Tenant) -> None:
     for name, collation_id in [(user, 45), (user, 8), (f"'{user}'", 45)]:
         with RawClient(tenant.port) as client:
             assert get_error_code(client.log_in(name, "secret", collation_id=collation_id)) is None
+
+
+def test_new_collations_have_an_id_that_drivers_know(tenant: Tenant) -> None:
+    with RawClient(tenant.port) as client:
+        client.log_in(tenant.user, tenant.password)
+        client.run_command(b"\3SET character_set_results = NULL")
+        client.run_command(b"\3SELECT 'a' COLLATE utf8mb4_uca1400_as_cs")
+        (column,) = client.read_until_eof()
+        assert int.from_bytes(column[-12:-10], "little") == 224

@@ -63,6 +63,14 @@ def test_access_paths(shop: Connection, query: str, expected: list[tuple[Any, ..
     assert explain(shop, query) == expected
 
 
+def test_grouped_derived_table_reads_only_the_joined_groups(shop: Connection) -> None:
+    """Any other group would overflow."""
+    assert query_rows(
+        shop, "SELECT n FROM customer c LEFT JOIN (SELECT customer_id, SUM(EXP(customer_id)) > 0 n"
+        " FROM sale GROUP BY customer_id) d ON d.customer_id = c.id WHERE c.id IN (5, 6)"
+    ) == [(1,), (1,)]
+
+
 def test_intersection_of_indexes(shop: Connection) -> None:
     query = "SELECT COUNT(*) FROM sale WHERE customer_id < 200 AND state = 0 AND day < 200"
     assert explain(shop, query)[0][1] == "index_merge"

@@ -31,6 +31,7 @@ struct StepState {
   std::unique_ptr<RowBuffer> rows;
   std::unique_ptr<KeyMap<HashChain>> hash_table;
   std::string hash_key;
+  std::uint64_t probe_count = 0;
   bool has_run = false;
   bool has_match = false;  // Of an outer join.
 };
@@ -179,8 +180,17 @@ class JoinRunner {
     });
   }
 
+  bool run_probe_query(std::size_t step) {
+    const Source& source = *steps_[step].source;
+    return run_query(*source.probe_query, execution_, [&](std::span<const Value> row) {
+      std::copy_n(row.begin(), source.column_count, &execution_.slots[source.first_slot]);
+      return !execution_.are_all_true(steps_[step].build_filters) || finish_step(step);
+    });
+  }
+
   bool probe_hash_table(std::size_t step) {
     StepState& state = *states_[step];
+    if (state.probe_count++ < steps_[step].max_probe_count) return run_probe_query(step);
     if (!state.hash_table) build_hash_table(step);
     if (!make_hash_key(step, &HashKey::probe)) return true;
     const HashChain* chain = state.hash_table->find(state.hash_key);

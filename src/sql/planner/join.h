@@ -129,6 +129,10 @@ struct Source {
   std::vector<HashKey> hash_keys;
   const FulltextSearch* required_match = nullptr;  // Every row must match it.
   std::size_t local_condition_count = 0;
+  // For a grouped derived table: `query`, restricted to the groups that join the current rows of
+  // `probe_sources`.
+  std::shared_ptr<Query> probe_query;
+  SourceSet probe_sources = 0;
 
   // Whether its rows change between runs of the join, so that no copy of them may be kept.
   bool is_correlated() const { return !outer_slots.empty(); }
@@ -200,6 +204,8 @@ struct JoinStep {
   // If not empty, `path` is read once, into a hash table of the rows that pass `build_filters`.
   std::vector<const HashKey*> hash_keys;
   std::vector<const Expression*> build_filters;
+  // Source::probe_query replaces the hash table for up to this many lookups.
+  std::uint64_t max_probe_count = 0;
 
   std::size_t partner = 0;  // The step at the other end of an outer join.
   SourceSet nest_sources = 0;

@@ -238,14 +238,30 @@ class JoinOptimizer {
     // A LIMIT may end the loop early, but not the build.
     const bool may_stop_early = row_limit_ < prefix.row_count && !step.path.equalities.empty();
     const bool is_indexed_subquery = join_.is_correlated && !step.path.equalities.empty();
-    if (build_cost + probe_cost < order.loop_cost && estimator.fits_in_memory() &&
-        !may_stop_early && !is_indexed_subquery) {
+    if ((build_cost + probe_cost < order.loop_cost || step.source->probe_query) &&
+        estimator.fits_in_memory() && !may_stop_early && !is_indexed_subquery) {
       step.path = estimator.get_constant_path();
       step.hash_keys = std::move(keys);
       order.setup_cost += build_cost;
       order.loop_cost = probe_cost;
+      consider_probe_query(prefix, estimator.get_setup_cost(), order);
     }
     return order;
+  }
+
+  // `order` ends with the hashed step of a derived table whose whole query costs `query_cost`.
+  void consider_probe_query(const PartialOrder& prefix, double query_cost,
+                            PartialOrder& order) const {
+    JoinStep& step = order.steps.back();
+    const Source& source = *step.source;
+    if (!source.probe_query || !is_subset(source.probe_sources, prefix.sources)) return;
+    const double probe_cost = estimate_query(*source.probe_query, context_).cost + kSeekCost;
+    // Beyond this, a wrong estimate of the prefix has cost half as much as the hash table will.
+    const double max_probe_count = query_cost / 2 / probe_cost;
+    if (std::min(prefix.row_count, row_limit_) > max_probe_count) return;
+    step.max_probe_count = static_cast<std::uint64_t>(std::min(max_probe_count, 1e18));
+    order.setup_cost = prefix.setup_cost;
+    order.loop_cost = prefix.row_count * probe_cost;
   }
 
   const Join& join_;

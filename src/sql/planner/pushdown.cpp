@@ -87,10 +87,48 @@ void push_into_query(Query& query, const std::vector<ColumnCondition>& condition
     analyze_block(block, factory, state_count);
 }
 
+// The copy shares the block's slots, since only one of the two runs at a time.
+std::shared_ptr<QueryBlock> copy_grouped_block(const QueryBlock& block, StateId state) {
+  auto copy = std::make_shared<QueryBlock>();
+  copy->columns = block.columns;
+  copy->join = copy_join(block.join, state);
+  copy->computed_before_grouping = block.computed_before_grouping;
+  copy->is_grouped = true;
+  copy->group_by = block.group_by;
+  copy->aggregates = block.aggregates;
+  copy->computed_before_having = block.computed_before_having;
+  copy->having = block.having;
+  copy->outputs = block.outputs;
+  return copy;
+}
+
+void add_probe_query(Source& source, const ExpressionFactory& factory, StateId& state_count) {
+  if (source.probe_query || source.query->is_correlated() ||
+      source.query->kind != Query::Kind::kBlock)
+    return;
+  const auto& block = static_cast<const QueryBlock&>(*source.query);
+  if (!block.is_grouped || block.is_distinct || !block.computed_before_distinct.empty()) return;
+  for (const HashKey& key : source.hash_keys) {
+    const std::optional<Slot> slot = get_slot(*key.build);
+    if (!slot || *slot - source.first_slot >= source.column_count || key.required_sources == 0)
+      continue;
+    const ExpressionPtr& output = block.outputs[*slot - source.first_slot];
+    if (!can_filter_before(block, *output) ||
+        !have_same_definition(output->type(), key.build->type()))
+      continue;
+    const auto copy = copy_grouped_block(block, state_count++);
+    add_conditions(copy->join.nest, factory.make_call("=", {output, key.probe}));
+    analyze_block(*copy, factory, state_count);
+    source.probe_query = copy;
+    source.probe_sources = key.required_sources;
+    return;
+  }
+}
+
 void push_nest_conditions(Join& join, JoinNest& nest, const ExpressionFactory& factory,
                           StateId& state_count) {
   for (const std::uint32_t index : nest.sources) {
-    const Source& source = join.sources[index];
+    Source& source = join.sources[index];
     if (!source.query) continue;
     std::vector<ColumnCondition> conditions;
     for (JoinCondition& condition : nest.conditions) {
@@ -101,6 +139,7 @@ void push_nest_conditions(Join& join, JoinNest& nest, const ExpressionFactory& f
       }
     }
     push_into_query(*source.query, conditions, factory, state_count);
+    add_probe_query(source, factory, state_count);
   }
   for (JoinNest& inner : nest.outer_joins) push_nest_conditions(join, inner, factory, state_count);
 }

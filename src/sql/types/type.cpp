@@ -112,6 +112,17 @@ std::string format_type_arguments(const Type& type) {
   return has_length && type.id != TypeId::kNull ? std::to_string(type.length) : "";
 }
 
+// Drivers choose a decoder by this id. As MariaDB does, report uca1400 as a collation that they
+// know.
+std::uint16_t get_protocol_id(const Collation& collation) {
+  constexpr std::uint16_t kFirstUca1400Id = 2048;
+  constexpr std::uint16_t kUtf8mb3UnicodeId = 192;
+  constexpr std::uint16_t kUtf8mb4UnicodeId = 224;
+  if (collation.id < kFirstUca1400Id) return collation.id;
+  if (collation.is_uuid) return get_default_collation(Charset::kAscii).id;
+  return collation.charset == Charset::kUtf8mb3 ? kUtf8mb3UnicodeId : kUtf8mb4UnicodeId;
+}
+
 std::uint16_t get_protocol_flags(const Type& type) {
   constexpr std::uint16_t kNotNull = 1, kBlob = 16, kUnsigned = 32, kZerofill = 64, kBinary = 128,
                           kEnum = 256, kSet = 2048;
@@ -344,13 +355,11 @@ Value get_implicit_default(const Type& type) {
 ColumnMetadata get_column_metadata(const Type& type, const Collation* result_collation) {
   const Collation* collation = &get_default_collation(Charset::kBinary);
   if (type.get_charset() != Charset::kBinary) {
-    collation = result_collation != nullptr ? result_collation
-                : type.is_uuid()            ? &get_default_collation(Charset::kAscii)
-                                            : type.collation;
+    collation = result_collation != nullptr ? result_collation : type.collation;
   }
   const std::uint64_t length =
       std::uint64_t{type.get_display_length()} * get_max_character_bytes(collation->charset);
-  return {get_traits(type.id).protocol_type, collation->id,
+  return {get_traits(type.id).protocol_type, get_protocol_id(*collation),
           static_cast<std::uint32_t>(std::min<std::uint64_t>(length, ~0U)),
           get_protocol_flags(type), type.scale};
 }

@@ -33,3 +33,10 @@ SELECT COUNT(*) FROM sale LEFT JOIN shop a ON a.id = sale.shop LEFT JOIN shop b 
 SELECT id, (SELECT MAX(amount) FROM sale WHERE shop = shop.id) FROM shop;
 SELECT JSON_EXTRACT('[1,2,3,4]', '$[1 to 2]'), JSON_EXTRACT('[1,2,3,4]', '$[last-1 to last]'), JSON_EXTRACT('[1,2]', '$[1 to 9]'), JSON_EXTRACT('[1,2]', '$[5 to 9]');
 SELECT 'a' COLLATE uca1400_as_cs = 'A', _utf8mb3'ß' COLLATE uca1400_ai_ci = 'ss';
+SELECT s.id, x.* FROM shop s LEFT JOIN (SELECT amount, COUNT(*) AS n, MAX(id) AS m FROM sale GROUP BY amount) x ON x.amount = s.id;
+SELECT s.id, x.* FROM shop s JOIN (SELECT amount, shop, SUM(id) AS n FROM sale GROUP BY amount, shop HAVING n > 200) x ON x.amount = s.code AND x.n <> 1401;
+SELECT s.id, x.n FROM shop s JOIN (SELECT amount, COUNT(*) AS n FROM sale GROUP BY amount) x ON x.n = s.id AND x.amount < 9;
+SELECT s.id, x.n FROM sale s LEFT JOIN (SELECT amount, COUNT(*) AS n FROM sale GROUP BY amount) x ON x.amount = s.id + 1 WHERE s.id % 2 = 0 OR s.id < 3 ORDER BY s.id LIMIT 600;
+SELECT s.id, x.n FROM sale s LEFT JOIN (SELECT amount, COUNT(*) AS n FROM sale GROUP BY amount) x ON x.amount = s.id WHERE x.n IS NULL ORDER BY s.id LIMIT 2;
+UPDATE shop s JOIN (SELECT amount, COUNT(*) AS n FROM sale GROUP BY amount) x ON x.amount = s.id SET s.code = x.n;
+SELECT * FROM shop;
