@@ -52,6 +52,7 @@ Still slower, and left:
 
 - Skipping equal index entries seemed safe whenever the outputs were slots. `DISTINCT HEX(state)` is
   computed into a slot too, and lost the row `'PAID'` beside `'paid'`.
+- `CAST(… AS JSON)` first only produced text, so `'10'` was less than `'9'`. Comparing with MySQL showed it.
 - `NO PAD` seemed to apply to all levels. MariaDB pads the accent and case levels anyway.
 - The fast path for keys assumed that no printable character weighs as the space. In two of the new
   collations one does.

@@ -34,8 +34,9 @@ def test_index_follows_schema_changes(account: Account) -> None:
     with pytest.raises(pymysql.IntegrityError):
         tenant.execute("UPDATE t SET s = 'X', b = 1 WHERE id = 3")
     assert tenant.execute("SELECT id FROM t FORCE INDEX (z) WHERE z = 5") == [(3,)]
-    tenant.execute("DROP INDEX u ON t")
     assert [row[0] for row in tenant.execute("DESCRIBE t")] == ["id", "b", "s", "body", "z"]
+    assert "!hidden!" in tenant.execute("SHOW CREATE TABLE t")[0][1]
+    assert "!hidden!" not in tenant.execute("DROP INDEX u ON t", "SHOW CREATE TABLE t")[0][1]
     account.verify()
 
 
@@ -59,3 +60,15 @@ def test_conditions_use_the_index(account: Account) -> None:
             query = f"SELECT t.id, t.email FROM t {clauses}"
             assert query_rows(connection, "EXPLAIN " + query)[0][5] == expected_index, query
             assert sorted(row[0] for row in query_rows(connection, query)) == expected_ids, query
+
+
+def test_json_casts_compare_by_value(account: Account) -> None:
+    ascending = ["null", "-1.5", "9", "1e1", "9007199254740992", "9007199254740993", '"1"', '"B"',
+                 '"a"', '{"a": 1}', "[]", "[1]", "[1, 2]", "[2]", "false", "true"]
+    conditions = [f"CAST('{left}' AS JSON) < CAST('{right}' AS JSON)"
+                  for left, right in zip(ascending, ascending[1:])] + [
+        """CAST('{"b":1,"a":2.0}' AS JSON) = JSON_OBJECT('b', 1, 'a', 2)""",
+        "CAST('5' AS JSON) = 5", "CAST('5' AS JSON) <> '5'", """CAST('"a"' AS JSON) = 'a'""",
+        "JSON_EXTRACT('[true]', '$[0]') = CAST(TRUE AS JSON)",
+    ]
+    assert account.execute(f"SELECT {', '.join(conditions)}") == [(1,) * len(conditions)]

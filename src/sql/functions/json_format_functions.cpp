@@ -1,17 +1,30 @@
-// Functions that write a JSON document in another layout.
+// Functions that write a JSON document in another layout, or as a key.
 
 #include <algorithm>
 #include <map>
 
 #include "sql/expression/function_tables.h"
 #include "sql/functions/json_arguments.h"
+#include "sql/types/encoding.h"
 #include "sql/types/numeric.h"
 
 namespace tenantdb::sql {
 namespace {
 
-// MySQL's layout: members order by the key's length and then its bytes, the last of equal keys
-// wins, and strings and fractions are rewritten.
+// As in MySQL, members order by the key's length and then its bytes, and the last of equal keys
+// wins.
+auto sort_children(const JsonNode& node) {
+  const bool is_object = node.kind == JsonKind::kObject;
+  std::map<std::pair<std::size_t, std::string>, const JsonNode*> children;
+  for (const JsonNode* child = node.first_child; child != nullptr; child = child->next_sibling) {
+    std::string key = is_object ? unquote_json_string(child->key) : "";
+    const std::size_t rank = is_object ? key.size() : children.size();
+    children[{rank, std::move(key)}] = child;
+  }
+  return children;
+}
+
+// MySQL's layout, in which strings and fractions are rewritten.
 void append_mysql_json(std::string& output, const JsonNode& node,
                        const ConversionContext& context) {
   if (node.kind == JsonKind::kString)
@@ -24,14 +37,8 @@ void append_mysql_json(std::string& output, const JsonNode& node,
   }
   if (!node.is_container()) return append_json(output, node);
   const bool is_object = node.kind == JsonKind::kObject;
-  std::map<std::pair<std::size_t, std::string>, const JsonNode*> children;
-  for (const JsonNode* child = node.first_child; child != nullptr; child = child->next_sibling) {
-    std::string key = is_object ? unquote_json_string(child->key) : "";
-    const std::size_t rank = is_object ? key.size() : children.size();
-    children[{rank, std::move(key)}] = child;
-  }
   output += is_object ? '{' : '[';
-  for (std::string_view separator; const auto& [order, child] : children) {
+  for (std::string_view separator; const auto& [order, child] : sort_children(node)) {
     output += std::exchange(separator, ", ");
     if (is_object) {
       append_json_string(output, order.second);
@@ -62,6 +69,43 @@ ExpressionPtr build_json_cast(const Call& call) {
   Type type = make_json_type();
   type.is_extracted_json = true;
   return call.build(type, cast_to_json, {.charset = Charset::kUtf8mb4});
+}
+
+// Orders as MySQL orders JSON: by kind, and then by value. No key is a prefix of another.
+void append_comparison_key(std::string& key, const JsonNode& node, Arena& arena) {
+  // By JsonKind: null < number < string < object < array < boolean. 0 ends a container.
+  constexpr char kRanks[] = {1, 6, 2, 3, 5, 4};
+  const Collation& binary = get_bin_collation(Charset::kBinary);
+  key += kRanks[static_cast<int>(node.kind)];
+  if (node.kind == JsonKind::kNumber) {
+    // Integers that one double stands for differ in their exact value.
+    append_key(key, Value::from_double(parse_double(node.text).number), make_floating_type());
+    append_key(key, Value::from_decimal(Decimal::parse(node.text).number, arena),
+               make_decimal_type(Decimal::kMaxPrecision, Decimal::kMaxScale));
+  } else if (!node.is_container()) {
+    binary.append_key(key, node.kind == JsonKind::kString ? unquote_json_string(node.text)
+                                                          : std::string(node.text));
+  } else {
+    for (const auto& [order, child] : sort_children(node)) {
+      binary.append_key(key += '\1', order.second);
+      append_comparison_key(key, *child, arena);
+    }
+    key += '\0';
+  }
+}
+
+Value make_comparison_key(const Arguments& arguments) {
+  std::string text;
+  append_as_json(text, arguments.values[0], arguments.get_type(0), arguments.context);
+  const JsonNode* root = parse_json(text, *arguments.context.arena);
+  if (root == nullptr) return {};
+  std::string key;
+  append_comparison_key(key, *root, *arguments.context.arena);
+  return arguments.make_string(key);
+}
+
+ExpressionPtr build_comparison_key(const Call& call) {
+  return call.build(get_binary_result(kMaxResultBytes), make_comparison_key);
 }
 
 // As in MariaDB, a member's container starts on a new line, and an array of one scalar takes one.
@@ -106,6 +150,7 @@ ExpressionPtr build_indentation(const Call& call) {
 
 constexpr FunctionDefinition kFunctions[] = {
     {"cast as json", 1, 1, build_json_cast},
+    {"json comparison key", 1, 1, build_comparison_key},
     {"json_detailed,json_pretty", 1, 2, build_indentation},
 };
 

@@ -242,6 +242,9 @@ void add_column_rows(const RowOutput& output, const Table& stored_table) {
   const std::string privileges = format_column_privileges(output.context, table);
   for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
     const ColumnDefinition& column = definition.columns[index];
+    if (column.is_index_expression()) {
+      continue;
+    }
     const Type& type = column.type;
     std::optional<std::string> default_text =
         format_default(column, output.context.get_variables().time_zone, !output.is_for_show);
