@@ -95,8 +95,23 @@ reads them from disk. After that fix, seeds 1 to 1,000 and 1,500 bit-flip scenar
 
 Seeds 1 to 10,000 passed at `9061a2f`, `107aec5` and `b996223`, on separate machines. Between the last
 two, which differ in no code that the simulator exercises, seven of eight fingerprints of 1,250 seeds
-were equal. Seed 82058 also failed on one machine and passed on another. So a rare seed is not fully
-deterministic; the source is unknown.
+were equal. Seed 82058 also failed on one machine and passed on another. 
+
+### What was not deterministic
+
+The fingerprint covered only task switches, so it missed that RocksDB writes the host name, the time,
+and random database and session identifiers into its files.
+
+- The host name's length changes the size of every SST file. Seeds 1 to 12 gave one fingerprint under
+  two names of equal length, and another under a longer one. That explains a failure that does not
+  reproduce on another machine.
+- The identifiers change only contents, which can matter where a write is torn or a bit is flipped.
+  That is the likely cause of the one differing batch, but it was **not reproduced**: on one host,
+  4,000 seeds and 484 further bit-flip seeds gave equal logs in two runs each.
+
+The session identifier has no option, so the simulator overrides all four functions
+(`rocksdb_overrides.cpp`). The fingerprint now includes every written byte, so a difference in
+contents shows in every seed instead of one in thousands.
 
 ## Deliberate defects
 
