@@ -218,6 +218,9 @@ together. With light neighbours and two moves of 665 MB each:
 | Before | 1,751 | 2,346 |
 | After | 812 | 1,397 |
 
+Under the standard load, four moves took 2.57 s at the median before and 1.94 s at `7340eae`, which has
+other changes too. Their median stall was 422 and 373 ms.
+
 A fixed credit of 16 MiB was rejected: it would buffer 384 MiB for six transfers on a short link too.
 About eight round trips precede the copy, and five follow it until the fence. They were left alone.
 
