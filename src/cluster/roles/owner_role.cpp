@@ -1,6 +1,7 @@
 #include "cluster/roles/owner_role.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -236,12 +237,7 @@ Result<void> OwnerRole::start_serving() {
   TDB_TRY(quorum_->start_serving(epoch_ = record_->epoch, carried_transactions_,
                                  attach_time - fence_time_.value_or(attach_time)));
   if (fence_time_) {
-    log_info(
-        "switched: account={} directory_ms={:.2f} sync_ms={:.2f} attach_ms={:.2f} import_ms={:.2f}",
-        record_->name, to_milliseconds(start_time_ - *fence_time_),
-        to_milliseconds(durable_time_ - start_time_), to_milliseconds(attach_time - durable_time_),
-        to_milliseconds(context_.now() - attach_time));
-    log_first_write();
+    log_switch(attach_time);
     promotion_time_ = context_.now() + kPromotionDelay;
   }
   carried_transactions_ = {};
@@ -249,12 +245,20 @@ Result<void> OwnerRole::start_serving() {
   return {};
 }
 
-// With the fence time in the source's log, this gives the time from fence to first write.
-void OwnerRole::log_first_write() {
+// With the fence time in the source's log, this gives the time from fence to first write. A task
+// writes the lines, so that they do not delay that write.
+void OwnerRole::log_switch(TimePoint attach_time) {
+  const std::array steps = {start_time_ - *fence_time_, durable_time_ - start_time_,
+                            attach_time - durable_time_, context_.now() - attach_time};
   context_.replication.tasks.spawn(
       "first write",
       [&runtime = context_.replication.runtime, account = account_, name = record_->name,
-       sequence = get_successor(base_.sequence)] {
+       sequence = get_successor(base_.sequence), steps] {
+        log_info(
+            "switched: account={} directory_ms={:.2f} sync_ms={:.2f} attach_ms={:.2f} "
+            "import_ms={:.2f}",
+            name, to_milliseconds(steps[0]), to_milliseconds(steps[1]), to_milliseconds(steps[2]),
+            to_milliseconds(steps[3]));
         if (account->wait_until_applied(sequence, runtime.now() + kFirstWriteTimeout).ok()) {
           log_info("first write after a switch: account={} time_us={}", name,
                    runtime.get_wall_time().time_since_epoch().count());

@@ -70,7 +70,7 @@ class OwnerRole {
 
   Result<void> perform_action(OwnerAction action);
   Result<void> start_serving();
-  void log_first_write();
+  void log_switch(TimePoint attach_time);
   Result<void> drop_standby();
   Result<void> choose_candidate();
   Result<void> renew_candidate();
