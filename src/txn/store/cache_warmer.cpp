@@ -1,5 +1,6 @@
 #include "txn/store/cache_warmer.h"
 
+#include <algorithm>
 #include <set>
 #include <string>
 #include <vector>
@@ -12,7 +13,7 @@ namespace {
 constexpr std::uint64_t kCommitCount = 512;
 constexpr std::size_t kMaxKeyCount = 2048;
 constexpr std::size_t kMaxCatalogKeyCount = 256;
-constexpr Duration kTimeLimit = 20ms;
+constexpr Duration kTimeLimit = 60ms;
 
 Result<void> read_keys(const engine::Snapshot& snapshot, Space space, engine::Direction direction,
                        std::size_t key_count) {
@@ -57,6 +58,7 @@ Result<void> warm_caches(Runtime& runtime, const engine::Snapshot& snapshot) {
         TDB_TRY(read_keys(*flushed, space, engine::Direction::kReverse, 1));
       }
     }
+    std::ranges::sort(keys);
     std::string buffer;
     for (const std::string_view key : keys) {
       if (runtime.now() < deadline) {
