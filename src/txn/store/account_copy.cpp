@@ -12,6 +12,7 @@ namespace {
 // How long a new owner's first statements wait for redo and for commits in doubt.
 constexpr Duration kRedoTimeout = 30s;
 constexpr Duration kPreparationLifetime = 10s;
+constexpr Duration kWarmUpTimeout = 60ms;
 // Above an owner's share, so that a standby does not hold up its link.
 constexpr std::size_t kReplicaWalShareBytes = std::size_t{512} << 10;
 
@@ -296,7 +297,8 @@ Result<void> AccountCopy::prepare_ownership(std::string_view exported_ahead) {
   if (sequencer == nullptr) {
     TDB_ASSIGN(sequencer, create_sequencer());
     TDB_ASSIGN(const engine::Snapshot snapshot, get_snapshot());
-    TDB_TRY(storage_manager_.report_corruption(warm_caches(context_.runtime, snapshot)));
+    TDB_TRY(storage_manager_.report_corruption(
+        warm_caches(context_.runtime, snapshot, context_.runtime.now() + kWarmUpTimeout)));
   }
   const Result<void> result = sequencer->get_transactions().import_ahead(exported_ahead);
   {

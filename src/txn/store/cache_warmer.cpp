@@ -13,7 +13,6 @@ namespace {
 constexpr std::uint64_t kCommitCount = 512;
 constexpr std::size_t kMaxKeyCount = 2048;
 constexpr std::size_t kMaxCatalogKeyCount = 256;
-constexpr Duration kTimeLimit = 60ms;
 
 Result<void> read_keys(const engine::Snapshot& snapshot, Space space, engine::Direction direction,
                        std::size_t key_count) {
@@ -29,7 +28,7 @@ Result<void> read_keys(const engine::Snapshot& snapshot, Space space, engine::Di
 
 }  // namespace
 
-Result<void> warm_caches(Runtime& runtime, const engine::Snapshot& snapshot) {
+Result<void> warm_caches(Runtime& runtime, const engine::Snapshot& snapshot, TimePoint deadline) {
   // Without the memtable, which would answer for the keys. Their spaces were not dropped as of this
   // snapshot, as ScanKind::kInteractive requires.
   const std::optional<engine::Snapshot> flushed = snapshot.rewind(snapshot.get_flushed_sequence());
@@ -37,7 +36,6 @@ Result<void> warm_caches(Runtime& runtime, const engine::Snapshot& snapshot) {
     return {};
   }
   return runtime.run_blocking([&]() -> Result<void> {
-    const TimePoint deadline = runtime.now() + kTimeLimit;
     std::vector<std::string_view> keys;
     std::set<Space> spaces;
     std::set<DatabaseId> databases{kSystemDatabase};

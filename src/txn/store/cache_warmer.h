@@ -8,7 +8,7 @@ namespace tenantdb::txn {
 
 // Loads into the engine's caches what a new owner's first statements will probably read, judging by
 // the latest commits: the catalogs of their databases, the ends of their tables, and the blocks
-// around their keys. Replay reads none of these. Takes up to about 60 ms, and suspends.
-Result<void> warm_caches(Runtime& runtime, const engine::Snapshot& snapshot);
+// around their keys. Replay reads none of these. Suspends, and stops at `deadline`.
+Result<void> warm_caches(Runtime& runtime, const engine::Snapshot& snapshot, TimePoint deadline);
 
 }  // namespace tenantdb::txn

@@ -1,0 +1,32 @@
+#include "txn/store/cache_warmer.h"
+
+#include "unit/txn_transaction/fixture.h"
+
+namespace tenantdb::txn {
+namespace {
+
+using CacheWarmerTest = TransactionTest;
+
+TEST_F(CacheWarmerTest, LoadsOnlyTheBlocksAroundRecentWrites) {
+  Contents rows;
+  for (int number = 1000; number < 2000; ++number) {
+    rows.emplace(std::to_string(number), std::string(50, 'x'));
+  }
+  commit_rows(rows);
+  engine_->flush(engine_->get_published_sequence(), "").value();
+  // As in replay, this write reads nothing.
+  const auto writer = begin();
+  writer->put(kTable, "1050", std::string(50, 'x'), "changed").value();
+  writer->commit().value();
+
+  warm_caches(runtime_, engine_->get_snapshot(), kNoDeadline).value();
+  const std::uint64_t read_count = environment_.get_statistics().disk_read_count;
+  read(*begin(), "1051");
+  read(*begin(), "2000");
+  EXPECT_EQ(environment_.get_statistics().disk_read_count, read_count);
+  read(*begin(), "1500");
+  EXPECT_GT(environment_.get_statistics().disk_read_count, read_count);
+}
+
+}  // namespace
+}  // namespace tenantdb::txn
