@@ -60,7 +60,7 @@ Result<void> warm_caches(Runtime& runtime, const engine::Snapshot& snapshot, Tim
     std::string buffer;
     for (const std::string_view key : keys) {
       if (runtime.now() < deadline) {
-        TDB_TRY(flushed->get(key, buffer, kSpacePrefixBytes));
+        TDB_TRY(flushed->get(key, buffer));
       }
     }
     return {};
