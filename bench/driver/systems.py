@@ -108,7 +108,12 @@ class TenantDb(System):
 class MySql(MariaDb):
     def __init__(self, server_path: str, directory: Path, *server_options: str) -> None:
         self.server_path = server_path
-        super().__init__(directory, *server_options, "--mysqlx=OFF", "--tls-version=")
+        super().__init__(
+            directory, *server_options, "--mysqlx=OFF", "--tls-version=",
+            # MySQL 8's defaults. Those of 9.6 raise the commit p99; see journal/baseline.md.
+            "--gtid-mode=OFF", "--enforce-gtid-consistency=OFF",
+            "--binlog-transaction-dependency-history-size=25000",
+        )
 
     def make_install_command(self, options: list[str]) -> list[str]:
         return [self.server_path, *options, "--initialize-insecure"]
