@@ -4,8 +4,7 @@
 
 The differential test generates only what its grammar knows. To find the rest, about 290 statements
 were written in the style of Laravel, Doctrine, Django, Rails, Drupal, MediaWiki, Magento and
-phpMyAdmin, from a model's memory of them, and run on tenantdb and MariaDB. The applications themselves
-were not run. Nearly every difference was an error; one was a wrong answer (a JSON path with `to`
+phpMyAdmin, from a model's memory of them, and run on tenantdb and MariaDB. Nearly every difference was an error; one was a wrong answer (a JSON path with `to`
 gave `NULL`).
 
 | Missing | Who would meet it | Result |
@@ -15,6 +14,9 @@ gave `NULL`).
 | Language collations; `latin2`, `cp1251` and the like | Older sites' dumps | Built |
 | `LOAD DATA LOCAL` | Importers | Built |
 | Spatial types, `JSON_TABLE`, `WITH CHECK OPTION`, `sql_safe_updates`, `COMPRESS` | Fewer | Left as error 1235 |
+
+Django 5.2 was then run itself, with PyMySQL: its migrations forward and back, `inspectdb`, `flush` and
+about 40 ORM queries. Its output equalled that on MariaDB, except that `Chr` needs `utf16`.
 
 ## Decisions
 
@@ -53,6 +55,8 @@ Still slower, and left:
 - Skipping equal index entries seemed safe whenever the outputs were slots. `DISTINCT HEX(state)` is
   computed into a slot too, and lost the row `'PAID'` beside `'paid'`.
 - `CAST(… AS JSON)` first only produced text, so `'10'` was less than `'9'`. Comparing with MySQL showed it.
+- A rare difference in `GREATEST` of the differential test looked harmless. Its cause also made
+  `UNIX_TIMESTAMP(DATE_FORMAT(…))` end in `.000000`, which applications would meet.
 - `NO PAD` seemed to apply to all levels. MariaDB pads the accent and case levels anyway.
 - The fast path for keys assumed that no printable character weighs as the space. In two of the new
   collations one does.

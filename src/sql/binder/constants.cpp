@@ -169,15 +169,19 @@ ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& varia
     return std::make_shared<UserVariableNode>(variable.name, file_->field_type,
                                               Volatility::kPerCall);
   }
-  const Type type = context_.host.get_user_variable(variable.name).type;
+  const TypedValue current = context_.host.get_user_variable(variable.name);
+  const Type& type = current.type;
   const bool may_change = input_.text.find(":=") != std::string_view::npos;
   // A variable that this statement is the first to assign is read as text.
   const bool is_text = type.is_temporal() || (type.id == TypeId::kNull && may_change);
+  Type result = is_text ? make_string_type(TypeId::kLongText, *context_.typing.connection_collation)
+                        : make_variable_type(type);
+  if (!may_change && current.value.kind() == ValueKind::kString &&
+      current.value.as_string().find('.') == std::string_view::npos) {
+    result.text_fraction = TextFraction::kNone;
+  }
   return std::make_shared<UserVariableNode>(
-      variable.name,
-      is_text ? make_string_type(TypeId::kLongText, *context_.typing.connection_collation)
-              : make_variable_type(type),
-      may_change ? Volatility::kPerCall : Volatility::kPerStatement);
+      variable.name, result, may_change ? Volatility::kPerCall : Volatility::kPerStatement);
 }
 
 ExpressionPtr StatementBinder::bind_system_variable(const ast::SystemVariable& variable) {
@@ -240,20 +244,6 @@ Type StatementBinder::make_cast_type(const ast::DataType& type) const {
     default:
       throw_not_supported("CAST to this type");
   }
-}
-
-Charset StatementBinder::get_charset(std::string_view name) {
-  const std::optional<Charset> charset = find_charset(name);
-  if (!charset) throw_error(ErrorNumber::kUnknownCharset, "Unknown character set: '{}'", name);
-  return *charset;
-}
-
-const Collation& StatementBinder::get_collation(std::string_view name) {
-  const Collation* collation = find_collation(name);
-  if (collation == nullptr) {
-    throw_error(ErrorNumber::kUnknownCollation, "Unknown collation: '{}'", name);
-  }
-  return *collation;
 }
 
 std::string StatementBinder::convert_to_utf8(std::string_view client_text) {

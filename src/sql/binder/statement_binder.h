@@ -107,8 +107,6 @@ class StatementBinder {
   ExpressionPtr bind_user_variable(const ast::UserVariable& variable, Scope& scope);
   ExpressionPtr bind_system_variable(const ast::SystemVariable& variable);
   Type make_cast_type(const ast::DataType& type) const;
-  static Charset get_charset(std::string_view name);
-  static const Collation& get_collation(std::string_view name);
   std::string convert_to_utf8(std::string_view client_text);
 
   // names.cpp

@@ -106,7 +106,10 @@ ExpressionPtr build_add_time(const Call& call) {
   if (call.size() == 1) {
     return call.factory.make_cast(call.arguments[0], make_temporal_type(TypeId::kDatetime, scale));
   }
-  scale = std::max(scale, inspect_temporal_scale(call, 1, true));
+  const bool is_computed_text =
+      call.get_type(1).is_string() && !call.arguments[1]->is_statement_constant();
+  scale = is_computed_text ? kMaxFractionDigits
+                           : std::max(scale, inspect_temporal_scale(call, 1, true));
   const Type& first = call.get_type(0);
   const bool is_time = first.id == TypeId::kTime && !is_timestamp;
   const Type type =
@@ -261,6 +264,7 @@ ExpressionPtr ExpressionFactory::make_date_add(ExpressionPtr date, ExpressionPtr
     scale = std::min(get_numeric_scale(call.get_type(1)), kMaxFractionDigits);
   }
   Type type = get_temporal_text_result(call);
+  if (scale == 0) type.text_fraction = TextFraction::kOfArguments;
   if (source.is_temporal()) {
     const bool keeps_type = source.id == TypeId::kTime ||
                             (source.id == TypeId::kDate && fields.last <= IntervalFields::kDay);

@@ -125,8 +125,18 @@ std::optional<std::string> format_time(const CivilTime& time, std::string_view f
 ExpressionPtr build_format(const Call& call) {
   const bool is_date = call.name == "date_format";
   const std::uint64_t length = std::uint64_t{call.get_type(1).get_display_length()} * 10;
+  Type type = call.get_ascii_result(length);
+  // As in MariaDB, only a constant's %f counts.
+  const auto constant_format =
+      call.arguments[0]->is_statement_constant() && call.get_type(1).is_string()
+          ? call.arguments[1]->inspect_constant()
+          : std::nullopt;
+  if (!constant_format || constant_format->is_null() ||
+      constant_format->as_string().find("%f") == std::string_view::npos) {
+    type.text_fraction = TextFraction::kNone;
+  }
   return convert_temporal_arguments(call, is_date ? TypeId::kDatetime : TypeId::kTime)
-      .build(call.get_ascii_result(length), [is_date](const Arguments& arguments) {
+      .build(type, [is_date](const Arguments& arguments) {
         const CivilTime time = arguments.get_civil_time(0);
         const std::string_view format = arguments.get_text(1);
         const std::optional<std::string> text = format_time(time, format, is_date, arguments);

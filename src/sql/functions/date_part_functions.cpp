@@ -78,6 +78,12 @@ ExpressionPtr build_extracted_week(const Call& call) {
 // The length of the longest name in any locale.
 constexpr std::uint64_t kMaxNameLength = 18;
 
+Type get_name_result(const Call& call) {
+  Type type = call.get_ascii_result(kMaxNameLength);
+  type.text_fraction = TextFraction::kNone;
+  return type;
+}
+
 Value get_name(std::string_view Locale::*names, int index, const Arguments& arguments) {
   return Value::from_string(
       get_localized_name(arguments.context.session->get_time_locale().*names, index, arguments));
@@ -85,7 +91,7 @@ Value get_name(std::string_view Locale::*names, int index, const Arguments& argu
 
 ExpressionPtr build_day_name(const Call& call) {
   return convert_temporal_arguments(call, TypeId::kDatetime)
-      .build(call.get_ascii_result(kMaxNameLength), [](const Arguments& arguments) {
+      .build(get_name_result(call), [](const Arguments& arguments) {
         const CivilTime date = arguments.get_civil_time(0);
         if (!check_complete_date(date, arguments.context)) return Value();
         return get_name(&Locale::weekday_names, get_weekday(date), arguments);
@@ -94,7 +100,7 @@ ExpressionPtr build_day_name(const Call& call) {
 
 ExpressionPtr build_month_name(const Call& call) {
   return convert_temporal_arguments(call, TypeId::kDatetime)
-      .build(call.get_ascii_result(kMaxNameLength), [](const Arguments& arguments) {
+      .build(get_name_result(call), [](const Arguments& arguments) {
         const int month = arguments.get_civil_time(0).month;
         return month == 0 ? Value() : get_name(&Locale::month_names, month - 1, arguments);
       });

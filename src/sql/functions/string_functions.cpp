@@ -63,16 +63,24 @@ bool select_all(std::size_t) {
   return true;
 }
 
+Type get_concatenation_result(const Call& call, std::uint64_t length) {
+  Type type = call.get_string_result(length);
+  if (std::ranges::all_of(call.arguments, &Expression::is_statement_constant)) {
+    type.text_fraction = TextFraction::kOfArguments;
+  }
+  return type;
+}
+
 ExpressionPtr build_concat(const Call& call) {
-  return call.build(call.get_string_result(sum_lengths(call)), [](const Arguments& arguments) {
-    return join_arguments(arguments, 0, "", select_all);
-  });
+  return call.build(
+      get_concatenation_result(call, sum_lengths(call)),
+      [](const Arguments& arguments) { return join_arguments(arguments, 0, "", select_all); });
 }
 
 ExpressionPtr build_concat_with_separator(const Call& call) {
   const std::uint64_t length =
       sum_lengths(call) + call.size() * std::uint64_t{call.get_type(0).get_display_length()};
-  return call.build(call.get_string_result(length),
+  return call.build(get_concatenation_result(call, length),
                     [](const Arguments& arguments) {
                       if (arguments.is_null(0)) return Value();
                       return join_arguments(arguments, 1, arguments.get_text(0), select_all);

@@ -25,6 +25,24 @@ Call convert_temporal_arguments(const Call& call, TypeId id,
   return converted;
 }
 
+namespace {
+
+bool may_have_fraction(const Expression& operand) {
+  const Type& type = operand.type();
+  if (!type.is_string()) return type.scale != 0;
+  if (const std::optional<Value> constant = operand.inspect_constant()) {
+    return constant->is_null() || constant->as_string().find('.') != std::string_view::npos;
+  }
+  if (type.text_fraction != TextFraction::kOfArguments || operand.arguments().empty()) {
+    return type.text_fraction != TextFraction::kNone;
+  }
+  return std::ranges::any_of(operand.arguments(), [](const ExpressionPtr& argument) {
+    return may_have_fraction(*argument);
+  });
+}
+
+}  // namespace
+
 int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_time) {
   const Type& type = call.get_type(index);
   const auto constant = type.is_string() ? call.arguments[index]->inspect_constant() : std::nullopt;
@@ -34,6 +52,9 @@ int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_tim
     if (parsed && parsed->time.day <= get_days_in_month(parsed->time.year, parsed->time.month))
       return parsed->scale;
   }
+  if (!constant && type.text_fraction != TextFraction::kPossible &&
+      !may_have_fraction(*call.arguments[index]))
+    return 0;
   return std::min(get_numeric_scale(type), kMaxFractionDigits);
 }
 

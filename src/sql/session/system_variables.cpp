@@ -21,19 +21,6 @@ constexpr std::size_t kMaxValueBytes = 2048;
               text.substr(0, 200));
 }
 
-// Error 1235 for a character set that MariaDB has, and for any collation of one.
-void reject_known_charset(std::string_view charset_name, std::string_view kind,
-                          std::string_view name) {
-  constexpr std::string_view kCharsetNames =
-      " armscii8 ascii big5 cp1250 cp1251 cp1256 cp1257 cp850 cp852 cp866 cp932 dec8 eucjpms euckr"
-      " gb18030 gb2312 gbk geostd8 greek hebrew hp8 keybcs2 koi8r koi8u latin1 latin2 latin5 latin7"
-      " macce macroman sjis swe7 tis620 ucs2 ujis utf16 utf16le utf32 utf8 utf8mb3 utf8mb4 ";
-  if (kCharsetNames.find(absl::AsciiStrToLower(fmt::format(" {} ", charset_name))) !=
-      std::string_view::npos) {
-    throw_not_supported(fmt::format("{} {}", kind, name));
-  }
-}
-
 template <typename Number>
 Number parse_number(const std::string& text) {
   Number number = 0;
@@ -177,24 +164,6 @@ void assign_variable(SystemVariables& variables, const VariableDefinition& defin
   std::erase_if(variables.assignments,
                 [&definition](const auto& assignment) { return assignment.first == &definition; });
   variables.assignments.emplace_back(&definition, std::move(text));
-}
-
-Charset get_charset(std::string_view name) {
-  const std::optional<Charset> charset = find_charset(name);
-  if (!charset) {
-    reject_known_charset(name, "character set", name);
-    throw_error(ErrorNumber::kUnknownCharset, "Unknown character set: '{}'", name);
-  }
-  return *charset;
-}
-
-const Collation& get_collation(std::string_view name) {
-  const Collation* collation = find_collation(name);
-  if (collation == nullptr) {
-    reject_known_charset(name.substr(0, name.find('_')), "collation", name);
-    throw_error(ErrorNumber::kUnknownCollation, "Unknown collation: '{}'", name);
-  }
-  return *collation;
 }
 
 const Collation& resolve_collation(std::string_view charset_name, std::string_view collation_name,

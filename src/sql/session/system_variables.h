@@ -98,8 +98,6 @@ std::string to_variable_text(SessionContext& context, const VariableDefinition& 
 void assign_variable(SystemVariables& variables, const VariableDefinition& definition,
                      std::string text);
 
-Charset get_charset(std::string_view name);
-const Collation& get_collation(std::string_view name);
 // Applies CHARACTER SET and COLLATE clauses, either of which may be empty.
 const Collation& resolve_collation(std::string_view charset_name, std::string_view collation_name,
                                    const Collation& inherited);

@@ -47,6 +47,9 @@ std::span<const Collation> list_collations();
 // Ignores letter case and accepts the prefix utf8_. Both return null for an unknown collation.
 const Collation* find_collation(std::string_view name);
 const Collation* find_collation(std::uint16_t id);
+// Both throw error 1235 for a name that only MariaDB knows, and 1115 or 1273 for any other.
+Charset get_charset(std::string_view name);
+const Collation& get_collation(std::string_view name);
 // Prefixes the character set to one of MariaDB's names that omit it, such as uca1400_ai_ci.
 std::string qualify_collation_name(std::string_view name, Charset charset);
 // The collation of the UUID type, which no statement can name.

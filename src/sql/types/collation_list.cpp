@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/error.h"
 #include "sql/types/ascii.h"
 #include "sql/types/collation.h"
 #include "sql/types/weight_table.h"
@@ -92,6 +93,19 @@ const Collation* find_language_alias(std::string_view name) {
   return nullptr;
 }
 
+// Error 1235 for a character set that MariaDB has, and for any collation of one.
+void reject_known_charset(std::string_view charset_name, std::string_view kind,
+                          std::string_view name) {
+  constexpr std::string_view kCharsetNames =
+      " armscii8 ascii big5 cp1250 cp1251 cp1256 cp1257 cp850 cp852 cp866 cp932 dec8 eucjpms euckr"
+      " gb18030 gb2312 gbk geostd8 greek hebrew hp8 keybcs2 koi8r koi8u latin1 latin2 latin5 latin7"
+      " macce macroman sjis swe7 tis620 ucs2 ujis utf16 utf16le utf32 utf8 utf8mb3 utf8mb4 ";
+  if (kCharsetNames.find(ascii::to_lower(fmt::format(" {} ", charset_name))) !=
+      std::string_view::npos) {
+    throw_not_supported(fmt::format("{} {}", kind, name));
+  }
+}
+
 }  // namespace
 
 std::span<const Collation> list_collations() {
@@ -124,6 +138,24 @@ std::string qualify_collation_name(std::string_view name, Charset charset) {
   return ascii::to_lower(name).starts_with("uca1400_")
              ? fmt::format("{}_{}", get_charset_name(charset), name)
              : std::string(name);
+}
+
+Charset get_charset(std::string_view name) {
+  const std::optional<Charset> charset = find_charset(name);
+  if (!charset) {
+    reject_known_charset(name, "character set", name);
+    throw_error(ErrorNumber::kUnknownCharset, "Unknown character set: '{}'", name);
+  }
+  return *charset;
+}
+
+const Collation& get_collation(std::string_view name) {
+  const Collation* collation = find_collation(name);
+  if (collation == nullptr) {
+    reject_known_charset(name.substr(0, name.find('_')), "collation", name);
+    throw_error(ErrorNumber::kUnknownCollation, "Unknown collation: '{}'", name);
+  }
+  return *collation;
 }
 
 const Collation& get_uuid_collation() {

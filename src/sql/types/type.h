@@ -55,6 +55,9 @@ enum class Coercibility : std::uint8_t {
 // The scale of FLOAT and DOUBLE without (M,D).
 inline constexpr std::uint8_t kFloatingScale = 39;
 
+// Whether a computed string can have fractional seconds when it is read as a time.
+enum class TextFraction : std::uint8_t { kPossible, kNone, kOfArguments };
+
 struct Type {
   TypeId id = TypeId::kNull;
   bool is_unsigned = false;
@@ -65,6 +68,7 @@ struct Type {
   bool is_extracted_json = false;    // JSON_EXTRACT, which compares and converts without quotes.
   bool is_temporal_text = false;     // DATE_ADD of a string, which is a date or time as a number.
   bool hides_zero_fraction = false;  // A DATETIME(6) that is printed without ".000000".
+  TextFraction text_fraction = TextFraction::kPossible;
   Coercibility coercibility = Coercibility::kImplicit;
   std::uint8_t scale = 0;  // Fractional digits of a number or of seconds.
   // Display width of integers, FLOAT and DOUBLE; precision of DECIMAL; bits of BIT; characters of
