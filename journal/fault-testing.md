@@ -90,10 +90,10 @@ Its first round, on code that had passed hundreds of faults, found two defects. 
 | 14 reads on a partitioned owner failed with error 1030 | After 1 s without a lease, the store reported an error that SQL passed on. The manual says that the gateway holds the command. | It reports "not the owner", and a session does not resume there without a lease |
 | All increments of one account waited for over 15 s after a kill, while its inserts went on | A move had carried a transaction whose gateway then died. Each further move gave it a new 5 s to be resumed. | A move carries the remaining time |
 
-Such a transaction still holds its locks for 5 s, so a kill within about 200 ms after a move can stall
-other writers of those rows for that long. A shorter timeout would instead roll back the transaction
-of a session that is finishing a long read on the former owner, without any fault. The checker
-allows this documented wait for increments only.
+Such a transaction then still held its locks for 5 s, so a kill within about 200 ms after a move could
+stall other writers of those rows for that long. A shorter timeout would instead roll back the
+transaction of a session that is finishing a long read on the former owner, without any fault. The
+checker allowed this documented wait for increments only.
 
 ### Runs under the stricter rules
 
@@ -105,11 +105,13 @@ Both used `--max-stall 2`, on 18 CPUs at load averages of up to 245.
 | `b060b41` | 96 | 619,015; 2,194 | **Failed on one stall.** No violation of the other checks. Every other stall after a single fault was at most 1.69 s. |
 
 In the failure, a move's source was paused for 3 s just after its fence. The destination imported a
-transaction that no session resumed, and rolled it back 5 s later. All increments of that counter
-waited until then, up to 4.99 s, which the checker reports as 2.13 s beyond the end of the fault.
-Inserts and reads went on. The likely cause, from the logs and not reproduced: the transaction's first
-statement had taken the lock, and its reply never left the source, so the gateway did not know the
-transaction's identifier. A fix would let the new owner roll back a session's carried transactions
-when that session resumes without them. **This is open**: the test is unchanged and was not rerun.
+transaction that no session resumed, and rolled it back 5 s later. All increments of that counter waited
+until then, up to 4.99 s, which the checker reports as 2.13 s beyond the end of the fault. Inserts and
+reads went on. The likely cause, from the logs and not reproduced: the transaction's first statement had
+taken the lock, and its reply never left the source, so the gateway did not know the transaction's
+identifier. A test later reproduced that cause, and `5466626` [fixed
+it](session-handover.md#carried-transactions-without-a-session) together with the 5 s after a kill. The
+checker no longer allows that wait. Two rounds of 10 server faults (seeds 1 and 2, `--max-stall 2`, 506
+moves, 217,333 acknowledged writes) then had no violation and a longest stall of 1.33 s.
 
 The simulator passed seeds 1 to 3,000 at `b060b41`.

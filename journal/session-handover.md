@@ -16,8 +16,8 @@ These were compared on paper; only the chosen ones were built.
 | Where do prepared statements live? | At the gateway. Each execution sends the text and a self-contained parameter block, and the owner's plan cache finds the plan. | On the owner. It would need statement ids per stay, close messages, and a replay of every statement after a switch. |
 | Who encodes rows? | The owner, in wire form. | The gateway. Every value would be encoded twice. |
 | One stream per session, or a connection? | A stream on a shared connection per event loop. | A connection. Connect-per-request traffic would pay a TLS handshake per page. |
-| When do idle sessions resume? | With their next command, or after 100 to 200 ms. | At the switch: they would compete with the held writes. Only on demand: carried transactions would time out, and `KILL` and the connection limit would miss sessions. |
-| Is the held statement sent together with the resume request? | No; the gateway waits one round trip. | Sending both. If that owner is dead, the gateway cannot tell whether an autocommit write ran, and must drop a connection that it could have kept. |
+| When do idle sessions resume? | With their next command, or after 150 to 200 ms. | At the switch: they would compete with the held writes. Only on demand: carried transactions would time out, and `KILL` and the connection limit would miss sessions. |
+| Is the held statement sent together with the resume request? | Only to a server that has just become the owner. At first the gateway always waited one round trip. | Always sending both. On a retry against a dead owner, the gateway cannot tell whether an autocommit write ran, and must drop a connection that it could have kept. |
 
 ## What is safe to run again
 
@@ -30,6 +30,30 @@ These were compared on paper; only the chosen ones were built.
 - A changed route does not mean that a request is lost: a long read legitimately finishes on the
   former owner. The gateway gives up only when the route has changed and the former owner also
   leaves a ping unanswered for 250 ms.
+
+## Carried transactions without a session
+
+A carried transaction used to wait 5 s for its session, and [the fault test](fault-testing.md) found its
+locks stalling other writers for longer than P3's 2 s. There were three ways to lose the session: its
+gateway died, it ended before it had resumed, or it resumed without the transaction's identifier because
+the reply to the first statement never left a paused source. Tests in `test_gateway.py` reproduce the
+first and the last with a statement that locks a row and sleeps; both failed with error 1205 before.
+
+| Option | Result |
+|---|---|
+| A shorter timeout alone | Rejected: it rolls back the transaction of a session that is finishing a long read on the former owner, without any fault. |
+| The new owner asks the gateway | Rejected: a gateway without data does not accept peer connections. |
+| The former owner vouches for its running reads | Rejected: it may be the process that is paused, and it would have to follow later moves. |
+| Gateways report their pending and ended sessions every 100 ms | Chosen. The timeout is 1 s from the fence or the last report, and a long read of any length keeps its transaction. |
+
+Transactions also name their session, so a session that resumes rolls back those that it does not know.
+The timeout counts from the fence because a new owner whose source has died serves only after about 1 s;
+it then still waits 400 ms. The price is that a gateway that is starved for 1 s just after a move loses
+its open transactions, with error 1213.
+
+The first version failed the test of a long read across two quick moves, once. The gateway had not begun
+to watch the first destination when the account left it, and kept reporting there. A failed report now
+refreshes the route.
 
 ## Measurements
 
