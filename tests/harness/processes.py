@@ -45,10 +45,16 @@ class Process:
         self._end(signal.SIGTERM)
 
     def pause(self) -> None:
+        """Returns when all threads have stopped: they run until one has received the signal."""
         self._send_signal(signal.SIGSTOP)
+        wait_until(self._is_stopped, f"{self.name} has stopped", ignored=(OSError,))
 
     def resume(self) -> None:
         self._send_signal(signal.SIGCONT)
+
+    def _is_stopped(self) -> bool:
+        paths = Path(f"/proc/{self.pid}/task").glob("*/status")
+        return all("State:\tT" in path.read_text() for path in paths)
 
     def _send_signal(self, signal_number: int) -> None:
         assert self.is_running(), f"{self.name} is not running:\n{self.read_log()[-4000:]}"
