@@ -14,6 +14,7 @@ namespace {
 constexpr std::size_t kMinBlockBytes = 2048;
 constexpr std::size_t kMaxBlockBytes = std::size_t{256} << 10;
 constexpr std::size_t kInitialSlotCount = 16;
+constexpr std::size_t kMaxSerialLinkCount = 12;
 constexpr std::size_t kCopiedSlotsPerWrite = 32;
 constexpr std::uint64_t kAddressMask = (std::uint64_t{1} << 48) - 1;
 // Readers scan the tombstones linearly. This charge makes a few hundred of them cause a flush.
@@ -116,12 +117,29 @@ Memtable::Node* Memtable::insert_node(HashedKey key) {
   return node;
 }
 
-// A search is a chain of cache misses. The searches advance in turn, each prefetching its next
-// node, so that their misses overlap.
 void Memtable::link_nodes() const {
   if (unlinked_count_.load(std::memory_order_acquire) == 0) {
     return;
   }
+  const std::lock_guard guard(link_lock_);
+  const auto nodes =
+      std::span(unlinked_nodes_).first(unlinked_count_.load(std::memory_order_relaxed));
+  if (nodes.size() <= kMaxSerialLinkCount && head_->get_neighbor(Direction::kForward) == nullptr) {
+    // A typical write set, which needs no search.
+    for (Node* node : nodes) {
+      Path path;
+      path.fill(head_);
+      link_node(node, path);
+    }
+  } else {
+    link_batch(nodes);
+  }
+  unlinked_count_.store(0, std::memory_order_release);
+}
+
+// A search is a chain of cache misses. The searches advance in turn, each prefetching its next
+// node, so that their misses overlap. Not inlined, because its frame is larger than a page.
+[[gnu::noinline]] void Memtable::link_batch(std::span<Node* const> nodes) const {
   struct Search {
     std::string_view key;
     Node* position;
@@ -129,14 +147,13 @@ void Memtable::link_nodes() const {
     int level;
     Path path;
   };
-  const std::lock_guard guard(link_lock_);
-  const std::size_t count = unlinked_count_.load(std::memory_order_relaxed);
+  const std::size_t count = nodes.size();
   const int top_level = height_.load(std::memory_order_relaxed) - 1;
   std::array<Search, kLinkBatchSize> searches;
   std::array<Search*, kLinkBatchSize> running;
   for (std::size_t index = 0; index < count; ++index) {
     Search& search = *(running[index] = &searches[index]);
-    search.key = unlinked_nodes_[index]->get_key();
+    search.key = nodes[index]->get_key();
     search.position = head_;
     search.next = head_->get_links()[top_level].load(std::memory_order_relaxed);
     search.level = top_level;
@@ -159,9 +176,8 @@ void Memtable::link_nodes() const {
     }
   }
   for (std::size_t index = 0; index < count; ++index) {
-    link_node(unlinked_nodes_[index], searches[index].path);
+    link_node(nodes[index], searches[index].path);
   }
-  unlinked_count_.store(0, std::memory_order_release);
 }
 
 void Memtable::link_node(Node* node, Path& path) const {

@@ -159,6 +159,7 @@ class Memtable {
   Node* insert_node(HashedKey key);
   // Adds the nodes that only the hash index has so far to the skip list.
   void link_nodes() const;
+  void link_batch(std::span<Node* const> nodes) const;
   // `path` holds a node before `node` for each level.
   void link_node(Node* node, Path& path) const;
   // For each level, the last node before `key`; nullopt stands for a key after all others.
