@@ -70,7 +70,7 @@ class TenantDb(System):
         self.cpu_plan = environment.cpu_plan
         self.directory = environment.directory
         settings = {"threads": self.cpu_plan.cpus_per_server} | environment.settings
-        if environment.cache_bytes:  # In the proportions of the defaults.
+        if environment.cache_bytes:
             settings["storage.block_cache"] = f"{2 * environment.cache_bytes // 3 >> 20}MiB"
             settings["storage.row_cache"] = f"{environment.cache_bytes // 3 >> 20}MiB"
         self.cluster = Cluster(

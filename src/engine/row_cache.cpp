@@ -22,6 +22,8 @@ constexpr std::size_t kMaxRowBytes = std::size_t{16} << 10;
 // A sweep visits the whole table, so it waits until this fraction of the owners has been released,
 // and until the entries take this fraction of the table's size.
 constexpr std::size_t kSweepDivisor = 8;
+// Each entry can keep a page of the table resident.
+constexpr std::size_t kMaxIdleEntryCount = 256;
 
 // Never 0, which marks an empty way.
 std::uint8_t get_tag(HashedKey key) {
@@ -123,8 +125,10 @@ RowCache::Owner RowCache::create_owner() {
 void RowCache::release_owner(OwnerId owner) {
   const std::lock_guard guard(owners_mutex_);
   owners_.erase(owner);
-  if (++released_count_ > owners_.size() / kSweepDivisor &&
-      get_used_bytes() > sets_.size_bytes() / kSweepDivisor &&
+  const bool is_worthwhile = owners_.empty()
+                                 ? entry_count_ > kMaxIdleEntryCount
+                                 : get_used_bytes() > sets_.size_bytes() / kSweepDivisor;
+  if (++released_count_ > owners_.size() / kSweepDivisor && is_worthwhile &&
       !std::exchange(is_sweep_scheduled_, true)) {
     tasks_.spawn("sweep row cache", [this] {
       if (!is_stopping_.wait_until(runtime_.now() + sweep_delay_)) {
