@@ -41,13 +41,20 @@ bool HeapTrimmer::has_unused_pages(const Samples& samples) {
   return minimum > maximum / 2;
 }
 
-void HeapTrimmer::trim_heap() {
+void HeapTrimmer::flush_thread_cache() {
+  if (mallctl != nullptr) {
+    mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
+  }
+}
+
+bool HeapTrimmer::trim_heap() {
   if (mallctl == nullptr) {
-    return;
+    return false;
   }
   std::uint64_t epoch = 0;
   mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);  // Refreshes the statistics.
-  const std::size_t reserve_bytes = std::max(kMinReserveBytes, read_statistic("stats.active"));
+  const std::size_t active_bytes = read_statistic("stats.active");
+  const std::size_t reserve_bytes = std::max(kMinReserveBytes, active_bytes);
   std::size_t total_free_bytes = get_free_bytes(kAllArenas);
   const auto arena_count = read_statistic<unsigned>("arenas.narenas");
   ++call_count_;
@@ -66,6 +73,9 @@ void HeapTrimmer::trim_heap() {
       yield_thread_if_due();
     }
   }
+  const bool has_halved = active_bytes < peak_active_bytes_ / 2;
+  peak_active_bytes_ = has_halved ? active_bytes : std::max(peak_active_bytes_, active_bytes);
+  return has_halved;
 }
 
 }  // namespace tenantdb

@@ -18,12 +18,17 @@ class HeapTrimmer {
   // Whether most of the free pages have been free in all samples.
   static bool has_unused_pages(const Samples& samples);
 
-  // Call it every few seconds. May compute for tens of milliseconds.
-  void trim_heap();
+  // Returns the calling thread's cached allocations, which keep their pages in use.
+  static void flush_thread_cache();
+
+  // Call it every few seconds. May compute for tens of milliseconds. Returns true each time
+  // that the memory in use has fallen by half.
+  bool trim_heap();
 
  private:
   std::map<unsigned, Samples> samples_;  // By arena index.
   std::size_t call_count_ = 0;
+  std::size_t peak_active_bytes_ = 0;
 };
 
 }  // namespace tenantdb

@@ -44,7 +44,11 @@ SystemRuntime::SystemRuntime(std::size_t loop_count, bool pins_loops)
     HeapTrimmer heap;
     while (!is_stopping_.wait_until(std::chrono::steady_clock::now() + kMemoryTrimInterval)) {
       Fiber::unmap_unused_stacks();
-      heap.trim_heap();
+      if (heap.trim_heap()) {
+        for (const std::unique_ptr<EventLoop>& loop : loops_) {
+          loop->spawn_fiber(HeapTrimmer::flush_thread_cache);
+        }
+      }
     }
   });
 }
