@@ -1,9 +1,11 @@
 #include "cli/run.h"
 
-// jemalloc's options. HeapTrimmer returns freed memory instead of its decay. Without the background
-// thread, which then stays idle, a thread that ends would return its arena's pages all at once.
+// jemalloc's options. HeapTrimmer returns freed memory long before this decay would. Without the
+// background thread, a thread that ends would return its arena's pages all at once; without any
+// dirty decay, every freed extent would wake that thread. The muzzy setting stops eager purges.
 extern "C" {
-const char* malloc_conf = "dirty_decay_ms:-1,background_thread:true,max_background_threads:1";
+const char* malloc_conf =
+    "dirty_decay_ms:3600000,muzzy_decay_ms:-1,background_thread:true,max_background_threads:1";
 }
 
 int main(int argument_count, char** arguments) {
