@@ -165,10 +165,7 @@ void EventLoop::run_loop() {
     fire_timers();
     batch.swap(ready_);
     const bool has_preempted_task = !preempted_.empty();
-    const TimePoint start_time = std::chrono::steady_clock::now();
     run_batch(batch);
-    batch_time_.store(get_batch_time() + (std::chrono::steady_clock::now() - start_time),
-                      std::memory_order_relaxed);
     batch.clear();
     if (has_preempted_task) {
       FiberTask& task = *preempted_.front();

@@ -45,8 +45,6 @@ class EventLoop {
   std::size_t get_fiber_count() const { return fiber_count_.load(std::memory_order_relaxed); }
   // The total time spent waiting for work. Only for the loop's own thread.
   Duration get_idle_time() const { return idle_time_; }
-  // The total time spent on fibers other than the preempted ones: on short requests.
-  Duration get_batch_time() const { return batch_time_.load(std::memory_order_relaxed); }
   void spawn_fiber(TaskFunction function);
 
   void watch_descriptor(int descriptor, ReadinessObserver& observer);
@@ -71,7 +69,6 @@ class EventLoop {
   const Descriptor epoll_;
   const Descriptor wake_event_;
   std::atomic<std::size_t> fiber_count_ = 0;
-  std::atomic<Duration> batch_time_{};
 
   // Used by the loop's thread only.
   std::vector<FiberTask*> ready_;

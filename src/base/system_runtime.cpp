@@ -10,7 +10,6 @@
 #include "base/event_loop.h"
 #include "base/fiber.h"
 #include "base/heap_trimmer.h"
-#include "base/huge_pages.h"
 #include "base/log.h"
 #include "base/thread_setup.h"
 
@@ -18,9 +17,6 @@ namespace tenantdb {
 namespace {
 
 constexpr Duration kMemoryTrimInterval = 5s;
-// Huge pages save CPU time, but converting to them causes pauses. So it happens only while short
-// requests take this share of the loops' time, and queue anyway (journal/statement-cost.md).
-constexpr double kSaturatedFraction = 0.85;
 constexpr std::size_t kLoopsPerBulkLoop = 2;
 
 }  // namespace
@@ -43,32 +39,18 @@ SystemRuntime::SystemRuntime(std::size_t loop_count, bool pins_loops)
       bulk_loops_.push_back(std::make_unique<EventLoop>(0, "bulk", ThreadKind::kBulk));
     }
   }
-  memory_trimmer_ = std::thread([this] { maintain_memory(); });
-}
-
-void SystemRuntime::maintain_memory() {
-  set_up_thread("memory trimmer", ThreadKind::kBulk);
-  HeapTrimmer heap;
-  const auto get_mean_batch_time = [this] {
-    Duration total{};
-    for (const std::unique_ptr<EventLoop>& loop : loops_) {
-      total += loop->get_batch_time();
-    }
-    return total / std::ssize(loops_);
-  };
-  for (Duration start_batch_time{}; !is_stopping_.wait_until(now() + kMemoryTrimInterval);
-       start_batch_time = get_mean_batch_time()) {
-    const Duration batch_time = get_mean_batch_time() - start_batch_time;
-    Fiber::unmap_unused_stacks();
-    if (heap.trim_heap()) {
-      for (const std::unique_ptr<EventLoop>& loop : loops_) {
-        loop->spawn_fiber(HeapTrimmer::flush_thread_cache);
+  memory_trimmer_ = std::thread([this] {
+    set_up_thread("memory trimmer", ThreadKind::kBulk);
+    HeapTrimmer heap;
+    while (!is_stopping_.wait_until(std::chrono::steady_clock::now() + kMemoryTrimInterval)) {
+      Fiber::unmap_unused_stacks();
+      if (heap.trim_heap()) {
+        for (const std::unique_ptr<EventLoop>& loop : loops_) {
+          loop->spawn_fiber(HeapTrimmer::flush_thread_cache);
+        }
       }
     }
-    if (batch_time > kMemoryTrimInterval * kSaturatedFraction) {
-      collapse_huge_pages([this] { return is_stopping_.is_set(); });
-    }
-  }
+  });
 }
 
 SystemRuntime::~SystemRuntime() {

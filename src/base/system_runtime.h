@@ -39,7 +39,6 @@ class SystemRuntime final : public Runtime {
  private:
   void execute_blocking(absl::FunctionRef<void()> function) override;
   EventLoop& select_loop(Placement placement);
-  void maintain_memory();
 
   std::unique_ptr<BlockingPool> blocking_pool_;
   std::unique_ptr<BlockingPool> bulk_pool_;
