@@ -22,6 +22,7 @@ constexpr std::size_t kMaxRowBytes = std::size_t{16} << 10;
 // A sweep visits the whole table, so it waits until this fraction of the owners has been released,
 // and until the entries take this fraction of the table's size.
 constexpr std::size_t kSweepDivisor = 8;
+constexpr std::ptrdiff_t kSetsPerYieldCheck = 256;
 // Each entry can keep a page of the table resident.
 constexpr std::size_t kMaxIdleEntryCount = 256;
 
@@ -147,6 +148,9 @@ void RowCache::sweep_released_entries() {
   ++running_sweep_count_;
   lock.unlock();
   for (Set& set : sets_) {
+    if ((&set - sets_.data()) % kSetsPerYieldCheck == 0) {
+      yield_if_due();
+    }
     const std::lock_guard guard(set.lock);
     for (int way = 0; way < kWayCount; ++way) {
       const Entry* entry = set.entries[way];
