@@ -86,6 +86,9 @@ rocksdb::Options make_options(const SharedResources& resources) {
   options.arena_block_size = 4096;                                // The memtable stays empty.
   options.write_buffer_size = std::size_t{16} << 20;
   options.compression = rocksdb::kLZ4Compression;
+  // The last level's filters would be most of all filters, and each costs a read once they exceed
+  // the block cache. A lookup that gets this far usually finds its key.
+  options.optimize_filters_for_hits = true;
   options.level_compaction_dynamic_level_bytes = true;
   options.target_file_size_base = resources.options.sst_file_bytes;
   options.max_bytes_for_level_base = 4 * resources.options.sst_file_bytes;
