@@ -177,9 +177,13 @@ void RowCache::prefetch_set(OwnerId owner, HashedKey key) {
   __builtin_prefetch(&get_set(owner, key));
 }
 
-bool RowCache::has_spare_capacity() const {
-  return get_used_bytes() < capacity_bytes_ / 4 * 3 &&
-         entry_count_.load(std::memory_order_relaxed) < sets_.size() * kWayCount / 4 * 3;
+bool RowCache::has_spare_capacity(OwnerId owner, HashedKey key) {
+  if (get_used_bytes() >= capacity_bytes_ / 4 * 3) {
+    return false;
+  }
+  Set& set = get_set(owner, key);
+  const std::lock_guard guard(set.lock);
+  return std::ranges::count(set.tags, 0) > 0;
 }
 
 void RowCache::replace_entry(Set& set, int way, Entry* entry) {

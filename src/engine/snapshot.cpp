@@ -167,7 +167,8 @@ Result<void> read_ahead(const Generation& generation, std::string_view key,
   }
   for (std::size_t index = 0; index < keys.size(); ++index) {
     // The running flush may already have passed a key that it writes.
-    if (layers.frozen == nullptr || layers.frozen->find_node(keys[index]) == nullptr) {
+    if ((layers.frozen == nullptr || layers.frozen->find_node(keys[index]) == nullptr) &&
+        resources.row_cache.has_spare_capacity(layers.cache_owner.id, keys[index])) {
       resources.row_cache.insert(layers.cache_owner.id, keys[index], layers.disk_sequence,
                                  page->get_value(page->entries[index]),
                                  [&] { return generation.is_current.load(); });
@@ -178,9 +179,10 @@ Result<void> read_ahead(const Generation& generation, std::string_view key,
 
 // Answers from the range cache if a page covers `key`. Otherwise, if the key is absent, it has the
 // end of the table cached.
-Result<bool> get_from_table(const Generation& generation, std::string_view key,
+Result<bool> get_from_table(const Generation& generation, HashedKey hashed_key,
                             std::size_t table_prefix_size, std::string& buffer) {
   const DiskSnapshot& disk = *generation.layers.disk;
+  const std::string_view key = hashed_key.bytes;
   if (const std::shared_ptr<const Page> page = disk.get_pages().find_covering_page(key)) {
     const auto entry = page->find_entry(key);
     const bool exists = entry != page->entries.end() && page->get_key(*entry) == key;
@@ -195,7 +197,8 @@ Result<bool> get_from_table(const Generation& generation, std::string_view key,
     TDB_TRY(cursor.advance());
   } else if (const std::size_t row_bytes = key.size() + buffer.size();
              row_bytes <= kMaxReadAheadRowBytes &&
-             generation.resources.row_cache.has_spare_capacity()) {
+             generation.resources.row_cache.has_spare_capacity(generation.layers.cache_owner.id,
+                                                               hashed_key)) {
     TDB_TRY(read_ahead(generation, key, table_prefix_size, row_bytes));
   }
   return exists;
@@ -211,10 +214,9 @@ Result<Snapshot::Lookup> get_from_disk(const Generation& generation, HashedKey k
     return Snapshot::Lookup{};
   }
   if (!cache.find(layers.cache_owner.id, key, layers.disk_sequence, buffer)) {
-    TDB_ASSIGN(const bool exists,
-               table_prefix_size == 0
-                   ? layers.disk->get(key.bytes, buffer)
-                   : get_from_table(generation, key.bytes, table_prefix_size, buffer));
+    TDB_ASSIGN(const bool exists, table_prefix_size == 0
+                                      ? layers.disk->get(key.bytes, buffer)
+                                      : get_from_table(generation, key, table_prefix_size, buffer));
     if (!exists) {
       return Snapshot::Lookup{};
     }
