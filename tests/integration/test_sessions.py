@@ -80,6 +80,10 @@ def test_failover_reports_lost_locks_once(make_cluster: Callable[..., Cluster]) 
         assert get_error_number(locker, "SELECT * FROM m") == 1146
 
 
+def count_resume_timeouts(cluster: Cluster) -> int:
+    return sum(server.read_log().count("no session resumed") for server in cluster.servers)
+
+
 @pytest.mark.parametrize("gateway", ["s0", "s1", "s2"])
 @pytest.mark.parametrize("sends_quit", [True, False])
 def test_disconnect_after_a_move_releases_locks(
@@ -88,12 +92,15 @@ def test_disconnect_after_a_move_releases_locks(
     account.execute("CREATE DATABASE d", "CREATE TABLE d.t (a INT)", "INSERT INTO d.t VALUES (1)")
     holder = account.connect("d", gateway, autocommit=False)
     query_rows(holder, "UPDATE t SET a = 2")
+    timeout_count = count_resume_timeouts(account.cluster)
     account.move_to("s1")
+    account.connect("d", gateway).close()  # The gateway now knows the new owner.
     if not sends_quit:
         getattr(holder, "_sock").shutdown(socket.SHUT_RDWR)
     holder.close()
     assert account.execute(
         "SET innodb_lock_wait_timeout = 2", "SELECT a FROM d.t FOR UPDATE") == [(1,)]
+    assert count_resume_timeouts(account.cluster) == timeout_count
 
 
 @pytest.mark.parametrize("lock, unlock", [

@@ -33,6 +33,9 @@ class ForwardedSession final : private ReplyChannel {
       TDB_ASSIGN(const ForwardedRequest forwarded, decode_request(message, statement_));
       get_writer().set_sequence_id(forwarded.sequence_id);
       is_executing_ = forwarded.request.kind != RequestKind::kResume;
+      if (stream_.is_closed()) {
+        return {};  // The idle callback has already run, so nothing would cancel the request.
+      }
       const Response response = session_.execute(forwarded.request, *this);
       is_executing_ = false;
       TDB_TRY(send_final_reply(forwarded.request, response));
