@@ -57,6 +57,9 @@ Still slower, and left:
 - `CAST(… AS JSON)` first only produced text, so `'10'` was less than `'9'`. Comparing with MySQL showed it.
 - A rare difference in `GREATEST` of the differential test looked harmless. Its cause also made
   `UNIX_TIMESTAMP(DATE_FORMAT(…))` end in `.000000`, which applications would meet.
+- Equal text seemed enough to answer a condition from an expression's index. The audit showed that
+  `DATE(ts)` then ignored the session's time zone, and that `DELETE` removed the wrong row. Only listed
+  functions without temporal values qualify now.
 - `NO PAD` seemed to apply to all levels. MariaDB pads the accent and case levels anyway.
 - The fast path for keys assumed that no printable character weighs as the space. In two of the new
   collations one does.

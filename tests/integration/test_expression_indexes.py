@@ -62,6 +62,22 @@ def test_conditions_use_the_index(account: Account) -> None:
             assert sorted(row[0] for row in query_rows(connection, query)) == expected_ids, query
 
 
+def test_conditions_follow_the_sessions_settings(account: Account) -> None:
+    tenant = Tenant.create_in_account(account)
+    tenant.execute(
+        "CREATE TABLE t (ts TIMESTAMP NULL, KEY ((DATE(ts))), KEY ((LEFT(ts, 10))))",
+        "INSERT INTO t VALUES ('2024-01-03 23:00:00')",
+    )
+    for expression in ["DATE(ts)", "LEFT(ts, 10)"]:
+        for day, expected_count in [("2024-01-04", 1), ("2024-01-03", 0)]:
+            assert tenant.execute(
+                "SET time_zone = '+05:00'", f"SELECT COUNT(*) FROM t WHERE {expression} = '{day}'",
+            ) == [(expected_count,)]
+    for clause in ["KEY ((MONTHNAME(ts)))", "c CHAR(9) AS (DATE_FORMAT(ts, '%W')) STORED"]:
+        with pytest.raises(pymysql.Error, match="1901"):
+            tenant.execute(f"ALTER TABLE t ADD {clause}")
+
+
 def test_json_casts_compare_by_value(account: Account) -> None:
     ascending = ["null", "-1.5", "9", "1e1", "9007199254740992", "9007199254740993", '"1"', '"B"',
                  '"a"', '{"a": 1}', "[]", "[1]", "[1, 2]", "[2]", "false", "true"]

@@ -12,10 +12,23 @@
 namespace tenantdb::sql {
 namespace {
 
-bool is_foreign_node(const ast::Expression& node) {
+// Whether the node's value may differ between the session that wrote a row and one that reads it.
+bool may_depend_on_session(const ast::Expression& node) {
+  constexpr std::string_view kIndependentFunctions =
+      " + * abs char_length coalesce concat concat_ws crc32 hex ifnull json_extract json_unquote"
+      " json_value lcase left length lower ltrim md5 replace reverse right rtrim sha1 sha2"
+      " substring substring_index trim ucase upper ";
   using Kind = ast::ExpressionKind;
-  return node.kind != Kind::kLiteral && node.kind != Kind::kColumn && node.kind != Kind::kCall &&
-         node.kind != Kind::kCast && node.kind != Kind::kCollate;
+  if (const auto* call = node.try_as<ast::Call>()) {
+    return kIndependentFunctions.find(fmt::format(" {} ", call->name)) == std::string_view::npos;
+  }
+  return node.kind != Kind::kLiteral && node.kind != Kind::kColumn && node.kind != Kind::kCast &&
+         node.kind != Kind::kCollate;
+}
+
+// Temporal conversions depend on the time zone, on sql_mode and on the current date.
+bool has_temporal_node(const ExpressionPtr& node) {
+  return node->type().is_temporal() || std::ranges::any_of(node->arguments(), has_temporal_node);
 }
 
 // Omits qualifiers, and the introducer that MySQL's dumps give each string.
@@ -38,7 +51,10 @@ void StatementBinder::use_indexed_expression(const ast::Expression& syntax, Expr
     const ColumnOrigin& origin = *column->origin;
     const TableDefinition& table = *plan_.tables[origin.table].definition;
     const ColumnDefinition& definition = table.columns[origin.column];
-    if (!definition.is_index_expression() || contains_node(syntax, is_foreign_node)) continue;
+    if (!definition.is_index_expression() || contains_node(syntax, may_depend_on_session) ||
+        has_temporal_node(bound)) {
+      continue;
+    }
     // In a row that an outer join has added, the column is NULL but the expression need not be.
     const bool is_own_row =
         std::ranges::all_of(
@@ -46,8 +62,7 @@ void StatementBinder::use_indexed_expression(const ast::Expression& syntax, Expr
             [&](Slot slot) { return slot - origin.first_slot < table.columns.size(); }) &&
         scope.block != nullptr && scope.block->join.nest.outer_joins.empty();
     const Type& type = bound->type();
-    // Storing rounds a fraction, and drops the text's meaning as a date.
-    const bool is_exact = (!type.is_numeric() || type.is_integer()) && !type.is_temporal_text;
+    const bool is_exact = !type.is_numeric() || type.is_integer();  // Storing rounds a fraction.
     if (is_own_row && is_exact && type.collation == definition.type.collation &&
         print_for_comparison(syntax) ==
             print_for_comparison(parse_expression(definition.generated_expression, arena_))) {

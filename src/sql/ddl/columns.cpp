@@ -150,6 +150,17 @@ bool is_deterministic(const ast::Call& call) {
          (call.name != "unix_timestamp" || !call.arguments.empty());
 }
 
+bool uses_time_locale(const ast::Call& call) {
+  if (call.name != "date_format" || call.arguments.size() != 2) {
+    return call.name == "dayname" || call.name == "monthname";
+  }
+  const auto* format = call.arguments[1]->try_as<ast::Literal>();
+  return format == nullptr ||
+         std::ranges::any_of(std::array{"%M", "%b", "%W", "%a"}, [format](const char* specifier) {
+           return format->value.find(specifier) != std::string_view::npos;
+         });
+}
+
 bool is_signed_literal(const ast::Expression& expression) {
   const auto* call = expression.try_as<ast::Call>();
   const ast::Expression& operand =
@@ -232,6 +243,19 @@ std::string print_table_expression(SessionContext& context, const ast::Expressio
                    .inspect = validate_node});
 }
 
+std::string print_generated_expression(SessionContext& context, const ast::Expression& expression) {
+  const auto validate_node = [](const ast::Expression& node) {
+    if (const auto* call = node.try_as<ast::Call>(); call != nullptr && uses_time_locale(*call)) {
+      throw_error(ErrorNumber::kExpressionNotAllowed,
+                  "Function or expression '{}' depends on lc_time_names and cannot be stored",
+                  node.text);
+    }
+  };
+  std::string text = print_table_expression(context, expression);
+  print_expression(expression, {.inspect = validate_node});
+  return text;
+}
+
 void set_default(SessionContext& context, ColumnDefinition& column, const ast::Expression* value) {
   column.default_kind = DefaultKind::kNone;
   column.default_value = {};
@@ -266,7 +290,7 @@ ColumnDefinition make_column(SessionContext& context, const ast::ColumnDefinitio
   column.comment = syntax.comment;
   column.is_invisible = syntax.is_invisible;
   if (syntax.generated_value != nullptr) {
-    column.generated_expression = print_table_expression(context, *syntax.generated_value);
+    column.generated_expression = print_generated_expression(context, *syntax.generated_value);
     column.is_declared_stored = syntax.is_stored;
   }
   set_default(context, column, syntax.default_value);

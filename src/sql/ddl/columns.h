@@ -31,4 +31,7 @@ bool is_widening(const Type& old_type, const Type& new_type);
 // there.
 std::uint64_t get_stored_size(const Type& type);
 
+// As print_table_expression(), for a value that is stored and so must not follow lc_time_names.
+std::string print_generated_expression(SessionContext& context, const ast::Expression& expression);
+
 }  // namespace tenantdb::sql

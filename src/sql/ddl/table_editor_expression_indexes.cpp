@@ -50,7 +50,7 @@ std::uint32_t TableEditor::add_index_expression(const ast::Expression& expressio
     throw_error(ErrorNumber::kExpressionIndexOnColumn,
                 "The key part ({}) is a column; omit the parentheses", expression.text);
   }
-  ColumnDefinition column{.generated_expression = print_table_expression(context_, expression),
+  ColumnDefinition column{.generated_expression = print_generated_expression(context_, expression),
                           .is_invisible = true};
   for (int number = 1; column.name.empty() || definition_.find_column(column.name); ++number) {
     column.name = fmt::format("{}{}", kIndexExpressionPrefix, number);
