@@ -15,6 +15,9 @@
 namespace tenantdb::engine {
 namespace {
 
+// RocksDB starts a compaction at 4 files in level 0.
+constexpr std::size_t kBacklogFileCount = 6;
+
 class MemtableWriter final : public Writer {
  public:
   MemtableWriter(Memtable& memtable, Sequence sequence, std::uint64_t hash_seed)
@@ -158,6 +161,12 @@ class LayeredEngine final : public Engine {
     const std::lock_guard guard(generation_lock_);
     const DiskSnapshot* disk = generation_->layers.disk.get();
     return disk == nullptr ? 0 : disk->get_instance().get_disk_bytes();
+  }
+
+  bool has_compaction_backlog() override {
+    const std::lock_guard guard(flush_mutex_);
+    return instance_ != nullptr && instance_->is_writable() &&
+           instance_->get_level0_file_count() >= kBacklogFileCount;
   }
 
   Result<SnapshotFiles> create_snapshot_files(const std::string& output_directory) override {

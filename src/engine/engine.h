@@ -88,6 +88,9 @@ class Engine {
   virtual Result<void> flush(Sequence through, std::string_view metadata) = 0;
   virtual std::size_t get_unflushed_bytes() const = 0;
   virtual std::uint64_t get_disk_bytes() const = 0;
+  // Whether flushes have outrun a compaction that is running or queued. Every uncached read then
+  // visits many files. Suspends.
+  virtual bool has_compaction_backlog() = 0;
 
   // Creates `output_directory` with the flushed state: hard links to the SST files and unsynced
   // copies of the small files. The directory, or a copy of it, opens as an Engine.

@@ -223,6 +223,9 @@ void Instance::handle_layout_change() {
   std::uint64_t byte_count = 0;
   db_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &byte_count);
   disk_bytes_ = byte_count;
+  std::string file_count;
+  db_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &file_count);
+  level0_file_count_ = std::stoul(file_count);
   invalidate_iterators();
 }
 

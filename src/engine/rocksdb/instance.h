@@ -75,6 +75,7 @@ class Instance {
   // Blocks.
   Result<void> verify_files(FileFilter is_verified);
   std::uint64_t get_disk_bytes() const { return disk_bytes_; }
+  std::size_t get_level0_file_count() const { return level0_file_count_; }
 
   // Returns an iterator on `snapshot`, reusing one that `reader` has released if possible.
   std::unique_ptr<CachedIterator> acquire_iterator(const void* reader,
@@ -104,6 +105,7 @@ class Instance {
   bool is_retired_;
   FileAccessState files_;
   std::atomic<std::uint64_t> disk_bytes_ = 0;
+  std::atomic<std::size_t> level0_file_count_ = 0;
   JobQueue jobs_;
   rocksdb::Options options_;
   std::unique_ptr<rocksdb::DB> db_;

@@ -166,6 +166,18 @@ Error make_beyond_end_error(Sequence sequence, Head end) {
                     to_number(sequence), to_number(end.sequence));
 }
 
+// A copy starts with cold caches, and inherits the backlog without the work done on it. An account
+// that moves again sooner than it compacts would otherwise gain a file with every move.
+void wait_for_compaction(StoreContext& context, engine::Engine& engine) {
+  constexpr Duration kTimeout = 5s;
+  constexpr Duration kPollInterval = 10ms;
+  const TimePoint deadline = context.runtime.now() + kTimeout;
+  while (engine.has_compaction_backlog() && context.runtime.now() < deadline &&
+         !context.is_stopping) {
+    context.runtime.sleep_for(kPollInterval);
+  }
+}
+
 }  // namespace
 
 Result<Head> find_head(const History& history, Sequence sequence) {
@@ -215,6 +227,7 @@ std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after
 
 Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history) {
   TDB_ASSIGN(const auto storage, history.storage_manager.open());
+  wait_for_compaction(history.context, storage->get_engine());
   auto pin = pin_history(history, history.log.get_applied_head().sequence);
   ScratchSpace& scratch = history.context.scratch;
   const std::string directory = scratch.generate_path();

@@ -114,6 +114,27 @@ TEST_F(EngineTest, SnapshotFilesOpenAsAnEngine) {
   EXPECT_TRUE(copy->verify_files().ok());
 }
 
+TEST_F(EngineTest, ReportsABacklogUntilItsCompactionHasRun) {
+  SharedResources& resources = environment_.get_resources();
+  for (std::size_t count = 0; count < resources.options.max_concurrent_compactions; ++count) {
+    ASSERT_TRUE(resources.compaction_limiter.acquire(/*cancelled=*/false));
+  }
+  for (int flush_count = 1; flush_count <= 8; ++flush_count) {
+    engine_->publish(stage_write("key", "value"));
+    flush_published();
+    if (flush_count <= 4 || flush_count == 8) {
+      EXPECT_EQ(engine_->has_compaction_backlog(), flush_count == 8);
+    }
+  }
+  reopen_engine();
+  engine_->verify_files().value();  // As the installation of a snapshot does.
+  EXPECT_TRUE(engine_->has_compaction_backlog());
+  resources.compaction_limiter.release();
+  while (engine_->has_compaction_backlog()) {
+    runtime_.sleep_for(1ms);
+  }
+}
+
 TEST_F(EngineTest, CompactionKeepsTheFirstFlushWhileItsSnapshotIsHeld) {
   engine_->publish(stage_write("a", "1"));
   flush_published();
