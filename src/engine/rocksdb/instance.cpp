@@ -1,6 +1,7 @@
 #include "engine/rocksdb/instance.h"
 
 #include <rocksdb/cache.h>
+#include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
@@ -15,6 +16,7 @@
 #include "base/coding.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "base/thread_setup.h"
 
 namespace tenantdb::engine {
 namespace {
@@ -48,6 +50,17 @@ class ErrorListener final : public rocksdb::EventListener {
   const std::function<void(const rocksdb::Status&)> on_error_;
 };
 
+// Keeps every key. It is the place where a compaction can offer its CPU to an event loop.
+class YieldingFilter final : public rocksdb::CompactionFilter {
+ public:
+  const char* Name() const override { return "YieldingFilter"; }
+  bool Filter(int, const rocksdb::Slice&, const rocksdb::Slice&, std::string*,
+              bool*) const override {
+    yield_thread_if_due();
+    return false;
+  }
+};
+
 rocksdb::BlockBasedTableOptions make_table_options(const SharedResources& resources) {
   rocksdb::BlockBasedTableOptions options;
   // Pinned, so that files move between servers built with any RocksDB from 7.8 on.
@@ -67,7 +80,9 @@ rocksdb::BlockBasedTableOptions make_table_options(const SharedResources& resour
 }
 
 rocksdb::Options make_options(const SharedResources& resources) {
+  static const YieldingFilter yielding_filter;
   rocksdb::Options options;
+  options.compaction_filter = &yielding_filter;
   options.create_if_missing = true;
   options.info_log = std::make_shared<NullLogger>();
   options.stats_dump_period_sec = 0;
@@ -82,7 +97,6 @@ rocksdb::Options make_options(const SharedResources& resources) {
   options.max_manifest_file_size = std::uint64_t{1} << 20;
   options.max_background_jobs = 2;  // One compaction at a time.
   options.compaction_readahead_size = std::size_t{256} << 10;
-  options.writable_file_max_buffer_size = std::size_t{64} << 10;  // Each write may yield the CPU.
   options.arena_block_size = 4096;                                // The memtable stays empty.
   options.write_buffer_size = std::size_t{16} << 20;
   options.compression = rocksdb::kLZ4Compression;

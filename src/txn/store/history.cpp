@@ -169,9 +169,12 @@ Error make_beyond_end_error(Sequence sequence, Head end) {
 // A copy starts with cold caches, and inherits the backlog without the work done on it. An account
 // that moves again sooner than it compacts would otherwise gain a file with every move.
 void wait_for_compaction(StoreContext& context, engine::Engine& engine) {
-  constexpr Duration kTimeout = 5s;
+  constexpr std::uint64_t kCompactionBytesPerSecond = 30'000'000;
+  constexpr std::uint64_t kMaxSeconds = 30;
   constexpr Duration kPollInterval = 10ms;
-  const TimePoint deadline = context.runtime.now() + kTimeout;
+  const std::chrono::seconds timeout(
+      std::min(kMaxSeconds, 1 + engine.get_disk_bytes() / kCompactionBytesPerSecond));
+  const TimePoint deadline = context.runtime.now() + timeout;
   while (engine.has_compaction_backlog() && context.runtime.now() < deadline &&
          !context.is_stopping) {
     context.runtime.sleep_for(kPollInterval);
