@@ -97,7 +97,7 @@ rocksdb::Options make_options(const SharedResources& resources) {
   options.max_manifest_file_size = std::uint64_t{1} << 20;
   options.max_background_jobs = 2;  // One compaction at a time.
   options.compaction_readahead_size = std::size_t{256} << 10;
-  options.arena_block_size = 4096;                                // The memtable stays empty.
+  options.arena_block_size = 4096;  // The memtable stays empty.
   options.write_buffer_size = std::size_t{16} << 20;
   options.compression = rocksdb::kLZ4Compression;
   // The last level's filters would be most of all filters, and each costs a read once they exceed
