@@ -38,7 +38,13 @@ def check_replies(record: Record) -> Iterator[str]:
         if operation.error not in allowed_errors:
             yield f"unexpected error: {operation}"
         may_commit = operation.is_committing or operation.statement.startswith(COMMITTING_PREFIXES)
-        if operation.error == CONNECTION_LOST and operation.member == GATEWAY and not may_commit:
+        if (
+            operation.error == CONNECTION_LOST and operation.member == GATEWAY and not may_commit
+            and not any(
+                fault.kind == "kill_gateway" and fault.overlaps(operation)
+                for fault in record.faults
+            )
+        ):
             yield f"disconnect without a commit in doubt: {operation}"
 
 

@@ -12,11 +12,14 @@ from typing import Any, Iterator, Optional
 import pymysql
 
 from harness import Account, query_rows, query_value, wait_until
-from harness.raw_client import RawClient, get_error_code
+from harness.raw_client import LOCAL_FILES, RawClient, get_error_code
 from histories.record import CONNECTION_LOST, GATEWAY, WRITE_KINDS, Operation
 
 # Each spilled transaction adds 10 MiB to the change log, which every later move copies.
-PAUSE_SECONDS = {"spilled": float(os.environ.get("TENANTDB_HISTORY_SPILL_INTERVAL", 3))}
+PAUSE_SECONDS = {
+    "spilled": float(os.environ.get("TENANTDB_HISTORY_SPILL_INTERVAL", 3)), "long_read": 0.01,
+}
+LONG_READ_SECONDS = 1.5  # Above the resume timeout of a carried transaction.
 # No cursor, one iteration, no NULL, and new types: VAR_STRING and LONGLONG.
 EXECUTE_HEADER = struct.pack("<BIBBHH", 0, 1, 0, 1, 253, 8)
 
@@ -65,6 +68,36 @@ class Client:
         operation.replies["last insert id"] = (
             operation.insert_id, self._query("SELECT LAST_INSERT_ID()")
         )
+
+    def run_idle_transaction(self, operation: Operation) -> None:
+        """Its pauses let a move send a state ahead of the fence, which then becomes outdated."""
+        self._execute("BEGIN")
+        self._insert_row(operation, 0)
+        row = f"idle_transaction WHERE id = {operation.insert_id}"
+        for value in range(1, 4):
+            self._pause(0.06)
+            operation.replies[f"own write {value}"] = (
+                value - 1, self._query(f"SELECT MAX(value) FROM {row}")
+            )
+            self._execute(
+                f"UPDATE idle_transaction SET value = value + 1 WHERE id = {operation.insert_id}"
+            )
+        operation.value = 3
+        self._execute("SAVEPOINT updated", f"DELETE FROM {row}")
+        self._pause(0.06)
+        self._execute("ROLLBACK TO updated")
+        self._pause(0.06)
+        if self._random.random() < 0.3:
+            self._execute("ROLLBACK")
+        else:
+            self._commit(operation)
+
+    def run_long_read(self, operation: Operation) -> None:
+        """The transaction must wait at a new owner while its read ends at the former one."""
+        self._execute("BEGIN")
+        self._insert_row(operation, 0)
+        self._execute(f"DO SLEEP({LONG_READ_SECONDS})")
+        self._commit(operation)
 
     def run_named_lock(self, operation: Operation) -> None:
         operation.replies["GET_LOCK"] = (1, self._query("SELECT GET_LOCK('mutex', 100)"))
@@ -220,13 +253,13 @@ class Client:
         self._statement = statement
         return query_value(self._connection, statement)
 
-    def _pause(self) -> None:
+    def _pause(self, max_seconds: float = 0.015) -> None:
         """Leaves time for a cutover between two statements."""
-        time.sleep(self._random.uniform(0, 0.015))
+        time.sleep(self._random.uniform(0, max_seconds))
 
 
 class BinaryClient(Client):
-    """Executes a prepared statement of the binary protocol, with a parameter sent in pieces."""
+    """Sends a prepared statement's parameter, or the file of LOAD DATA LOCAL, in pieces."""
 
     def run_long_data(self, operation: Operation) -> None:
         token = operation.token.encode()
@@ -241,10 +274,23 @@ class BinaryClient(Client):
             ))
         operation.is_acknowledged = True
 
+    def run_load_data(self, operation: Operation) -> None:
+        operation.value, operation.is_committing = len(self.history), True
+        with convert_socket_errors():
+            check_reply(self._connection.run_command(
+                b"\3LOAD DATA LOCAL INFILE 'rows' INTO TABLE load_data (token, value)"
+            ))
+            for piece in [f"{operation.token}\t", f"{operation.value}\n"]:
+                self._pause()
+                self._connection.send_packet(piece.encode())
+            self._connection.send_packet(b"")
+            check_reply(self._connection.read_packet())
+        operation.is_acknowledged = True
+
     def _open_session(self) -> Any:
         with convert_socket_errors(), ExitStack() as stack:
             port = self._account.cluster.get_member(self.member).sql_port
-            connection = stack.enter_context(RawClient(port))
+            connection = stack.enter_context(RawClient(port, LOCAL_FILES))
             check_reply(connection.greeting)
             check_reply(connection.log_in(self._account.name, self._account.password, "checking"))
             header = check_reply(connection.run_command(
@@ -289,7 +335,7 @@ def create_clients(account: Account) -> list[Client]:
         (GATEWAY, "ddl"), (GATEWAY, "spilled"),
     ]
     return [
-        (BinaryClient if kind == "long_data" else Client)(account, member, kind)
+        (BinaryClient if kind in ("long_data", "load_data") else Client)(account, member, kind)
         for member, kind in placements
     ]
 

@@ -8,9 +8,15 @@ from faults.admin import wait_until_healthy
 from faults.injector import MULTIPLE_FAULTS, FaultInjector
 from harness import Account, Cluster, CommandError, Server, wait_until
 from histories.clients import Client, wait_for_progress
+from histories.record import GATEWAY
 
 # Faults that hit the account's owner or the destination just as a move starts.
 CUTOVER_FAULTS = ["kill_owner", "pause_owner", "restart_owner", "kill_destination"]
+# Faults that hit just after the switch, while sessions resume at the new owner.
+HANDOVER_FAULTS = [
+    "kill_gateway", "pause_gateway", "kill_new_owner", "pause_new_owner", "kill_former_owner",
+    "pause_former_owner",
+]
 # These may delay clients, but cause no error.
 HARMLESS_FAULTS = [
     "cancel_move", "drain_owner", "damage_log", "kill_etcd", "pause_etcd", "isolate_etcd"
@@ -53,6 +59,11 @@ class AccountInjector(FaultInjector):
             damage_change_log(owner)
             assert cluster.run("verify", name, check=False).returncode == 1
             wait_until(account.verify, "the damaged copy is rebuilt", ignored=(CommandError,))
+        elif kind in HANDOVER_FAULTS:
+            self._target = cluster.get_member({
+                "gateway": GATEWAY, "new_owner": destination.name, "former_owner": owner.name,
+            }[kind.partition("_")[2]])
+            self._disturb_handover(account, kind, self._target, destination)
         else:
             move = cluster.spawn("move", name, "--to", destination.name)
             time.sleep(self._generator.uniform(0, 0.06))
@@ -60,6 +71,21 @@ class AccountInjector(FaultInjector):
             move.communicate()
         wait_until_healthy(cluster.directory)
         return self._target
+
+    def _disturb_handover(
+        self, account: Account, kind: str, target: Server, destination: Server
+    ) -> None:
+        switch_message = f"switched: account={account.name} "
+        switch_count = destination.read_log().count(switch_message)
+        move = account.cluster.spawn("move", account.name, "--to", destination.name)
+        while move.poll() is None and destination.read_log().count(switch_message) == switch_count:
+            time.sleep(0.001)
+        assert not move.poll(), move.communicate()
+        is_pause = kind.startswith("pause")
+        (target.pause if is_pause else target.kill)()
+        time.sleep(FAULT_SECONDS)
+        (target.resume if is_pause else target.start)()
+        move.communicate()
 
     def _disturb_move(self, account: Account, kind: str, target: Server, writer: Client) -> None:
         if kind == "cancel_move":  # Fails if the move has not started, or has completed.

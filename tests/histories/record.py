@@ -4,12 +4,13 @@ from dataclasses import dataclass, field
 from typing import Any, Optional
 
 DUPLICATE_KEY, ROLLED_BACK, CONNECTION_LOST = 1062, 1213, 2013
-GATEWAY = "g0"  # Never killed.
+GATEWAY = "g0"
 # Each kind of write inserts one row into the table of its name, which has this extra index.
 WRITE_KINDS = {
     "transfer": "KEY", "named_lock": "KEY", "table_lock": "KEY", "gap_lock": "KEY",
     "unique_key": "UNIQUE KEY", "batch": "KEY", "plain": "KEY", "read_committed": "KEY",
-    "long_data": "KEY", "spilled": "KEY",
+    "long_data": "KEY", "spilled": "KEY", "idle_transaction": "KEY", "long_read": "KEY",
+    "load_data": "KEY",
 }
 # The errors that a kind causes by itself, without any fault.
 CONFLICT_ERRORS = {"unique_key": DUPLICATE_KEY, "gap_lock": ROLLED_BACK}

@@ -3,11 +3,15 @@
 tests/faults covers plain reads and writes. This test covers what a session carries between
 statements: locks, savepoints, snapshots, variables, prepared statements and temporary tables.
 TENANTDB_HISTORY_ROUNDS repeats both phases, TENANTDB_HISTORY_SEED varies the faults, and
-TENANTDB_HISTORY_MAX_STALL bounds each client's wait for one write, in seconds. The checker needs
-the whole change log, which exceeds the default retention after about four rounds.
+TENANTDB_HISTORY_MAX_STALL bounds each client's wait for one write, in seconds. With
+TENANTDB_HISTORY_SATURATE, a neighbour keeps an event loop of each server busy, so that sessions
+change loops. The checker needs the whole change log, which exceeds the default retention after
+about four rounds.
 """
 
+import contextlib
 import ctypes
+import functools
 import itertools
 import json
 import os
@@ -18,6 +22,7 @@ import time
 from collections import Counter
 from typing import Any, Callable, Iterator
 
+import pymysql
 import pytest
 
 from faults.admin import wait_until_healthy
@@ -26,7 +31,7 @@ from harness import Account, Cluster, wait_until
 from harness.background import run_in_background
 from histories.checker import find_longest_stalls, find_violations
 from histories.clients import create_clients, create_schema, wait_for_progress
-from histories.injector import CUTOVER_FAULTS, HARMLESS_FAULTS, AccountInjector
+from histories.injector import CUTOVER_FAULTS, HANDOVER_FAULTS, HARMLESS_FAULTS, AccountInjector
 from histories.planted import check_planted_violations
 from histories.record import GATEWAY, WRITE_KINDS, Fault, Record, Rows
 
@@ -38,6 +43,7 @@ SCENARIOS = {
     "network": ["isolate_server", "mute_server", "deafen_server", "isolate_destination",
                 "cut_link", "isolate_etcd"],
     "single_copy": [*CUTOVER_FAULTS, "cancel_move", "drain_owner"],
+    "handover": HANDOVER_FAULTS,
 }
 SERVER_NAMES = ["s0", "s1", "s2"]
 CLONE_NEWNET = 0x40000000
@@ -67,7 +73,7 @@ def describe_fault(kind: str, start: float, target: str, copy_count: int) -> Fau
         affected_members = stalled_members = []
     elif kind == "stop_etcd":
         affected_members = []
-    elif kind == "terminate_owner":
+    elif kind in ("terminate_owner", "kill_gateway", "pause_gateway"):
         affected_members = [target]
     if kind in MULTIPLE_FAULTS or (copy_count == 1 and kind in CUTOVER_FAULTS):
         stalled_members = members
@@ -82,6 +88,14 @@ def read_rows(account: Account) -> Rows:
         for token, *row in account.execute(f"SELECT token, id, value FROM checking.{kind}"):
             rows[kind].setdefault(token, []).append(tuple(row))
     return rows
+
+
+def saturate_loop(neighbour: Account, stop_event: threading.Event) -> None:
+    digits = "(VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9))"
+    tables = ", ".join(f"{digits} AS digits{index}" for index in range(7))
+    while not stop_event.is_set():
+        with contextlib.suppress(pymysql.Error):  # The faults hit the neighbour too.
+            neighbour.execute(f"SELECT SUM(RAND()) FROM {tables}")
 
 
 def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) -> None:
@@ -107,13 +121,21 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
     snapshot_path = cluster.directory / "snapshot"
     clients, generator, faults = create_clients(account), random.Random(seed), []
     (writer,) = (client for client in clients if (client.member, client.kind) == (GATEWAY, "plain"))
-    with run_in_background(*(client.run_until for client in clients)):
+    neighbour_loads = [
+        functools.partial(saturate_loop, cluster.create_account(server=name))
+        for name in SERVER_NAMES if "TENANTDB_HISTORY_SATURATE" in os.environ
+    ]
+    with run_in_background(*(client.run_until for client in clients), *neighbour_loads):
         wait_for_progress(clients)
         snapshot = cluster.run_json("snapshot", "create", account.name, "--output", snapshot_path)
         for _ in range(int(os.environ.get("TENANTDB_HISTORY_ROUNDS", 1))):
             for _ in range(21):
                 account.move_to(next(destinations))
                 time.sleep(generator.uniform(0, 0.1))
+            print("loop migrations:", [
+                server.read_metrics()["tenantdb_connection_migrations_total"]
+                for server in cluster.servers
+            ])
             for kind in SCENARIOS[scenario]:
                 wait_until_healthy(cluster.directory)
                 start = time.monotonic()
