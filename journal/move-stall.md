@@ -126,5 +126,5 @@ its clients far more than 20 ms.
 | The same with 600 open transactions | The same, if their state were sent before the fence | 20.5 ms | Each adds about 20 µs to the export, transfer and import |
 | Copy | 1,692 MB/s, the disk's direct write rate | 569 MB/s | Snapshot 75 ms and verification 146 ms of 1,397. Four streams each wait for one chunk of 256 KiB, and the pacer yields to the WALs on the same disk. |
 
-Not built: loading the catalog on the destination during the probes, and sending open transactions
-ahead of the fence.
+Later work: [the destination's warm-up and sending transactions ahead](cutover.md#from-the-fence-to-the-first-write),
+and [scheduling, the allocator and level 0](tail-latency.md).

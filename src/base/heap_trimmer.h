@@ -8,7 +8,7 @@ namespace tenantdb {
 
 // Returns jemalloc's free pages to the kernel once they have stayed unused. It replaces jemalloc's
 // own decay, which also returns the pages that the next memtables would reuse: each madvise(2)
-// interrupts every event loop, and each page then faults again (journal/move-stall.md).
+// interrupts every event loop, and each page then faults again (journal/tail-latency.md).
 // It does nothing with another allocator.
 class HeapTrimmer {
  public:

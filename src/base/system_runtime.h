@@ -19,7 +19,7 @@ class SystemRuntime final : public Runtime {
  public:
   // A `loop_count` of 0 selects one loop per CPU that the process may run on. With that many
   // loops, `pins_loops` binds each to its own CPU: the kernel would queue one behind another for
-  // milliseconds while CPUs are idle (journal/move-stall.md).
+  // milliseconds while CPUs are idle (journal/tail-latency.md).
   explicit SystemRuntime(std::size_t loop_count = 0, bool pins_loops = true);
   // Waits for all tasks to end. Requires: not called on one of them.
   ~SystemRuntime() override;
