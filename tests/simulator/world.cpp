@@ -5,7 +5,7 @@
 namespace tenantdb::simulator {
 namespace {
 
-std::string describe_unsettled_record(const cluster::AccountRecord& record, int copy_count) {
+std::string describe_unconverged_record(const cluster::AccountRecord& record, int copy_count) {
   const char* problem = record.needs_recovery                ? "needs recovery"
                         : record.move                        ? "has a move"
                         : record.candidate                   ? "has a candidate"
@@ -15,13 +15,20 @@ std::string describe_unsettled_record(const cluster::AccountRecord& record, int 
   return problem == nullptr ? "" : fmt::format("[{} {}]", record.name, problem);
 }
 
-std::string describe_unsettled_copies(Server& server) {
+std::string describe_unconverged_copies(Server& server, const cluster::AccountPage& page) {
   std::string description;
   const std::vector<cluster::CopyStatus> copies = server.node->list_copies();
   for (const cluster::CopyStatus& copy : copies) {
     const bool is_converged = copy.role == cluster::CopyRole::kOwner
                                   ? copy.serving
                                   : copy.role == cluster::CopyRole::kStandby;
+    // After a switch whose reply was lost, both servers still report their former roles.
+    const auto record =
+        std::ranges::find(page.accounts, copy.record.id, &cluster::AccountRecord::id);
+    if (record != page.accounts.end() && record->epoch != copy.record.epoch) {
+      description +=
+          fmt::format("[{} on {} has another epoch]", copy.record.name, server.process.get_name());
+    }
     if (!is_converged || !copy.detail.empty()) {
       description += fmt::format("[{} on {}: {}, {}]", copy.record.name, server.process.get_name(),
                                  cluster::get_role_name(copy.role), copy.detail);
@@ -57,21 +64,23 @@ cluster::AccountRecord World::get_record(const SimulatedAccount& account) {
   return cluster::Registry(directory.get_contents()).get_account(account.name, kNoDeadline).value();
 }
 
-std::string World::describe_unsettled_state() {
+std::string World::describe_unconverged_state() {
+  const auto list_accounts = [this] {
+    return cluster::Registry(directory.get_contents()).list_accounts("", 100, kNoDeadline).value();
+  };
   std::string description;
   std::size_t copy_count = 0;
   for (Machine& machine : machines) {
     if (!machine.call("inspect", [&](Server& server) {
-          description += describe_unsettled_copies(server);
+          description += describe_unconverged_copies(server, list_accounts());
           copy_count += server.node->list_copies().size();
         })) {
       description += fmt::format("[{} is not ready]", machine.get_name());
     }
   }
-  const cluster::AccountPage page =
-      cluster::Registry(directory.get_contents()).list_accounts("", 100, kNoDeadline).value();
+  const cluster::AccountPage page = list_accounts();
   for (const cluster::AccountRecord& record : page.accounts) {
-    description += describe_unsettled_record(record, scenario.cluster.copy_count);
+    description += describe_unconverged_record(record, scenario.cluster.copy_count);
   }
   if (copy_count != page.accounts.size() * scenario.cluster.copy_count) {
     description += fmt::format("[{} copies exist]", copy_count);
@@ -85,7 +94,7 @@ std::string World::describe_unsettled_state() {
 std::string World::wait_until_converged(Duration timeout) {
   const TimePoint deadline = root.now() + timeout;
   std::string description;
-  while (!(description = describe_unsettled_state()).empty() && root.now() < deadline) {
+  while (!(description = describe_unconverged_state()).empty() && root.now() < deadline) {
     root.sleep_for(random.draw_duration(50ms, 200ms));
   }
   return description;

@@ -26,8 +26,8 @@ struct World {
   cluster::AccountRecord get_record(const SimulatedAccount& account);
   // Returns why the cluster has not settled, or "" if every account serves from exactly the copies
   // that it should have.
-  std::string describe_unsettled_state();
-  // Returns the last result of describe_unsettled_state().
+  std::string describe_unconverged_state();
+  // Returns the last result of describe_unconverged_state().
   std::string wait_until_converged(Duration timeout);
 
   Scheduler scheduler;
