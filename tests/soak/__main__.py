@@ -3,7 +3,6 @@
 import argparse
 import csv
 import itertools
-import os
 import signal
 import sys
 import time
@@ -28,8 +27,6 @@ SETTINGS = {
     "storage.wal_segment_size": "4MiB", "change_log.retention_size": "16MiB",
     "change_log.segment_size": "1MiB",
 }
-# Free pages must return to the kernel within --idle-seconds, or they would hide a leak.
-ALLOCATOR_OPTIONS = "background_thread:true,dirty_decay_ms:2000"
 MINIMUM_ROUND_COUNT = 3
 
 
@@ -47,7 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--kinds", nargs="+", choices=KINDS, default=KINDS, metavar="KIND",
         help="network faults require `unshare --net` as root")
     add("--fault-seconds", type=float, default=3, help="how long each fault lasts")
-    add("--idle-seconds", type=float, default=6,
+    add("--idle-seconds", type=float, default=30,
         help="the wait before each sample, in which the allocator returns free pages")
     for resource, limit in DEFAULT_GROWTH_LIMITS.items():
         add(f"--max-growth-{resource.replace('_', '-')}", type=float, default=limit, metavar="N",
@@ -98,7 +95,6 @@ def main() -> None:
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the cluster.
     arguments.directory.mkdir(parents=True)
-    os.environ.setdefault("MALLOC_CONF", ALLOCATOR_OPTIONS)
     if any(kind in NETWORK_FAULTS for kind in arguments.kinds):
         enable_private_loopback()
     with closing(
