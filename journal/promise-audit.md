@@ -6,13 +6,14 @@ recorded client histories under faults, and checked them. The check is
 `tests/integration/test_session_histories.py`, with its clients and checker in `tests/histories/`.
 
 No run found a lost, repeated or uncommitted write. The audits found three stalls, an error during
-partitions and wrong answers about named locks; all are fixed. One write of the final check exceeded
-2 s, for an unknown reason. [The assumptions](assumptions-etcd-mysql.md)
+partitions, wrong answers about named locks, and wrong answers through an index on an expression; all
+are fixed. One write of an earlier check exceeded 2 s, for an unknown reason.
+[The assumptions](assumptions-etcd-mysql.md)
 about etcd and the protocol have their own entry.
 
 ## The check
 
-Thirty clients of one account, connected to a gateway and to the three servers, record each operation.
+Thirty-six clients of one account, connected to a gateway and to the three servers, record each operation.
 They keep their connection after an error reply. A round has 21 move commands and then a scenario's
 faults, most of which hit the owner just as a move starts. `log show --follow` runs throughout.
 
@@ -21,36 +22,39 @@ faults, most of which hit the owner just as a move starts. `log show --follow` r
 | `process` | SIGTERM, kill, pause and immediate restart of the owner; kill of the destination; cancel; drain; a damaged change log at the owner |
 | `storage` | A longer pause; empty disk; old disk; kill or pause of an etcd member; all of etcd; every server and etcd |
 | `network` | The owner loses all packets, those it sends, or those it receives; the destination, one link or an etcd member is cut off. The gateway still reaches every server. |
+| `handover` | Just after the switch, while sessions resume: kill or pause the gateway, the new owner or the former owner, for 2.5 s |
 | `single_copy` | Those of `process` without SIGTERM and damage, with one copy |
 
 The `process` scenario ends by planting 20 violations in its own record, one for each message of the
 checker, and each must be reported. The bound on stalls and the progress during a fault both failed on
-the real defect of finding 5.
+the real defect of finding 5. Three defects were also planted in the server:
+
+| Planted defect | Result |
+|---|---|
+| A transaction that was sent ahead of the fence keeps its stamp when it changes | `handover` fails: a client stops making progress |
+| The new owner ignores a gateway's pending sessions | `handover` fails: long reads end in error 1213 |
+| The new owner ignores a gateway's ended sessions | At first the 11 tests of disconnects and locks passed; see [changed tests](#tests-that-changed). Six fail now. |
 
 ## Results
 
-The whole check on the final source, `b060b41`: one round of each scenario and of `tests/faults`, all at
-once, with a 2 s bound. Data was on tmpfs, and other jobs kept the load average near 200 on 32 CPUs.
+The final source is `40a5364`; `7db398b` has the same `src/`. Every run had a 2 s bound on stalls, 8 CPUs
+and data on tmpfs, while other jobs kept the load average between 30 and 80 on 32 CPUs. These are all the
+runs on that source, and none had a wrong reply, row, log or error. Operations include the workload's
+own conflicts, and refused connections at a killed server.
 
-| Run | Operations | Wrong replies, rows, logs or errors | Longest write: moves alone; faults |
+| Run | Operations | Of those, successful | Longest write: moves alone; faults |
 |---|---|---|---|
-| `process` | 43,035 | 0 | 0.64 s; 1.18 s |
-| `storage` | 48,036 | 0 | 0.45 s; 1.31 s |
-| `network` | 40,120 | 0 | 1.08 s; 1.57 s |
-| `single_copy` | 45,392 | 0 | 0.55 s; **2.50 s, which failed the bound** |
-| `tests/faults`, seed 82: 16 faults, 112 moves | 82,083 | 0 | 0.34 s; 1.64 s after a single fault |
+| All five scenarios at once, seed 1 | 83,217 | 70,158 | 0.22 s; 1.54 s |
+| `handover`, seed 2 | 23,002 | 17,824 | 0.08 s; 1.15 s |
+| All five at once, seed 11, two rounds | 162,929 | 141,253 | 0.41 s; 1.51 s |
+| `process`, `network` and `handover`, seed 12, with saturated loops: 34 connections changed loops during the moves | 79,662 | 68,903 | 0.25 s; 1.46 s |
+| `tests/faults`, seed 91: 16 faults, 473 moves | 305,292 | 279,940 | 0.14 s; 1.35 s after a single fault |
 
-**The 2.50 s write is not explained.** It followed a cancelled move that had never fenced. The owner's
-slow query log has no insert for that time, only a `LOCK TABLES` that waited 2.54 s for another client,
-so the time passed outside the statement: in the client process, a gateway or an event loop. The same
-step took 0.02 to 0.06 s in four earlier runs with one copy. One more run, with a timer for pauses of
-the client process, did not reproduce it (0.08 s; the client's longest pause was 0.31 s), so the miss stands.
+The histories hold few open transactions and little data, so one script, which is not kept, ran 480
+connections with open transactions on 19,200 rows, flushing at 1 MiB. It compared each read and the
+final table with a model: 76,346 statements and 121 moves gave no error and no difference.
 
-The four scenarios ran once more on the same binary at a load average near 10: 71,664 operations and no
-violation. The longest write took 0.08 s under moves alone, and 1.51 s in a fault. A separate, longer
-run of `tests/faults` on the busy machine reported stalls of 2.12 and 2.13 s ([fault testing](fault-testing.md)).
-
-Earlier runs, one round each unless noted, on a machine with a load average of 30 to 130:
+Earlier runs, on a machine with a load average of 10 to 200:
 
 | Commit | Runs | Operations | Result |
 |---|---|---|---|
@@ -61,7 +65,15 @@ Earlier runs, one round each unless noted, on a machine with a load average of 3
 | `1670d24` | `process`, `storage`, `single_copy` | 77,000 | Clean |
 | `e0f598d` | `process`, `network` twice; `tests/faults` | 48,000 and 268,000 | Finding 5; `tests/faults` was clean |
 | `88b412d` | `process`, `storage`, `network` | 80,000 | Clean |
-| `2ffc44f` | All four; `process` again with 1 and 2 rounds | 205,000 | Clean |
+| `2ffc44f` | Four scenarios; `process` again with 1 and 2 rounds | 205,000 | Clean |
+| `b060b41` | Four scenarios twice; `tests/faults` | 248,247 and 82,083 | No wrong answer. **One write of `single_copy` took 2.50 s, which failed the bound.** |
+| `559e46f` | `handover`; `process` with saturated loops | 38,938 | Clean |
+
+**The 2.50 s write is not explained.** It followed a cancelled move that had never fenced, at a load
+average near 200. The owner's slow query log has no insert for that time, so the time passed outside the
+statement: in the client process, a gateway or an event loop. No other run has reproduced it. A separate
+run of `tests/faults` on that busy machine reported stalls of 2.12 and 2.13 s
+([fault testing](fault-testing.md)).
 
 ## Promises
 
@@ -84,6 +96,12 @@ review them.
 | A damaged change log is found and rebuilt while the account serves | Operations | `verify` fails and later passes; no client error; the final log is complete |
 | A gateway follows a failover while the old owner stays cut off | Clients | The fault lasts until the gateway's client has committed |
 | A move carries write sets, savepoints and snapshots | Transactions | Transfers with `ROLLBACK TO`; snapshots open for up to 0.5 s |
+| A transaction that was sent ahead of the fence never continues from an outdated state | Moves | Idle transactions update, delete, roll back to a savepoint and read their own row, with pauses of up to 60 ms |
+| A carried transaction stays open during a long read at the former owner | Clients | Reads of 1.5 s, above the 1 s resume timeout, and then a commit |
+| It is rolled back after 1 s without its gateway, and the session then gets error 1213 | Clients, transactions | `handover`: no row after 1213, mutual exclusion, and no error at other servers. The 1 s itself: `test_gateway.py`. |
+| A statement that is sent with its session's state runs once | Moves | One row for each token, also when the new owner is killed or paused |
+| `LOAD DATA LOCAL` follows a move, and fails as an `INSERT` does | Clients | A file of one row, sent in two pieces |
+| A connection keeps its session on another event loop | Architecture | All checks, with `TENANTDB_HISTORY_SATURATE` |
 | `READ COMMITTED` has a snapshot per statement, and sees its own writes | Transactions | A second read in the transaction |
 | A spilled transaction is atomic, and a move waits for it | Transactions | Updates of 5 MiB of rows; versions are 1, 2, 3 |
 | A move carries named, table and gap locks | Clients | Mutual exclusion under each |
@@ -103,13 +121,28 @@ review them.
 | A damaged data file quarantines one copy; a hung or full disk; retention; one sync per group | Storage, operations | Other tests: unit tests, the simulator, `test_history.py`, `test_load.py` |
 | Move budgets, default limits, limits that move with the account, `rebalance`, `account recover` | Moves, operations | Other tests: `test_disk_budget.py`, `test_fleet.py`, `test_placement.py` |
 | Isolation of accounts, credentials, no password in a log | Design, operations | Other tests: `test_tenant_isolation.py`, `test_server_process.py` |
+| Certificate roles, revocation, etcd's access control, and resume tokens | Deployment, operations | The code was read. Other tests: `test_credentials.py`, `rpc_test.cpp`, `resume_token_test.cpp` |
+| The destination checks each snapshot file as it arrives | Moves | The code was read. Other tests: `replication_test.cpp` |
+| Limits on transaction memory, large commits and a file's size; a first login waits 5 s for etcd | Transactions, storage, clients | Other tests: `isolation_test.cpp`, `commit_test.cpp`, `test_load_data.py`, `test_etcd_outage.py` |
 | SQL agrees with MariaDB or gets error 1235; dumps import | SQL | Other tests: `tests/differential`, `test_dumps.py` |
 | Deletes, foreign keys and lock escalation during faults; clock drift | Transactions, replication | Not checked here |
 | Targets T1 to T10 | Design | Measured in [Performance](../docs/performance.md); not audited |
 
-A write that waits for a lock is not bound by 2 s. A lock of a client whose own server is cut off lasts
-until the partition heals or the 5 s resume timeout ends. The longest operation seen, a named lock in the
-final `storage` run, took 7.13 s; that scenario also stops every server.
+A write that waits for a lock is not bound by 2 s: a lock of a client whose own server or gateway is
+paused or cut off can last until the fault ends. The longest operation on the final source took 4.28 s,
+in the scenario that stops every server.
+
+## The review of `a973d56` to `40a5364`
+
+The changes to transactions, sessions, replication, the engine and the network were read, and part of
+those to SQL; the collation tables and most functions were not. That gave findings 7 and 8. The new query
+plans (joined groups of derived tables, removed outer joins, skipped duplicates) agreed with MariaDB on 241
+queries aimed at their preconditions. Two properties are by design, but worth knowing:
+
+- A snapshot file that is damaged between its check and the end of the copy is installed; a later read
+  or `verify` finds the damage. Before, all files were checked at the end.
+- A snapshot waits up to 30 s for a compaction backlog, also when it replaces a lost standby. That
+  lengthens the time with one copy.
 
 ## Did the slower DDL client hide a fault?
 
@@ -131,21 +164,24 @@ comparisons with the log, because the 1 GiB retention had removed the start: `ol
 The cost is real for operators: 4.5 MB of data had 1.2 GB of history, and repeated index builds shorten
 the time that `restore` can reach.
 
-## The change of `tests/faults`
+## Tests that changed
 
-The first audit found that it accepted any error, measured stalls per account only, and passed if every
-move failed. `ec1dc8d` closes all three. Read against its parent, it is at least as strict: the safety
-checks, limits and durations are unchanged, and the account's gap is still measured with no exemption.
-Its new per-client bound exempts increments for 5 s after a kill, which is the documented resume
-timeout. A seed now picks other targets than before, because two generators became one.
-
-## Other tests that changed after a bad run
+Each change to an existing test since the first audit was read against its parent. Those not listed are
+renamings, moves or additions.
 
 | Commit | Change | Verdict |
 |---|---|---|
+| `ec1dc8d` | `tests/faults` no longer accepts any error, stalls of one client, or a run whose moves all fail | Stricter. A seed picks other targets than before. |
 | `5e702e9` | The sync count ignores the write of `directory_revision` | Sound: it exempts one sync of each of two paths, so a sync per commit still fails |
 | `812e85b` | The soak compares minima, not medians | Weaker: growth that began in the last third passed. `b3a3fa6` compares the last ninth, and tests that case. Rising peaks still pass. |
 | `812e85b`, `c48a8c6` | The soak has a 2 MiB row cache, and its allocator returns pages after 2 s | Sound for finding leaks, but the figures are not those of the default settings |
+| `3349229` | The soak uses the server's own allocator policy, and idles 30 s instead of 6 s before a sample | Same limits, and closer to the product. A run of the same length has fewer rounds and samples. |
+| `5466626` | `tests/faults` no longer excuses an increment for 5 s after a kill | Stricter |
+| `5466626` | The test of a disconnect after a move waits 2 s for a lock, and the resume timeout fell to 1 s | Weaker: it passed by that timeout alone. `67d1e82` asserts that none occurs. |
+| `9a37443` | After seed 329 failed, the simulator's final check also waits until each copy has the directory's epoch | Sound: one more condition, within the same timeout, and the same checks afterwards |
+| `ae37a38` | Pausing a process waits until its threads have stopped | Sound: the pause is no shorter |
+| `953bbc3`, `7340eae` | The test of ASCII weights skips tailored collations, and lets a character weigh as a space | Weaker on the weights. A new test compares keys with comparisons in every collation. |
+| `03409be` | The character set that must be refused is `sjis`, since `cp1251` works | Sound |
 
 ## Findings
 
@@ -168,7 +204,8 @@ ended the carried transaction. The next request for its row, table or named lock
 5.00 s; it now waits at most 0.01 s, because the gateway resumes the session before it closes it.
 
 The timeout still applies if the client disconnects before its gateway learns of the switch, or if the
-gateway dies then. Each further move restarted it, until `b800ca0`.
+gateway dies then. Each further move restarted it, until `b800ca0`. Since `5466626` it is 1 s, and
+the gateway reports ended sessions instead of resuming them.
 
 The eight regression cases for both findings in `test_sessions.py` fail without the fixes.
 
@@ -215,3 +252,16 @@ clients connect to servers, which the partition also separates from the owner.
 
 Reads at a cut-off owner failed after 1 s, about ten times in each `network` run, where the manual says
 that they run again or get error 1213. The stricter `tests/faults` found it at the same time.
+
+### 7. An index on an expression changed a query's answer (fixed in `dc4295f`)
+
+A condition that repeated an indexed expression read the stored value, which was computed under the
+writer's settings. With `KEY ((DATE(ts)))` and a row at 23:00 UTC on January 3, a session at `+05:00` found
+nothing for `DATE(ts) = '2024-01-04'`, and a `DELETE` of January 3 removed the row. `MONTHNAME` did the same
+under `lc_time_names`. Only functions that no setting affects now use the index.
+
+### 8. A statement could run after its gateway was gone (fixed in `67d1e82`)
+
+If the stream ended while a statement was queued behind its session's resume request, nothing would
+cancel that statement, and it kept the session's locks until it ended. This was read, not reproduced,
+and the fix has no test of its own.
