@@ -80,7 +80,8 @@ Value find_in_set(const Arguments& arguments, const Collation& collation) {
   return Value::from_integer(0);
 }
 
-// For a constant and a SET column, the result is the member's position in the definition.
+// For a SET column and a constant that spells a member, the result is its position in the
+// definition.
 ExpressionPtr build_find_in_set(const Call& call) {
   if (call.get_type(1).id != TypeId::kSet || !call.arguments[0]->is_statement_constant()) {
     return build_collated<find_in_set>(call);
@@ -90,9 +91,10 @@ ExpressionPtr build_find_in_set(const Call& call) {
       [](const Arguments& arguments) {
         const Type& type = arguments.get_type(1);
         const std::optional<std::size_t> index = find_member(type, arguments.get_text(0));
-        const bool is_present = index &&
-                                (*type.members)[*index].size() == arguments.get_text(0).size() &&
-                                (arguments.get_bits(1) >> *index & 1) != 0;
+        if (!index || (*type.members)[*index].size() != arguments.get_text(0).size()) {
+          return find_in_set(arguments, *type.collation);
+        }
+        const bool is_present = (arguments.get_bits(1) >> *index & 1) != 0;
         return Value::from_integer(is_present ? static_cast<std::int64_t>(*index) + 1 : 0);
       },
       {.charset = call.get_type(1).get_charset()});
