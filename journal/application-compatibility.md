@@ -66,6 +66,8 @@ Still slower, and left:
 
 ## Left open
 
+Spilled rows are a transaction's writes, and so end with error 1114 at the account's transaction memory.
+
 A crash between the directory's claim and the commit of `CREATE USER` still leaves the name reserved
 for that account. The account can create or drop it again; only other accounts are refused. Freeing it
 needs a record of the intent and a task that runs when an owner starts.

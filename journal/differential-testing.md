@@ -54,9 +54,17 @@ The remaining differences are named rules in `known_differences.py`, counted in 
 | Prepared statements, seeds 0 to 399 | 204,400 | 2, both a fault of the test's `ZEROFILL` decoding |
 | Prepared statements, seeds 600000 to 600399, after the last fix | 204,400 | 1 |
 | Seeds 500000 to 501999, after the last fix (that of `d1cd0fc`, built before its rebase) | 1,022,000 | 0 |
+| Seeds 700000 to 700411, `ce53149`; a suspension of the process ended it | About 210,000 | 0 |
+| Seeds 710000 to 710599, with new collations and plans | 306,600 | 2 |
+| Seeds 720000 to 720149, tables of up to 150 rows (a temporary change) | 76,650 | 0 |
+| Prepared statements, seeds 730000 to 730499 | 255,500 | 1 |
+| Seeds 740000 to 740899 | 459,900 | 0 |
+| Seeds 800000 to 801950, `40a5364`; MariaDB crashed in the next one | About 997,000 | 2 |
+| Seeds 810000 to 811999, `b2b3041`, which fixes one of those | 1,021,932 | 2 |
+| Prepared statements, seeds 820000 to 820399, `b2b3041` | 204,400 | 0 |
 
 Each of the large runs used new seeds. The two stopped runs found three new faults of ours in about a
-million statements, so the clean run does not show that none is left. These differences of the later runs are not covered by a rule:
+million statements, and the later ones two more in three million, so a clean run does not show that none is left. These differences of the later runs are not covered by a rule:
 
 | Seed | Difference | Judgement |
 |---|---|---|
@@ -65,6 +73,13 @@ million statements, so the clean run does not show that none is left. These diff
 | 90641 | `BIGINT UNSIGNED` `BETWEEN '1.25e-3' AND '9223372036854775808'` | MariaDB is wrong: it finds 4 outside, but inside with `>=` and `<=` |
 | 90677 | `ALTER TABLE` of a `TIME` to `NOT NULL` | MariaDB stores the old default in place of `NULL`. MySQL stores zero, as tenantdb does. |
 | 600314, prepared | `CEIL` of a negative quotient of unsigned columns | MariaDB is wrong: one row shows the operand -2.0000000 and the result 0 |
+| 710278 | `GREATEST` of `JSON_TYPE` and `JSON_UNQUOTE` | The documented difference of collations |
+| 710538 | MariaDB gives error 1037 for a comparison with `JSON_EXTRACT` | MariaDB is wrong |
+| 730253, prepared | Six fractional digits for the result of `DATE_FORMAT` | Ours; fixed |
+| 801704 | `BIGINT UNSIGNED` `BETWEEN 0.1 AND '9223372036854775808'` | As 90641. MySQL shares MariaDB's answer. |
+| 801810 | `FIND_IN_SET('Ä', …)` on a `SET` with the member `a` | Ours; fixed |
+| 810838 | `IS NULL` on a zero date of a derived table in an outer join that `WHERE` makes an inner one | Left. MariaDB and MySQL find the date. Doing so too broke the plain outer join, where MariaDB does not. |
+| 811038 | `<=> '1e3'` in a strict `INSERT … SELECT` | Left. MariaDB gives error 1292, and we run the statement. |
 | 81773, 200038 | The collation of a JSON result | Ours; fixed |
 | 200779 | 10^15 became 999999999999999.9 in a set operation with a `FLOAT(7,3)` | Ours; fixed |
 | 400476 | An upsert that conflicts with two rows, one through a unique `TEXT` key | Ours; fixed |

@@ -26,6 +26,19 @@ came after `sql_mutator.cpp` began to replace whole operands with extreme values
 libFuzzer's default entropic schedule took 76% of that target's time, in `UpdateFeatureFrequency`.
 Turning it off raised the rate from 100–160 to 610–670 executions per second.
 
+At `40a5364`, each target ran for ten minutes on one core, without a finding. Three started from the
+corpus of shorter runs on that day.
+
+| Target | Executions | Edges covered |
+|---|---|---|
+| `packet` | 6,265,195 | 1,489 |
+| `log_record` | 1,393,692 | 687 |
+| `sql_parser` | 2,510,577 | 4,183 |
+| `sql_session` | 195,026 | 40,183 |
+
+Two earlier `sql_session` runs ended with a timeout while the process was suspended. Both inputs replay
+in under 70 ms.
+
 ## Multi-process tests
 
 - AddressSanitizer and UndefinedBehaviorSanitizer reported nothing in 223 tests of the client, SQL,

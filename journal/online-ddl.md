@@ -54,6 +54,22 @@ pages at once, the 1 GB figures were 125 MiB for the import, 389 MiB for the ind
 copy. Most of the growth was therefore the allocator's delay. The rest fits the 256 MiB range cache, which was
 left at its default.
 
+Measured again at `40a5364`, where free pages go back only after 20 to 25 s. Single runs, one copy, files
+on tmpfs, load average 45 to 92; the figures are the peak resident MiB during each statement. Sums of the
+columns were equal before and after the copy, and `verify` passed, except that it was not reached at 4 GB.
+
+| Block and row caches | Rows | Import | `CREATE INDEX` | `MODIFY` |
+|---|---|---|---|---|
+| 512 MiB each (default) | 1 GB | 270 | 1,308 | 1,571 |
+| | 4 GB | 395 | 2,116 | 1,477 |
+| 32 and 16 MiB | 1 GB | 226 | 841 | 888 |
+| | 3 GB | 300 | 1,036 | 788 |
+
+Memory does not follow the table's size, but the bound is high: at 1 GB the peak exceeds the table. The
+index build's peak still rose with the size, and what the 550 to 800 MiB beyond the caches consist of
+was not profiled. In the 4 GB run, `COUNT(DISTINCT body)` then failed with error 1114, the limit of the
+account's transaction memory; at 1 GB it took 18 s.
+
 ## Writers during an index build
 
 With batches, the table's own writers still waited 10.5 s for an index. Three designs were considered,

@@ -51,3 +51,8 @@ SELECT CONCAT_WS('|', UNIX_TIMESTAMP(@day), UNIX_TIMESTAMP(@instant), UNIX_TIMES
 CREATE TABLE flag (s SET('a', 'b', 'c'), n BIGINT UNSIGNED);
 INSERT INTO flag VALUES ('a,b', 4), ('b,c', 0), ('', NULL);
 SELECT s, FIND_IN_SET('Ä', s), FIND_IN_SET('ç', s), FIND_IN_SET('C', s), FIND_IN_SET('a ', s), FIND_IN_SET('', s) FROM flag;
+CREATE TABLE due (id INT, d DATE NOT NULL, e DATE);
+INSERT INTO due VALUES (1, '0000-00-00', '0000-00-00'), (2, '2020-01-01', NULL);
+SELECT shop.id FROM shop LEFT JOIN (SELECT * FROM due LIMIT 5) x ON x.id = shop.id WHERE x.d IS NULL;
+SELECT shop.id FROM shop LEFT JOIN (SELECT * FROM due LIMIT 5) x ON x.id = shop.id WHERE x.e IS NULL;
+SELECT shop.id FROM shop LEFT JOIN (SELECT id, MAX(d) AS d FROM due GROUP BY id) x ON x.id = shop.id WHERE x.d IS NULL;
