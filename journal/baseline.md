@@ -66,3 +66,92 @@ Worse runs and failures:
   virtual CPUs waited 76 s in total for the host.
 - The first comparison on data larger than memory was unfair. With 256 MiB of cache each, tenantdb held
   984 MiB and MariaDB 490 MiB, and the ratios were 9.9 and 1.9. A 768 MiB buffer pool made them 3.8 and 1.1.
+
+## Change by change
+
+Seven builds ran in turn under one load generator, each on a new dataset, for 5 s per load with one copy
+and 8 CPUs. Of three rounds, the third lost 1.5 to 4 CPUs to the hypervisor from its second build on. It is
+in parentheses, and compares nothing. Thousand operations/s:
+
+| Build | Changes since the previous row | Autocommit | Transactions | Gain |
+|---|---|---|---|---|
+| `ec553a3` | The baseline | 80, 85, 78 | 27.0, 27.3, 25.0 | |
+| `6d48686` | Query planning, account limits, fiber stacks | 97, 90 (86) | 25.1, 22.7 (5.9) | +13%, **−12%** |
+| `108f053` | Only plans shared between databases | 112, 108 (48) | 36.3, 31.4 (6.6) | +18%, +42% |
+| `c0291e9` | Pinned level 0 filters, short time slices, WAL shares | 121, 110 (57) | 41.2, 37.7 (11.0) | +5%, +17% |
+| `6cb5c80` | Bulk loops, and correctness fixes | 135, 125 (56) | 39.6, 38.9 (12.0) | +13%, 0% |
+| `7d2a276` | Reply bursts, stack prefetch, reads on the loop | 116, 127 (91) | 38.1, 38.5 (17.2) | **−6%**, −2% |
+| `58233da` | Allocator decay, flush prefetch, range cache | 132, 119 (49) | 45.3, 37.4 (11.2) | +3%, +8% |
+
+Two runs of one build differ by up to 20%, so only the gain of shared plans and the total (+52% and +52%)
+are established. The changes of `7d2a276`, estimated at 5 to 10% on a busy machine, show no gain here.
+
+| Measure, same rounds | `ec553a3` | `c0291e9` | `58233da` |
+|---|---|---|---|
+| Commit p99 at 20,000/s, ms | 2.35, 2.15, 2.21 | | 1.29, 1.50 (10.3) |
+| Page loads/s | 10,399, 10,767, 10,108 | | 13,538, 13,274 (5,950) |
+| Their p99, ms: **worse** | 9.8, 9.2, 9.6 | | 19.3, 16.6 (29.6) |
+| Stall over 8 moves: median, ms | 23.1, 28.4 (189) | 31.0, 23.6 | 19.6, 15.1 |
+| Worst, ms | 58.8, 48.4 (315) | 41.1, 35.8 | 26.8, 29.6 |
+| Median without a move, ms | 13.8, 15.3 (70.8) | 11.1, 9.8 | 9.6, 9.3 |
+| Duration, s | 0.98, 1.07 (4.04) | 1.03, 1.05 | 1.00, 1.08 |
+
+From `1aa6a04` to `d79273c` ([read-ahead, cached table ends, and a memtable index that grows in
+steps](steady-state.md)), in three alternating runs of 8 s: autocommit 131, 124, 130 became 140, 142, 132,
+and transactions 44.8, 38.9, 39.7 became 47.1, 45.2, 38.7.
+
+Later changes were not alternated with their parents on an idle machine. These are separate runs:
+
+| Commit | Moves | Stall: median, p90, worst, ms | Without a move: median, worst | Fence to first write, ms |
+|---|---|---|---|---|
+| `9fda1d2`, standard | 30 | 14.3, 53.1, 60.0 | 8.2, 45.5 | 6.1 |
+| With 600 open transactions | 15 | 16.2, 25.5, 51.3 | 8.1, 11.8 | 8.1 |
+| `40a5364`, standard | 50 | 13.2, 19.8, 34.8 | 7.6, 20.4 | 6.0 |
+| | 50 | 14.0, 21.1, 24.0 | 8.2, 19.4 | 6.6 |
+| With 566 s of steal time | 50 | 15.0, 93.1, 431 | 11.3, 207 | 6.4 |
+| | 50 | 11.8, 20.9, 30.5 | 6.9, 18.9 | 5.3 |
+| With 600 open transactions | 50 | 13.4, 21.2, 48.9 | 8.3, 34.7 | 6.0 |
+| | 50 | 11.1, 20.5, 30.8 | 6.2, 18.9 | 6.5 |
+| With 600 open transactions and 287 s of steal time | 50 | 13.4, 72.2, 260 | 7.5, 58.9 | 6.2 |
+| | 50 | 13.1, 18.2, 24.7 | 7.1, 13.6 | 6.3 |
+
+The neighbours' p99 rose 1.6 to 2.0 times during moves, against at most 1.5 at `f1df328`, because it fell
+more between moves than during them. With steal time it rose 2.6 and 3.6 times. A drain at `9fda1d2` took
+18.5 s while the hypervisor withheld four CPUs. Two of three drains at `40a5364` had a p99 of 421 and 716 ms
+without steal time; the second already had 52 ms before the drain. Neither was traced.
+
+## Tuning the peers
+
+MySQL 9.6 had a commit p99 of 323 ms at 5,000 writes/s, with peaks in every second. Single runs of 4 to 6 s
+on the standard server:
+
+| Settings | p99 at 5,000/s, ms | Autocommit/s |
+|---|---|---|
+| MariaDB's tuning | 291, 185 | 16,925 |
+| Schema and tablespace definition caches of 20,000 (our first guess) | 349 | 13,600 |
+| Also low I/O capacity; also log writer threads; also a thread concurrency of 16 | 206; 384; 280 | 17,521; 16,922; 15,680 |
+| One tablespace for all tables | 185 | 15,573 |
+| No background flushing, no doublewrite, `O_DIRECT_NO_FSYNC` | 94 | 16,415 |
+| **Kept:** no GTIDs, and a dependency history of 25,000 instead of 10 million | 911 directly after the load, 109 | 17,783 |
+| That, with more purge threads and buffer pools | 952, 490 | 7,021 |
+| That, without background flushing instead | 113, 104 | 16,804 |
+| All three, with less spinning | 112, 115 | 16,897 |
+
+The cause is **not found**. Commits wait for the binlog group's leader, and the longest waits below it are
+on `fil_space_latch` and `undo_space_rseg_mutex`, at about 200 ms. A later run with the kept settings, beside
+both other systems, reached only 10,010/s. MariaDB is faster than MySQL in every run, so the ratios use it.
+
+MariaDB (28,101 autocommit writes/s and 11,413 transactions/s) gained nothing from one tablespace (24,583 and
+11,449), from global instead of per-database grants (26,818 and 10,525), or from 256 connections (27,877).
+
+## Long runs
+
+Three alternating runs of 40 s on one growing dataset, with one copy, at `d79273c`. The hypervisor withheld
+144 CPU-seconds in 10 minutes.
+
+| | tenantdb | Checkpoints; compactions | MariaDB | Redo checkpointed, MB |
+|---|---|---|---|---|
+| Autocommit/s | 102,316, 114,620, 130,274 | 5–7; 362–470 | 21,327, 22,712, 27,060 | 0, 267, 635 |
+| Transactions/s | 32,878, 38,616, 38,808 | 5–6; 250–317 | 8,628, 10,647, 9,910 | 0, 356, 268 |
+
+MariaDB's 2 GiB of redo log postpones its first checkpoint past the first run.
