@@ -37,18 +37,21 @@ the real defect of finding 5. Three defects were also planted in the server:
 
 ## Results
 
-The final source is `40a5364`; `7db398b` has the same `src/`. Every run had a 2 s bound on stalls, 8 CPUs
-and data on tmpfs, while other jobs kept the load average between 30 and 80 on 32 CPUs. These are all the
-runs on that source, and none had a wrong reply, row, log or error. Operations include the workload's
-own conflicts, and refused connections at a killed server.
+The check ran on `40a5364` (or `7db398b`, with the same `src/`), and again on `b2b3041`, after a fix of
+`FIND_IN_SET`. Every run had a 2 s bound on stalls, 8 CPUs and data on tmpfs, while other jobs kept the
+load average between 15 and 80 on 32 CPUs. These are all the runs on those sources, and none had a wrong
+reply, row, log or error. Operations include the workload's own conflicts, and refused connections at a
+killed server.
 
 | Run | Operations | Of those, successful | Longest write: moves alone; faults |
 |---|---|---|---|
-| All five scenarios at once, seed 1 | 83,217 | 70,158 | 0.22 s; 1.54 s |
+| `40a5364`: all five scenarios at once, seed 1 | 83,217 | 70,158 | 0.22 s; 1.54 s |
 | `handover`, seed 2 | 23,002 | 17,824 | 0.08 s; 1.15 s |
 | All five at once, seed 11, two rounds | 162,929 | 141,253 | 0.41 s; 1.51 s |
 | `process`, `network` and `handover`, seed 12, with saturated loops: 34 connections changed loops during the moves | 79,662 | 68,903 | 0.25 s; 1.46 s |
 | `tests/faults`, seed 91: 16 faults, 473 moves | 305,292 | 279,940 | 0.14 s; 1.35 s after a single fault |
+| `b2b3041`: all five at once, seed 13, two rounds | 158,079 | 141,252 | 0.41 s; 1.59 s |
+| `tests/faults`, seed 92: 16 faults, 485 moves | 378,588 | 351,298 | 0.21 s; 1.34 s after a single fault |
 
 The histories hold few open transactions and little data, so one script, which is not kept, ran 480
 connections with open transactions on 19,200 rows, flushing at 1 MiB. It compared each read and the
@@ -129,7 +132,7 @@ review them.
 | Targets T1 to T10 | Design | Measured in [Performance](../docs/performance.md); not audited |
 
 A write that waits for a lock is not bound by 2 s: a lock of a client whose own server or gateway is
-paused or cut off can last until the fault ends. The longest operation on the final source took 4.28 s,
+paused or cut off can last until the fault ends. The longest operation in the latest runs took 5.25 s,
 in the scenario that stops every server.
 
 ## The review of `a973d56` to `40a5364`
