@@ -71,11 +71,14 @@ def run_soak(
                 cluster.directory, 4, arguments.seed * 1000 + round_count, arguments.directory
             )
             # The workload forks, so it starts before the other threads do.
-            with workload, background_load.run_round():
-                faults = injector.run_faults(
-                    itertools.islice(schedule, arguments.faults), arguments.fault_seconds
-                )
-            total.add_result(background_load.check_round(faults))
+            faults = []
+            with workload:
+                # The load's check can decide only 44 writes of unknown outcome, and each fault can
+                # leave one for each connection.
+                for kind in itertools.islice(schedule, arguments.faults):
+                    with background_load.run_round():
+                        faults += injector.run_faults([kind], arguments.fault_seconds)
+                    total.add_result(background_load.check_round(faults))
             total.add_result(workload.check_accounts(faults, max_stall=None))
             workload.drop_accounts()
             round_count += 1
