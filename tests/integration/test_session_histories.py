@@ -144,6 +144,7 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
                 faults.append(describe_fault(kind, start, target.name, copy_count))
 
     logs = {database: account.read_change_log(database) for database in ["checking", "savings"]}
+    assert follower.poll() is None, follower.communicate()[1]
     wait_until(lambda: len(followed_log) >= len(logs["checking"]), "the follower has caught up")
     restored_sequence = generator.randint(snapshot["sequence"], logs["checking"][-1]["sequence"])
     cluster.run(
