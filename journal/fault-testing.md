@@ -115,3 +115,15 @@ checker no longer allows that wait. Two rounds of 10 server faults (seeds 1 and 
 moves, 217,333 acknowledged writes) then had no violation and a longest stall of 1.33 s.
 
 The simulator passed seeds 1 to 3,000 at `b060b41`.
+
+### The run at `40a5364`
+
+`python3 -m faults DIR --rounds 6 --max-stall 2`, once, at load averages of 18 to 42 on 32 CPUs. That
+is the default seed, 1; the seed of the failed run above was not recorded.
+
+| Faults | Acknowledged writes; moves | Result |
+|---|---|---|
+| 96, in which 117 processes were killed | 662,335; 2,420 | No violation. The longest stall after a single fault was 1.63 s, with a server that received no packets. |
+
+Since the failed run, the checker has lost its allowance of 5 s, and a pause waits until the process
+has stopped.

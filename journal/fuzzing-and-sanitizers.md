@@ -55,7 +55,7 @@ in under 70 ms.
 
 ## Complete runs
 
-No run produced a sanitizer report. The machine was oversubscribed several times throughout.
+No run in this table produced a sanitizer report. The machine was oversubscribed several times throughout.
 
 | Sanitizer | Commit | Tests | Result |
 |---|---|---|---|
@@ -80,3 +80,38 @@ line 750 times in sequence; it now runs eight at a time.
 
 The tests end servers with `SIGKILL`, so LeakSanitizer checks few of them. [The soak](soak.md) looks for
 leaks instead.
+
+### Why three cases did not finish
+
+They did not hang. The test adds 10 MiB to the change log every 3 s, each move copies the whole log,
+and under ThreadSanitizer a copy runs at about 15 MB/s. So each move took longer than the one
+before: from 2 s to 11 s within ten moves. `tests/run-sanitized thread` sets that interval to 15 s.
+The cases then take 3 to 7 minutes. Other runs keep the 3 s.
+
+### Reports that could not be seen
+
+With both runtimes linked, GCC's UndefinedBehaviorSanitizer ignores `log_path`, as a planted overflow
+showed. In the runs above, its reports could show only as a dead server. It now aborts, and
+AddressSanitizer writes a report for the abort.
+
+### Runs at `40a5364`
+
+The load average was 18 to 90 on 32 CPUs.
+
+| Command | Tests | Reports |
+|---|---|---|
+| `tests/run-sanitized address` | All 418 integration and fault tests passed, in 16 minutes | None |
+| `tests/run-sanitized thread` | 145 passed and **1 failed**, in 26 minutes | Two, in one process, both inside OpenSSL |
+
+- The reports are a comparison of the authority's key identifier. OpenSSL caches it at the first
+  handshake and publishes it with an atomic flag, which is not instrumented. They are now suppressed.
+  The whole set was not repeated with the suppression.
+- In the failed `process` case of the session histories, `log show --follow` had not caught up after
+  60 s. **The cause is open**, because the command's error output was not kept. The last fault had
+  damaged a change log, and the command ends at a read error instead of waiting for the intact copy,
+  which would explain it. One diagnostic run of that case passed, with no report. The test now shows
+  the command's error.
+
+Two failures before that commit were not the product's. A "paused" owner committed two writes,
+because the harness did not wait for `SIGSTOP` to take effect; it does now. Sixteen reports in the
+planner came from a build during which a header changed, and a consistent build had none.

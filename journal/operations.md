@@ -89,6 +89,12 @@ after SIGKILL, `drain`, `remove-server` and `apt purge` worked.
 The corrected guide's blocks were then run again with the package of 5e702e9, with the units started
 at boot: 29,308 inserts through `localhost` during four moves, with no error and no missing row.
 
+The package of `40a5364` went through the guide once more, with certificate roles and etcd's access
+control, on four containers as a user with `sudo`. A gateway's client inserted 1,008 rows during four
+moves and a restart of the owner, with no error and no missing row. After the revocation of its
+certificate and a rolling restart, a login through that gateway failed, and direct logins worked. The
+source install was not repeated.
+
 Of 29 variants of a configuration file, in encoding, line ends and spelling, 13 were accepted and 16
 refused with the setting or the line. `--check` prints no values, so a misread would not have shown.
 

@@ -133,3 +133,16 @@ without the defect.
 Three are caught by the product's own checks before the history checker sees them; the checker's unit
 tests show that each of its rules can fail. Unfencing on a timeout is the hardest to hit: on an
 earlier commit it took 402 seeds, more than `ctest` runs.
+
+## 3,000 seeds at `40a5364`
+
+| Simulator | Result |
+|---|---|
+| Unchanged | 2,999 passed. **Seed 329 failed** in the final check, with "not the owner". |
+| With `9a37443` | 3,000 passed. A second run, under another host name and on half of the CPUs, gave the same fingerprint. |
+
+In seed 329, a switch's compare-and-swap had applied and its reply was lost. The directory showed no
+move, and both servers still reported their former roles, so the simulator took the cluster for
+converged. The servers learned the outcome 0.1 and 0.2 s later. Convergence now also requires each
+copy's epoch to equal the directory's. A second model, which had not written the change, found that
+it weakens no check.

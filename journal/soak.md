@@ -33,5 +33,19 @@ The second run's samples also pass the later rule: the last ninth's minima are 3
 58 and 56 descriptors, and 96 and 97 MiB of disk. Single samples reached 71 MiB, the last two among
 them. The restarted server's rose at the same times, so throughput is the likely cause. A run of 15
 minutes on the same commit, with heap profiles and 108 faults, had no violation either; the live heap's
-minima on `s1` were 19, 19 and 16 MiB in its last three quarters. The soak was not repeated on later
-commits.
+minima on `s1` were 19, 19 and 16 MiB in its last three quarters.
+
+## Two incomplete runs at `40a5364`
+
+**Neither reached 30 minutes.** Both ran on tmpfs at load averages of 60 to 90.
+
+| Allocator | Ended | Samples of `s0` and `s1` |
+|---|---|---|
+| The soak's override, with 6 s of idle time | Stopped after 6 minutes | Memory rose to 527 and 612 MiB. Of `s0`'s, 470 MiB were `LazyFree`: with the server's new `muzzy_decay_ms:-1`, the override freed pages only with `MADV_FREE`. It is removed. |
+| As shipped, with 30 s of idle time | **Failed** after 8.5 minutes and 40 faults | Nine samples each, without a trend: memory 39 to 61 and 38 to 138 MiB (the first), 52 to 62 descriptors, disk 80 to 109 MiB |
+
+In the failure, four faults had left 50 background writes with an unknown outcome. The load's check
+searches their subsets, and reports more than 44 as a mismatch without searching. So that round shows
+neither a lost write nor its absence, and the earlier rounds' other violations, if any, were not
+printed. The soak now checks that load after each fault instead of after four. Three short rounds with
+this change had no violation in 12 faults and 871 moves.
