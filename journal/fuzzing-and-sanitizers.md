@@ -107,10 +107,11 @@ The load average was 18 to 90 on 32 CPUs.
   handshake and publishes it with an atomic flag, which is not instrumented. They are now suppressed.
   The whole set was not repeated with the suppression.
 - In the failed `process` case of the session histories, `log show --follow` had not caught up after
-  60 s. **The cause is open**, because the command's error output was not kept. The last fault had
-  damaged a change log, and the command ends at a read error instead of waiting for the intact copy,
-  which would explain it. One diagnostic run of that case passed, with no report. The test now shows
-  the command's error.
+  60 s. **The cause is open**, because the command's error output was not kept; the test now shows it.
+  The last fault had damaged a change log, so the first guess was that the command had ended at a read
+  error. That did not reproduce: followers survived 7 damaged logs, some with a backlog of 20 MB, a
+  drain, stop, kill and pause with a backlog, and 61 faults under ThreadSanitizer. One diagnostic run
+  of the whole case passed, with no report.
 
 Two failures before that commit were not the product's. A "paused" owner committed two writes,
 because the harness did not wait for `SIGSTOP` to take effect; it does now. Sixteen reports in the
