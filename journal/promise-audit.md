@@ -53,6 +53,10 @@ killed server.
 | `b2b3041`: all five at once, seed 13, two rounds | 158,079 | 141,252 | 0.41 s; 1.59 s |
 | `tests/faults`, seed 92: 16 faults, 485 moves | 378,588 | 351,298 | 0.21 s; 1.34 s after a single fault |
 
+**One failure elsewhere is open.** Under ThreadSanitizer, `log show --follow` once had not caught up at the
+end of `process` ([sanitizers](fuzzing-and-sanitizers.md)). It did not occur in these runs. The command
+exits on a corruption or I/O error instead of retrying, which is a possible cause but was not shown.
+
 The histories hold few open transactions and little data, so one script, which is not kept, ran 480
 connections with open transactions on 19,200 rows, flushing at 1 MiB. It compared each read and the
 final table with a model: 76,346 statements and 121 moves gave no error and no difference.
@@ -182,6 +186,8 @@ renamings, moves or additions.
 | `5466626` | `tests/faults` no longer excuses an increment for 5 s after a kill | Stricter |
 | `5466626` | The test of a disconnect after a move waits 2 s for a lock, and the resume timeout fell to 1 s | Weaker: it passed by that timeout alone. `67d1e82` asserts that none occurs. |
 | `9a37443` | After seed 329 failed, the simulator's final check also waits until each copy has the directory's epoch | Sound: one more condition, within the same timeout, and the same checks afterwards |
+| `4ec199e` | After a soak stopped at more than 44 writes of unknown outcome, its background load is checked after each fault, not each round | Every write is still checked, and each account must now move in each fault. That load pauses between faults, so it is lighter. |
+| `c53b587` | ThreadSanitizer ignores races in `ASN1_STRING_cmp` | Weaker by that one OpenSSL function |
 | `ae37a38` | Pausing a process waits until its threads have stopped | Sound: the pause is no shorter |
 | `953bbc3`, `7340eae` | The test of ASCII weights skips tailored collations, and lets a character weigh as a space | Weaker on the weights. A new test compares keys with comparisons in every collation. |
 | `03409be` | The character set that must be refused is `sjis`, since `cp1251` works | Sound |
