@@ -70,7 +70,7 @@ file. With a gap of 0.5 s:
 | Stall, ms | 10–38 | 24 | 23 | 31 | 46 | 35 | 44 | 15 | 9 |
 
 A snapshot now waits while level 0 has six files or more. That lengthens about one in four of such
-back-to-back moves, by up to a second in 45 moves, and an occasional move not at all. The first version
+back-to-back moves, by up to a second in 45 moves, and a single move only after heavy writes. The first version
 asked the read-only instance that serves a new copy's reads, which reports no backlog. We do not know why
 only the moves in one direction suffered.
 
@@ -80,6 +80,35 @@ The destination verified all files after the last had arrived: SST files on one 
 account from disk. It now verifies each file on arrival, from the page cache (`1a3b80d`). One stream
 therefore sends a whole file. The step after the transfer fell from 106 ms to 13–55 ms for 0.7–0.9 GB, and
 takes 93 ms for 6.3 GB.
+
+## Large accounts
+
+`bench/run move --copies 1 --repeats 1` at full load, with `--mover-megabytes` 3000 and 14000. No client
+saw an error, and `verify` passed. During the second run the host took 0.6 cores, and the soak ran on
+the CPUs of the idle third server.
+
+| Size | Commit | Duration | Share of the disk's write rate | Stall, ms | Peak memory: source, destination, MiB |
+|---|---|---|---|---|---|
+| 6.3 GB, two moves | `b12be6b` | 6.7 and 10.6 s | 61% and 39% of 1,543 MB/s | 16 and 23 | 1,838; 279 |
+| 29.5 GB | `27f7e09` | 102 s | 35% of 823 MB/s | **224** | 2,053; 522 |
+
+The large move is **worse than [the earlier one](move-stall.md#large-accounts)**, which had 30% of the load.
+
+- The account had just been imported, and its snapshot waited the full 30 s for a compaction backlog that
+  did not clear. That wait is new, and here it was only a cost. The transfer took 69 s, or 52% of the
+  disk's rate. Source and destination share that disk with both WALs.
+- During the copy, the longest transaction in each 2 s took 9 to 44 ms. The 224 ms came with the switch,
+  and 326 ms a moment later. We suspect cold reads through the same backlog, but have not profiled it.
+- Memory grew by 215 and 243 MiB for 4.7 times the size. The longer run also commits more.
+
+Next: find the backlog's size after an import, skip a wait that cannot succeed, and warm the destination
+for longer than 60 ms when the account is large.
+
+## Drain
+
+Two of three drains of `40a5364` on the quiet machine stalled a client for 270 and 335 ms. We suspected
+the warm-ups of 250 simultaneous switches. One local run did not show the stall (9.0 s, 34 ms), and
+allowing one warm-up at a time did not help (9.5 s, 51 ms), so that change was dropped. The cause is open.
 
 ## Not tried
 
