@@ -11,7 +11,7 @@ TENANTDB_BUILD=../baseline/build bench/run standard --copies 1
 
 These were taken afterwards, not when the tag was made. The baseline, commit `c0291e9` and MariaDB
 10.11 ran on one otherwise idle 32-core virtual machine within 15 minutes, each server on 8 CPUs.
-[Performance](../docs/performance.md) has the commands. Throughput and latency are the median and
+[Performance](../docs/performance.md) has the current commands. Throughput and latency are the median and
 range of three runs of 6 s with one copy.
 
 | | Measure | `baseline` | `c0291e9` | MariaDB |
@@ -39,7 +39,7 @@ loads was worse in two of three runs; the cause is not known. A move takes as lo
   [engine](engine-choice.md), [plan cache](plan-cache.md) and [cutover](cutover.md) have what was
   measured of each.
 
-## Later commits
+## Up to `f1df328`
 
 The baseline was not run again, so these gains compare separate runs on the same type of machine.
 MariaDB's autocommit rate was 9% higher in the later runs, which indicates the drift.
@@ -154,4 +154,23 @@ Three alternating runs of 40 s on one growing dataset, with one copy, at `d79273
 | Autocommit/s | 102,316, 114,620, 130,274 | 5–7; 362–470 | 21,327, 22,712, 27,060 | 0, 267, 635 |
 | Transactions/s | 32,878, 38,616, 38,808 | 5–6; 250–317 | 8,628, 10,647, 9,910 | 0, 356, 268 |
 
-MariaDB's 2 GiB of redo log postpones its first checkpoint past the first run.
+MariaDB's 2 GiB of redo log postpones its first checkpoint past the first run. The same at `40a5364`, on
+another machine of that type, without steal time:
+
+| | tenantdb | Checkpoints; compactions | MariaDB | Redo checkpointed, MB |
+|---|---|---|---|---|
+| Autocommit/s | 149,905, 156,146, 145,906 | 8; 130–437 | 27,942, 25,752, 27,994 | 0, 351, 103 |
+| Transactions/s | 45,272, 44,053, 46,118 | 6; 136–247 | 11,445, 11,003, 11,897 | 69, 368, 99 |
+
+The ratios of the medians rose from 5.0 and 3.9 to 5.4 and 4.0. The baseline was not run beside `40a5364`.
+Against its 5 s runs above, autocommit gained 87%, transactions 68% and page loads 32%. The p99 of page
+loads, 11.6 ms, is still worse than its 9.6 ms.
+
+Other results that got worse:
+
+- A restart after `kill -9` took 1.95 s at `27f7e09`, beside a soak test and after 8 s of load, against
+  0.87 s at `e0b8a81` after 4 s. The cause is not known.
+- One hot row took 32,257 commits/s at `559e46f`, against 39,960 at `670b2c0`.
+- With 51 million rows instead of 12.8 million, page loads fell from 1.1 times MariaDB's to 0.98 (4,351
+  against 4,424, at `d79273c`). Three later runs gave 0.90, so dropping the last level's filters did not
+  close the gap.
