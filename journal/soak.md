@@ -49,3 +49,17 @@ searches their subsets, and reports more than 44 as a mismatch without searching
 neither a lost write nor its absence, and the earlier rounds' other violations, if any, were not
 printed. The soak now checks that load after each fault instead of after four. Three short rounds with
 this change had no violation in 12 faults and 871 moves.
+
+## A complete run at `27f7e09`
+
+30 minutes with the shipped allocator policy, on tmpfs and 8 CPUs, beside benchmarks and a build: 32
+rounds, 128 faults, 7,102 moves and 3.1 million acknowledged writes. There was no violation.
+
+| Minima by third | `s0` | `s1` |
+|---|---|---|
+| Memory, MiB | 34, 41, 41 | 40, 39, 39 |
+| Descriptors | 52, 54, 54 | 55, 53, 53 |
+| Disk, MiB | 86, 95, 99 | 75, 96, 103 |
+
+Disk use was still rising slowly, within the limits. The longest stall was 3.40 s, under `stop_etcd`; under
+every other fault it was at most 1.48 s.
