@@ -143,14 +143,13 @@ ExpressionPtr StatementBinder::bind_call(const ast::Call& call, Scope& scope) {
   plan_.changes_named_locks |=
       call.name == "get_lock" || call.name == "release_lock" || call.name == "release_all_locks";
   ExpressionList arguments = bind_list(call.arguments, scope);
-  if ((is_comparison(call.name) || call.name == "in" || call.name == "between") &&
-      std::ranges::any_of(call.arguments, is_json_cast)) {
+  const bool compares = is_comparison(call.name) || call.name == "in" || call.name == "between";
+  if (compares && std::ranges::any_of(call.arguments, is_json_cast)) {
     // Only MySQL has this cast, and it compares JSON by value instead of as text.
     for (ExpressionPtr& argument : arguments)
       argument = factory_.make_call("json comparison key", {argument});
   } else if (scope.clause == Clause::kWhere && !arguments.empty() &&
-             (is_comparison(call.name) || call.name == "in" || call.name == "between" ||
-              call.name == "like")) {
+             (compares || call.name == "like")) {
     use_indexed_expression(*call.arguments.front(), arguments.front(), scope);
   }
   return factory_.make_call(renamed == kRenamedOperators.end() ? call.name : renamed->second,

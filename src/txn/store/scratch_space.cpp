@@ -28,7 +28,6 @@ bool ScratchSpace::has_queued_removals() const {
 }
 
 void ScratchSpace::remove_queued() {
-  const std::lock_guard removal_guard(removal_mutex_);
   std::unique_lock lock(lock_);
   const std::vector<Removal> removals = std::exchange(removals_, {});
   lock.unlock();

@@ -32,7 +32,7 @@ class ScratchSpace {
   void queue_removal(std::string path, std::uint64_t snapshot_bytes = 0);
   std::uint64_t get_released_snapshot_bytes() const { return released_snapshot_bytes_; }
   bool has_queued_removals() const;
-  // Blocks until every path that was queued before the call is gone.
+  // Removes the paths that are queued now. Blocks.
   void remove_queued();
 
  private:
@@ -46,7 +46,6 @@ class ScratchSpace {
   const std::uint64_t name_prefix_;
   std::atomic<std::uint64_t> path_count_ = 0;
   std::atomic<std::uint64_t> released_snapshot_bytes_ = 0;
-  Mutex removal_mutex_;
   mutable SpinLock lock_;
   std::vector<Removal> removals_;  // Guarded by `lock_`.
 };

@@ -14,15 +14,15 @@
 namespace tenantdb::txn {
 namespace {
 
+// Empty if `name` has no directory.
 std::string get_leaf_name(std::string_view name) {
-  return std::string(name.substr(name.find('/') + 1));
+  const std::size_t separator = name.find('/');
+  return std::string(separator == std::string_view::npos ? "" : name.substr(separator + 1));
 }
 
 bool is_snapshot_file_name(std::string_view name) {
-  const std::size_t separator = name.find('/');
-  const std::string_view directory = name.substr(0, separator);
-  const std::string_view leaf =
-      separator == std::string_view::npos ? "" : name.substr(separator + 1);
+  const std::string_view directory = name.substr(0, name.find('/'));
+  const std::string leaf = get_leaf_name(name);
   return (directory == kEngineDirectory || directory == kLogDirectory) && !leaf.empty() &&
          absl::ascii_isalnum(leaf.front()) && std::ranges::all_of(leaf, [](char character) {
            return absl::ascii_isalnum(character) || character == '.' || character == '-';
