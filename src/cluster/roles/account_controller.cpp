@@ -55,7 +55,9 @@ void AccountController::handle_timer(TimePoint now) {
   lock.lock();
   if (now > tick_time_) {
     const std::uint64_t new_count = commit_count - std::min(commit_count, tick_commit_count_);
-    const double rate = static_cast<double>(new_count) / to_seconds(now - tick_time_);
+    // A new account's first tick may follow within microseconds, which would inflate its rate.
+    const Duration elapsed = std::max<Duration>(now - tick_time_, Actor::kTickInterval);
+    const double rate = static_cast<double>(new_count) / to_seconds(elapsed);
     std::uint64_t& average = state_.status.commits_per_second;
     average = static_cast<std::uint64_t>((static_cast<double>(average) + rate) / 2);
     tick_commit_count_ = commit_count;
