@@ -2,8 +2,8 @@
 
 #include "base/task_group.h"
 #include "cli/output.h"
+#include "cluster/directory/placement.h"
 #include "cluster/etcd/directory.h"
-#include "cluster/placement.h"
 
 namespace tenantdb::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/admin_client.h"
-#include "cluster/records.h"
+#include "cluster/directory/records.h"
 #include "server/cluster_access.h"
 
 namespace tenantdb::cli {

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/file_system.h"
-#include "cluster/records.h"
+#include "cluster/directory/records.h"
 
 namespace tenantdb::cli {
 namespace {

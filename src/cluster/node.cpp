@@ -5,9 +5,9 @@
 #include <set>
 
 #include "base/log.h"
-#include "cluster/name_claims.h"
+#include "cluster/directory/name_claims.h"
+#include "cluster/directory/registration.h"
 #include "cluster/peer_protocol.h"
-#include "cluster/registration.h"
 #include "cluster/replication/replica_service.h"
 #include "cluster/roles/controller_table.h"
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/records.h"
+#include "cluster/directory/records.h"
 #include "cluster/status.h"
 
 // Every legal change of an account's record, as pure functions. Each returns the record to write in

@@ -1,6 +1,6 @@
 #include "cluster/peer_protocol.h"
 
-#include "cluster/record_codec.h"
+#include "cluster/directory/record_codec.h"
 
 namespace tenantdb::cluster {
 

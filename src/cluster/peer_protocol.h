@@ -4,8 +4,8 @@
 
 #include "base/result.h"
 #include "changelog/record.h"
+#include "cluster/directory/records.h"
 #include "cluster/peer.pb.h"
-#include "cluster/records.h"
 #include "net/rpc.h"
 
 // The RPC methods between servers, and conversions for peer.proto. An incompatible change takes new

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/placement.h"
+#include "cluster/directory/placement.h"
 
 namespace tenantdb::cluster {
 namespace {

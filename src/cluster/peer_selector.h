@@ -8,9 +8,9 @@
 #include "base/result.h"
 #include "base/runtime.h"
 #include "base/sync.h"
+#include "cluster/directory/records.h"
+#include "cluster/directory/registry.h"
 #include "cluster/options.h"
-#include "cluster/records.h"
-#include "cluster/registry.h"
 
 namespace tenantdb::cluster {
 

@@ -8,7 +8,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/runtime.h"
-#include "cluster/directory.h"
+#include "cluster/directory/directory.h"
 #include "net/rpc.h"
 
 namespace tenantdb::txn {

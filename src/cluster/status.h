@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "cluster/records.h"
+#include "cluster/directory/records.h"
 
 // What a server reports to operators about its moves and copies.
 namespace tenantdb::cluster {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/system_runtime.h"
-#include "cluster/directory.h"
-#include "cluster/registry.h"
+#include "cluster/directory/directory.h"
+#include "cluster/directory/registry.h"
 #include "net/network.h"
 #include "net/tls.h"
 #include "server/settings.h"

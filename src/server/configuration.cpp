@@ -1,6 +1,6 @@
 #include "server/configuration.h"
 
-#include "cluster/records.h"
+#include "cluster/directory/records.h"
 #include "server/units.h"
 
 namespace tenantdb::server {

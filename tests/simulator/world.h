@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/registry.h"
+#include "cluster/directory/registry.h"
 #include "simulator/machine.h"
 #include "simulator/workload/history.h"
 

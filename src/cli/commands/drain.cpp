@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "cli/commands/commands.h"
-#include "cluster/placement.h"
+#include "cluster/directory/placement.h"
 
 namespace tenantdb::cli {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/runtime.h"
 #include "base/sync.h"
-#include "cluster/directory.h"
+#include "cluster/directory/directory.h"
 
 namespace tenantdb::cluster::etcd {
 

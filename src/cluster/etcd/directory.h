@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/runtime.h"
-#include "cluster/directory.h"
+#include "cluster/directory/directory.h"
 #include "cluster/etcd/client.h"
 #include "net/network.h"
 

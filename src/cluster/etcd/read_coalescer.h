@@ -8,7 +8,7 @@
 
 #include "base/sync.h"
 #include "base/task_group.h"
-#include "cluster/directory.h"
+#include "cluster/directory/directory.h"
 
 namespace tenantdb::cluster::etcd {
 

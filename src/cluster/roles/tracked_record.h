@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "base/result.h"
+#include "cluster/directory/records.h"
 #include "cluster/node_context.h"
-#include "cluster/records.h"
 
 namespace tenantdb::cluster {
 

@@ -8,9 +8,9 @@
 #include <string>
 
 #include "base/sync.h"
-#include "cluster/address_book.h"
-#include "cluster/records.h"
-#include "cluster/registry.h"
+#include "cluster/directory/address_book.h"
+#include "cluster/directory/records.h"
+#include "cluster/directory/registry.h"
 #include "cluster/router.h"
 
 namespace tenantdb::cluster {

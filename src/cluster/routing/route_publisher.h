@@ -6,8 +6,8 @@
 
 #include "base/runtime.h"
 #include "base/sync.h"
-#include "cluster/address_book.h"
-#include "cluster/records.h"
+#include "cluster/directory/address_book.h"
+#include "cluster/directory/records.h"
 #include "net/rpc.h"
 
 namespace tenantdb::cluster {

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "base/sync.h"
-#include "cluster/address_book.h"
+#include "cluster/directory/address_book.h"
 #include "cluster/router.h"
 #include "cluster/routing/owner_watcher.h"
 #include "cluster/routing/route_entry.h"

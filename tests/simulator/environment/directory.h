@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "cluster/memory_directory.h"
+#include "cluster/directory/memory_directory.h"
 #include "simulator/environment/network.h"
 #include "simulator/environment/scheduler.h"
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/task_group.h"
-#include "cluster/registry.h"
+#include "cluster/directory/registry.h"
 #include "simulator/machine.h"
 
 namespace tenantdb::simulator {

@@ -1,4 +1,4 @@
-#include "cluster/registry.h"
+#include "cluster/directory/registry.h"
 
 #include <gtest/gtest.h>
 
@@ -7,11 +7,11 @@
 
 #include "base/system_runtime.h"
 #include "base/task_group.h"
-#include "cluster/directory_writer.h"
-#include "cluster/memory_directory.h"
-#include "cluster/name_claims.h"
-#include "cluster/placement.h"
-#include "cluster/record_codec.h"
+#include "cluster/directory/directory_writer.h"
+#include "cluster/directory/memory_directory.h"
+#include "cluster/directory/name_claims.h"
+#include "cluster/directory/placement.h"
+#include "cluster/directory/record_codec.h"
 
 namespace tenantdb::cluster {
 namespace {

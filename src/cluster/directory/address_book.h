@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "cluster/registry.h"
+#include "cluster/directory/registry.h"
 
 namespace tenantdb::cluster {
 

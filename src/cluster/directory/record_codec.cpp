@@ -1,10 +1,10 @@
-#include "cluster/record_codec.h"
+#include "cluster/directory/record_codec.h"
 
 #include <xxhash.h>
 
 #include <set>
 
-#include "cluster/directory.pb.h"
+#include "cluster/directory/directory.pb.h"
 
 namespace tenantdb::cluster {
 namespace {

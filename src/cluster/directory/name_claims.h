@@ -3,8 +3,8 @@
 #include <string>
 
 #include "base/result.h"
-#include "cluster/directory_writer.h"
-#include "cluster/records.h"
+#include "cluster/directory/directory_writer.h"
+#include "cluster/directory/records.h"
 
 // The fleet-wide names of accounts and logins. A login whose account no longer exists is free. Each
 // function makes one attempt, and may be repeated after any directory error or kAborted.

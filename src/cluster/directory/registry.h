@@ -7,8 +7,8 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "cluster/directory.h"
-#include "cluster/records.h"
+#include "cluster/directory/directory.h"
+#include "cluster/directory/records.h"
 
 namespace tenantdb::cluster {
 

@@ -1,9 +1,9 @@
-#include "cluster/registry.h"
+#include "cluster/directory/registry.h"
 
 #include <algorithm>
 #include <limits>
 
-#include "cluster/record_codec.h"
+#include "cluster/directory/record_codec.h"
 
 namespace tenantdb::cluster {
 namespace {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/result.h"
-#include "cluster/directory.h"
-#include "cluster/records.h"
+#include "cluster/directory/directory.h"
+#include "cluster/directory/records.h"
 
 // The directory's keys, and the encoding of its values.
 namespace tenantdb::cluster {

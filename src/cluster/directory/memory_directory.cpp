@@ -1,4 +1,4 @@
-#include "cluster/memory_directory.h"
+#include "cluster/directory/memory_directory.h"
 
 #include <algorithm>
 #include <set>

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "cluster/records.h"
+#include "cluster/directory/records.h"
 
 // Placement policy, as pure functions of server registrations.
 namespace tenantdb::cluster {

@@ -1,4 +1,4 @@
-#include "cluster/address_book.h"
+#include "cluster/directory/address_book.h"
 
 namespace tenantdb::cluster {
 

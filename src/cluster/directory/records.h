@@ -9,7 +9,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "cluster/directory.h"
+#include "cluster/directory/directory.h"
 
 // The typed contents of the directory. docs/replication.md lists the keys.
 namespace tenantdb::cluster {

@@ -1,6 +1,6 @@
-#include "cluster/name_claims.h"
+#include "cluster/directory/name_claims.h"
 
-#include "cluster/record_codec.h"
+#include "cluster/directory/record_codec.h"
 
 namespace tenantdb::cluster {
 namespace {

@@ -3,7 +3,7 @@
 #include <map>
 #include <mutex>
 
-#include "cluster/directory.h"
+#include "cluster/directory/directory.h"
 
 namespace tenantdb::cluster {
 

@@ -5,8 +5,8 @@
 #include "base/result.h"
 #include "base/runtime.h"
 #include "base/sync.h"
-#include "cluster/directory_writer.h"
-#include "cluster/records.h"
+#include "cluster/directory/directory_writer.h"
+#include "cluster/directory/records.h"
 #include "txn/store.h"
 
 namespace tenantdb::cluster {

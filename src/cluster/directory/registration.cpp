@@ -1,11 +1,11 @@
-#include "cluster/registration.h"
+#include "cluster/directory/registration.h"
 
 #include <absl/strings/numbers.h>
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "cluster/placement.h"
-#include "cluster/record_codec.h"
+#include "cluster/directory/placement.h"
+#include "cluster/directory/record_codec.h"
 
 namespace tenantdb::cluster {
 namespace {

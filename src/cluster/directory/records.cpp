@@ -1,4 +1,4 @@
-#include "cluster/records.h"
+#include "cluster/directory/records.h"
 
 #include <absl/strings/ascii.h>
 

@@ -1,9 +1,9 @@
-#include "cluster/directory_writer.h"
+#include "cluster/directory/directory_writer.h"
 
 #include <set>
 
 #include "base/probe.h"
-#include "cluster/record_codec.h"
+#include "cluster/directory/record_codec.h"
 
 namespace tenantdb::cluster {
 namespace {
