@@ -16,7 +16,7 @@ constexpr std::size_t kGeneratedPasswordBytes = 18;
 
 }  // namespace
 
-std::string read_password(std::string_view prompt) {
+Result<std::string> read_password(std::string_view prompt) {
   termios original{};
   const bool is_terminal = tcgetattr(STDIN_FILENO, &original) == 0;
   if (is_terminal) {
@@ -29,6 +29,10 @@ std::string read_password(std::string_view prompt) {
   std::getline(std::cin, line);
   if (is_terminal) {
     tcsetattr(STDIN_FILENO, TCSANOW, &original);
+  } else if (char character = 0; std::cin >> character) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "standard input has more than one line, so it is not a password. In a shell "
+                      "loop, pass --password, or add </dev/null to generate one");
   }
   return std::string(absl::StripSuffix(absl::StripPrefix(line, "\xEF\xBB\xBF"), "\r"));
 }

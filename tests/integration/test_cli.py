@@ -214,3 +214,10 @@ def test_commands_and_moves_survive_the_loss_of_each_etcd_member(make_cluster: M
     cluster.etcd_members[0].kill()
     cluster.etcd_members[1].kill()
     assert "directory unavailable" in cluster.run("status", check=False).stderr
+
+
+def test_list_of_names_on_standard_input_is_not_taken_as_a_password(cluster: Cluster) -> None:
+    result = cluster.run("account", "create", "listed1", stdin="listed2\nlisted3\n", check=False)
+    assert result.returncode != 0 and "more than one line" in result.stderr
+    cluster.run("account", "create", "listed1", stdin="secret\r\n\r\n")
+    Account(cluster, "listed1", "secret").connect().close()

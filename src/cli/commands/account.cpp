@@ -35,8 +35,10 @@ json::object describe_placement(const cluster::AccountRecord& record) {
 Result<void> run_create(Context& context, const AccountOptions& options) {
   TDB_TRY(cluster::validate_name("account", options.name));
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  std::string password =
-      options.password ? *options.password : read_password("Password (empty generates one): ");
+  std::string password = options.password.value_or("");
+  if (!options.password) {
+    TDB_ASSIGN(password, read_password("Password (empty generates one): "));
+  }
   const bool generates_password = password.empty() && !options.password;
   if (generates_password) {
     TDB_ASSIGN(password, generate_password());
@@ -49,6 +51,8 @@ Result<void> run_create(Context& context, const AccountOptions& options) {
   if (generates_password) {
     result["password"] = password;
     text += " Its password is " + password;
+  } else if (!options.password) {
+    text += " Its password was read from standard input.";
   }
   print_result(context, result, text);
   return {};
