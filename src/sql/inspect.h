@@ -29,9 +29,24 @@ PasswordHash hash_password(std::string_view password);
 Result<void> initialize_account(txn::TransactionManager& transactions, std::string_view login_name,
                                 const PasswordHash& password_hash);
 
+// The conditions under which a login may connect.
+struct Credentials {
+  PasswordHash password_hash;
+  bool requires_tls = false;
+  bool is_locked = false;
+  bool is_password_expired = false;
+  std::chrono::days password_lifetime{0};  // Zero is unlimited.
+  WallTime password_change_time;
+
+  bool has_password_expired(WallTime now) const {
+    return is_password_expired ||
+           (password_lifetime.count() != 0 && now - password_change_time >= password_lifetime);
+  }
+};
+
 // kNotFound if the login does not exist or may not connect from `client_host`. Cached.
-Result<PasswordHash> find_password_hash(txn::TransactionManager& transactions,
-                                        std::string_view login_name, std::string_view client_host);
+Result<Credentials> find_credentials(txn::TransactionManager& transactions,
+                                     std::string_view login_name, std::string_view client_host);
 Result<std::vector<std::string>> list_login_names(const engine::Snapshot& snapshot);
 
 // A random secret that initialize_account() stores, and that no login can read. Cached.

@@ -257,3 +257,7 @@ def test_tls_unix_socket_and_server_limits(
     with account.connect(unix_socket=socket_path) as connection:
         assert query_rows(connection, "SELECT USER()") == [(f"{account.name}@localhost",)]
         assert query_rows(connection, "SELECT @@interactive_timeout") == [(3600,)]
+        query_rows(connection, "ALTER USER CURRENT_USER REQUIRE SSL")
+    with pytest.raises(pymysql.Error, match="1045"):
+        account.connect(unix_socket=socket_path)
+    account.connect(ssl=context).close()

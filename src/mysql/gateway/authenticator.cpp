@@ -66,6 +66,11 @@ std::unique_ptr<RoutedSession> Authenticator::authenticate(Result<LoginPacket> l
     return refuse_login(kBadHandshake, "Bad handshake: " + login.error().message);
   }
   login_ = std::move(*login);
+  // The owner enforces REQUIRE SSL by this flag, so it must not be the client's claim.
+  login_.capabilities &= ~kClientSsl;
+  if (channel_.uses_tls()) {
+    login_.capabilities |= kClientSsl;
+  }
   if (login_.needs_auth_switch && !switch_auth_plugin(deadline)) {
     return nullptr;
   }

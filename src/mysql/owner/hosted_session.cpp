@@ -110,13 +110,22 @@ Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
   ByteReader credentials(request.data);
   const std::string_view challenge = credentials.read_bytes(kChallengeBytes);
   const std::string_view auth_response = credentials.get_remaining();
-  const auto hash =
-      sql::find_password_hash(*transactions_, identity.login_name, identity.client_host);
-  if (!hash && !hash.has_error(ErrorCode::kNotFound)) {
-    return report_account_error(hash.error(), channel);
+  const auto login =
+      sql::find_credentials(*transactions_, identity.login_name, identity.client_host);
+  if (!login && !login.has_error(ErrorCode::kNotFound)) {
+    return report_account_error(login.error(), channel);
   }
-  if (!hash || !credentials.ok() || !verify_password(*hash, challenge, auth_response)) {
+  if (!login || !credentials.ok() ||
+      !verify_password(login->password_hash, challenge, auth_response) ||
+      (login->requires_tls && (header_.capabilities & kClientSsl) == 0)) {
     return reply_with_error(channel, kAccessDenied, "Access denied");
+  }
+  if (login->is_locked) {
+    return reply_with_error(channel, kLoginLocked, "Access denied, this account is locked");
+  }
+  if (login->has_password_expired(context_.runtime.get_wall_time())) {
+    return reply_with_error(channel, kPasswordExpired,
+                            "The password has expired; the account's main login can set a new one");
   }
 
   // Ids outside this range mean nothing to MariaDB either, and select the default.

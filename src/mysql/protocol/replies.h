@@ -38,6 +38,8 @@ inline constexpr ErrorNumber kUnknownStatement{1243, "HY000"};
 inline constexpr ErrorNumber kTooManyPlaceholders{1390, "HY000"};
 inline constexpr ErrorNumber kNoOpenCursor{1421, "HY000"};
 inline constexpr ErrorNumber kTooManyStatements{1461, "42000"};
+inline constexpr ErrorNumber kPasswordExpired{1862, "HY000"};
+inline constexpr ErrorNumber kLoginLocked{4151, "HY000"};
 inline constexpr ErrorNumber kLocalFilesDisabled{4166, "HY000"};
 inline constexpr ErrorNumber kTlsRequired{3159, "08004"};
 

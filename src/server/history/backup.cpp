@@ -105,8 +105,10 @@ class Restore {
     if (const auto password = find_text(parameters_, "password")) {
       password_hash = sql::hash_password(*password);
     } else {
-      TDB_ASSIGN(password_hash, sql::find_password_hash(
-                                    *transactions, get_text(parameters_, "source"), "localhost"));
+      TDB_ASSIGN(
+          const sql::Credentials credentials,
+          sql::find_credentials(*transactions, get_text(parameters_, "source"), "localhost"));
+      password_hash = credentials.password_hash;
     }
     return sql::initialize_account(*transactions, get_text(parameters_, "account"), password_hash);
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/access/patterns.h"
 #include "sql/catalog/annotation.h"
 #include "sql/parser/printer.h"
 #include "sql/session/session_context.h"
@@ -36,12 +37,14 @@ std::string quote_user(std::string_view name, std::string_view host) {
 }
 
 std::string format_password_clause(const Login& login) {
-  return login.password_hash ? fmt::format(" IDENTIFIED BY PASSWORD '{}'",
-                                           format_password_hash(login.password_hash))
-                             : "";
+  const PasswordHash& hash = login.credentials.password_hash;
+  return hash ? fmt::format(" IDENTIFIED BY PASSWORD '{}'", format_password_hash(hash)) : "";
 }
 
-// Client addresses are never resolved to names, so a pattern for names could not match.
+std::string format_authentication_clauses(const Login& login) {
+  return format_password_clause(login) + (login.credentials.requires_tls ? " REQUIRE SSL" : "");
+}
+
 void validate_user(const ast::UserName& user) {
   if (user.name.size() > kMaxLoginNameBytes || user.host.size() > kMaxHostBytes) {
     throw_error(ErrorNumber::kStringTooLong,
@@ -51,11 +54,8 @@ void validate_user(const ast::UserName& user) {
   if (std::ranges::any_of(user.name, absl::ascii_iscntrl)) {
     throw_error(ErrorNumber::kUserOperationFailed, "A user name cannot contain control characters");
   }
-  const bool is_ipv6 = user.host.find(':') != std::string_view::npos;
-  if (user.host != "localhost" &&
-      user.host.find_first_not_of(is_ipv6 ? "0123456789abcdef:.%_" : "0123456789.%_") !=
-          std::string_view::npos) {
-    throw_not_supported("host names and netmasks in logins");
+  if (!is_supported_host(user.host)) {
+    throw_not_supported("host names in logins; use an IP address, a pattern or a netmask");
   }
 }
 
@@ -116,7 +116,35 @@ class LoginChange {
         throw_failure({login.name, login.host}, ": only the main login can change its password");
       }
     }
-    login.password_hash = get_password_hash(specification);
+    const PasswordHash hash = get_password_hash(specification);
+    // The output of SHOW GRANTS repeats the hash, and importing it must not renew the password.
+    if (specification.password_hash && hash == login.credentials.password_hash) {
+      return;
+    }
+    login.credentials.password_hash = hash;
+    login.credentials.is_password_expired = false;
+    login.credentials.password_change_time = context_.get_runtime().get_wall_time();
+  }
+
+  void set_options(Login& login, const ast::LoginOptions& options) {
+    if (options == ast::LoginOptions()) {
+      return;
+    }
+    context_.require_account_privilege(kCreateUserPrivilege);
+    if (login.is_main && (!context_.get_login().is_main || options.is_locked == true ||
+                          options.expires_password || options.password_lifetime_days > 0)) {
+      throw_failure({login.name, login.host}, ": the account's main login cannot be locked out");
+    }
+    Credentials& credentials = login.credentials;
+    credentials.requires_tls = options.requires_tls.value_or(credentials.requires_tls);
+    credentials.is_locked = options.is_locked.value_or(credentials.is_locked);
+    credentials.is_password_expired |= options.expires_password;
+    if (options.password_lifetime_days) {
+      credentials.password_lifetime = std::chrono::days(*options.password_lifetime_days);
+      if (credentials.password_change_time == WallTime()) {
+        credentials.password_change_time = context_.get_runtime().get_wall_time();
+      }
+    }
   }
 
   // Fails, or with `is_tolerated` only leaves a note.
@@ -279,8 +307,9 @@ void create_users(SessionContext& context, const ast::CreateUser& statement) {
     if (change.find_login(user) != nullptr) {
       change.report_failure(user, statement.if_not_exists);
     } else {
-      const PasswordHash hash = get_password_hash(specification);
-      change.create_login(user).password_hash = hash;
+      Login& login = change.create_login(user);
+      change.set_password(login, specification);
+      change.set_options(login, statement.options);
     }
   }
   change.commit();
@@ -296,9 +325,12 @@ void alter_users(SessionContext& context, const ast::AlterUser& statement) {
     Login* const login = change.find_login(user);
     if (login == nullptr) {
       change.report_failure(user, statement.if_exists);
-    } else if (has_password(specification)) {
+      continue;
+    }
+    if (has_password(specification)) {
       change.set_password(*login, specification);
     }
+    change.set_options(*login, statement.options);
   }
   change.commit();
 }
@@ -338,6 +370,7 @@ void change_grants(SessionContext& context, const ast::Grant& statement) {
     if (has_password(specification)) {
       change.set_password(*login, specification);
     }
+    change.set_options(*login, statement.options);
     if (!statement.is_revoke) {
       grant_privileges(*login, statement, pattern, privileges);
     } else if (login->is_main) {
@@ -372,18 +405,30 @@ Login get_visible_login(SessionContext& context, const ast::UserName& user) {
 }
 
 std::string format_create_user(const Login& login) {
-  return "CREATE USER " + quote_user(login.name, login.host) + format_password_clause(login);
+  const Credentials& credentials = login.credentials;
+  std::string text =
+      "CREATE USER " + quote_user(login.name, login.host) + format_authentication_clauses(login);
+  if (credentials.is_locked) {
+    text += " ACCOUNT LOCK";
+  }
+  if (credentials.is_password_expired) {
+    text += " PASSWORD EXPIRE";
+  }
+  if (credentials.password_lifetime.count() != 0) {
+    text += fmt::format(" PASSWORD EXPIRE INTERVAL {} DAY", credentials.password_lifetime.count());
+  }
+  return text;
 }
 
 std::vector<std::string> format_grants(const Login& login) {
   std::vector<std::string> lines;
   const auto add_line = [&](Privileges privileges, Privileges all, std::string_view database,
-                            std::string_view password_clause) {
+                            std::string_view authentication) {
     lines.push_back(fmt::format("GRANT {} ON {}.* TO {}{}{}", format_privileges(privileges, all),
-                                database, quote_user(login.name, login.host), password_clause,
+                                database, quote_user(login.name, login.host), authentication,
                                 (privileges & kGrantPrivilege) != 0 ? " WITH GRANT OPTION" : ""));
   };
-  add_line(login.account_privileges, kAccountPrivileges, "*", format_password_clause(login));
+  add_line(login.account_privileges, kAccountPrivileges, "*", format_authentication_clauses(login));
   for (const auto& [pattern, privileges] : login.database_privileges) {
     add_line(privileges, kDatabasePrivileges, quote_identifier(pattern), "");
   }

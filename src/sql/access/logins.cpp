@@ -7,9 +7,9 @@
 
 #include <algorithm>
 
+#include "sql/access/patterns.h"
 #include "sql/access/stored_logins.pb.h"
 #include "sql/storage_error.h"
-#include "sql/types/collation.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -18,23 +18,12 @@ constexpr std::uint32_t kFormatVersion = 1;
 constexpr txn::Space kSystemSpace{kSystemDatabase, txn::kCatalogSpace};
 constexpr std::string_view kLimitsKey = "l";
 constexpr std::string_view kSessionKeyEntry = "k";
+constexpr char kCombinedLoginKeyPrefix = '+';  // Only in the catalog cache.
 constexpr int kSessionKeyBytes = 32;
 constexpr std::size_t kHashBytes = SHA_DIGEST_LENGTH;
 
 std::string make_login_key(std::string_view name) {
   return std::string(kLoginKeyPrefix).append(name);
-}
-
-bool matches_pattern(std::string_view text, std::string_view pattern) {
-  return get_bin_collation(Charset::kUtf8mb4).matches_like(text, pattern);
-}
-
-// Clients on a Unix socket and on the loopback interface are the same host.
-bool matches_host(std::string_view client_host, std::string_view pattern) {
-  const auto is_local = [](std::string_view host) {
-    return host == "localhost" || host == "127.0.0.1" || host == "::1";
-  };
-  return matches_pattern(client_host, pattern) || (is_local(client_host) && is_local(pattern));
 }
 
 template <typename Message>
@@ -65,8 +54,15 @@ std::string to_bytes(const PasswordHash& hash) {
 void decode_logins(std::string_view name, std::string_view bytes, std::vector<Login>& logins) {
   const auto message = decode_message<stored::Logins>(bytes);
   for (const stored::Login& stored : message.logins()) {
-    Login login{std::string(name), stored.host(), to_password_hash(stored.password_hash()),
-                stored.is_main(), stored.account_privileges()};
+    const Credentials credentials{
+        .password_hash = to_password_hash(stored.password_hash()),
+        .requires_tls = stored.requires_tls(),
+        .is_locked = stored.is_locked(),
+        .is_password_expired = stored.is_password_expired(),
+        .password_lifetime = std::chrono::days(stored.password_lifetime_days()),
+        .password_change_time = WallTime(WallTime::duration(stored.password_change_time()))};
+    Login login{std::string(name), stored.host(), credentials, stored.is_main(),
+                stored.account_privileges()};
     for (const stored::DatabaseGrant& grant : stored.grants()) {
       login.database_privileges.emplace(grant.pattern(), grant.privileges());
     }
@@ -80,7 +76,13 @@ std::string encode_logins(const std::vector<Login>& logins) {
   for (const Login& login : logins) {
     stored::Login& stored = *message.add_logins();
     stored.set_host(login.host);
-    stored.set_password_hash(to_bytes(login.password_hash));
+    const Credentials& credentials = login.credentials;
+    stored.set_password_hash(to_bytes(credentials.password_hash));
+    stored.set_requires_tls(credentials.requires_tls);
+    stored.set_is_locked(credentials.is_locked);
+    stored.set_is_password_expired(credentials.is_password_expired);
+    stored.set_password_lifetime_days(credentials.password_lifetime.count());
+    stored.set_password_change_time(credentials.password_change_time.time_since_epoch().count());
     stored.set_is_main(login.is_main);
     stored.set_account_privileges(login.account_privileges);
     for (const auto& [pattern, privileges] : login.database_privileges) {
@@ -102,29 +104,70 @@ void write_entry(txn::Transaction& transaction, std::string_view key,
   }
 }
 
-// The most specific host comes first: the one whose first wildcard comes last.
+// The most specific host comes first.
 std::span<const Login> find_cached_logins(CatalogCache& catalog, std::string_view name) {
   using Logins = std::vector<Login>;
   const Logins* logins =
       catalog.find_entry<Logins>(make_login_key(name), [name](txn::Transaction& transaction) {
         Logins found = LoginStore(transaction, txn::LockMode::kNone).find_logins(name);
-        std::ranges::stable_sort(found, std::greater<>(),
-                                 [](const Login& login) { return login.host.find_first_of("%_"); });
+        std::ranges::stable_sort(found, std::less<>(),
+                                 [](const Login& login) { return compute_generality(login.host); });
         return found.empty() ? nullptr : std::make_shared<const Logins>(std::move(found));
       });
   return logins != nullptr ? *logins : std::span<const Login>();
 }
 
-}  // namespace
+// Returns `login` with the fallback grants that `logins` give a client at `client_host`.
+const Login* add_fallback_grants(CatalogCache& catalog, std::span<const Login> logins,
+                                 const Login& login, std::string_view client_host) {
+  std::vector<const DatabaseGrants*> grants;
+  std::string hosts;
+  for (const Login& other : logins) {
+    if (&other != &login && matches_host(client_host, other.host)) {
+      grants.push_back(&other.database_privileges);
+      hosts += '\0' + other.host;
+    }
+  }
+  if (grants.empty()) {
+    return &login;
+  }
+  const std::string key = kCombinedLoginKeyPrefix + login.get_qualified_name() + hosts;
+  return catalog.find_entry<Login>(key, [&](txn::Transaction&) {
+    auto combined = std::make_shared<Login>(login);
+    combined->fallback_grants = grants;
+    return combined;
+  });
+}
 
-Privileges Login::get_privileges(std::string_view database) const {
-  Privileges privileges = account_privileges;
-  for (const auto& [pattern, granted] : database_privileges) {
-    if (pattern == database || matches_pattern(database, pattern)) {
-      privileges |= granted;
+// MariaDB leaves the order of equally specific patterns undefined, so only the privileges that
+// they share apply.
+std::optional<Privileges> find_most_specific_grant(const DatabaseGrants& grants,
+                                                   std::string_view database) {
+  std::optional<Privileges> privileges;
+  PatternGenerality least_generality;
+  for (const auto& [pattern, granted] : grants) {
+    if (pattern != database && !matches_pattern(database, pattern)) {
+      continue;
+    }
+    const PatternGenerality generality = compute_generality(pattern);
+    if (!privileges || generality < least_generality) {
+      privileges = granted;
+      least_generality = generality;
+    } else if (generality == least_generality) {
+      *privileges &= granted;
     }
   }
   return privileges;
+}
+
+}  // namespace
+
+Privileges Login::get_privileges(std::string_view database) const {
+  std::optional<Privileges> granted = find_most_specific_grant(database_privileges, database);
+  for (const DatabaseGrants* grants : fallback_grants) {
+    granted = granted ? granted : find_most_specific_grant(*grants, database);
+  }
+  return account_privileges | granted.value_or(0);
 }
 
 std::vector<Login> LoginStore::find_logins(std::string_view name) {
@@ -215,12 +258,15 @@ void LoginStore::replace_session_key() {
 
 const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
                                std::string_view client_host) {
-  for (const Login& login : find_cached_logins(catalog, name)) {
-    if (login.host == "%" || matches_host(client_host, login.host)) {
-      return &login;
-    }
+  const std::span<const Login> logins = find_cached_logins(catalog, name);
+  auto match = std::ranges::find(logins, client_host, &Login::host);
+  if (match == logins.end()) {
+    match = std::ranges::find_if(logins, [client_host](const Login& login) {
+      return matches_host(client_host, login.host);
+    });
   }
-  return nullptr;
+  return match != logins.end() ? add_fallback_grants(catalog, logins, *match, client_host)
+                               : nullptr;
 }
 
 const Login* find_cached_definer(CatalogCache& catalog, std::string_view definer) {
@@ -234,7 +280,8 @@ const Login* find_cached_definer(CatalogCache& catalog, std::string_view definer
   const std::size_t separator = definer.rfind('@');
   const std::span<const Login> logins = find_cached_logins(catalog, definer.substr(0, separator));
   const auto match = std::ranges::find(logins, definer.substr(separator + 1), &Login::host);
-  return match != logins.end() ? &*match : nullptr;
+  return match != logins.end() ? add_fallback_grants(catalog, logins, *match, match->host)
+                               : nullptr;
 }
 
 const AccountLimits& get_cached_limits(CatalogCache& catalog) {

@@ -18,16 +18,22 @@ inline constexpr std::string_view kLoginKeyPrefix = "u";
 // Stands for the main login as a view's definer, because a restored account has another name.
 inline constexpr std::string_view kMainDefiner = "@";
 
+// By a LIKE pattern for the database's name.
+using DatabaseGrants = std::map<std::string, Privileges, std::less<>>;
+
 struct Login {
   std::string name;
-  // "localhost", or a LIKE pattern for the client's address.
-  std::string host = "%";
-  PasswordHash password_hash;
+  std::string host = "%";  // Satisfies is_supported_host().
+  Credentials credentials;
   bool is_main = false;
   Privileges account_privileges = 0;
-  // By a LIKE pattern for the database's name.
-  std::map<std::string, Privileges, std::less<>> database_privileges;
+  DatabaseGrants database_privileges;
+  // The grants of the same name's other hosts that match the client, the most specific host first.
+  // They apply to databases that `database_privileges` does not match. Only cached logins have
+  // them.
+  std::vector<const DatabaseGrants*> fallback_grants;
 
+  // Of the matching database grants, only the most specific one applies.
   Privileges get_privileges(std::string_view database) const;
   std::string get_qualified_name() const { return name + '@' + host; }
 };

@@ -26,7 +26,7 @@ Result<void> change_system_database(txn::TransactionManager& transactions,
 Result<void> initialize_account(txn::TransactionManager& transactions, std::string_view login_name,
                                 const PasswordHash& password_hash) {
   const Login main_login{.name = std::string(login_name),
-                         .password_hash = password_hash,
+                         .credentials = {password_hash},
                          .is_main = true,
                          .account_privileges = kAccountPrivileges | kGrantPrivilege};
   return change_system_database(transactions, "CREATE USER " + quote_identifier(login_name),
@@ -39,15 +39,15 @@ Result<void> initialize_account(txn::TransactionManager& transactions, std::stri
                                 });
 }
 
-Result<PasswordHash> find_password_hash(txn::TransactionManager& transactions,
-                                        std::string_view login_name, std::string_view client_host) {
+Result<Credentials> find_credentials(txn::TransactionManager& transactions,
+                                     std::string_view login_name, std::string_view client_host) {
   const std::shared_ptr<CatalogCache> catalog = CatalogCache::get_current(transactions);
   TDB_ASSIGN(const Login* login,
              catch_errors([&] { return find_cached_login(*catalog, login_name, client_host); }));
   if (login == nullptr) {
     return make_error(ErrorCode::kNotFound, "no login matches: client_host={}", client_host);
   }
-  return login->password_hash;
+  return login->credentials;
 }
 
 Result<std::string> get_session_key(txn::TransactionManager& transactions) {

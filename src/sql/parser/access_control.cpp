@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <limits>
 #include <string>
 
 #include "sql/error.h"
@@ -53,16 +55,58 @@ ast::UserSpecification parse_user_specification(TokenStream& tokens) {
   return specification;
 }
 
-// Accepts only the options that state a default, as SHOW CREATE USER in MySQL prints them.
-void parse_login_options(TokenStream& tokens) {
-  while (tokens.accept("REQUIRE", "NONE") || tokens.accept("ACCOUNT", "UNLOCK") ||
-         tokens.accept("PASSWORD", "EXPIRE", "DEFAULT") ||
-         tokens.accept("PASSWORD", "EXPIRE", "NEVER") ||
-         tokens.accept("PASSWORD", "HISTORY", "DEFAULT") ||
-         tokens.accept("PASSWORD", "REUSE", "INTERVAL", "DEFAULT") ||
-         tokens.accept("PASSWORD", "REQUIRE", "CURRENT", "DEFAULT")) {
+// After PASSWORD EXPIRE.
+void parse_password_expiry(TokenStream& tokens, ast::LoginOptions& options) {
+  if (tokens.accept_any({"DEFAULT", "NEVER"})) {
+    options.password_lifetime_days = 0;
+  } else if (tokens.accept("INTERVAL")) {
+    options.password_lifetime_days =
+        std::min<std::uint64_t>(tokens.read_unsigned(), std::numeric_limits<std::uint16_t>::max());
+    tokens.expect("DAY");
+  } else {
+    options.expires_password = true;
   }
-  tokens.reject_any({"REQUIRE", "WITH", "ACCOUNT", "PASSWORD"}, "login option ");
+}
+
+// After WITH. A resource limit must be 0, which is unlimited. Returns whether GRANT OPTION occurs.
+bool parse_resource_options(TokenStream& tokens, bool allows_grant_option) {
+  bool has_grant_option = false;
+  while (true) {
+    if (allows_grant_option && tokens.accept("GRANT", "OPTION")) {
+      has_grant_option = true;
+    } else if (!tokens.accept_any({"MAX_QUERIES_PER_HOUR", "MAX_UPDATES_PER_HOUR",
+                                   "MAX_CONNECTIONS_PER_HOUR", "MAX_USER_CONNECTIONS"})) {
+      tokens.reject_any({"MAX_STATEMENT_TIME"}, "login option ");
+      return has_grant_option;
+    } else if (tokens.read_unsigned() != 0) {
+      throw_not_supported("resource limits of a login");
+    }
+  }
+}
+
+// Returns whether the options include WITH GRANT OPTION.
+bool parse_login_options(TokenStream& tokens, ast::LoginOptions& options,
+                         bool allows_grant_option = false) {
+  if (tokens.accept("REQUIRE")) {
+    tokens.reject_any({"X509", "CIPHER", "ISSUER", "SUBJECT"}, "REQUIRE ");
+    options.requires_tls = tokens.is_at("SSL");
+    tokens.expect_any({"SSL", "NONE"});
+  }
+  const bool has_grant_option =
+      tokens.accept("WITH") && parse_resource_options(tokens, allows_grant_option);
+  while (true) {
+    if (tokens.accept("ACCOUNT")) {
+      options.is_locked = tokens.is_at("LOCK");
+      tokens.expect_any({"LOCK", "UNLOCK"});
+    } else if (tokens.accept("PASSWORD", "EXPIRE")) {
+      parse_password_expiry(tokens, options);
+    } else if (!tokens.accept("PASSWORD", "HISTORY", "DEFAULT") &&
+               !tokens.accept("PASSWORD", "REUSE", "INTERVAL", "DEFAULT") &&
+               !tokens.accept("PASSWORD", "REQUIRE", "CURRENT", "DEFAULT")) {
+      tokens.reject_any({"PASSWORD"}, "login option ");
+      return has_grant_option;
+    }
+  }
 }
 
 std::string_view parse_privilege(TokenStream& tokens) {
@@ -121,7 +165,7 @@ ast::Statement& parse_create_user(TokenStream& tokens, bool or_replace) {
   create.or_replace = or_replace;
   create.if_not_exists = accept_if_not_exists(tokens);
   create.users = tokens.read_list(parse_user_specification);
-  parse_login_options(tokens);
+  parse_login_options(tokens, create.options);
   return create;
 }
 
@@ -129,7 +173,7 @@ ast::Statement& parse_alter_user(TokenStream& tokens) {
   auto& alter = tokens.create<ast::AlterUser>();
   alter.if_exists = accept_if_exists(tokens);
   alter.users = tokens.read_list(parse_user_specification);
-  parse_login_options(tokens);
+  parse_login_options(tokens, alter.options);
   return alter;
 }
 
@@ -166,12 +210,11 @@ ast::Statement& parse_grant(TokenStream& tokens, bool is_revoke) {
   }
   tokens.expect(is_revoke ? "FROM" : "TO");
   grant.users = tokens.read_list(parse_user_specification);
-  if (!is_revoke && tokens.accept("WITH", "GRANT", "OPTION")) {
+  if (!is_revoke && parse_login_options(tokens, grant.options, /*allows_grant_option=*/true)) {
     ListBuilder<std::string_view> privileges(grant.privileges.begin(), grant.privileges.end());
     privileges.push_back("GRANT OPTION");
     grant.privileges = tokens.copy_list(privileges);
   }
-  parse_login_options(tokens);
   return grant;
 }
 

@@ -142,8 +142,19 @@ struct UserSpecification {
   std::optional<std::string_view> password_hash;  // mysql_native_password's text form.
 };
 
+// An absent option keeps the login's value.
+struct LoginOptions {
+  std::optional<bool> requires_tls;
+  std::optional<bool> is_locked;
+  std::optional<std::uint16_t> password_lifetime_days;
+  bool expires_password = false;
+
+  bool operator==(const LoginOptions&) const = default;
+};
+
 struct CreateUser : NodeOf<Statement, StatementKind::kCreateUser> {
   List<UserSpecification> users;
+  LoginOptions options;
   bool if_not_exists = false;
   bool or_replace = false;
 };
@@ -151,6 +162,7 @@ struct CreateUser : NodeOf<Statement, StatementKind::kCreateUser> {
 // Also SET PASSWORD.
 struct AlterUser : NodeOf<Statement, StatementKind::kAlterUser> {
   List<UserSpecification> users;
+  LoginOptions options;
   bool if_exists = false;
 };
 
@@ -172,6 +184,7 @@ struct Grant : NodeOf<Statement, StatementKind::kGrant> {
   Level level = Level::kAccount;
   std::string_view database;
   List<UserSpecification> users;
+  LoginOptions options;
 };
 
 }  // namespace tenantdb::sql::ast
