@@ -1,5 +1,6 @@
 #include "cluster/ownership.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tenantdb::cluster {
@@ -14,6 +15,13 @@ AccountRecord raise_epoch(AccountRecord record) {
   return record;
 }
 
+// Retires every candidate but a move's destination.
+void retire_other_candidates(AccountRecord& record) {
+  std::erase_if(record.candidates, [&](const CopyLocation& candidate) {
+    return !is_destination(record, candidate.server);
+  });
+}
+
 }  // namespace
 
 CopyRole get_role(const AccountRecord& record, const std::string& server) {
@@ -23,21 +31,22 @@ CopyRole get_role(const AccountRecord& record, const std::string& server) {
   if (is_on_server(record.standby, server)) {
     return CopyRole::kStandby;
   }
-  return is_on_server(record.candidate, server) ? CopyRole::kCandidate : CopyRole::kRetired;
+  return find_copy_id(record, server) ? CopyRole::kCandidate : CopyRole::kRetired;
 }
 
 std::optional<CopyId> find_copy_id(const AccountRecord& record, const std::string& server) {
-  switch (get_role(record, server)) {
-    case CopyRole::kOwner:
-      return record.owner.copy_id;
-    case CopyRole::kStandby:
-      return record.standby->copy_id;
-    case CopyRole::kCandidate:
-      return record.candidate->copy_id;
-    case CopyRole::kRetired:
-      break;
+  if (record.owner.server == server) {
+    return record.owner.copy_id;
   }
-  return std::nullopt;
+  if (is_on_server(record.standby, server)) {
+    return record.standby->copy_id;
+  }
+  const auto candidate = std::ranges::find(record.candidates, server, &CopyLocation::server);
+  return candidate == record.candidates.end() ? std::nullopt : std::optional(candidate->copy_id);
+}
+
+bool is_destination(const AccountRecord& record, const std::string& server) {
+  return record.move && record.move->destination == server;
 }
 
 AccountRecord confirm_record(AccountRecord record, const std::string& server, CopyHealth health) {
@@ -55,57 +64,63 @@ AccountRecord confirm_record(AccountRecord record, const std::string& server, Co
 }
 
 AccountRecord promote_standby(AccountRecord record) {
-  record.candidate = std::exchange(record.owner, record.standby.value());
+  record.candidates = {std::exchange(record.owner, record.standby.value())};
   record.standby.reset();
   record.move.reset();
   return raise_epoch(std::move(record));
 }
 
 AccountRecord remove_standby(AccountRecord record) {
-  if (!record.candidate ||
-      (record.move && is_on_server(record.standby, record.move->destination))) {
-    record.candidate = record.standby;
-  }
-  record.standby.reset();
+  record.candidates.push_back(std::exchange(record.standby, std::nullopt).value());
   return raise_epoch(std::move(record));
 }
 
-AccountRecord publish_candidate(AccountRecord record) {
-  record.standby = record.candidate.value();
-  record.candidate.reset();
-  return raise_epoch(std::move(record));
+AccountRecord publish_candidate(AccountRecord record, const std::string& server) {
+  record.standby = CopyLocation{server, find_copy_id(record, server).value()};
+  retire_other_candidates(record);
+  return raise_epoch(retire_candidate(std::move(record), server));
 }
 
-AccountRecord set_candidate(AccountRecord record, std::optional<CopyLocation> candidate) {
-  record.candidate = std::move(candidate);
+AccountRecord add_candidate(AccountRecord record, CopyLocation candidate) {
+  record = retire_candidate(std::move(record), candidate.server);
+  record.candidates.push_back(std::move(candidate));
+  return record;
+}
+
+AccountRecord retire_candidate(AccountRecord record, const std::string& server) {
+  std::erase_if(record.candidates,
+                [&](const CopyLocation& candidate) { return candidate.server == server; });
   return record;
 }
 
 AccountRecord retire_replicas(AccountRecord record) {
   record.standby.reset();
-  record.candidate.reset();
+  record.candidates.clear();
+  record.move.reset();
   return raise_epoch(std::move(record));
 }
 
 AccountRecord begin_move(AccountRecord record, MoveRequest move, CopyId new_copy_id) {
   if (get_role(record, move.destination) == CopyRole::kRetired) {
-    record.candidate = CopyLocation{move.destination, new_copy_id};
+    record.candidates.push_back({move.destination, new_copy_id});
   }
   record.move = std::move(move);
   return record;
 }
 
 AccountRecord cancel_move(AccountRecord record) {
-  if (is_on_server(record.candidate, record.move.value().destination)) {
-    record.candidate.reset();
-  }
-  record.move.reset();
-  return record;
+  const MoveRequest move = std::exchange(record.move, std::nullopt).value();
+  return retire_candidate(std::move(record), move.destination);
 }
 
 AccountRecord switch_owner(AccountRecord record) {
-  if (!is_on_server(record.standby, record.move.value().destination)) {
-    std::swap(record.standby, record.candidate);
+  const std::string& destination = record.move.value().destination;
+  if (!is_on_server(record.standby, destination)) {
+    const CopyLocation location{destination, find_copy_id(record, destination).value()};
+    std::erase(record.candidates, location);
+    if (const auto standby = std::exchange(record.standby, location)) {
+      record.candidates.push_back(*standby);
+    }
   }
   std::swap(record.owner, record.standby.value());
   record.move.reset();
@@ -114,7 +129,6 @@ AccountRecord switch_owner(AccountRecord record) {
 
 AccountRecord force_owner(AccountRecord record, CopyLocation owner) {
   record.owner = std::move(owner);
-  record.move.reset();
   record.needs_recovery = false;
   return retire_replicas(std::move(record));
 }

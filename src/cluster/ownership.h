@@ -14,6 +14,7 @@ namespace tenantdb::cluster {
 CopyRole get_role(const AccountRecord& record, const std::string& server);
 // The copy that `record` places on `server`, if any.
 std::optional<CopyId> find_copy_id(const AccountRecord& record, const std::string& server);
+bool is_destination(const AccountRecord& record, const std::string& server);
 
 enum class CopyHealth : std::uint8_t {
   kIntact,
@@ -34,13 +35,15 @@ AccountRecord confirm_record(AccountRecord record, const std::string& server, Co
 // By the standby, once its lease has run out. The former owner becomes the candidate, so that it
 // catches up instead of being copied again if it returns.
 AccountRecord promote_standby(AccountRecord record);
-// By the owner. The standby becomes the candidate if there is none or it is a move's destination.
+// By the owner. The standby becomes a candidate.
 AccountRecord remove_standby(AccountRecord record);
-// By the owner, once it waits for the candidate at every commit. Retires the previous standby.
-AccountRecord publish_candidate(AccountRecord record);
-// By the owner: nullopt retires the candidate.
-AccountRecord set_candidate(AccountRecord record, std::optional<CopyLocation> candidate);
-// By the owner: retires the standby and the candidate.
+// By the owner, once it waits for the candidate on `server` at every commit. Retires the previous
+// standby and the other candidates, except a move's destination.
+AccountRecord publish_candidate(AccountRecord record, const std::string& server);
+// By the owner. Replaces any candidate on the same server.
+AccountRecord add_candidate(AccountRecord record, CopyLocation candidate);
+AccountRecord retire_candidate(AccountRecord record, const std::string& server);
+// By the owner: retires the standby and the candidates, which ends any move.
 AccountRecord retire_replicas(AccountRecord record);
 
 // By the owner. A destination that has no copy yet gets the candidate `new_copy_id`.

@@ -8,7 +8,7 @@ namespace {
 std::string describe_unconverged_record(const cluster::AccountRecord& record, int copy_count) {
   const char* problem = record.needs_recovery                ? "needs recovery"
                         : record.move                        ? "has a move"
-                        : record.candidate                   ? "has a candidate"
+                        : !record.candidates.empty()         ? "has a candidate"
                         : !record.standby && copy_count == 2 ? "lacks a standby"
                         : record.standby && copy_count == 1  ? "has a standby"
                                                              : nullptr;

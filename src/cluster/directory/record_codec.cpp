@@ -86,8 +86,8 @@ std::string encode_record(const AccountRecord& record) {
   if (record.standby) {
     encode_location(*record.standby, *message.mutable_standby());
   }
-  if (record.candidate) {
-    encode_location(*record.candidate, *message.mutable_candidate());
+  for (const CopyLocation& candidate : record.candidates) {
+    encode_location(candidate, *message.add_candidates());
   }
   if (record.move) {
     message.set_move_id(to_number(record.move->id));
@@ -108,8 +108,8 @@ Result<AccountRecord> decode_account(const DirectoryEntry& entry) {
   if (message.has_standby()) {
     record.standby = decode_location(message.standby());
   }
-  if (message.has_candidate()) {
-    record.candidate = decode_location(message.candidate());
+  for (const wire::CopyLocation& candidate : message.candidates()) {
+    record.candidates.push_back(decode_location(candidate));
   }
   if (!message.move_destination().empty()) {
     record.move = MoveRequest{MoveId{message.move_id()}, message.move_destination()};

@@ -13,8 +13,8 @@ std::vector<std::string> get_copy_servers(const AccountRecord& record) {
   if (record.standby) {
     servers.push_back(record.standby->server);
   }
-  if (record.candidate) {
-    servers.push_back(record.candidate->server);
+  for (const CopyLocation& candidate : record.candidates) {
+    servers.push_back(candidate.server);
   }
   return servers;
 }

@@ -41,8 +41,8 @@ struct AccountRecord {
   CopyLocation owner;
   // Holds every committed record, and may take over.
   std::optional<CopyLocation> standby;
-  // Is being brought up to date, as a move's destination or as the next standby.
-  std::optional<CopyLocation> candidate;
+  // The copies that are being brought up to date: a move's destination and the next standby.
+  std::vector<CopyLocation> candidates;
   std::optional<MoveRequest> move;
   // The only copy may lack acknowledged commits. It does not serve until an operator accepts it.
   bool needs_recovery = false;

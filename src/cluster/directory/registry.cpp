@@ -141,7 +141,7 @@ Result<void> Registry::remove_server(const std::string& name, TimePoint deadline
              read_existing_entry(directory_, make_server_key(name), "server", name, deadline));
   TDB_ASSIGN(const auto accounts, list_accounts_on_server(name, deadline));
   for (const AccountRecord& account : accounts) {
-    if (!account.candidate || account.candidate->server != name) {
+    if (std::ranges::count(account.candidates, name, &CopyLocation::server) == 0) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the server still holds an account; drain it first: server={} account={}",
                         name, account.name);

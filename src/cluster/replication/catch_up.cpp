@@ -97,18 +97,21 @@ Result<void> CatchUp::create_copy() {
 Result<TransferScheduler::Slot> CatchUp::admit_transfer(std::uint64_t byte_count) {
   TransferScheduler& scheduler = context_.transfers;
   for (;;) {
-    auto slot = scheduler.acquire_send_slot(context_.runtime.now() + kQueuePollInterval);
+    const TransferPurpose purpose = progress_.purpose;
+    auto slot = scheduler.acquire_send_slot(purpose, context_.runtime.now() + kQueuePollInterval);
     if (!slot.ok()) {
       observer_.report_phase(FeedPhase::kQueued, slot.error().message);
       TDB_TRY(streams_.sleep_for(Duration::zero()));
       continue;
     }
     const Result<void> admission =
-        progress_.transfer ? Result<void>()
-                           : scheduler.admit_snapshot(byte_count, progress_.snapshot_bytes);
+        progress_.transfer
+            ? Result<void>()
+            : scheduler.admit_snapshot(purpose, byte_count, progress_.snapshot_bytes);
     if (admission.ok()) {
       wire::CatchUpRequest request;
       request.set_reserve_bytes(byte_count);
+      request.set_is_repair(purpose == TransferPurpose::kRepair);
       TDB_TRY(call_replica(request, kRequestTimeout));
       observer_.report_phase(FeedPhase::kCopying, "");
       admission_time_ = context_.runtime.now();

@@ -33,6 +33,7 @@ struct CopyProgress {
   std::optional<SnapshotTransfer> transfer;       // Guarded by `mutex`. Until it is installed.
   std::atomic<std::uint64_t> copied_bytes = 0;
   std::atomic<std::uint64_t> total_bytes = 0;
+  std::atomic<TransferPurpose> purpose = TransferPurpose::kPlacement;
   // False once a copy has failed, perhaps because the start of the history is no longer retained.
   std::atomic<bool> may_replay_history = true;
 };

@@ -48,6 +48,12 @@ void IncomingFeed::reject(const Error& error) {
   link_->get_link().send_message(get_id(), std::move(message));
 }
 
+void IncomingFeed::report_durable(Sequence sequence) {
+  wire::FeedMessage message;
+  message.set_durable(to_number(sequence));
+  link_->get_link().send_message(get_id(), std::move(message));
+}
+
 void IncomingFeed::refuse_fence(const Error& error) {
   answer_probe(error);
 }
@@ -194,7 +200,8 @@ Result<void> IncomingFeed::run_probe(Sequence sequence, std::string_view transac
   TDB_ASSIGN(const auto account, get_account());
   // The new owner needs a link to the source, a live directory connection and an open account.
   if (const auto host = host_.lock()) {
-    host->prepare_switch(link_->get_owner());
+    TDB_TRY(host->open_link(link_->get_owner())
+                ->check_round_trip(context_.runtime.now() + kProbeTimeout));
   }
   TDB_TRY(context_.directory.read_account(account_name_));
   TDB_TRY(account->wait_until_applied(sequence, context_.runtime.now() + kProbeTimeout));
@@ -231,7 +238,9 @@ Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
     TDB_TRY(received);
     if (request.has_reserve_bytes()) {
       TDB_TRY(context_.check_admission());
-      TDB_ASSIGN(slot, context_.transfers.acquire_receive_slot());
+      TDB_ASSIGN(slot, context_.transfers.acquire_receive_slot(request.is_repair()
+                                                                   ? TransferPurpose::kRepair
+                                                                   : TransferPurpose::kPlacement));
       TDB_ASSIGN(std::shared_ptr<txn::DiskReservation> reservation,
                  context_.store.reserve_disk(request.reserve_bytes()));
       const std::lock_guard guard(lock_);

@@ -21,7 +21,7 @@ class IncomingFeed final : public Link::Endpoint,
         const IncomingFeed& feed, std::optional<changelog::Head> snapshot_head) = 0;
     // These never suspend.
     virtual void observe_record(AccountRecord record) = 0;
-    virtual void prepare_switch(const std::string& source) = 0;
+    virtual std::shared_ptr<Link> open_link(const std::string& server) = 0;
     virtual void handle_fence(std::shared_ptr<IncomingFeed> feed, wire::Fence fence) = 0;
     virtual void handle_feed_end() = 0;
 
@@ -35,6 +35,8 @@ class IncomingFeed final : public Link::Endpoint,
   // Answers the owner's Attach with `welcome` and a lease. `account` is nullptr without a copy.
   void accept(std::shared_ptr<txn::Account> account, wire::Welcome welcome);
   void reject(const Error& error);
+  // Unlike the feed's own reports, this one is sent even if the feed closes first.
+  void report_durable(Sequence sequence);
   void refuse_fence(const Error& error);
   // Ends the feed without telling the owner. It does not touch the account afterwards.
   void close();

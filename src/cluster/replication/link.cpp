@@ -1,5 +1,6 @@
 #include "cluster/replication/link.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/task_group.h"
@@ -62,6 +63,17 @@ void Link::request_fill(Endpoint& endpoint) {
   has_work_.notify_one();
 }
 
+Result<void> Link::check_round_trip(TimePoint deadline) {
+  std::unique_lock lock(lock_);
+  const std::uint64_t ping = unsent_ping_ = ++ping_count_;
+  has_work_.notify_one();
+  if (!pong_received_.wait_until(lock, deadline,
+                                 [&] { return received_pong_ >= ping || !status_.ok(); })) {
+    return Error{ErrorCode::kUnavailable, "the link does not answer"};
+  }
+  return status_;
+}
+
 void Link::serve_stream(net::RpcStream& stream,
                         absl::FunctionRef<void(wire::FeedMessage&)> open_endpoint) {
   TaskGroup tasks(runtime_);
@@ -84,6 +96,7 @@ void Link::fail(Error error) {
   const auto endpoints = std::exchange(endpoints_, {});
   lock.unlock();
   failed_.set();
+  pong_received_.notify_all();
   has_work_.notify_one();
   for (const auto& [id, endpoint] : endpoints) {
     endpoint->handle_link_failure(error);
@@ -96,7 +109,7 @@ Result<void> Link::send_batches(net::RpcStream& stream) {
   wire::FeedBatch batch;
   std::size_t batch_bytes = 0;
   const auto flush_batch = [&]() -> Result<void> {
-    if (batch.messages_size() > 0) {
+    if (batch.messages_size() > 0 || batch.ping() > 0 || batch.pong() > 0) {
       TDB_TRY(cluster::send_message(stream, batch));
     }
     // Clear() keeps the buffers for reuse, which is worthwhile only for small ones.
@@ -110,11 +123,14 @@ Result<void> Link::send_batches(net::RpcStream& stream) {
     {
       std::unique_lock lock(lock_);
       has_work_.wait(lock, [this] {
-        return !status_.ok() || !queued_messages_.empty() || !fill_requests_.empty();
+        return !status_.ok() || !queued_messages_.empty() || !fill_requests_.empty() ||
+               unsent_ping_ > 0 || unsent_pong_ > 0;
       });
       TDB_TRY(status_);
       messages.swap(queued_messages_);
       fill_requests.swap(fill_requests_);
+      batch.set_ping(std::exchange(unsent_ping_, 0));
+      batch.set_pong(std::exchange(unsent_pong_, 0));
     }
     for (wire::FeedMessage& message : messages) {
       *batch.add_messages() = std::move(message);
@@ -145,6 +161,13 @@ Result<void> Link::receive_batches(net::RpcStream& stream,
   for (;;) {
     wire::FeedBatch batch;
     TDB_TRY(receive_message(stream, batch));
+    if (batch.ping() > 0 || batch.pong() > 0) {
+      const std::lock_guard guard(lock_);
+      unsent_pong_ = std::max(unsent_pong_, batch.ping());
+      received_pong_ = std::max(received_pong_, batch.pong());
+      has_work_.notify_one();
+      pong_received_.notify_all();
+    }
     for (wire::FeedMessage& message : *batch.mutable_messages()) {
       if (const std::shared_ptr<Endpoint> endpoint = find_endpoint(FeedId{message.feed_id()})) {
         endpoint->handle_message(message);

@@ -19,7 +19,7 @@ namespace tenantdb::cluster {
 
 // One end of the stream that carries all feeds from one server to another. Whatever the feeds have
 // to send while a batch is on its way goes into the next batch. A link fails once and for good.
-// Thread-safe; only serve_stream() suspends.
+// Thread-safe; only serve_stream() and the functions with a deadline suspend.
 class Link {
  public:
   // One feed's end. Calls may still arrive shortly after it has been removed.
@@ -54,6 +54,8 @@ class Link {
   void send_message(FeedId id, wire::FeedMessage message);
   // Safe under an account's spin lock.
   void request_fill(Endpoint& endpoint);
+  // Succeeds once the other end has answered a batch that was sent after this call.
+  Result<void> check_round_trip(TimePoint deadline);
 
   // Sends and receives until the link fails. `open_endpoint` gets the messages of unknown feeds.
   void serve_stream(net::RpcStream& stream,
@@ -79,6 +81,11 @@ class Link {
   std::map<FeedId, std::shared_ptr<Endpoint>> endpoints_;
   std::vector<wire::FeedMessage> queued_messages_;
   std::vector<FeedId> fill_requests_;
+  std::uint64_t ping_count_ = 0;
+  std::uint64_t unsent_ping_ = 0;
+  std::uint64_t unsent_pong_ = 0;
+  std::uint64_t received_pong_ = 0;
+  ConditionVariable pong_received_;
 };
 
 }  // namespace tenantdb::cluster

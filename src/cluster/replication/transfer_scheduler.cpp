@@ -8,6 +8,9 @@ namespace {
 // Shares of the pinned-bytes budget. Snapshots may take the first; the rest is for growing tails.
 constexpr double kAdmissionShare = 0.6;
 constexpr double kThrottleShare = 0.8;
+// A repair that does not fit is charged at most kRepairShare, and admitted up to the second share.
+constexpr double kRepairShare = 0.1;
+constexpr double kRepairAdmissionShare = 0.75;
 
 constexpr Duration kSampleInterval = 50ms;
 // Of the best rate so far. Slow syncs may have another cause, which must not stop the transfers.
@@ -41,32 +44,42 @@ TransferScheduler::TransferScheduler(Runtime& runtime, txn::Store& store,
                     ? kUnlimitedRate
                     : static_cast<double>(options.transfer_bytes_per_second)),
       latency_allowance_(options.transfer_latency_allowance),
-      send_slots_(options.max_transfer_count),
-      receive_slots_(options.max_transfer_count),
+      send_slots_{Semaphore(options.max_transfer_count), Semaphore(options.max_transfer_count)},
+      receive_slots_{Semaphore(options.max_transfer_count), Semaphore(options.max_transfer_count)},
       rate_(max_rate_) {}
 
-Result<TransferScheduler::Slot> TransferScheduler::acquire_send_slot(TimePoint deadline) {
-  if (!send_slots_.acquire_until(deadline)) {
+Result<TransferScheduler::Slot> TransferScheduler::acquire_send_slot(TransferPurpose purpose,
+                                                                     TimePoint deadline) {
+  Semaphore& slots = send_slots_.at(to_number(purpose));
+  if (!slots.acquire_until(deadline)) {
     return Error{ErrorCode::kResourceExhausted, "waiting for other transfers from the source"};
   }
-  return make_slot(send_slots_);
+  return make_slot(slots);
 }
 
-Result<TransferScheduler::Slot> TransferScheduler::acquire_receive_slot() {
-  if (!receive_slots_.acquire_until(runtime_.now())) {
+Result<TransferScheduler::Slot> TransferScheduler::acquire_receive_slot(TransferPurpose purpose) {
+  Semaphore& slots = receive_slots_.at(to_number(purpose));
+  if (!slots.acquire_until(runtime_.now())) {
     return Error{ErrorCode::kResourceExhausted, "waiting for other transfers to the destination"};
   }
-  return make_slot(receive_slots_);
+  return make_slot(slots);
 }
 
-Result<void> TransferScheduler::admit_snapshot(std::uint64_t byte_count, PinnedBytes& pinned) {
-  const auto limit =
-      static_cast<std::uint64_t>(kAdmissionShare * static_cast<double>(budget_bytes_));
-  const std::uint64_t charge = std::min(byte_count, limit);
+Result<void> TransferScheduler::admit_snapshot(TransferPurpose purpose, std::uint64_t byte_count,
+                                               PinnedBytes& pinned) {
+  const auto get_share_bytes = [this](double share) {
+    return static_cast<std::uint64_t>(share * static_cast<double>(budget_bytes_));
+  };
+  std::uint64_t limit = get_share_bytes(kAdmissionShare);
+  std::uint64_t charge = std::min(byte_count, limit);
   const std::lock_guard guard(mutex_);
   // In this order, since a snapshot counts as released before it stops counting as pinned.
   std::uint64_t other_bytes = pinned_bytes_ - pinned.get_size();
   other_bytes += store_.get_released_snapshot_bytes();
+  if (other_bytes + charge > limit && purpose == TransferPurpose::kRepair) {
+    limit = get_share_bytes(kRepairAdmissionShare);
+    charge = std::min(charge, get_share_bytes(kRepairShare));
+  }
   if (other_bytes + charge > limit) {
     return make_error(ErrorCode::kResourceExhausted,
                       "waiting for the pinned-bytes budget: pinned_bytes={} snapshot_bytes={} "

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -16,6 +17,9 @@ namespace tenantdb::cluster {
 
 // How close the bytes pinned by transfers are to their budget.
 enum class DiskPressure : std::uint8_t { kNormal, kThrottleWriters, kAbortTransfers };
+
+// A repair copies an account that lacks its standby. It never queues behind the other transfers.
+enum class TransferPurpose : std::uint8_t { kPlacement, kRepair };
 
 // The rate limit after a sample with slow WAL syncs. All rates are in bytes per second.
 double reduce_transfer_rate(double actual_rate, double peak_rate);
@@ -45,11 +49,12 @@ class TransferScheduler {
   TransferScheduler(Runtime& runtime, txn::Store& store, const ClusterOptions& options);
 
   // Both fail with kResourceExhausted, which names what the transfer waits for.
-  Result<Slot> acquire_send_slot(TimePoint deadline);
-  Result<Slot> acquire_receive_slot();
+  Result<Slot> acquire_send_slot(TransferPurpose purpose, TimePoint deadline);
+  Result<Slot> acquire_receive_slot(TransferPurpose purpose);
   // Charges a new snapshot to `pinned`, if the budget admits it. An account that is larger than the
   // budget is admitted alone.
-  Result<void> admit_snapshot(std::uint64_t byte_count, PinnedBytes& pinned);
+  Result<void> admit_snapshot(TransferPurpose purpose, std::uint64_t byte_count,
+                              PinnedBytes& pinned);
   DiskPressure get_disk_pressure() const;
 
   // Delays the caller so that all transfers together keep to the current rate. The rate falls while
@@ -67,8 +72,8 @@ class TransferScheduler {
   const std::uint64_t budget_bytes_;
   const double max_rate_;
   const Duration latency_allowance_;
-  Semaphore send_slots_;
-  Semaphore receive_slots_;
+  std::array<Semaphore, 2> send_slots_;  // Both are indexed by TransferPurpose.
+  std::array<Semaphore, 2> receive_slots_;
   std::atomic<std::uint64_t> pinned_bytes_ = 0;
 
   Mutex mutex_;           // Guards the members below, and orders admissions.

@@ -320,15 +320,15 @@ Result<std::shared_ptr<txn::Account>> AccountController::create_copy(
   std::shared_ptr<txn::Account> account;
   TDB_TRY(call([&]() -> Result<void> {
     // A replaced owner may name a copy that this server has deleted, whose key must not return.
-    const std::optional<CopyLocation> candidate = record_->candidate;
+    const std::optional<CopyId> copy_id = find_copy_id(*record_, context_.get_server());
     TDB_TRY(record_.refresh());
     if (!replica_ || !replica_->has_feed(feed) || account_ || get_role() != CopyRole::kCandidate ||
-        record_->candidate != candidate) {
+        find_copy_id(*record_, context_.get_server()) != copy_id) {
       return make_error(ErrorCode::kAborted, "the copy is no longer expected: account={}", name_);
     }
-    TDB_ASSIGN(account_, context_.replication.store.create_copy(
-                             {record_->id, candidate->copy_id},
-                             {.metadata = name_, .snapshot_head = snapshot_head}));
+    TDB_ASSIGN(account_,
+               context_.replication.store.create_copy(
+                   {record_->id, *copy_id}, {.metadata = name_, .snapshot_head = snapshot_head}));
     account = account_;
     return {};
   }));

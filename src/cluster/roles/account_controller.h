@@ -52,7 +52,9 @@ class AccountController final : public Actor, public IncomingFeed::Host {
  private:
   Result<std::shared_ptr<txn::Account>> create_copy(
       const IncomingFeed& feed, std::optional<changelog::Head> snapshot_head) override;
-  void prepare_switch(const std::string& source) override { context_.links.open_link(source); }
+  std::shared_ptr<Link> open_link(const std::string& server) override {
+    return context_.links.open_link(server);
+  }
   void handle_fence(std::shared_ptr<IncomingFeed> feed, wire::Fence fence) override;
   void handle_feed_end() override { wake(); }
 

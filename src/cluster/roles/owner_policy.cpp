@@ -1,60 +1,75 @@
 #include "cluster/roles/owner_policy.h"
 
+#include <algorithm>
+
 namespace tenantdb::cluster {
 namespace {
 
-OwnerAction choose_promotion_action(const OwnerView& view) {
-  if (view.candidate != ReplicaState::kReady) {
+OwnerAction choose_promotion_action(const CandidateView& candidate) {
+  if (candidate.state != ReplicaState::kReady) {
     return OwnerAction::kCancelPromotion;
   }
-  return view.promotion == PromotionState::kReached ? OwnerAction::kPublishCandidate
-                                                    : OwnerAction::kWait;
+  return candidate.promotion == PromotionState::kReached ? OwnerAction::kPublishCandidate
+                                                         : OwnerAction::kWait;
 }
 
-OwnerAction choose_standby_action(const OwnerView& view) {
-  const bool needs_standby = view.standby == ReplicaState::kAbsent || view.is_standby_misplaced;
-  if (view.candidate == ReplicaState::kReady) {
+// Whether `candidate` is on its way to restoring a missing standby. A destination that has no copy
+// yet does not count, since the operator chose its server for another purpose.
+bool is_next_standby(const CandidateView& candidate) {
+  return candidate.state != ReplicaState::kLost &&
+         (!candidate.is_destination || candidate.has_followed);
+}
+
+OwnerAction choose_candidate_action(const OwnerView& view, const CandidateView& candidate) {
+  const bool has_standby = view.standby != ReplicaState::kAbsent;
+  if (candidate.state == ReplicaState::kUnusable) {
+    return OwnerAction::kRenewCandidate;
+  }
+  if (candidate.state == ReplicaState::kReady && view.copy_count > 1 &&
+      !(has_standby && view.has_move)) {
     return OwnerAction::kBeginPromotion;
   }
-  if (view.candidate == ReplicaState::kLost && view.standby != ReplicaState::kAbsent) {
+  if (candidate.state == ReplicaState::kLost && !candidate.is_destination &&
+      (has_standby || std::ranges::any_of(view.candidates, is_next_standby))) {
     return OwnerAction::kRetireCandidate;
-  }
-  if (view.candidate != ReplicaState::kJoining && needs_standby && view.may_choose_server) {
-    return OwnerAction::kChooseCandidate;
   }
   return OwnerAction::kWait;
 }
 
 }  // namespace
 
-OwnerAction choose_owner_action(const OwnerView& view) {
+OwnerDecision choose_owner_action(const OwnerView& view) {
   const bool has_standby = view.standby != ReplicaState::kAbsent;
   // Until the owner is current, the standby may hold the only copy of some commits.
   if (view.is_current &&
       (view.standby == ReplicaState::kLost || view.standby == ReplicaState::kUnusable)) {
-    return OwnerAction::kRemoveStandby;
+    return {OwnerAction::kRemoveStandby};
   }
   if (!view.is_serving) {
     const bool may_serve = !has_standby || view.standby == ReplicaState::kReady;
-    return may_serve ? OwnerAction::kStartServing : OwnerAction::kWait;
+    return {may_serve ? OwnerAction::kStartServing : OwnerAction::kWait};
   }
-  if (view.promotion != PromotionState::kNone) {
-    return choose_promotion_action(view);
+  for (const CandidateView& candidate : view.candidates) {
+    if (candidate.promotion != PromotionState::kNone) {
+      return {choose_promotion_action(candidate), candidate.server};
+    }
   }
-  if (view.copy_count == 1 && !view.has_move &&
-      (has_standby || view.candidate != ReplicaState::kAbsent)) {
-    return OwnerAction::kRetireReplicas;
+  if (view.copy_count == 1 && !view.has_move && (has_standby || !view.candidates.empty())) {
+    return {OwnerAction::kRetireReplicas};
   }
-  if (view.candidate == ReplicaState::kUnusable) {
-    return OwnerAction::kRenewCandidate;
+  if (!view.has_move && view.must_leave && view.may_choose_server) {
+    return {OwnerAction::kMoveAway};
   }
-  if (view.has_move) {
-    return OwnerAction::kWait;
+  for (const CandidateView& candidate : view.candidates) {
+    if (const OwnerAction action = choose_candidate_action(view, candidate);
+        action != OwnerAction::kWait) {
+      return {action, candidate.server};
+    }
   }
-  if (view.must_leave && view.may_choose_server) {
-    return OwnerAction::kMoveAway;
-  }
-  return view.copy_count == 1 ? OwnerAction::kWait : choose_standby_action(view);
+  const bool needs_standby = view.copy_count > 1 && (!has_standby || view.is_standby_misplaced) &&
+                             std::ranges::none_of(view.candidates, is_next_standby);
+  return {needs_standby && view.may_choose_server ? OwnerAction::kAddCandidate
+                                                  : OwnerAction::kWait};
 }
 
 }  // namespace tenantdb::cluster

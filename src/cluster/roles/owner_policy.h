@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 // What an owner does next about its replicas, as a pure decision. OwnerRole carries it out.
 namespace tenantdb::cluster {
@@ -19,6 +21,14 @@ enum class PromotionState : std::uint8_t {
   kReached,  // The candidate holds every committed record.
 };
 
+struct CandidateView {
+  std::string server;
+  ReplicaState state = ReplicaState::kJoining;
+  PromotionState promotion = PromotionState::kNone;
+  bool is_destination = false;
+  bool has_followed = false;  // It has had a whole copy, and only needs to catch up.
+};
+
 struct OwnerView {
   int copy_count = 2;
   // The owner is known to hold every committed record. After a restart that takes a comparison with
@@ -26,8 +36,7 @@ struct OwnerView {
   bool is_current = false;
   bool is_serving = false;
   ReplicaState standby = ReplicaState::kAbsent;
-  ReplicaState candidate = ReplicaState::kAbsent;
-  PromotionState promotion = PromotionState::kNone;
+  std::vector<CandidateView> candidates;
   // The standby's server is draining, or is a poor choice for this owner.
   bool is_standby_misplaced = false;
   bool has_move = false;
@@ -42,8 +51,8 @@ enum class OwnerAction : std::uint8_t {
   kStartServing,
   kRemoveStandby,
   kRetireReplicas,
-  kChooseCandidate,  // Adds a candidate, or replaces a lost one.
-  kRenewCandidate,   // Starts over with a new copy on the same server.
+  kAddCandidate,
+  kRenewCandidate,  // Starts over with a new copy on the same server.
   kRetireCandidate,
   kBeginPromotion,
   kCancelPromotion,
@@ -51,6 +60,13 @@ enum class OwnerAction : std::uint8_t {
   kMoveAway,
 };
 
-OwnerAction choose_owner_action(const OwnerView& view);
+struct OwnerDecision {
+  OwnerAction action = OwnerAction::kWait;
+  std::string server;  // The candidate's, if `action` applies to one.
+
+  bool operator==(const OwnerDecision&) const = default;
+};
+
+OwnerDecision choose_owner_action(const OwnerView& view);
 
 }  // namespace tenantdb::cluster

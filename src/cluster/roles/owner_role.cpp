@@ -52,12 +52,12 @@ TimePoint OwnerRole::step() {
   update_move();
   TimePoint next_time = update_replicas();
   if (!move_ || !move_->is_fenced()) {
-    const OwnerAction action = choose_owner_action(make_view());
+    const auto [action, server] = choose_owner_action(make_view());
     if ((action == OwnerAction::kBeginPromotion || action == OwnerAction::kRetireReplicas) &&
         context_.now() < promotion_time_) {
       next_time = std::min(next_time, promotion_time_);
     } else if (action != OwnerAction::kWait) {
-      const Result<void> result = perform_action(action);
+      const Result<void> result = perform_action(action, server);
       if (result.ok() || result.has_error(ErrorCode::kAborted)) {
         last_error_.reset();
         return context_.now();
@@ -88,9 +88,7 @@ TimePoint OwnerRole::step_move() {
   if (!move_ || !is_serving_ || promotion_) {
     return kNoDeadline;
   }
-  const bool is_standby = get_role(*record_, move_->get_destination()) == CopyRole::kStandby;
-  if (const ReplicaTracker* tracker =
-          find_tracker(is_standby ? record_->standby : record_->candidate)) {
+  if (const ReplicaTracker* tracker = find_tracker(move_->get_destination())) {
     return move_->step(*tracker);
   }
   return kNoDeadline;
@@ -112,17 +110,19 @@ TimePoint OwnerRole::update_replicas() {
   TimePoint next_time = kNoDeadline;
   std::uint64_t rate_limit = 0;
   // A candidate may be told to discard records, so it waits until the owner's log is settled.
-  for (const auto& location : {record_->standby, is_serving_ ? record_->candidate : std::nullopt}) {
-    if (!location) {
-      continue;
-    }
-    const OutgoingFeed::Parameters parameters{.replica = *location,
+  std::vector<CopyLocation> locations =
+      is_serving_ ? record_->candidates : std::vector<CopyLocation>();
+  if (record_->standby) {
+    locations.insert(locations.begin(), *record_->standby);
+  }
+  for (const CopyLocation& location : locations) {
+    const OutgoingFeed::Parameters parameters{.replica = location,
                                               .base = base_,
                                               .account = account_,
                                               .quorum = quorum_,
                                               .notify_owner = wake_};
     ReplicaTracker& tracker =
-        trackers_.try_emplace(location->copy_id, context_, parameters).first->second;
+        trackers_.try_emplace(location.copy_id, context_, parameters).first->second;
     if (has_failed_copy_) {
       tracker.forbid_history_replay();
     }
@@ -152,14 +152,18 @@ Sequence OwnerRole::update_quorum() {
   return quorum_->set_required_copies(std::move(copies));
 }
 
-const ReplicaTracker* OwnerRole::find_tracker(const std::optional<CopyLocation>& location) const {
-  const auto entry = location ? trackers_.find(location->copy_id) : trackers_.end();
+const ReplicaTracker* OwnerRole::find_tracker(const std::string& server) const {
+  const std::optional<CopyId> copy_id = find_copy_id(*record_, server);
+  const auto entry = copy_id ? trackers_.find(*copy_id) : trackers_.end();
   return entry == trackers_.end() ? nullptr : &entry->second;
 }
 
+const ReplicaTracker* OwnerRole::find_standby() const {
+  return record_->standby ? find_tracker(record_->standby->server) : nullptr;
+}
+
 OwnerView OwnerRole::make_view() {
-  const ReplicaTracker* standby = find_tracker(record_->standby);
-  const ReplicaTracker* candidate = find_tracker(record_->candidate);
+  const ReplicaTracker* standby = find_standby();
   OwnerView view{.copy_count = context_.get_options().copy_count,
                  .is_current = is_current_,
                  .is_serving = is_serving_,
@@ -168,19 +172,25 @@ OwnerView OwnerRole::make_view() {
   if (standby != nullptr) {
     view.standby = standby->get_state(/*is_standby=*/true);
   }
-  if (candidate != nullptr) {
-    view.candidate = candidate->get_state(/*is_standby=*/false);
-  }
-  if (promotion_) {
-    const bool is_reached = candidate->get_status().durable >= promotion_->sequence;
-    view.promotion = is_reached ? PromotionState::kReached : PromotionState::kWaiting;
+  for (const CopyLocation& location : record_->candidates) {
+    if (const ReplicaTracker* tracker = find_tracker(location.server)) {
+      CandidateView& candidate = view.candidates.emplace_back(
+          CandidateView{.server = location.server,
+                        .state = tracker->get_state(/*is_standby=*/false),
+                        .is_destination = is_destination(*record_, location.server),
+                        .has_followed = tracker->has_followed()});
+      if (promotion_ && promotion_->copy_id == location.copy_id) {
+        const bool is_reached = tracker->get_status().durable >= promotion_->sequence;
+        candidate.promotion = is_reached ? PromotionState::kReached : PromotionState::kWaiting;
+      }
+    }
   }
   const bool is_standby_ready = view.standby == ReplicaState::kReady;
   // A copy with a damaged change log is rebuilt once it is the standby.
   const bool prefers_standby = context_.replication.is_handing_over || account_->get_log_damage();
   view.must_leave = context_.replication.is_draining || (prefers_standby && is_standby_ready);
   if (is_serving_ && is_standby_ready && view.copy_count > 1 && !view.has_move &&
-      !record_->candidate) {
+      record_->candidates.empty()) {
     view.is_standby_misplaced = standby->get_status().is_peer_draining || is_standby_misplaced();
   }
   return view;
@@ -195,7 +205,7 @@ bool OwnerRole::is_standby_misplaced() {
   return is_reviewed_standby_misplaced_;
 }
 
-Result<void> OwnerRole::perform_action(OwnerAction action) {
+Result<void> OwnerRole::perform_action(OwnerAction action, const std::string& server) {
   switch (action) {
     case OwnerAction::kWait:
       break;
@@ -205,15 +215,15 @@ Result<void> OwnerRole::perform_action(OwnerAction action) {
       return drop_standby();
     case OwnerAction::kRetireReplicas:
       return record_.update(retire_replicas(*record_));
-    case OwnerAction::kChooseCandidate:
+    case OwnerAction::kAddCandidate:
       return choose_candidate();
     case OwnerAction::kRenewCandidate:
-      return renew_candidate();
+      return renew_candidate(server);
     case OwnerAction::kRetireCandidate:
-      context_.peers.avoid_server(record_->candidate->server);
-      return record_.update(set_candidate(*record_, std::nullopt));
+      context_.peers.avoid_server(server);
+      return record_.update(retire_candidate(*record_, server));
     case OwnerAction::kBeginPromotion:
-      return begin_promotion();
+      return begin_promotion(server);
     case OwnerAction::kCancelPromotion:
       if (record_.is_uncertain()) {
         return Error{ErrorCode::kUnavailable, "the candidate may have been published"};
@@ -224,7 +234,7 @@ Result<void> OwnerRole::perform_action(OwnerAction action) {
     case OwnerAction::kPublishCandidate:
       reviewed_standby_ = has_chosen_candidate_ ? std::optional(promotion_->copy_id) : std::nullopt;
       is_reviewed_standby_misplaced_ = false;
-      return record_.update(publish_candidate(*record_));
+      return record_.update(publish_candidate(*record_, server));
     case OwnerAction::kMoveAway:
       return move_away();
   }
@@ -268,7 +278,7 @@ void OwnerRole::log_switch(TimePoint attach_time) {
 }
 
 Result<void> OwnerRole::drop_standby() {
-  const std::string reason = find_tracker(record_->standby)->describe_delay();
+  const std::string reason = find_standby()->describe_delay();
   const std::string server = record_->standby->server;
   // An owner that can send but not receive would remove the standby and never learn of it, which
   // leaves nobody to serve. The read shows that replies arrive.
@@ -297,13 +307,11 @@ Result<std::string> OwnerRole::choose_peer() {
 }
 
 Result<void> OwnerRole::choose_candidate() {
-  if (record_->candidate) {
-    context_.peers.avoid_server(record_->candidate->server);
-  }
   const Result<std::string> peer = choose_peer();
-  if (peer.has_error(ErrorCode::kNotFound) && (record_->standby || record_->candidate)) {
+  if (peer.has_error(ErrorCode::kNotFound) && !record_->move &&
+      (record_->standby || !record_->candidates.empty())) {
     // Every other server is draining, which is the operator's decision for a single copy.
-    const ReplicaTracker* standby = find_tracker(record_->standby);
+    const ReplicaTracker* standby = find_standby();
     if (standby == nullptr || standby->get_status().is_peer_draining) {
       return record_.update(retire_replicas(*record_));
     }
@@ -311,24 +319,23 @@ Result<void> OwnerRole::choose_candidate() {
   TDB_TRY(peer);
   has_chosen_candidate_ = true;
   return record_.update(
-      set_candidate(*record_, CopyLocation{*peer, context_.generate_id<CopyId>()}));
+      add_candidate(*record_, CopyLocation{*peer, context_.generate_id<CopyId>()}));
 }
 
-Result<void> OwnerRole::renew_candidate() {
-  const Error error = *find_tracker(record_->candidate)->get_error();
-  const std::string server = record_->candidate->server;
+Result<void> OwnerRole::renew_candidate(const std::string& server) {
+  const Error error = *find_tracker(server)->get_error();
   TDB_TRY(record_.update(
-      set_candidate(*record_, CopyLocation{server, context_.generate_id<CopyId>()})));
+      add_candidate(*record_, CopyLocation{server, context_.generate_id<CopyId>()})));
   TDB_PROBE("cluster.candidate_renewed");
   log_warning("copying again: account={} server={}: {}", record_->name, server, error.message);
   has_failed_copy_ = true;
-  if (move_) {
+  if (move_ && move_->get_destination() == server) {
     move_->record_copy_failure(error);
   }
   return {};
 }
 
-Result<void> OwnerRole::begin_promotion() {
+Result<void> OwnerRole::begin_promotion(const std::string& server) {
   // With the directory down, commits would come to depend on a candidate that cannot be removed.
   const Revision revision = record_->revision;
   TDB_TRY(record_.refresh());
@@ -336,9 +343,9 @@ Result<void> OwnerRole::begin_promotion() {
     return Error{ErrorCode::kUnavailable, "the directory is unavailable"};
   }
   if (record_->revision == revision && !record_.is_dropped()) {
-    promotion_ = Promotion{record_->candidate->copy_id, revision};
+    promotion_ = Promotion{*find_copy_id(*record_, server), revision};
     promotion_->sequence = update_quorum();
-    find_tracker(record_->candidate)->get_following_feed()->watch_durable(promotion_->sequence);
+    find_tracker(server)->get_following_feed()->watch_durable(promotion_->sequence);
   }
   return {};
 }
@@ -349,11 +356,11 @@ Result<void> OwnerRole::move_away() {
     return {};
   }
   next_choice_time_ = context_.now() + kChoiceInterval;
-  for (const auto& location : {record_->standby, record_->candidate}) {
-    const ReplicaTracker* tracker = find_tracker(location);
+  for (const std::string& server : get_copy_servers(*record_)) {
+    const ReplicaTracker* tracker = find_tracker(server);
     if (tracker != nullptr && tracker->get_following_feed() != nullptr &&
         !tracker->get_status().is_peer_draining) {
-      return start_move(location->server);
+      return start_move(server);
     }
   }
   TDB_ASSIGN(const std::string peer, choose_peer());
@@ -387,7 +394,7 @@ bool OwnerRole::is_finishing_commits() const {
 }
 
 bool OwnerRole::must_yield() const {
-  const ReplicaTracker* standby = find_tracker(record_->standby);
+  const ReplicaTracker* standby = find_standby();
   return !is_current_ && standby != nullptr && standby->get_status().action == AttachAction::kYield;
 }
 
@@ -397,7 +404,9 @@ bool OwnerRole::is_placement_settled() const {
 }
 
 std::string OwnerRole::describe_delay() const {
-  const ReplicaTracker* tracker = find_tracker(is_serving_ ? record_->candidate : record_->standby);
+  const ReplicaTracker* tracker = is_serving_ && !record_->candidates.empty()
+                                      ? find_tracker(record_->candidates.back().server)
+                                      : find_standby();
   const std::string delay = tracker != nullptr ? tracker->describe_delay() : "";
   if (!is_serving_ && record_->standby) {
     return fmt::format("waiting to compare logs with the standby{}{}", delay.empty() ? "" : ": ",

@@ -64,17 +64,18 @@ class OwnerRole {
 
   TimePoint update_replicas();
   Sequence update_quorum();
-  const ReplicaTracker* find_tracker(const std::optional<CopyLocation>& location) const;
+  const ReplicaTracker* find_tracker(const std::string& server) const;
+  const ReplicaTracker* find_standby() const;
   OwnerView make_view();
   bool is_standby_misplaced();
 
-  Result<void> perform_action(OwnerAction action);
+  Result<void> perform_action(OwnerAction action, const std::string& server);
   Result<void> start_serving();
   void log_switch(TimePoint attach_time);
   Result<void> drop_standby();
   Result<void> choose_candidate();
-  Result<void> renew_candidate();
-  Result<void> begin_promotion();
+  Result<void> renew_candidate(const std::string& server);
+  Result<void> begin_promotion(const std::string& server);
   Result<void> move_away();
   // Backs off before the next choice if there is no server.
   Result<std::string> choose_peer();

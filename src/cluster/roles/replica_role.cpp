@@ -139,6 +139,13 @@ Result<void> ReplicaRole::accept_fence(wire::Fence fence) {
                          std::move(*fence.mutable_carried_transactions()), context_.now()};
   TDB_TRY(record_.update(switch_owner(*record_)));
   has_claimed_ownership_ = true;
+  // The source's last commits complete by this report, even if no feed to the source follows.
+  if (account_
+          ->wait_until_durable(head.sequence,
+                               context_.now() + context_.get_options().switch_timeout)
+          .ok()) {
+    feed_->report_durable(head.sequence);
+  }
   return {};
 }
 

@@ -52,6 +52,9 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
       error_.reset();
     }
   }
+  const bool lacks_standby = !record.standby && context_.get_options().copy_count > 1;
+  parameters_.progress->purpose =
+      lacks_standby ? TransferPurpose::kRepair : TransferPurpose::kPlacement;
   if (feed_) {
     take_status(now);
   }
@@ -91,6 +94,7 @@ void ReplicaTracker::take_status(TimePoint now) {
   const bool is_following = status_.phase == FeedPhase::kFollowing;
   if (is_following || previous.phase == FeedPhase::kFollowing) {
     following_time_ = progress_time_ = now;
+    has_followed_ = true;
   }
   const bool has_advanced = std::exchange(observed_copied_bytes_, copied_bytes) != copied_bytes;
   if (is_following || has_advanced) {

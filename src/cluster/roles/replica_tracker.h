@@ -28,6 +28,7 @@ class ReplicaTracker {
   const FeedStatus& get_status() const { return status_; }
   const CopyProgress& get_progress() const { return *parameters_.progress; }
   const WriteThrottle& get_throttle() const { return throttle_; }
+  bool has_followed() const { return has_followed_; }
   // nullptr unless it is following.
   OutgoingFeed* get_following_feed() const;
   // The error that ended the previous feed, until a later one has got further.
@@ -55,6 +56,7 @@ class ReplicaTracker {
   std::shared_ptr<OutgoingFeed> feed_;
   FeedStatus status_;
   std::optional<Error> error_;
+  bool has_followed_ = false;
   TimePoint retry_time_;
   Duration retry_delay_ = kRetryInterval;
   TimePoint following_time_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "cluster/ownership.h"
+
 namespace tenantdb::server {
 namespace {
 
@@ -11,12 +13,8 @@ constexpr std::size_t kMaxParameterBytes = 64 << 10;
 
 std::shared_ptr<txn::Account> find_stored_copy(const ServerParts& server,
                                                const cluster::AccountRecord& record) {
-  for (const auto& location : {std::optional(record.owner), record.standby, record.candidate}) {
-    if (location && location->server == server.name) {
-      return server.store.find_copy({record.id, location->copy_id});
-    }
-  }
-  return nullptr;
+  const std::optional<CopyId> copy_id = cluster::find_copy_id(record, server.name);
+  return copy_id ? server.store.find_copy({record.id, *copy_id}) : nullptr;
 }
 
 Result<LocalCopy> get_local_copy(const ServerParts& server, const std::string& account_name) {

@@ -222,7 +222,8 @@ class SimulatedNetwork final : public net::Network {
     Process& process = scheduler.get_current_process();
     const std::string peer = get_host(address);
     process.sleep_until(std::min(local_deadline, process.now() + 2 * fabric_.draw_latency()));
-    while (fabric_.is_blocked(host_, peer) || fabric_.is_blocked(peer, host_)) {
+    while (fabric_.is_blocked(host_, peer) || fabric_.is_blocked(peer, host_) ||
+           fabric_.blocked_connects_.contains({host_, peer})) {
       if (process.now() >= local_deadline) {
         return make_error(ErrorCode::kTimeout, "connect timed out: address={}", address);
       }
@@ -280,7 +281,12 @@ void Fabric::block_link(const std::string& source, const std::string& destinatio
   blocked_links_.emplace(source, destination);
 }
 
+void Fabric::block_connects(const std::string& source, const std::string& destination) {
+  blocked_connects_.emplace(source, destination);
+}
+
 void Fabric::unblock_all_links() {
+  blocked_connects_.clear();
   blocked_links_.clear();
   notify_link_change();
 }

@@ -36,6 +36,8 @@ class Fabric {
   // Faults.
 
   void block_link(const std::string& source, const std::string& destination);
+  // Only new connections from `source` hang, as after a partition that has lost their first packet.
+  void block_connects(const std::string& source, const std::string& destination);
   void unblock_all_links();
   void reset_random_connection();
   // After the death of the process on `host`. If `is_silent`, as after a power loss, its peers
@@ -57,6 +59,7 @@ class Fabric {
   Scheduler& scheduler_;
   const NetworkOptions options_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::set<std::pair<std::string, std::string>> blocked_connects_;
   std::set<std::string> silent_hosts_;
   std::map<std::string, std::shared_ptr<ListenQueue>> listeners_;  // By address.
   std::vector<std::weak_ptr<Connection>> connections_;

@@ -10,6 +10,7 @@ using cluster::MoveStatus;
 using cluster::Node;
 
 constexpr std::size_t kMebibyte = 1 << 20;
+constexpr std::array kServers = {"s1", "s2", "s3"};
 
 Result<MoveStatus> wait_for_move(ScriptedCluster& cluster, const std::string& account,
                                  Duration timeout) {
@@ -80,6 +81,71 @@ TEST(MoveTest, MoveToTheStandbyCopiesNothingAndAnotherMoveKeepsTheStandby) {
   });
 }
 
+// A server other than s0 that holds no copy of `account`.
+std::string find_unused_server(ScriptedCluster& cluster, const std::string& account) {
+  return cluster.get_record(account).standby->server == "s1" ? "s2" : "s1";
+}
+
+TEST(MoveTest, StandbyThatReturnsDuringALongCopyCatchesUpAndTakesOver) {
+  Scenario scenario = make_scripted_scenario(3, 2);
+  scenario.cluster.transfer_bytes_per_second = kMebibyte / 8;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", 4 * kMebibyte);
+    const auto standby = cluster.get_record("shop").standby;
+    Writer writer(cluster, "shop", 50ms);
+    cluster.start_move("shop", find_unused_server(cluster, "shop")).value();
+    cluster.get_machine(standby->server).pause(2s);
+    ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").standby; }));
+    EXPECT_TRUE(
+        cluster.wait_until([&] { return cluster.get_record("shop").standby == standby; }, 4s));
+    EXPECT_EQ(wait_for_move(cluster, "shop", 1s)->phase, MovePhase::kCopying);
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    writer.stop();
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+TEST(MoveTest, StandbyThatIsLostDuringAQueuedMoveIsReplacedAheadOfOtherMoves) {
+  Scenario scenario = make_scripted_scenario(5, 2);
+  scenario.cluster.transfer_bytes_per_second = kMebibyte;
+  scenario.cluster.max_transfer_count = 1;
+  scenario.cluster.pinned_bytes_budget = 16 * kMebibyte;
+  scenario.cluster.rebuild_delay = 2s;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("large", "s0", 16 * kMebibyte);
+    cluster.create_account("shop", "s0", kMebibyte * 3 / 4);
+    const auto lost = cluster.get_record("shop").standby;
+    const std::string destination = *std::ranges::find_if(kServers, [&](const std::string& server) {
+      return server != lost->server && server != cluster.get_record("large").standby->server;
+    });
+    cluster.start_move("large", destination).value();
+    ASSERT_EQ(wait_for_move(cluster, "large", 1s)->phase, MovePhase::kCopying);
+    cluster.start_move("shop", destination).value();
+    ASSERT_EQ(wait_for_move(cluster, "shop", 1s)->phase, MovePhase::kQueued);
+    cluster.get_machine(lost->server).cut_power(std::nullopt);
+    EXPECT_TRUE(cluster.wait_until([&] {
+      const auto standby = cluster.get_record("shop").standby;
+      return standby && standby != lost;
+    }));
+    EXPECT_EQ(wait_for_move(cluster, "large", 0s)->phase, MovePhase::kCopying);
+  });
+}
+
+TEST(MoveTest, DoesNotFenceUntilTheDestinationReachesTheSource) {
+  ScriptedCluster::run(make_scripted_scenario(2, 1), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    Writer writer(cluster, "shop", 1ms);
+    cluster.fabric.block_connects("s1", "s0");
+    cluster.start_move("shop", "s1").value();
+    EXPECT_EQ(wait_for_move(cluster, "shop", 1500ms)->fence_count, 0);
+    cluster.fabric.unblock_all_links();
+    EXPECT_EQ(wait_for_move(cluster, "shop", 5s)->phase, MovePhase::kCompleted);
+    writer.stop();
+    EXPECT_EQ(writer.get_error_count(), 0);
+    EXPECT_LT(writer.get_longest_stall(), 30ms);
+  });
+}
+
 TEST(MoveTest, ResumesAfterEitherSideRestarts) {
   for (const char* target : {"s0", "s1"}) {
     Scenario scenario = make_scripted_scenario(2, 1);
@@ -90,7 +156,7 @@ TEST(MoveTest, ResumesAfterEitherSideRestarts) {
       Writer writer(cluster, "shop");
       cluster.start_move("shop", "s1").value();
       wait_for_copied_bytes(cluster, 6 * kMebibyte);
-      const CopyId copy_id = cluster.get_record("shop").candidate->copy_id;
+      const CopyId copy_id = cluster.get_record("shop").candidates.at(0).copy_id;
       cluster.get_machine(target).cut_power(300ms);
       EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
       const cluster::CopyLocation owner = cluster.get_record("shop").owner;

@@ -186,7 +186,7 @@ bool ScriptedCluster::wait_until(const std::function<bool()>& predicate, Duratio
 
 bool ScriptedCluster::is_converged(const std::string& account) {
   const cluster::AccountRecord record = get_record(account);
-  return !record.move && !record.candidate &&
+  return !record.move && record.candidates.empty() &&
          record.standby.has_value() == (scenario.cluster.copy_count == 2);
 }
 

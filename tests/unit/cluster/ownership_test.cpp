@@ -8,21 +8,21 @@
 namespace tenantdb::cluster {
 namespace {
 
-// `servers` has one letter each for the owner, the standby, the candidate and the move's
+// `servers` has one letter each for the owner, the standby, one or more candidates and the move's
 // destination, or '-' for none.
 AccountRecord make_record(std::string_view servers, std::uint64_t epoch = 1) {
-  const auto get_location = [&](std::size_t index) -> std::optional<CopyLocation> {
-    if (servers[index] == '-') {
-      return std::nullopt;
+  const auto make_location = [](char server) { return CopyLocation{{server}, CopyId(server)}; };
+  AccountRecord record{.epoch = Epoch{epoch}, .owner = make_location(servers[0])};
+  if (servers[1] != '-') {
+    record.standby = make_location(servers[1]);
+  }
+  for (const char server : servers.substr(2, servers.size() - 3)) {
+    if (server != '-') {
+      record.candidates.push_back(make_location(server));
     }
-    return CopyLocation{{servers[index]}, CopyId(servers[index])};
-  };
-  AccountRecord record{.epoch = Epoch{epoch},
-                       .owner = *get_location(0),
-                       .standby = get_location(1),
-                       .candidate = get_location(2)};
-  if (const auto destination = get_location(3)) {
-    record.move = MoveRequest{MoveId{1}, destination->server};
+  }
+  if (servers.back() != '-') {
+    record.move = MoveRequest{MoveId{1}, {servers.back()}};
   }
   return record;
 }
@@ -48,36 +48,37 @@ TEST(OwnershipTest, SwitchMakesTheSourceTheStandby) {
 }
 
 TEST(OwnershipTest, DestinationKeepsItsCopyUntilTheMoveEnds) {
-  EXPECT_EQ(begin_move(make_record("abd-"), {MoveId{1}, "c"}, CopyId('c')), make_record("abcc"));
+  EXPECT_EQ(begin_move(make_record("abd-"), {MoveId{1}, "c"}, CopyId('c')), make_record("abdcc"));
   EXPECT_EQ(begin_move(make_record("abc-"), {MoveId{1}, "c"}, CopyId{7}), make_record("abcc"));
-  EXPECT_EQ(remove_standby(make_record("abcb")), make_record("a-bb", 2));
-  EXPECT_EQ(remove_standby(make_record("abcc")), make_record("a-cc", 2));
+  EXPECT_EQ(remove_standby(make_record("abcb")), make_record("a-cbb", 2));
+  EXPECT_EQ(remove_standby(make_record("abcc")), make_record("a-cbc", 2));
   EXPECT_EQ(cancel_move(make_record("abcc")), make_record("ab--"));
   EXPECT_EQ(cancel_move(make_record("ab-b")), make_record("ab--"));
 }
 
 TEST(OwnerPolicyTest, RestartedOwnerNeitherServesWithoutItsStandbyNorRemovesIt) {
-  EXPECT_EQ(choose_owner_action({.standby = ReplicaState::kLost}), OwnerAction::kWait);
-  EXPECT_EQ(choose_owner_action({.standby = ReplicaState::kUnusable}), OwnerAction::kWait);
-  EXPECT_EQ(choose_owner_action({.is_current = true, .standby = ReplicaState::kLost}),
+  EXPECT_EQ(choose_owner_action({.standby = ReplicaState::kLost}).action, OwnerAction::kWait);
+  EXPECT_EQ(choose_owner_action({.standby = ReplicaState::kUnusable}).action, OwnerAction::kWait);
+  EXPECT_EQ(choose_owner_action({.is_current = true, .standby = ReplicaState::kLost}).action,
             OwnerAction::kRemoveStandby);
-  EXPECT_EQ(choose_owner_action({.is_current = true, .standby = ReplicaState::kReady}),
+  EXPECT_EQ(choose_owner_action({.is_current = true, .standby = ReplicaState::kReady}).action,
             OwnerAction::kStartServing);
 }
 
 TEST(OwnerPolicyTest, CandidateIsPublishedOnlyAfterCommitsHaveWaitedForIt) {
   OwnerView view{.is_current = true, .is_serving = true};
-  EXPECT_EQ(choose_owner_action(view), OwnerAction::kChooseCandidate);
-  view.candidate = ReplicaState::kJoining;
-  EXPECT_EQ(choose_owner_action(view), OwnerAction::kWait);
-  view.candidate = ReplicaState::kReady;
-  EXPECT_EQ(choose_owner_action(view), OwnerAction::kBeginPromotion);
-  view.promotion = PromotionState::kWaiting;
-  EXPECT_EQ(choose_owner_action(view), OwnerAction::kWait);
-  view.promotion = PromotionState::kReached;
-  EXPECT_EQ(choose_owner_action(view), OwnerAction::kPublishCandidate);
-  view.candidate = ReplicaState::kJoining;
-  EXPECT_EQ(choose_owner_action(view), OwnerAction::kCancelPromotion);
+  EXPECT_EQ(choose_owner_action(view).action, OwnerAction::kAddCandidate);
+  CandidateView& candidate = view.candidates.emplace_back();
+  candidate.state = ReplicaState::kJoining;
+  EXPECT_EQ(choose_owner_action(view).action, OwnerAction::kWait);
+  candidate.state = ReplicaState::kReady;
+  EXPECT_EQ(choose_owner_action(view).action, OwnerAction::kBeginPromotion);
+  candidate.promotion = PromotionState::kWaiting;
+  EXPECT_EQ(choose_owner_action(view).action, OwnerAction::kWait);
+  candidate.promotion = PromotionState::kReached;
+  EXPECT_EQ(choose_owner_action(view).action, OwnerAction::kPublishCandidate);
+  candidate.state = ReplicaState::kJoining;
+  EXPECT_EQ(choose_owner_action(view).action, OwnerAction::kCancelPromotion);
 }
 
 TEST(LogComparisonTest, StandbyNeverDiscardsRecords) {
