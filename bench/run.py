@@ -38,8 +38,8 @@ def parse_arguments() -> argparse.Namespace:
     )
     add = parser.add_argument
     add("benchmarks", nargs="+", choices=[*PREPARATIONS, *CLUSTER_BENCHMARKS])
-    add("--systems", nargs="+", choices=["tenantdb", "mariadb"], default=["tenantdb", "mariadb"],
-        help="the systems to compare")
+    add("--systems", nargs="+", choices=["tenantdb", "mariadb", "mariadb-thread-pool"],
+        default=["tenantdb", "mariadb"], help="the systems to compare")
     add("--mysqld", default="", metavar="PATH", help="also compare with this MySQL server")
     add("--loads", nargs="*", choices=STANDARD_LOADS, default=list(STANDARD_LOADS),
         help="the loads of `standard` and `larger-than-memory`")
@@ -57,6 +57,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--moves", type=int, default=200, help="moves per run")
     add("--think-seconds", type=float, default=0, help="pause in the mover's transactions")
     add("--mover-megabytes", type=int, default=300, help="size of the moving account")
+    add("--active-databases", type=int, default=1, help="the mover's databases with traffic")
     add("--set", action="append", default=[], metavar="NAME=JSON", help="a tenantdb setting")
     add("--directory", type=Path, default=Path("/var/tmp"), help="where to keep the data")
     add("--report", default="", metavar="PATH", help="save the full report of the last move run")
@@ -111,6 +112,7 @@ def main() -> None:
                 repeat_count=arguments.repeats, seconds=arguments.seconds, scale=arguments.scale,
                 connection_count=arguments.connections, move_count=arguments.moves,
                 think_seconds=arguments.think_seconds, mover_megabytes=arguments.mover_megabytes,
+                active_database_count=arguments.active_databases,
                 report_path=arguments.report, loads=arguments.loads, rates=arguments.rates,
                 sync_delay_ms=arguments.sync_delay_ms, mysqld_path=arguments.mysqld,
             ))

@@ -32,7 +32,7 @@ def measure_stalls(cluster: Cluster, entry: str, idle_count: int, count: int, ra
                 connection.begin()
         report = run_load(
             group, duration=1, event_count=int(sys.argv[1]) if len(sys.argv) > 1 else 20,
-            event_interval=0.25, event_commands=moves,
+            event_interval=0.25, event_commands=moves, has_idle_windows=True,
         )["groups"]["shop"]
     stalls = report["event_stalls_ms"]
     return (

@@ -41,7 +41,10 @@ def start_system(options: Options, name: str) -> System:
     )
     if name == "tenantdb":
         return TenantDb(environment, options.copies, use_gateway=options.use_gateway)
-    return TunedPeer(environment, options.copies, options.mysqld_path if name == "mysql" else "")
+    return TunedPeer(
+        environment, options.copies, options.mysqld_path if name == "mysql" else "",
+        use_thread_pool=name == "mariadb-thread-pool",
+    )
 
 
 def compare_systems(prepare: Preparation, options: Options) -> Results:

@@ -41,3 +41,9 @@ def get_cpu_seconds(pid: int) -> float:
     with open(f"/proc/{pid}/stat") as stat_file:
         fields = stat_file.read().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def get_steal_seconds() -> float:
+    """Returns the CPU time that the hypervisor has withheld from this machine."""
+    with open("/proc/stat") as stat_file:
+        return int(stat_file.readline().split()[8]) / os.sysconf("SC_CLK_TCK")

@@ -28,21 +28,25 @@ def make_mover_group(options: Options, port: int) -> Group:
     """Returns the account of the standard move."""
     archive_bytes = max(0, options.mover_megabytes * 10**6 - MOVER_TABLE_BYTES)
     return make_group(
-        "mover", port, database_count=40, active_database_count=1, row_count=MOVER_ROW_COUNT,
+        "mover", port, database_count=40, row_count=MOVER_ROW_COUNT,
+        active_database_count=options.active_database_count,
         archive_bytes=options.scale_count(archive_bytes), workload="transaction",
         connection_count=options.connection_count or 32, rate=options.scale_count(MOVER_RATE),
         think_time=options.think_seconds,
     )
 
 
-def get_log_position(account: Account, database: str) -> int:
-    databases = account.get_status()["databases"]
-    return int(next(entry["position"] for entry in databases if entry["name"] == database))
+def count_logged_commits(account: Account) -> int:
+    return sum(int(entry["position"]) for entry in account.get_status()["databases"])
+
+
+def start_three_servers(options: Options) -> TenantDb:
+    return TenantDb(options.environment, options.copies, server_count=3, etcd_member_count=3)
 
 
 def measure_moves(options: Options) -> Figures:
     """Repeats the standard move, then checks the data, the change log and every copy."""
-    with closing(TenantDb(options.environment, options.copies, server_count=3)) as system:
+    with closing(start_three_servers(options)) as system:
         neighbours = options.make_standard_group(
             system.port, rate=options.scale_count(STANDARD_RATE - MOVER_RATE),
             connection_count=options.scale_count(1024),
@@ -50,7 +54,7 @@ def measure_moves(options: Options) -> Figures:
         mover = make_mover_group(options, system.port)
         options.prepare_groups(system, neighbours, mover)
         account = Account(system.cluster, "mover0", PASSWORD)
-        first_position = get_log_position(account, "mover0_d0")
+        initial_commit_count = count_logged_commits(account)
         # The operator's command would delay the clients on its CPU by whole scheduler ticks.
         command_cpu, *client_cpus = options.environment.cpu_plan.get_client_cpus()
         move_command = shlex.join([
@@ -64,12 +68,14 @@ def measure_moves(options: Options) -> Figures:
             report = options.run_load(
                 neighbours, mover, event_commands=[move_command], event_count=options.move_count,
                 duration=0, timeline_step=0.005 if options.report_path else 0, cpus=client_cpus,
+                has_idle_windows=True,
             )
         figures |= {f"{name}_peak_memory_mib": size for name, size in peaks.items()}
         if options.report_path:
             Path(options.report_path).write_text(json.dumps(report))
-        logged = get_log_position(account, "mover0_d0") - first_position
-        acknowledged = report["groups"]["mover"]["databases"]["mover0_d0"]["acknowledged_commits"]
+        logged = count_logged_commits(account) - initial_commit_count
+        databases = report["groups"]["mover"]["databases"].values()
+        acknowledged = sum(database["acknowledged_commits"] for database in databases)
         assert logged == acknowledged, f"logged_commits={logged} acknowledged={acknowledged}"
         account.verify()
         if system.relay:
@@ -130,12 +136,13 @@ def summarize_moves(report: Any) -> Figures:
         ),
         "neighbour_p99_ms": neighbours["event_latency_ms"]["p99"],
         "no_move_neighbour_p99_ms": neighbours["latency_ms"]["p99"],
+        "steal_cpus": report["steal_cpus"],
     }
 
 
 def measure_drain(options: Options) -> Figures:
     """Drains a standard server that holds 2 GB, under full load."""
-    with closing(TenantDb(options.environment, options.copies, server_count=3)) as system:
+    with closing(start_three_servers(options)) as system:
         group = options.make_standard_group(
             system.port, rate=options.scale_count(STANDARD_RATE), archive_bytes=6_500_000
         )
@@ -151,4 +158,5 @@ def measure_drain(options: Options) -> Figures:
             "stall_max_ms": clients["event_stalls_ms"][0],
             "p99_ms": clients["event_latency_ms"]["p99"],
             "no_drain_p99_ms": clients["latency_ms"]["p99"],
+            "steal_cpus": report["steal_cpus"],
         } | summarize_steps(log, "shop")

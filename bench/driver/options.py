@@ -1,9 +1,10 @@
 """What every benchmark takes and returns."""
 
+import time
 from dataclasses import dataclass
 from typing import Any, Optional
 
-from driver.cpus import use_cpus
+from driver.cpus import get_steal_seconds, use_cpus
 from driver.systems import Environment, System
 from harness.load import Group, LoadError, create_dataset, make_group, run_load
 
@@ -28,6 +29,7 @@ class Options:
     move_count: int
     think_seconds: float
     mover_megabytes: int
+    active_database_count: int
     report_path: str
     loads: list[str]
     rates: list[int]
@@ -54,8 +56,10 @@ class Options:
         self, *groups: Group, expect_errors: bool = False, cpus: Optional[list[int]] = None,
         **scenario: Any,
     ) -> Any:
+        start_time, start_steal = time.monotonic(), get_steal_seconds()
         with use_cpus(cpus or self.environment.cpu_plan.get_client_cpus()):
             report = run_load(*groups, **({"duration": self.seconds} | scenario))
+        report["steal_cpus"] = (get_steal_seconds() - start_steal) / (time.monotonic() - start_time)
         errors = {name: group["errors"] for name, group in report["groups"].items()}
         if any(errors.values()) and not expect_errors:
             raise LoadError(f"clients saw errors: {errors}")

@@ -125,7 +125,10 @@ class TunedPeer(System):
     With `mysqld_path`, that MySQL server runs instead, with one copy.
     """
 
-    def __init__(self, environment: Environment, copies: int, mysqld_path: str = "") -> None:
+    def __init__(
+        self, environment: Environment, copies: int, mysqld_path: str = "",
+        use_thread_pool: bool = False,
+    ) -> None:
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         cache_bytes = min(8 << 30, memory_bytes // 4)
@@ -142,6 +145,11 @@ class TunedPeer(System):
             f"--open-files-limit={descriptor_limit}", "--table-definition-cache=20000",
             "--innodb-open-files=12000", "--max-prepared-stmt-count=1000000",
         ]
+        if use_thread_pool:
+            options += [
+                "--thread-handling=pool-of-threads",
+                f"--thread-pool-size={environment.cpu_plan.cpus_per_server}",
+            ]
         start_server: Any = partial(MySql, mysqld_path) if mysqld_path else MariaDb
         self.directory = environment.directory
         self.servers: list[MariaDb] = []

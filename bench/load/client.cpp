@@ -30,12 +30,13 @@ void Client::connect_early() {
   }
 }
 
-// Each client's intervals vary between 0.5 and 1.5 times their mean. Over hundreds of clients the
-// arrivals are close to a Poisson process, while a client rarely queues behind itself.
+// Each client's intervals, less its think time, vary between 0.5 and 1.5 times their mean. Over
+// hundreds of clients the arrivals are close to a Poisson process, while a client rarely queues
+// behind itself.
 ClientLog Client::run_until(const std::atomic<TimePoint>& end, double rate) {
   const auto draw_interval = [&](double minimum) {
     const double share = std::uniform_real_distribution(minimum, minimum + 1)(random_);
-    return std::chrono::duration_cast<Duration>(share / rate * 1.0s);
+    return std::chrono::duration_cast<Duration>(share * (1.0s / rate - group_.think_time));
   };
   std::discrete_distribution<std::size_t> distribution;
   TimePoint scheduled = runtime_.now() + (rate > 0 ? draw_interval(0) : 0s);
@@ -55,7 +56,7 @@ ClientLog Client::run_until(const std::atomic<TimePoint>& end, double rate) {
     const TimePoint finish = runtime_.now();
     log_.samples.push_back({start, static_cast<float>(to_milliseconds(start - scheduled)),
                             static_cast<float>(to_milliseconds(finish - start - think_time_))});
-    scheduled = rate > 0 ? scheduled + draw_interval(0.5) : finish;
+    scheduled = rate > 0 ? scheduled + think_time_ + draw_interval(0.5) : finish;
   }
   connection_.reset();
   return std::move(log_);

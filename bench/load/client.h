@@ -17,6 +17,8 @@ struct Sample {
   TimePoint start;
   float queue_milliseconds;  // From its scheduled time to `start`.
   float wait_milliseconds;   // From `start` to the last reply, less the think time.
+
+  float get_latency_milliseconds() const { return queue_milliseconds + wait_milliseconds; }
 };
 
 struct ClientLog {

@@ -3,6 +3,7 @@
 #include <errmsg.h>
 #include <fcntl.h>
 #include <mysql.h>
+#include <sys/socket.h>
 
 #include "base/event_loop.h"
 #include "net/network.h"
@@ -30,6 +31,12 @@ Connection::Connection(SystemRuntime& runtime, const Group& group, std::size_t a
                                   0) != nullptr;
       })) {
     throw_last_error();
+  }
+  if (group.workload == Workload::kPage) {
+    // Sockets in TIME_WAIT would use up the ephemeral ports, and so limit the rate of pages.
+    const linger no_time_wait{.l_onoff = 1, .l_linger = 0};
+    setsockopt(mysql_get_socket(handle_.get()), SOL_SOCKET, SO_LINGER, &no_time_wait,
+               sizeof no_time_wait);
   }
   if (EventLoop::get_current() != nullptr) {
     // A duplicate, because the library closes its own descriptor after an error.

@@ -9,8 +9,6 @@ namespace {
 
 namespace json = boost::json;
 
-// An event's effects can outlast its command: sessions resume, and the old copy is deleted.
-constexpr Duration kEventTail = 100ms;
 constexpr double kBucketsPerDoubling = 4;
 
 // Latencies in milliseconds, from each operation's scheduled time.
@@ -32,7 +30,7 @@ json::value summarize_latencies(std::vector<float> latencies) {
           {"p999", get_quantile(0.999)}, {"max", latencies.back()},  {"histogram", histogram}};
 }
 
-// Intervals in ascending order that do not overlap, each with the longest wait that touched it.
+// Intervals in ascending order that do not overlap, each with the longest latency that touched it.
 class StallWindows {
  public:
   void add_window(Interval interval) { windows_.emplace_back(interval, 0); }
@@ -45,7 +43,7 @@ class StallWindows {
         windows_, [&](const auto& entry) { return entry.first.end <= sample.start; });
     const auto first_window = window;
     for (; window != windows_.end() && window->first.start <= end; ++window) {
-      window->second = std::max(window->second, sample.wait_milliseconds);
+      window->second = std::max(window->second, sample.get_latency_milliseconds());
     }
     return window != first_window;
   }
@@ -65,14 +63,12 @@ class StallWindows {
 void add_latency_fields(const Scenario& scenario, const TrafficLog& log, std::size_t group_index,
                         json::object& report) {
   StallWindows event_windows;
-  StallWindows
-      idle_windows;  // Just before each event, and as long as it where the interval allows.
-  const Duration tail = std::min(kEventTail, scenario.event_interval);
-  for (const EventLog& event : log.events) {
-    const auto [start, end] = event.interval;
-    event_windows.add_window({start, end + tail});
-    idle_windows.add_window(
-        {start - std::min(end + tail - start, scenario.event_interval - tail), start});
+  for (const Interval& window : log.event_windows) {
+    event_windows.add_window(window);
+  }
+  StallWindows idle_windows;
+  for (const Interval& window : log.idle_windows) {
+    idle_windows.add_window(window);
   }
   StallWindows timeline;
   for (TimePoint time = log.measured.start; scenario.timeline_step > 0s && time < log.measured.end;
@@ -94,7 +90,7 @@ void add_latency_fields(const Scenario& scenario, const TrafficLog& log, std::si
         idle_windows.add_sample(sample, think_time);
       }
       (is_during_event ? during_events : outside_events)
-          .push_back(sample.queue_milliseconds + sample.wait_milliseconds);
+          .push_back(sample.get_latency_milliseconds());
     }
   }
   report["operations_per_second"] = (during_events.size() + outside_events.size()) /

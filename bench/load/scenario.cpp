@@ -75,6 +75,11 @@ Group parse_group(const json::value& value) {
     throw std::invalid_argument(fmt::format(
         "group {} needs an address, an account, a database and a row_count of 2", group.name));
   }
+  if (group.rate * to_seconds(group.think_time) >= group.connection_count) {
+    throw std::invalid_argument(
+        fmt::format("group {} cannot reach rate={} with its think_time and connection_count={}",
+                    group.name, group.rate, group.connection_count));
+  }
   return group;
 }
 
@@ -100,6 +105,7 @@ Scenario parse_scenario(const std::string& text) {
   reader.read_field("event_commands", scenario.event_commands);
   reader.read_field("event_count", scenario.event_count);
   reader.read_field("event_interval", scenario.event_interval);
+  reader.read_field("has_idle_windows", scenario.has_idle_windows);
   reader.read_field("timeline_step", scenario.timeline_step);
   reader.reject_unread_keys();
   if (scenario.event_count > 0 && scenario.event_commands.empty()) {

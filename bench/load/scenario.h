@@ -47,6 +47,8 @@ struct Scenario {
   std::vector<std::string> event_commands;
   std::size_t event_count = 0;
   Duration event_interval = 1s;
+  // Adds a window without an event, as long as that event's, after each event and its interval.
+  bool has_idle_windows = false;
   Duration timeline_step = 0s;  // 0 omits the timeline from the report.
 };
 

@@ -13,6 +13,8 @@ namespace {
 
 constexpr double kZipfExponent = 0.99;
 constexpr std::size_t kConcurrentConnects = 32;
+// An event's effects can outlast its command: sessions resume, and the old copy is deleted.
+constexpr Duration kEventTail = 100ms;
 
 struct ClientPlan {
   const DatabaseChoice* choice;
@@ -85,15 +87,23 @@ void run_events(Runtime& runtime, const Scenario& scenario, TrafficLog& log) {
   runtime.sleep_for(scenario.warmup);
   log.measured.start = runtime.now();
   for (std::size_t index = 0; index < scenario.event_count; ++index) {
-    runtime.sleep_for(scenario.event_interval);
-    log.events.push_back(
+    if (index == 0) {
+      runtime.sleep_for(scenario.event_interval);
+    }
+    const EventLog& event = log.events.emplace_back(
         run_event(runtime, scenario.event_commands[index % scenario.event_commands.size()]));
-    if (log.events.back().exit_status != 0) {
+    const Interval window{event.interval.start,
+                          event.interval.end + std::min(kEventTail, scenario.event_interval)};
+    log.event_windows.push_back(window);
+    runtime.sleep_for(scenario.event_interval);
+    if (event.exit_status != 0) {
       break;
     }
-  }
-  if (scenario.event_count > 0) {
-    runtime.sleep_for(scenario.event_interval);
+    if (scenario.has_idle_windows) {
+      const TimePoint start = runtime.now();
+      log.idle_windows.push_back({start, start + (window.end - window.start)});
+      runtime.sleep_until(log.idle_windows.back().end);
+    }
   }
   runtime.sleep_until(log.measured.start + scenario.duration);
   log.measured.end = runtime.now();

@@ -31,6 +31,9 @@ struct TrafficLog {
   Interval measured;  // Excludes the warm-up.
   std::deque<GroupLog> groups;
   std::vector<EventLog> events;
+  // The intervals for which stalls are reported.
+  std::vector<Interval> event_windows;
+  std::vector<Interval> idle_windows;
 };
 
 // Runs the clients and events of `scenario`, then checks the server's contents.
