@@ -1,0 +1,85 @@
+"""Archives a crashed cluster and a snapshot file of the build that TENANTDB_BUILD names.
+
+Usage, for a release that changes a format: python3 -m upgrade upgrade/COMMIT.tar.xz
+"""
+
+import json
+import sys
+import tarfile
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+from harness import Cluster, ports, query_rows, wait_until
+from upgrade.contents import ACCOUNT_NAMES, PASSWORD, read_history, read_tables
+
+SCHEMA = [
+    "CREATE DATABASE shop", "CREATE DATABASE ledger CHARACTER SET latin1", "CREATE DATABASE old",
+    "CREATE TABLE old.t (a INT)", "INSERT INTO old.t VALUES (1)", "DROP DATABASE old",
+    "CREATE TABLE shop.customers (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(40) COLLATE"
+    " utf8mb4_unicode_ci UNIQUE, note TEXT, FULLTEXT (note))",
+    "CREATE TABLE shop.orders (id INT AUTO_INCREMENT PRIMARY KEY, customer INT REFERENCES"
+    " customers (id) ON DELETE CASCADE, net DECIMAL(9, 2) CHECK (net > 0), gross DECIMAL(9, 2)"
+    " AS (net * 1.2) STORED, KEY by_gross (gross))",
+    "CREATE VIEW shop.totals AS SELECT customer, SUM(net) AS net FROM shop.orders GROUP BY 1",
+    "CREATE TABLE ledger.all_types (a BIGINT UNSIGNED, b DOUBLE, c DATETIME(3), d TIMESTAMP NULL,"
+    " e TIME, f ENUM('x', 'y'), g SET('x', 'y'), h BIT(5), i VARBINARY(9), j CHAR(4), k YEAR)",
+    "INSERT INTO ledger.all_types VALUES (18446744073709551615, 0.25, '2020-02-29 01:02:03.456',"
+    " '2021-10-31 01:30:00', '-12:00:01', 'y', 'x,y', 21, x'00ff', 'é', 1999)",
+    "ALTER TABLE ledger.all_types ADD l INT DEFAULT 7",
+    "CREATE TABLE ledger.documents (id INT AUTO_INCREMENT PRIMARY KEY, body LONGTEXT)",
+]
+
+
+def write_rows(account, label):
+    """Commits a transaction across two databases, and one that is large enough to spill."""
+    account.execute(
+        "BEGIN", f"INSERT INTO shop.customers VALUES (NULL, 'Zoë {label}', 'wholesale {label}')",
+        "INSERT INTO shop.orders (customer, net) SELECT id, 12.5 * id FROM shop.customers",
+        f"INSERT INTO ledger.documents VALUES (NULL, '{label}')", "COMMIT",
+        "BEGIN", *["INSERT INTO ledger.documents VALUES (NULL, REPEAT('a', 500000))"] * 40,
+        "COMMIT", "UPDATE shop.orders SET net = net + 1",
+    )
+
+
+def write_cluster(cluster):
+    """Leaves some commits in the accounts' files and later ones only in the WALs."""
+    cluster.start()
+    accounts = [cluster.create_account(name, "s0", PASSWORD) for name in ACCOUNT_NAMES]
+    for account in accounts:
+        wait_until(lambda: account.get_status()["standby"])
+        account.execute(
+            *SCHEMA, f"GRANT SELECT ON shop.* TO {account.name}_web IDENTIFIED BY '{PASSWORD}'")
+        cluster.run("account", "limits", account.name, "--connections", 77)
+        write_rows(account, "flushed")
+    accounts[1].move_to("s1")
+    cluster.run("snapshot", "create", accounts[0].name, "--output", cluster.directory / "snapshot")
+    expected = {"snapshot": read_tables(accounts[0])}
+    cluster.stop()
+    cluster.start()
+    for account in accounts:
+        wait_until(lambda: account.get_status()["standby"])
+        write_rows(account, "unflushed")
+        expected[account.name] = {"tables": read_tables(account), "history": read_history(account)}
+    connection = accounts[0].connect(autocommit=False)
+    query_rows(connection, "DELETE FROM shop.customers")
+    cluster.stop(force=True)
+    (cluster.directory / "expected.json").write_text(json.dumps(expected))
+
+
+def main():
+    # The archived records name these ports, so they lie outside the range that tests use.
+    ports.BASE_PORTS = range(9900, 9901)
+    with tempfile.TemporaryDirectory() as directory:
+        with closing(Cluster(Path(directory) / "cluster", server_count=2)) as cluster:
+            write_cluster(cluster)
+        with tarfile.open(sys.argv[1], "w:xz") as archive:
+            for name in ["s0/data", "s1/data", "etcd0/data", "snapshot", "expected.json"]:
+                archive.add(
+                    cluster.directory / name, name,
+                    filter=lambda member: None if member.name.endswith("wal/0.tmp") else member,
+                )
+
+
+if __name__ == "__main__":
+    main()
