@@ -6,7 +6,8 @@ import itertools
 import signal
 import sys
 import time
-from contextlib import closing
+from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 
 from faults.injector import ALL_FAULTS, NETWORK_FAULTS, FaultInjector, make_schedule
@@ -15,7 +16,7 @@ from faults.workload import RoundResult, Workload
 from harness import Cluster
 from soak.background_load import BackgroundLoad
 from soak.resources import (
-    DEFAULT_GROWTH_LIMITS, Sample, check_growth, compute_minima, sample_resources
+    DEFAULT_GROWTH_LIMITS, Sample, check_growth, sample_peaks, sample_resources
 )
 
 # These are never killed, so that no restart hides a leak. They are still paused and partitioned.
@@ -71,21 +72,23 @@ def run_soak(
                 cluster.directory, 4, arguments.seed * 1000 + round_count, arguments.directory
             )
             # The workload forks, so it starts before the other threads do.
-            faults = []
-            with workload:
-                # The load's check can decide only 44 writes of unknown outcome, and each fault can
-                # leave one for each connection.
-                for kind in itertools.islice(schedule, arguments.faults):
-                    with background_load.run_round():
-                        faults += injector.run_faults([kind], arguments.fault_seconds)
-                    total.add_result(background_load.check_round(faults))
+            with workload, ExitStack() as samplers, background_load.run_round():
+                peaks = {
+                    server.name: samplers.enter_context(
+                        sample_peaks(partial(getattr, server, "pid"), server.data_directory))
+                    for server in cluster.servers
+                }
+                faults = injector.run_faults(
+                    list(itertools.islice(schedule, arguments.faults)), arguments.fault_seconds)
+            total.add_result(background_load.check_round(faults))
             total.add_result(workload.check_accounts(faults, max_stall=None))
             workload.drop_accounts()
             round_count += 1
             time.sleep(arguments.idle_seconds)
             for server in cluster.servers:
                 pid = spared_pids.get(server.name, server.pid)
-                samples[server.name].append(sample_resources(pid, server.data_directory))
+                samples[server.name].append(
+                    sample_resources(pid, server.data_directory) | peaks[server.name])
                 writer.writerow({
                     "seconds": round(time.monotonic() - start), "server": server.name,
                     **{name: round(value, 1) for name, value in samples[server.name][-1].items()},
@@ -109,9 +112,6 @@ def main() -> None:
     violations = result.violations
     limits = {name: getattr(arguments, f"max_growth_{name}") for name in DEFAULT_GROWTH_LIMITS}
     for server, server_samples in samples.items():
-        for resource in limits:
-            minima = compute_minima(server_samples, resource)
-            print(f"{server} {resource} minima:", *(f"{value:.1f}" for value in minima))
         violations += [f"{server}: {text}" for text in check_growth(server_samples, limits)]
     print(*violations[:50], f"violations: {len(violations)}", sep="\n")
     sys.exit(1 if violations else 0)

@@ -1,14 +1,22 @@
 """Samples the resources of a process, and detects their growth."""
 
 import os
-from contextlib import suppress
+import time
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Iterator
+from typing import Callable, Iterator
+
+from harness.background import run_in_background
 
 MEBIBYTE = 2**20
 Sample = dict[str, float]
-# The allowed rise of each resource's minimum, from the middle third of a run to its end.
-DEFAULT_GROWTH_LIMITS = {"memory_mib": 16, "descriptors": 8, "disk_mib": 32}
+PEAK_PREFIX = "peak_"
+PEAK_SAMPLE_SECONDS = 0.25
+# The allowed rise of each figure, from the middle third of a run to its end.
+DEFAULT_GROWTH_LIMITS = {
+    "memory_mib": 16, "descriptors": 8, "disk_mib": 32,
+    "peak_memory_mib": 64, "peak_descriptors": 32, "peak_disk_mib": 64,
+}
 
 
 def measure_disk_bytes(directory: Path) -> int:
@@ -29,22 +37,33 @@ def sample_resources(pid: int, data_directory: Path) -> Sample:
     }
 
 
-def compute_minima(samples: list[Sample], resource: str) -> list[float]:
-    """Returns the minimum of each third, which a leak raises and a burst of load does not.
+@contextmanager
+def sample_peaks(get_pid: Callable[[], int], data_directory: Path) -> Iterator[Sample]:
+    """Yields each resource's peak, which is final after the block. The process may restart."""
+    peaks: Sample = {}
 
-    Requires: at least three samples.
-    """
-    values = [sample[resource] for sample in samples]
-    return [
-        min(values[index * len(values) // 3:(index + 1) * len(values) // 3])
-        for index in range(3)
-    ]
+    def update_peaks() -> None:
+        with suppress(OSError, LookupError):
+            for name, value in sample_resources(get_pid(), data_directory).items():
+                peaks[PEAK_PREFIX + name] = max(value, peaks.get(PEAK_PREFIX + name, 0))
+        time.sleep(PEAK_SAMPLE_SECONDS)
+
+    with run_in_background(update_peaks):
+        yield peaks
+        update_peaks()
 
 
 def check_growth(samples: list[Sample], limits: Sample) -> Iterator[str]:
-    """Compares the last ninth with the middle third. In the first, caches and change logs fill."""
+    """Compares the last ninth with the middle third. In the first, caches and change logs fill.
+
+    A leak raises the minimum of the idle samples, and an unbounded queue the maximum of the peaks.
+    Requires: at least three samples.
+    """
+    count = len(samples)
     for resource, limit in limits.items():
-        middle = compute_minima(samples, resource)[1]
-        last = min(sample[resource] for sample in samples[8 * len(samples) // 9:])
+        values = [sample[resource] for sample in samples]
+        aggregate = max if resource.startswith(PEAK_PREFIX) else min
+        middle = aggregate(values[count // 3:2 * count // 3])
+        last = aggregate(values[8 * count // 9:])
         if last - middle > limit:
             yield f"{resource} grew from {middle:.1f} to {last:.1f}: limit={limit}"

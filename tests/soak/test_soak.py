@@ -8,7 +8,9 @@ from contextlib import ExitStack
 import pytest
 
 from harness.commands import REPOSITORY
-from soak.resources import DEFAULT_GROWTH_LIMITS, MEBIBYTE, check_growth, sample_resources
+from soak.resources import (
+    DEFAULT_GROWTH_LIMITS, MEBIBYTE, check_growth, sample_peaks, sample_resources
+)
 
 
 def test_three_rounds_complete(tmp_path):
@@ -16,8 +18,9 @@ def test_three_rounds_complete(tmp_path):
     subprocess.run(
         [
             sys.executable, "-m", "soak", tmp_path / "run", "--seconds=0", "--faults=1",
-            "--fault-seconds=2", "--idle-seconds=1", "--rate=500", "--max-growth-memory-mib=500",
-            "--max-growth-descriptors=100", "--max-growth-disk-mib=200",
+            "--fault-seconds=2", "--idle-seconds=1", "--rate=500",
+            *(f"--max-growth-{prefix}{limit}" for prefix in ["", "peak-"]
+              for limit in ["memory-mib=500", "descriptors=100", "disk-mib=200"]),
             "--kinds", "kill_server", "pause_server", "erase_disk",
         ],
         cwd=REPOSITORY / "tests", check=True,
@@ -25,7 +28,7 @@ def test_three_rounds_complete(tmp_path):
     assert len((tmp_path / "run" / "samples.csv").read_text().splitlines()) == 1 + 3 * 3
 
 
-@pytest.mark.parametrize("leaked_resource", [None, *DEFAULT_GROWTH_LIMITS])
+@pytest.mark.parametrize("leaked_resource", [None, "memory_mib", "descriptors", "disk_mib"])
 def test_leak_in_this_process_is_detected(tmp_path, leaked_resource):
     samples, buffers = [], []
     with ExitStack() as open_files:
@@ -37,9 +40,22 @@ def test_leak_in_this_process_is_detected(tmp_path, leaked_resource):
                     open_files.enter_context(open(os.devnull))
             elif leaked_resource == "disk_mib":
                 (tmp_path / str(index)).write_bytes(os.urandom(40 * MEBIBYTE))
-            samples.append(sample_resources(os.getpid(), tmp_path))
+            with sample_peaks(os.getpid, tmp_path) as peaks:
+                sample = sample_resources(os.getpid(), tmp_path)
+            samples.append(sample | peaks)
     detected = [text.split()[0] for text in check_growth(samples, DEFAULT_GROWTH_LIMITS)]
     assert detected == ([leaked_resource] if leaked_resource else [])
+
+
+def test_rising_peak_is_detected(tmp_path):
+    samples = []
+    for index in range(3):
+        with ExitStack() as open_files, sample_peaks(os.getpid, tmp_path) as peaks:
+            for _ in range(50 * index):
+                open_files.enter_context(open(os.devnull))
+        samples.append(sample_resources(os.getpid(), tmp_path) | peaks)
+    assert [text.split()[0] for text in check_growth(samples, DEFAULT_GROWTH_LIMITS)] == [
+        "peak_descriptors"]
 
 
 def test_growth_that_starts_in_the_last_third_is_detected():
