@@ -8,7 +8,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is down or not ready"}
       - alert: TenantdbAccountsNotServing
-        expr: tenantdb_accounts_degraded{problem!="no_standby"} > 0
+        expr: tenantdb_accounts_degraded{problem=~"needs_recovery|not_serving"} > 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} do not serve"}
@@ -17,6 +17,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} have one copy"}
+      - alert: TenantdbAccountsDamaged
+        expr: tenantdb_accounts_degraded{problem="damaged"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} have no intact copy"}
       - alert: TenantdbCopyQuarantined
         expr: tenantdb_copies_quarantined > 0
         labels: {severity: critical}

@@ -40,7 +40,6 @@ Result<std::unique_ptr<LogSet>> LogSet::open(Runtime& runtime, FileSystem& file_
   auto logs = std::make_unique<LogSet>(runtime, file_system, std::move(directory), limits);
   if (!manifest.empty()) {
     TDB_TRY(logs->decode_manifest(manifest));
-    TDB_TRY(runtime.run_blocking([&] { return logs->check_file_sizes(); }));
   }
   return logs;
 }
@@ -62,23 +61,6 @@ Result<void> LogSet::decode_manifest(std::string_view manifest) {
   if (!reader.ok()) {
     return make_error(ErrorCode::kCorruption, "malformed change log manifest: directory={}",
                       directory_);
-  }
-  return {};
-}
-
-Result<void> LogSet::check_file_sizes() const {
-  for (const SegmentFile& file : list_files()) {
-    const std::string path = directory_ + "/" + file.name;
-    const Result<FileStatus> status = file_system_.get_status(path);
-    if (!status.has_error(ErrorCode::kNotFound)) {
-      TDB_TRY(status);
-    }
-    if (const std::uint64_t size = status.ok() ? status->size : 0; size < file.size) {
-      return make_error(ErrorCode::kCorruption,
-                        "a change log segment is missing or truncated: path={} size={} "
-                        "expected_size={}",
-                        path, size, file.size);
-    }
   }
   return {};
 }

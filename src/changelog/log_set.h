@@ -65,8 +65,7 @@ struct LogFlush {
 class LogSet {
  public:
   // `manifest` is empty for new logs. Bytes and files that it does not name were written after it:
-  // they are ignored, and the caller appends their records again. A file that is shorter
-  // than it says is kCorruption. Suspends.
+  // they are ignored, and the caller appends their records again. Suspends.
   static Result<std::unique_ptr<LogSet>> open(Runtime& runtime, FileSystem& file_system,
                                               std::string directory, SegmentLimits limits,
                                               std::string_view manifest);
@@ -109,7 +108,6 @@ class LogSet {
  private:
   std::string get_path(DatabaseId database, const Segment& segment) const;
   Result<void> decode_manifest(std::string_view manifest);
-  Result<void> check_file_sizes() const;
   Result<void> write_segments(const LogFlush& flush);
   void expire_first_segment(DatabaseLog& log);
   void count_unsynced_bytes();

@@ -14,6 +14,14 @@ void Actor::wake_if_due(TimePoint now) {
   }
 }
 
+std::function<void()> Actor::make_waker() {
+  return [actor = weak_from_this()] {
+    if (const auto self = actor.lock()) {
+      self->wake();
+    }
+  };
+}
+
 void Actor::post(TaskFunction message) {
   std::unique_lock lock(lock_);
   if (message) {

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -25,6 +26,8 @@ class Actor : public std::enable_shared_from_this<Actor> {
   // Makes step() run soon. Never suspends.
   void wake() { post(nullptr); }
   void wake_if_due(TimePoint now);
+  // Returns a function that calls wake() as long as this actor exists.
+  std::function<void()> make_waker();
 
  protected:
   // Runs `message` and then step(). Never suspends.

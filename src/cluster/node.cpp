@@ -72,6 +72,7 @@ class Node::Implementation {
   OutgoingLinks links;
   NodeContext context;
   ControllerTable controllers;
+  CopyCheckService copy_check_service;
   ReplicaService replica_service;
 
  private:
@@ -113,6 +114,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       links(replication),
       context{replication, links, peers, routes, route_publisher, moves},
       controllers(context),
+      copy_check_service(replication),
       replica_service(replication, std::bind_front(&Implementation::handle_attach, this)) {
   routes.get_addresses().remember_address(identity.name, identity.peer_address);
   rpc.register_stream_handler(kRecordHintMethod,
@@ -151,7 +153,7 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
 Result<void> Node::Implementation::load_controllers(bool is_disk_rolled_back) {
   const TimePoint deadline = std::max(runtime.now() + kListTimeout, writer.make_deadline());
   TDB_ASSIGN(auto records, registry.list_accounts_on_server(identity.name, deadline));
-  std::map<AccountId, std::shared_ptr<txn::Account>> copies;
+  std::map<AccountId, std::vector<std::shared_ptr<txn::Account>>> copies;
   std::set<AccountId> listed_ids;
   for (const AccountRecord& record : records) {
     listed_ids.insert(record.id);
@@ -159,7 +161,7 @@ Result<void> Node::Implementation::load_controllers(bool is_disk_rolled_back) {
   std::vector<std::shared_ptr<txn::Account>> unlisted_copies;
   std::vector<std::string> unlisted_names;
   for (const auto& copy : replication.store.list_copies()) {
-    copies.emplace(copy->get_key().account, copy);
+    copies[copy->get_key().account].push_back(copy);
     if (!listed_ids.contains(copy->get_key().account)) {
       unlisted_copies.push_back(copy);
       unlisted_names.push_back(copy->get_metadata());
@@ -272,7 +274,7 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
   }
   TDB_TRY(record);
   const State state =
-      controllers.open_controller(*record, account)
+      controllers.open_controller(*record, {account})
           ->wait_for_state([](const State& state) { return state.is_placement_settled; },
                            std::min(deadline, runtime.now() + kStandbyWaitTimeout));
   return state.status.record;

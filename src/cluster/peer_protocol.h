@@ -16,6 +16,7 @@ inline constexpr char kLinkMethod[] = "cluster.v1.link";
 inline constexpr char kHeartbeatMethod[] = "cluster.v1.heartbeat";
 inline constexpr char kCatchUpMethod[] = "cluster.v1.catch_up";
 inline constexpr char kFileMethod[] = "cluster.v1.files";
+inline constexpr char kCopyCheckMethod[] = "cluster.v1.copy_check";
 inline constexpr char kRecordHintMethod[] = "cluster.v1.record_hint";
 inline constexpr char kRouteWatchMethod[] = "cluster.v1.route_watch";
 

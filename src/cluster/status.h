@@ -64,6 +64,7 @@ struct CopyStatus {
   AccountRecord record;  // As this server last saw it.
   CopyRole role = CopyRole::kRetired;
   bool serving = false;
+  bool is_damaged = false;  // It has tolerated damage, which `detail` describes.
   // Why an owner does not serve or lacks a standby, or why a replica is not current. Else empty.
   std::string detail;
   Sequence applied_sequence{};

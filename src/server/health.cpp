@@ -10,6 +10,9 @@ std::string_view find_problem(const cluster::CopyStatus& owner, int expected_cop
   if (!owner.serving) {
     return "not_serving";
   }
+  if (owner.is_damaged) {
+    return "damaged";
+  }
   return expected_copy_count > 1 && !owner.record.standby ? "no_standby" : "";
 }
 

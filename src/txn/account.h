@@ -143,6 +143,14 @@ struct AccountStatistics {
   TransactionStatistics transactions;
 };
 
+// Damage that leaves a copy in service, because another copy may have it too or may be worse.
+struct ToleratedDamage {
+  Error error;
+  // The tables could not be read, or differ from their checksums although their files are valid.
+  // Otherwise only the change logs are damaged.
+  bool affects_tables = false;
+};
+
 // One copy of an account on this server. It starts as a replica, also after a restart. Its engine
 // and change logs open on demand and close when idle; functions that open them say so. Thread-safe.
 // After deletion or Store::stop(), functions fail with kNotOwner. It must not outlive its Store.
@@ -223,7 +231,8 @@ class Account {
   virtual Result<AccountContents> get_contents() = 0;
   virtual Result<engine::Snapshot> get_snapshot() = 0;
   // As get_contents(), after it has checked all files and compared every space's checksum with a
-  // full scan. Commits continue meanwhile. Damage is kCorruption; damaged data also quarantines.
+  // full scan. Commits continue meanwhile. Damage is reported as by any other read.
+  // Success clears get_tolerated_damage().
   virtual Result<AccountContents> verify_contents() = 0;
 
   // Snapshots.
@@ -242,8 +251,8 @@ class Account {
   // Makes the names of those files durable, for a transfer that is to resume after a power loss.
   virtual Result<void> sync_snapshot_directories() = 0;
   // Checks the head and every checksum in the received files, makes them durable as the copy's
-  // contents, and starts replay.
-  virtual Result<void> install_snapshot() = 0;
+  // contents, and starts replay. With `tolerates_log_damage`, the change logs may be damaged.
+  virtual Result<void> install_snapshot(bool tolerates_log_damage = false) = 0;
 
   // Damage.
 
@@ -251,9 +260,9 @@ class Account {
   // unapplied commits are kept.
   virtual void quarantine(Error reason) = 0;
   virtual std::optional<Error> get_quarantine_reason() const = 0;
-  // The first damage that a read has found in the change logs. The data is intact, so the copy
-  // keeps serving.
-  virtual std::optional<Error> get_log_damage() const = 0;
+  virtual std::optional<ToleratedDamage> get_tolerated_damage() const = 0;
+  // When the installation or verify_contents() last found the tables intact, in this process.
+  virtual std::optional<TimePoint> get_verification_time() const = 0;
   // Removes every change log segment that is neither pinned nor still being written.
   virtual Result<void> discard_history() = 0;
 };

@@ -81,8 +81,8 @@ class CommitPipeline {
   // with kNotFound if retention has removed any.
   virtual Result<void> visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
                                      absl::FunctionRef<void(std::string_view)> visit_drop) = 0;
-  // A read has found damage in the engine's files. May close the manager, and suspend.
-  virtual void report_corruption(const Error& error) = 0;
+  // A read of the engine's files has failed. May close the manager, and suspend.
+  virtual void report_read_error(const Error& error) = 0;
 
  protected:
   ~CommitPipeline() = default;

@@ -126,8 +126,8 @@ class Store {
   virtual std::shared_ptr<Account> find_copy(CopyKey key) const = 0;
   // Ascending by key.
   virtual std::vector<std::shared_ptr<Account>> list_copies() const = 0;
-  // `handler` runs on a task of its own whenever a copy is quarantined, or its change logs are
-  // first found damaged. Replacing it waits for running calls.
+  // `handler` runs on a task of its own whenever a copy is quarantined, or is found to have
+  // tolerated damage. Replacing it waits for running calls.
   virtual void set_damage_handler(std::function<void(CopyKey)> handler) = 0;
 
   // kNoSpace if fewer than `byte_count` bytes are usable.

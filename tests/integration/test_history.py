@@ -219,7 +219,7 @@ def test_damaged_file_is_found_and_repaired(make_cluster: MakeCluster, server: s
     assert len(shop.read_change_log("shop")) == 502
 
 
-def test_discarding_a_damaged_log_lets_the_only_copy_move(make_cluster: MakeCluster) -> None:
+def test_damaged_log_moves_with_the_only_copy_until_discarded(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(server_count=2, copies=1)
     shop = create_shop(cluster.create_account(server="s0"))
     insert_orders(shop, range(50))
@@ -228,13 +228,13 @@ def test_discarding_a_damaged_log_lets_the_only_copy_move(make_cluster: MakeClus
     invert_byte(path)
     cluster.start()
     insert_orders(shop, range(50, 51))
-    assert "damaged" in cluster.run("move", shop.name, "--to", "s1", check=False).stderr
+    shop.move_to("s1")
 
     assert cluster.run("log", "discard", shop.name, check=False).returncode == 1
-    assert path.exists()
+    assert cluster.run("verify", shop.name, check=False).returncode == 1
     result = cluster.run_json("log", "discard", shop.name, "--accept-history-loss")
     assert result == {"retained_bytes": 0}
-    shop.move_to("s1")
+    shop.move_to("s0")
     insert_orders(shop, range(51, 52))
     assert list_orders(shop) == list(range(52))
     assert [commit["position"] for commit in shop.read_change_log("shop")] == [54]

@@ -74,8 +74,8 @@ Result<void> CatchUp::create_copy() {
   const std::uint64_t size_estimate =
       statistics.engine_bytes + statistics.unflushed_bytes + statistics.log_bytes;
   wire::CatchUpRequest request;
-  if (progress_.may_replay_history && size_estimate <= kMaxReplayedBytes &&
-      start_records(Sequence{}).ok()) {
+  if (progress_.may_replay_history && !account_.get_tolerated_damage() &&
+      size_estimate <= kMaxReplayedBytes && start_records(Sequence{}).ok()) {
     request.set_create_empty_copy(true);
     return call_replica(request, kRequestTimeout);
   }
@@ -151,10 +151,12 @@ Result<void> CatchUp::finish_transfer() {
   const TimePoint sent_time = context_.runtime.now();
   wire::CatchUpRequest request;
   request.set_install_snapshot(true);
+  const std::optional<txn::ToleratedDamage> damage = account_.get_tolerated_damage();
+  request.set_tolerates_log_damage(damage && !damage->affects_tables);
   const Result<void> result =
       file_result.ok() ? call_replica(request, kInstallTimeout) : file_result;
-  if (result.has_error(ErrorCode::kCorruption)) {
-    // If the damage is here and not in transit, this quarantines the copy.
+  if (result.has_error(ErrorCode::kCorruption) || result.has_error(ErrorCode::kIoError)) {
+    // If the damage is here and not in transit, this records it for the next attempt.
     TDB_PROBE("cluster.snapshot_damaged");
     log_error("a snapshot arrived damaged: source_is_intact={}: {}",
               account_.verify_contents().ok(), result.error().message);

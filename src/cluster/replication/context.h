@@ -38,6 +38,7 @@ struct ReplicationContext {
   std::atomic<bool> is_draining = false;
   std::atomic<bool> is_handing_over = false;  // Before a planned stop.
   std::atomic<std::uint64_t> sent_bytes = 0;
+  Mutex verification_mutex;  // Held while a CopyCheck reads a whole copy.
 
   // Fails while this server's disk hangs. The server then exchanges no heartbeats, removes no
   // standby and takes over no account, so the other copies proceed as if it were cut off.

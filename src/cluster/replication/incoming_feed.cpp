@@ -282,7 +282,7 @@ Result<void> IncomingFeed::run_catch_up_step(const wire::CatchUpRequest& request
     }
     case wire::CatchUpRequest::kInstallSnapshot: {
       TDB_ASSIGN(const auto account, get_account());
-      return account->install_snapshot();
+      return account->install_snapshot(request.tolerates_log_damage());
     }
     case wire::CatchUpRequest::STEP_NOT_SET:
       break;

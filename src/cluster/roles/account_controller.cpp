@@ -16,17 +16,23 @@ constexpr Duration kCommitPollInterval = 1ms;
 }  // namespace
 
 AccountController::AccountController(NodeContext& context, const AccountRecord& record,
-                                     std::shared_ptr<txn::Account> account,
+                                     std::vector<std::shared_ptr<txn::Account>> copies,
                                      std::optional<CopyHealth> restart_health)
     : Actor(context.replication.runtime, context.replication.tasks),
       context_(context),
       name_(record.name),
       route_(context.routes.observe_record(record)),
       record_(context, record),
-      account_(std::move(account)),
+      retired_copies_(context.replication),
+      damage_review_(context.replication),
       unconfirmed_health_(restart_health),
       state_{.status = {.record = record, .role = get_role()}},
-      tick_time_(context.now()) {}
+      tick_time_(context.now()) {
+  for (auto& copy : copies) {
+    retired_copies_.add_copy(std::move(copy));
+  }
+  select_named_copy();
+}
 
 AccountController::State AccountController::get_state() const {
   std::unique_lock lock(state_lock_);
@@ -94,6 +100,8 @@ TimePoint AccountController::step() {
     owner_.reset();
     replica_.reset();
     account_.reset();
+    retired_copies_.take_copies();
+    damage_review_.step(*this, *record_, nullptr);
     is_finished_ = true;
   } else {
     // The roles go on without the directory, so a failure here only delays their writes.
@@ -115,6 +123,10 @@ TimePoint AccountController::reconcile() {
   if (const std::optional<TimePoint> retry_time = release_roles()) {
     return *retry_time;
   }
+  if (!owner_) {
+    select_named_copy();
+  }
+  const TimePoint review_time = damage_review_.step(*this, *record_, account_);
   const CopyRole role = get_role();
   if (role == CopyRole::kRetired) {
     unconfirmed_health_.reset();
@@ -125,10 +137,12 @@ TimePoint AccountController::reconcile() {
     const bool has_progressed = result.ok() || result.has_error(ErrorCode::kAborted);
     return context_.now() + (has_progressed ? Duration::zero() : kRetryInterval);
   }
+  const TimePoint next_time = std::min(review_time, retired_copies_.step(*this, *record_));
   if (role == CopyRole::kOwner) {
-    return run_owner();
+    return std::min(next_time, run_owner());
   }
-  return prepare_replica().ok() ? replica_->step() : context_.now() + kCleanupInterval;
+  prepare_replica();
+  return std::min(next_time, replica_->step(damage_review_.get_replacement_reason()));
 }
 
 CopyRole AccountController::get_role() const {
@@ -138,6 +152,21 @@ CopyRole AccountController::get_role() const {
 
 bool AccountController::has_named_copy() const {
   return account_ && find_copy_id(*record_, context_.get_server()) == account_->get_key().copy;
+}
+
+void AccountController::select_named_copy() {
+  if (has_named_copy() && !record_.is_dropped()) {
+    return;
+  }
+  if (account_) {
+    if (replica_) {
+      replica_->close_feed();
+    }
+    retired_copies_.add_copy(std::exchange(account_, nullptr));
+  }
+  if (const auto id = find_copy_id(*record_, context_.get_server()); id && !record_.is_dropped()) {
+    account_ = retired_copies_.take_copy(*id);
+  }
 }
 
 std::optional<TimePoint> AccountController::release_roles() {
@@ -211,55 +240,39 @@ TimePoint AccountController::run_owner() {
     if (find_owner_error()) {
       return kNoDeadline;
     }
-    owner_.emplace(context_, record_, account_, std::exchange(inheritance_, {}),
-                   [actor = weak_from_this()] {
-                     if (const auto self = actor.lock()) {
-                       self->wake();
-                     }
-                   });
+    owner_.emplace(context_, record_, account_, std::exchange(inheritance_, {}), make_waker());
   }
-  const TimePoint next_time = owner_->step();
+  const TimePoint next_time = owner_->step(damage_review_.get_replacement_reason().has_value());
   return owner_->must_yield() || get_role() != CopyRole::kOwner ? context_.now() : next_time;
 }
 
-Result<void> AccountController::prepare_replica() {
+void AccountController::prepare_replica() {
+  select_named_copy();
   if (!replica_) {
     replica_.emplace(context_, record_, account_, std::exchange(inheritance_, {}).is_current);
   }
-  if (account_ && !has_named_copy() && get_role() == CopyRole::kCandidate) {
-    replica_->close_feed();
-    return delete_copy();
-  }
-  return {};
 }
 
 TimePoint AccountController::clean_up() {
-  const auto may_delete = [&] {
-    return record_.is_dropped() || account_->is_awaiting_snapshot() ||
-           context_.replication.is_draining ||
-           (!record_->needs_recovery &&
-            (record_->standby || context_.get_options().copy_count == 1));
-  };
-  if (account_ && !may_delete() && context_.now() >= next_cleanup_time_) {
+  TimePoint next_time = kNoDeadline;
+  if (record_.is_dropped()) {
+    std::ignore = retired_copies_.delete_copies();
+  } else {
+    next_time = retired_copies_.step(*this, *record_);
+  }
+  if (retired_copies_.list_copies().empty()) {
+    is_finished_ = true;
+    return kNoDeadline;
+  }
+  // No feed brings newer records. The first poll is skipped, since this record has just arrived.
+  if (context_.now() >= next_cleanup_time_) {
+    const bool is_first = next_cleanup_time_ == TimePoint::min();
     next_cleanup_time_ = context_.now() + kCleanupInterval;
-    if (record_.refresh().ok() && get_role() != CopyRole::kRetired) {
+    if (!is_first && record_.refresh().ok()) {
       return context_.now();
     }
   }
-  if (account_ && !may_delete()) {
-    return next_cleanup_time_;
-  }
-  if (account_ && !delete_copy().ok()) {
-    return context_.now() + kCleanupInterval;
-  }
-  is_finished_ = true;
-  return kNoDeadline;
-}
-
-Result<void> AccountController::delete_copy() {
-  TDB_TRY(context_.replication.store.delete_copy(account_->get_key()));
-  account_.reset();
-  return {};
+  return std::min(next_time, next_cleanup_time_);
 }
 
 void AccountController::handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
@@ -308,10 +321,7 @@ Result<void> AccountController::accept_attach(const AccountRecord& record,
     return make_error(ErrorCode::kAborted, "the record is not confirmed: account={} server={}",
                       name_, context_.get_server());
   }
-  TDB_TRY(prepare_replica());
-  if (account_ && !has_named_copy()) {
-    return make_error(ErrorCode::kCorruption, "the standby's copy is missing: account={}", name_);
-  }
+  prepare_replica();
   return {};
 }
 
@@ -396,11 +406,28 @@ Result<void> AccountController::recover_account() {
   return call([&] { return force_ownership(); });
 }
 
+std::shared_ptr<txn::Account> AccountController::choose_recovery_copy() const {
+  const auto is_usable = [](const std::shared_ptr<txn::Account>& copy) {
+    return copy && !copy->is_awaiting_snapshot() && !copy->get_quarantine_reason();
+  };
+  std::shared_ptr<txn::Account> best = is_usable(account_) ? account_ : nullptr;
+  // A candidate may not have reached the copy that it replaces.
+  if (!best || get_role() == CopyRole::kCandidate) {
+    for (const auto& copy : retired_copies_.list_copies()) {
+      if (is_usable(copy) &&
+          (!best || copy->get_progress().durable > best->get_progress().durable)) {
+        best = copy;
+      }
+    }
+  }
+  return best;
+}
+
 Result<void> AccountController::force_ownership() {
   TDB_TRY(record_.resolve_uncertainty());
   TDB_TRY(record_.refresh());
-  if (is_finished_ || !account_ || account_->is_awaiting_snapshot() ||
-      account_->get_quarantine_reason() || record_.is_dropped()) {
+  const std::shared_ptr<txn::Account> copy = choose_recovery_copy();
+  if (is_finished_ || !copy || record_.is_dropped()) {
     return make_error(ErrorCode::kFailedPrecondition, "no usable copy: account={} server={}", name_,
                       context_.get_server());
   }
@@ -417,7 +444,7 @@ Result<void> AccountController::force_ownership() {
   }
   // If the outcome is unknown, the usual path takes the role from the resulting record.
   unconfirmed_health_ = unconfirmed_health_.value_or(CopyHealth::kIntact);
-  TDB_TRY(record_.update(force_owner(*record_, {context_.get_server(), account_->get_key().copy})));
+  TDB_TRY(record_.update(force_owner(*record_, {context_.get_server(), copy->get_key().copy})));
   unconfirmed_health_.reset();
   replica_.reset();
   log_warning("recovered by an operator: account={} epoch={}", name_, to_number(record_->epoch));
@@ -447,6 +474,12 @@ void AccountController::publish_state() {
     state.status.detail = owner_->describe_delay();
   } else if (replica_) {
     state.status.detail = replica_->describe_delay();
+  } else if (!is_finished_) {
+    state.status.detail = retired_copies_.get_description();
+  }
+  state.status.is_damaged = !damage_review_.get_description().empty();
+  if (state.status.is_damaged && (is_serving || state.status.detail.empty())) {
+    state.status.detail = damage_review_.get_description();
   }
   std::shared_ptr<txn::Account> account = account_;
   const std::lock_guard guard(state_lock_);

@@ -7,6 +7,8 @@
 
 #include "cluster/actor.h"
 #include "cluster/ownership.h"
+#include "cluster/replication/damage_review.h"
+#include "cluster/replication/retired_copies.h"
 #include "cluster/roles/owner_role.h"
 #include "cluster/roles/replica_role.h"
 #include "cluster/roles/tracked_record.h"
@@ -24,9 +26,10 @@ class AccountController final : public Actor, public IncomingFeed::Host {
     bool is_finished = false;           // It has no role and no copy, and never will again.
   };
 
-  // `account` is nullptr without a copy. With `restart_health`, the record is confirmed first.
+  // `copies` are all of the account's in the store. With `restart_health`, the record is confirmed
+  // first.
   AccountController(NodeContext& context, const AccountRecord& record,
-                    std::shared_ptr<txn::Account> account,
+                    std::vector<std::shared_ptr<txn::Account>> copies,
                     std::optional<CopyHealth> restart_health);
 
   State get_state() const;
@@ -63,16 +66,19 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   CopyRole get_role() const;
   // Whether the local copy is the one that the record names.
   bool has_named_copy() const;
+  // Makes `account_` that copy or nullptr, and retires the previous one. Requires: no `owner_`.
+  void select_named_copy();
   // Ends the roles that the record no longer assigns. Returns when to try again if one must go on.
   std::optional<TimePoint> release_roles();
   Result<void> confirm_copy();
   TimePoint run_owner();
-  Result<void> prepare_replica();
+  void prepare_replica();
   TimePoint clean_up();
-  Result<void> delete_copy();
   Result<void> accept_attach(const AccountRecord& record, const wire::Attach& attach);
   // Runs `command` on the owner, again if its write conflicts with another.
   Result<void> run_owner_command(absl::FunctionRef<Result<void>()> command);
+  // Returns nullptr if no copy can serve.
+  std::shared_ptr<txn::Account> choose_recovery_copy() const;
   Result<void> force_ownership();
   // Why an owner cannot serve without an operator.
   std::optional<Error> find_owner_error() const;
@@ -83,6 +89,8 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   const std::shared_ptr<RouteEntry> route_;
   TrackedRecord record_;
   std::shared_ptr<txn::Account> account_;
+  RetiredCopies retired_copies_;
+  DamageReview damage_review_;
   std::optional<CopyHealth> unconfirmed_health_;  // Set while a confirmation is due.
   RoleInheritance inheritance_;                   // For the next role.
   std::optional<OwnerRole> owner_;

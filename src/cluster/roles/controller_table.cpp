@@ -3,13 +3,13 @@
 namespace tenantdb::cluster {
 
 std::shared_ptr<AccountController> ControllerTable::open_controller(
-    const AccountRecord& record, std::shared_ptr<txn::Account> account,
+    const AccountRecord& record, std::vector<std::shared_ptr<txn::Account>> copies,
     std::optional<CopyHealth> restart_health) {
   const std::lock_guard guard(mutex_);
   std::shared_ptr<AccountController>& controller = controllers_[{record.name, record.id}];
   if (!controller || controller->is_finished()) {
     controller =
-        std::make_shared<AccountController>(context_, record, std::move(account), restart_health);
+        std::make_shared<AccountController>(context_, record, std::move(copies), restart_health);
     controller->wake();
   }
   return controller;

@@ -19,7 +19,7 @@ class ControllerTable {
 
   // Returns the account's controller. If there is none, starts one with these arguments.
   std::shared_ptr<AccountController> open_controller(
-      const AccountRecord& record, std::shared_ptr<txn::Account> account = nullptr,
+      const AccountRecord& record, std::vector<std::shared_ptr<txn::Account>> copies = {},
       std::optional<CopyHealth> restart_health = std::nullopt);
   // nullptr if there is none.
   std::shared_ptr<AccountController> find_controller(const std::string& name, AccountId id) const;

@@ -43,7 +43,7 @@ OwnerRole::~OwnerRole() {
   account_->set_write_rate_limit(0);
 }
 
-TimePoint OwnerRole::step() {
+TimePoint OwnerRole::step(bool needs_replacement) {
   // The controller is about to end this role. Until then, feeds that fail because of the damage
   // must not cost the account its standby.
   if (account_->get_quarantine_reason()) {
@@ -52,7 +52,7 @@ TimePoint OwnerRole::step() {
   update_move();
   TimePoint next_time = update_replicas();
   if (!move_ || !move_->is_fenced()) {
-    const auto [action, server] = choose_owner_action(make_view());
+    const auto [action, server] = choose_owner_action(make_view(needs_replacement));
     if ((action == OwnerAction::kBeginPromotion || action == OwnerAction::kRetireReplicas) &&
         context_.now() < promotion_time_) {
       next_time = std::min(next_time, promotion_time_);
@@ -162,7 +162,7 @@ const ReplicaTracker* OwnerRole::find_standby() const {
   return record_->standby ? find_tracker(record_->standby->server) : nullptr;
 }
 
-OwnerView OwnerRole::make_view() {
+OwnerView OwnerRole::make_view(bool needs_replacement) {
   const ReplicaTracker* standby = find_standby();
   OwnerView view{.copy_count = context_.get_options().copy_count,
                  .is_current = is_current_,
@@ -186,8 +186,8 @@ OwnerView OwnerRole::make_view() {
     }
   }
   const bool is_standby_ready = view.standby == ReplicaState::kReady;
-  // A copy with a damaged change log is rebuilt once it is the standby.
-  const bool prefers_standby = context_.replication.is_handing_over || account_->get_log_damage();
+  // A damaged copy is rebuilt once it is the standby.
+  const bool prefers_standby = context_.replication.is_handing_over || needs_replacement;
   view.must_leave = context_.replication.is_draining || (prefers_standby && is_standby_ready);
   if (is_serving_ && is_standby_ready && view.copy_count > 1 && !view.has_move &&
       record_->candidates.empty()) {

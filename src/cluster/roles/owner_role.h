@@ -33,7 +33,8 @@ class OwnerRole {
   ~OwnerRole();
 
   // Returns when it must run again. Requires: the record names this copy as the owner.
-  TimePoint step();
+  // With `needs_replacement`, it moves the account to the standby.
+  TimePoint step(bool needs_replacement);
 
   bool is_serving() const { return is_serving_; }
   bool is_current() const { return is_current_; }
@@ -66,7 +67,7 @@ class OwnerRole {
   Sequence update_quorum();
   const ReplicaTracker* find_tracker(const std::string& server) const;
   const ReplicaTracker* find_standby() const;
-  OwnerView make_view();
+  OwnerView make_view(bool needs_replacement);
   bool is_standby_misplaced();
 
   Result<void> perform_action(OwnerAction action, const std::string& server);

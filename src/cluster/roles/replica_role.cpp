@@ -35,17 +35,17 @@ ReplicaRole::~ReplicaRole() {
   close_feed();
 }
 
-TimePoint ReplicaRole::step() {
+TimePoint ReplicaRole::step(const std::optional<Error>& replacement_reason) {
   if (fence_ && record_->epoch > fence_->epoch && !has_switched()) {
     fence_.reset();
   }
   if (is_attached()) {
     // Such a copy can still take over, so it is given up only while there is an owner to copy from.
-    if (const std::optional<Error> damage = account_ ? account_->get_log_damage() : std::nullopt) {
+    if (replacement_reason) {
       if (!feed_->get_current_sequence()) {
         return context_.now() + kMinPollInterval;
       }
-      account_->quarantine(*damage);
+      feed_->reject(*replacement_reason);
     }
     return kNoDeadline;
   }

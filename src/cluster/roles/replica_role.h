@@ -19,8 +19,8 @@ class ReplicaRole {
               const std::shared_ptr<txn::Account>& account, bool is_current);
   ~ReplicaRole();
 
-  // Returns when it must run again.
-  TimePoint step();
+  // Returns when it must run again. With `replacement_reason`, it has the owner rebuild the copy.
+  TimePoint step(const std::optional<Error>& replacement_reason);
 
   // Replaces the current feed. Requires: the record is certain, and matches `attach`.
   void attach_feed(std::shared_ptr<IncomingFeed> feed, const wire::Attach& attach);

@@ -297,7 +297,7 @@ Result<void> AccountCopy::prepare_ownership(std::string_view exported_ahead) {
   if (sequencer == nullptr) {
     TDB_ASSIGN(sequencer, create_sequencer());
     TDB_ASSIGN(const engine::Snapshot snapshot, get_snapshot());
-    TDB_TRY(storage_manager_.report_corruption(
+    TDB_TRY(storage_manager_.report_table_read(
         warm_caches(context_.runtime, snapshot, context_.runtime.now() + kWarmUpTimeout)));
   }
   const Result<void> result = sequencer->get_transactions().import_ahead(exported_ahead);
@@ -365,11 +365,8 @@ Result<engine::Snapshot> AccountCopy::get_snapshot() {
 }
 
 Result<AccountContents> AccountCopy::verify_contents() {
-  TDB_ASSIGN(const auto storage, storage_manager_.open());
   const std::unique_ptr<RetentionPin> pin = pin_history(Sequence{0});
-  TDB_ASSIGN(AccountContents contents, storage_manager_.report_corruption(storage->verify_data()));
-  TDB_TRY(storage_manager_.report_log_damage(storage->verify_logs()));
-  return contents;
+  return storage_manager_.verify_contents();
 }
 
 Result<std::unique_ptr<FileSnapshot>> AccountCopy::create_snapshot() {

@@ -84,11 +84,18 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   void verify_snapshot_file(std::string_view name) override {
     storage_manager_.verify_snapshot_file(name);
   }
-  Result<void> install_snapshot() override { return storage_manager_.install_snapshot(); }
+  Result<void> install_snapshot(bool tolerates_log_damage) override {
+    return storage_manager_.install_snapshot(tolerates_log_damage);
+  }
 
   void quarantine(Error reason) override;
   std::optional<Error> get_quarantine_reason() const override;
-  std::optional<Error> get_log_damage() const override { return storage_manager_.get_log_damage(); }
+  std::optional<ToleratedDamage> get_tolerated_damage() const override {
+    return storage_manager_.get_tolerated_damage();
+  }
+  std::optional<TimePoint> get_verification_time() const override {
+    return storage_manager_.get_verification_time();
+  }
   Result<void> discard_history() override { return storage_manager_.discard_history(); }
 
  private:

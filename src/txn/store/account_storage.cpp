@@ -40,6 +40,22 @@ Result<void> verify_log(const std::shared_ptr<const changelog::LogSet>& logs,
   return {};
 }
 
+// Returns the previous size, which is 0 for a missing file.
+Result<std::uint64_t> extend_file(FileSystem& file_system, const std::string& path,
+                                  std::uint64_t min_size) {
+  const Result<FileStatus> status = file_system.get_status(path);
+  if (!status.has_error(ErrorCode::kNotFound)) {
+    TDB_TRY(status);
+  }
+  const std::uint64_t size = status.ok() ? status->size : 0;
+  if (size < min_size) {
+    TDB_TRY(file_system.create_directory(get_parent_path(path)));
+    TDB_ASSIGN(const auto file, file_system.open_file(path, {.mode = OpenMode::kOpenOrCreate}));
+    TDB_TRY(file->truncate(min_size));
+  }
+  return size;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& context,
@@ -283,8 +299,29 @@ Result<AccountStorage::LinkedFiles> AccountStorage::link_files(
   return linked;
 }
 
-Result<AccountContents> AccountStorage::verify_data() {
-  TDB_TRY(engine_->verify_files());
+Result<std::optional<Error>> AccountStorage::restore_segment_sizes() {
+  const std::lock_guard flush_guard(flush_mutex_);
+  const std::vector<changelog::SegmentFile> segments = logs_->list_files();
+  if (segments.empty()) {
+    return std::nullopt;
+  }
+  return context_.runtime.run_blocking([&]() -> Result<std::optional<Error>> {
+    std::optional<Error> damage;
+    for (const changelog::SegmentFile& segment : segments) {
+      const std::string path = fmt::format("{}/{}/{}", directory_, kLogDirectory, segment.name);
+      TDB_ASSIGN(const std::uint64_t size, extend_file(context_.file_system, path, segment.size));
+      if (size < segment.size) {
+        damage = make_error(ErrorCode::kCorruption,
+                            "a change log segment is missing or truncated: path={} size={} "
+                            "expected_size={}",
+                            path, size, segment.size);
+      }
+    }
+    return damage;
+  });
+}
+
+Result<AccountContents> AccountStorage::verify_checksums() {
   // The flush mutex excludes a bulk commit, which the engine publishes before the state has it.
   std::unique_lock flush_lock(flush_mutex_);
   std::unique_lock lock(mutex_);

@@ -86,8 +86,11 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   Result<void> flush(changelog::RetentionPolicy retention);
   // Flushes, and links all files into the new directory `output_directory`.
   Result<LinkedFiles> link_files(const std::string& output_directory);
-  // Both check the files' checksums; verify_data() also compares the state with a scan.
-  Result<AccountContents> verify_data();
+  // Extends missing and truncated change log segments with zeros, which readers report as damage.
+  // Returns an error that names one such segment.
+  Result<std::optional<Error>> restore_segment_sizes();
+  // Compares the state with a scan of the tables.
+  Result<AccountContents> verify_checksums();
   Result<void> verify_logs(const VerifiedSegments& verified = {});
 
  private:

@@ -230,6 +230,7 @@ std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after
 
 Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history) {
   TDB_ASSIGN(const auto storage, history.storage_manager.open());
+  TDB_TRY(history.storage_manager.restore_segment_sizes(*storage));
   wait_for_compaction(history.context, storage->get_engine());
   auto pin = pin_history(history, history.log.get_applied_head().sequence);
   ScratchSpace& scratch = history.context.scratch;

@@ -244,8 +244,8 @@ Result<void> Sequencer::wait_until_applied(Sequence sequence) {
   return log_.wait_for_commit(sequence, *term_);
 }
 
-void Sequencer::report_corruption(const Error& error) {
-  std::ignore = storage_manager_.report_corruption(Result<void>(error));
+void Sequencer::report_read_error(const Error& error) {
+  std::ignore = storage_manager_.report_table_read(Result<void>(error));
 }
 
 SpaceStatistics Sequencer::get_space_statistics(Space space) {

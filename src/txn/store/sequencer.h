@@ -49,7 +49,7 @@ class Sequencer final : public CommitPipeline {
   std::uint64_t get_stored_counter(Space space) override;
   Result<void> visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
                              absl::FunctionRef<void(std::string_view)> visit_drop) override;
-  void report_corruption(const Error& error) override;
+  void report_read_error(const Error& error) override;
 
  private:
   struct QueuedCommit;

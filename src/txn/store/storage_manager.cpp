@@ -67,7 +67,7 @@ Result<std::shared_ptr<AccountStorage>> StorageManager::open() {
   if (std::shared_ptr<AccountStorage> storage = get_if_open()) {
     return storage;
   }
-  return report_corruption(open_files());
+  return report_table_read(open_files());
 }
 
 Result<std::shared_ptr<AccountStorage>> StorageManager::open_files() {
@@ -82,6 +82,7 @@ Result<std::shared_ptr<AccountStorage>> StorageManager::open_files() {
   }
   TDB_ASSIGN(auto storage, AccountStorage::open(context_, directory_, get_summary().flushed));
   TDB_TRY(adopt_head(storage->get_end().head));
+  TDB_TRY(restore_segment_sizes(*storage));
   set_storage(storage);
   return storage;
 }
@@ -138,21 +139,63 @@ void StorageManager::release() {
   closed_summary_ = summary;
 }
 
-std::optional<Error> StorageManager::get_log_damage() const {
-  const std::lock_guard guard(lock_);
-  return log_damage_;
+Result<AccountContents> StorageManager::verify_contents() {
+  TDB_ASSIGN(const auto storage, open());
+  TDB_TRY(report_table_read(storage->get_engine().verify_files()));
+  // A mismatch in valid files may come from a commit, and then every copy has it.
+  Result<AccountContents> contents = storage->verify_checksums();
+  if (contents.has_error(ErrorCode::kCorruption) || contents.has_error(ErrorCode::kIoError)) {
+    record_damage({contents.error(), /*affects_tables=*/true});
+  }
+  TDB_TRY(contents);
+  const Result<void> log_result = storage->verify_logs();
+  record_verification(log_result);
+  TDB_TRY(log_result);
+  return contents;
 }
 
-void StorageManager::record_log_damage(const Error& error) {
+Result<void> StorageManager::restore_segment_sizes(AccountStorage& storage) {
+  TDB_ASSIGN(const std::optional<Error> damage, storage.restore_segment_sizes());
+  if (damage) {
+    record_damage({*damage});
+  }
+  return {};
+}
+
+std::optional<ToleratedDamage> StorageManager::get_tolerated_damage() const {
+  const std::lock_guard guard(lock_);
+  return damage_;
+}
+
+std::optional<TimePoint> StorageManager::get_verification_time() const {
+  const std::lock_guard guard(lock_);
+  return verification_time_;
+}
+
+void StorageManager::record_damage(const ToleratedDamage& damage) {
   {
     const std::lock_guard guard(lock_);
-    if (log_damage_) {
+    if (damage_ && (damage_->affects_tables || !damage.affects_tables)) {
       return;
     }
-    log_damage_ = error;
+    damage_ = damage;
   }
-  log_error("{}: copy={}", error.message, get_copy_name(key_));
+  TDB_PROBE("store.damage_tolerated");
+  log_error("{}: copy={}", damage.error.message, get_copy_name(key_));
   context_.on_damage(key_);
+}
+
+void StorageManager::record_verification(const Result<void>& log_result) {
+  {
+    const std::lock_guard guard(lock_);
+    verification_time_ = context_.runtime.now();
+    if (log_result.ok()) {
+      damage_.reset();
+    } else if (damage_) {
+      damage_ = {log_result.error()};
+    }
+  }
+  std::ignore = report_log_damage(log_result);
 }
 
 changelog::RetentionPolicy StorageManager::get_retention_policy() const {
@@ -175,7 +218,13 @@ Result<void> StorageManager::discard_history() {
   TDB_TRY(flush());  // Retention removes only flushed commits.
   changelog::RetentionPolicy policy = get_retention_policy();
   policy.max_total_bytes = 0;
-  return report_corruption(storage->flush(policy));
+  TDB_TRY(report_corruption(storage->flush(policy)));
+  // The next read finds any damage in what remains.
+  const std::lock_guard guard(lock_);
+  if (damage_ && !damage_->affects_tables) {
+    damage_.reset();
+  }
+  return {};
 }
 
 bool StorageManager::is_retention_due() const {
@@ -239,7 +288,7 @@ Result<void> StorageManager::sync_snapshot_directories() {
   return context_.file_system.sync_directory(get_parent_path(directory_));
 }
 
-Result<void> StorageManager::install_snapshot() {
+Result<void> StorageManager::install_snapshot(bool tolerates_log_damage) {
   const std::lock_guard open_guard(open_mutex_);
   TDB_TRY(log_.check_health());
   if (!log_.is_awaiting_snapshot()) {
@@ -265,7 +314,10 @@ Result<void> StorageManager::install_snapshot() {
   TDB_TRY(context_.runtime.run_blocking([this] { return sync_snapshot_directories(); }));
   checks.join();
   TDB_TRY(engine_result);
-  TDB_TRY(log_result);
+  if (!tolerates_log_damage || !log_result.has_error(ErrorCode::kCorruption)) {
+    TDB_TRY(log_result);
+  }
+  record_verification(log_result);
 
   is_used_ = true;
   set_storage(storage);

@@ -43,7 +43,12 @@ class StorageManager {
   Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name);
   void verify_snapshot_file(std::string_view name);
   Result<void> sync_snapshot_directories();  // Blocks.
-  Result<void> install_snapshot();
+  Result<void> install_snapshot(bool tolerates_log_damage);
+
+  // Requires: the history is pinned.
+  Result<AccountContents> verify_contents();
+  // Makes missing or truncated change log segments tolerated damage.
+  Result<void> restore_segment_sizes(AccountStorage& storage);
 
   // Passes `result` through, and reports it if it is kCorruption.
   template <typename T>
@@ -54,18 +59,30 @@ class StorageManager {
     return result;
   }
 
-  // The same for a read of the change logs, whose damage does not stop the copy.
+  // The same for a read of the tables. An I/O error may be transient, so it is tolerated.
+  template <typename T>
+  Result<T> report_table_read(Result<T> result) {
+    if (result.has_error(ErrorCode::kIoError)) {
+      record_damage({result.error(), /*affects_tables=*/true});
+    }
+    return report_corruption(std::move(result));
+  }
+
+  // The same for a read of the change logs, whose damage is always tolerated.
   template <typename T>
   Result<T> report_log_damage(Result<T> result) {
-    if (result.has_error(ErrorCode::kCorruption)) {
-      record_log_damage(result.error());
+    if (result.has_error(ErrorCode::kCorruption) || result.has_error(ErrorCode::kIoError)) {
+      record_damage({result.error()});
     }
     return result;
   }
-  std::optional<Error> get_log_damage() const;
+  std::optional<ToleratedDamage> get_tolerated_damage() const;
+  std::optional<TimePoint> get_verification_time() const;
 
  private:
-  void record_log_damage(const Error& error);
+  void record_damage(const ToleratedDamage& damage);
+  // Notes that the tables are intact. `log_result` is that of the change logs' check.
+  void record_verification(const Result<void>& log_result);
   changelog::RetentionPolicy get_retention_policy() const;
   Result<std::shared_ptr<AccountStorage>> open_files();
   Result<void> adopt_head(Head head);
@@ -86,7 +103,8 @@ class StorageManager {
   // Guarded by `lock_`.
   std::shared_ptr<AccountStorage> storage_;
   StorageSummary closed_summary_;
-  std::optional<Error> log_damage_;
+  std::optional<ToleratedDamage> damage_;
+  std::optional<TimePoint> verification_time_;
 };
 
 }  // namespace tenantdb::txn

@@ -101,8 +101,8 @@ class LocalTransaction final : public Transaction {
   // Returns `result`, after reporting it if it shows that the engine's files are damaged.
   template <typename T>
   Result<T> check_read(Result<T> result) {
-    if (result.has_error(ErrorCode::kCorruption)) [[unlikely]] {
-      shared_.pipeline.report_corruption(result.error());
+    if (!result.ok()) [[unlikely]] {
+      shared_.pipeline.report_read_error(result.error());
     }
     return result;
   }

@@ -226,7 +226,8 @@ TEST_F(LogSetTest, NamesTheFileAndOffsetOfDamage) {
   EXPECT_EQ(read_database(2, 1)->size(), 10);
 
   std::filesystem::resize_file(path, 100);
-  EXPECT_TRUE(reopen_logs().has_error(ErrorCode::kCorruption));
+  reopen_logs().value();
+  EXPECT_THAT(read_database(1, 1).error().message, HasSubstr("missing or truncated"));
 }
 
 TEST_F(LogSetTest, RetentionRespectsPinsAndNamesTheOldestPosition) {

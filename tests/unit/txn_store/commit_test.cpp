@@ -157,7 +157,9 @@ TEST_F(CommitTest, ReplayDetectsAWrongBeforeImage) {
   const Result<void> replayed = replay->apply_records(read_stream(*stream).value());
   EXPECT_THAT(replayed.error().message, testing::HasSubstr("before image"));
   EXPECT_TRUE(account.verify_contents().has_error(ErrorCode::kCorruption));
-  EXPECT_TRUE(account.get_quarantine_reason().has_value());
+  // Every copy that applies this commit has the same mismatch.
+  EXPECT_FALSE(account.get_quarantine_reason());
+  EXPECT_TRUE(account.get_tolerated_damage().value().affects_tables);
 }
 
 TEST_F(CommitTest, ReplayDetectsAnInsertOverAnExistingKey) {

@@ -132,11 +132,30 @@ TEST_F(DiskTest, ADamagedChangeLogIsNamedAndNeverShipped) {
   invert_byte(server.find_files("2-1.log").front(), 100);
 
   const auto stream = account.open_stream(Sequence{0}, StreamEnd::kSequenced).value();
-  EXPECT_FALSE(account.get_log_damage());
+  EXPECT_FALSE(account.get_tolerated_damage());
   EXPECT_THAT(read_stream(*stream).error().message, HasSubstr("2-1.log offset=0"));
-  EXPECT_THAT(account.get_log_damage().value().message, HasSubstr("2-1.log"));
+  EXPECT_THAT(account.get_tolerated_damage().value().error.message, HasSubstr("2-1.log"));
   EXPECT_TRUE(account.verify_contents().has_error(ErrorCode::kCorruption));
   EXPECT_TRUE(commit_row(account, "new").ok());
+}
+
+TEST_F(DiskTest, AMissingChangeLogSegmentLeavesTheTablesInService) {
+  TestServer server(runtime_);
+  commit_rows(server.create_owner(), "key", 5);
+  server.get_store().run_checkpoint().value();
+  server.crash();
+  std::filesystem::remove(server.find_files("2-1.log").at(0));
+
+  Account& account = server.restart_as_owner();
+  EXPECT_TRUE(commit_row(account, "new").ok());
+  EXPECT_EQ(read_rows(account).size(), 6);
+  EXPECT_THAT(account.get_tolerated_damage().value().error.message, HasSubstr("2-1.log size=0"));
+  EXPECT_TRUE(account.verify_contents().has_error(ErrorCode::kCorruption));
+  EXPECT_TRUE(account.create_snapshot().ok());
+
+  account.discard_history().value();
+  EXPECT_TRUE(account.verify_contents().ok());
+  EXPECT_FALSE(account.get_tolerated_damage());
 }
 
 TEST_F(DiskTest, AQuarantineLastsUntilItsFileIsRemoved) {

@@ -39,7 +39,7 @@ class EnginePipeline final : public CommitPipeline {
   std::uint64_t get_stored_counter(Space space) override;
   Result<void> visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
                              absl::FunctionRef<void(std::string_view)> visit_drop) override;
-  void report_corruption(const Error& error) override { ADD_FAILURE() << error.message; }
+  void report_read_error(const Error& error) override { ADD_FAILURE() << error.message; }
 
   // While it is reset, sequenced commits stay unpublished.
   Event is_durable;

@@ -1,0 +1,107 @@
+#include "cluster/replication/retired_copies.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr Duration kCheckInterval = 2s;
+// The check at a move's installation is enough for the source's deletion within this time.
+constexpr Duration kMaxVerificationAge = 10min;
+
+}  // namespace
+
+void RetiredCopies::add_copy(std::shared_ptr<txn::Account> copy) {
+  copies_.push_back(std::move(copy));
+  check_.reset();
+  check_time_ = TimePoint::min();
+}
+
+std::shared_ptr<txn::Account> RetiredCopies::take_copy(CopyId id) {
+  const auto entry =
+      std::ranges::find(copies_, id, [](const auto& copy) { return copy->get_key().copy; });
+  if (entry == copies_.end()) {
+    return nullptr;
+  }
+  std::shared_ptr<txn::Account> copy = std::move(*entry);
+  copies_.erase(entry);
+  return copy;
+}
+
+std::vector<std::shared_ptr<txn::Account>> RetiredCopies::take_copies() {
+  check_.reset();
+  return std::exchange(copies_, {});
+}
+
+Result<void> RetiredCopies::delete_copies() {
+  check_.reset();
+  return delete_copies_if([](const txn::Account&) { return true; });
+}
+
+Result<void> RetiredCopies::delete_copies_if(
+    absl::FunctionRef<bool(const txn::Account&)> predicate) {
+  for (auto copy = copies_.begin(); copy != copies_.end();) {
+    if (predicate(**copy)) {
+      TDB_TRY(context_.store.delete_copy((*copy)->get_key()));
+      copy = copies_.erase(copy);
+    } else {
+      ++copy;
+    }
+  }
+  return {};
+}
+
+// A drain that leaves no server for a standby is the operator's decision for a single copy.
+bool RetiredCopies::has_enough_copies(const AccountRecord& record) const {
+  return !record.needs_recovery && (record.standby || context_.options.copy_count == 1 ||
+                                    (context_.is_draining && get_copy_servers(record).size() == 1));
+}
+
+TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
+  const auto get_retry_time = [this] { return context_.runtime.now() + kCheckInterval; };
+  if (!delete_copies_if([](const txn::Account& copy) {
+         return copy.is_awaiting_snapshot();
+       }).ok()) {
+    return get_retry_time();
+  }
+  if (copies_.empty() || !has_enough_copies(record)) {
+    check_.reset();
+    description_ = "kept until its replacement is complete";
+    return kNoDeadline;
+  }
+  if (!check_ && context_.runtime.now() < check_time_) {
+    return check_time_;
+  }
+  if (!check_ || check_epoch_ != record.epoch) {
+    // A standby was checked when it was installed. Without one, the owner's copy is the only one.
+    std::optional<Duration> max_age;
+    if (!record.standby) {
+      max_age = context_.options.copy_count == 1 ? kMaxVerificationAge : Duration::zero();
+    }
+    check_.emplace(context_, CopyCheck::Request{record.id, record.owner, max_age},
+                   actor.make_waker());
+    check_epoch_ = record.epoch;
+  }
+  if (check_->get_result() == nullptr) {
+    return kNoDeadline;
+  }
+  const Result<CopyCondition> condition = *check_->get_result();
+  check_.reset();
+  const Result<void> result =
+      !condition.ok() ? condition.error() : delete_copies_if([&](const txn::Account& copy) {
+        const std::optional<txn::ToleratedDamage> damage = copy.get_tolerated_damage();
+        return *condition == CopyCondition::kIntact || (damage && !damage->affects_tables);
+      });
+  if (copies_.empty()) {
+    return kNoDeadline;
+  }
+  TDB_PROBE("cluster.retired_copy_kept");
+  description_ = fmt::format("kept until the owner's copy is known to be intact: owner={}: {}",
+                             record.owner.server,
+                             result.ok() ? "its change log is damaged" : result.error().message);
+  return check_time_ = get_retry_time();
+}
+
+}  // namespace tenantdb::cluster
