@@ -52,15 +52,18 @@ bool is_destination(const AccountRecord& record, const std::string& server) {
 AccountRecord confirm_record(AccountRecord record, const std::string& server, CopyHealth health) {
   const CopyRole role = get_role(record, server);
   if (health != CopyHealth::kIntact && role == CopyRole::kStandby) {
-    return remove_standby(std::move(record));
+    record = remove_standby(std::move(record));
+  } else if (health != CopyHealth::kIntact && role == CopyRole::kOwner && record.standby) {
+    record = promote_standby(std::move(record));
+  } else {
+    record.needs_recovery |= role == CopyRole::kOwner && health == CopyHealth::kOutdated;
+    record = raise_epoch(std::move(record));
   }
-  if (health != CopyHealth::kIntact && role == CopyRole::kOwner) {
-    if (record.standby) {
-      return promote_standby(std::move(record));
-    }
-    record.needs_recovery |= health == CopyHealth::kOutdated;
+  if (health == CopyHealth::kMissing && get_role(record, server) == CopyRole::kCandidate) {
+    const CopyId copy_id = get_successor(*find_copy_id(record, server));
+    return add_candidate(std::move(record), {server, copy_id});
   }
-  return raise_epoch(std::move(record));
+  return record;
 }
 
 AccountRecord promote_standby(AccountRecord record) {

@@ -19,17 +19,20 @@ bool is_destination(const AccountRecord& record, const std::string& server);
 enum class CopyHealth : std::uint8_t {
   kIntact,
   kDamaged,   // Quarantined.
-  kOutdated,  // Missing, or possibly without commits that it once held.
+  kOutdated,  // Possibly without commits that it once held.
+  kMissing,
 };
 
 // By a named server after a restart, or when its copy is no longer intact. The higher epoch voids
 // every request that was based on the old record.
 //
-//   role       intact     damaged                 outdated
-//   owner      unchanged  the standby takes over  the standby takes over
-//   sole owner unchanged  unchanged               needs_recovery
-//   standby    unchanged  is removed              is removed
-//   candidate  unchanged  unchanged               unchanged
+//   role       intact     damaged              outdated             missing
+//   owner      unchanged  standby takes over   standby takes over   standby takes over
+//   sole owner unchanged  unchanged            needs_recovery       unchanged
+//   standby    unchanged  is removed           is removed           is removed, new identifier
+//   candidate  unchanged  unchanged            unchanged            new identifier
+//
+// The disk that holds a missing copy may return, and no identifier may exist on two disks.
 AccountRecord confirm_record(AccountRecord record, const std::string& server, CopyHealth health);
 
 // By the standby, once its lease has run out. The former owner becomes the candidate, so that it

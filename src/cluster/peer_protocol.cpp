@@ -23,6 +23,7 @@ wire::Record to_wire(const AccountRecord& record) {
   wire::Record message;
   message.set_value(encode_record(record));
   message.set_revision(to_number(record.revision));
+  message.set_is_unstored(!record.is_stored);
   return message;
 }
 
@@ -41,7 +42,10 @@ wire::Failure to_wire(const Error& error) {
 }
 
 Result<AccountRecord> from_wire(const wire::Record& message) {
-  return decode_account({"(from a peer)", message.value(), Revision{message.revision()}});
+  TDB_ASSIGN(AccountRecord record,
+             decode_account({"(from a peer)", message.value(), Revision{message.revision()}}));
+  record.is_stored = !message.is_unstored();
+  return record;
 }
 
 changelog::Head from_wire(const wire::Head& message) {

@@ -184,9 +184,10 @@ class Account {
   // Discards an incomplete last commit. Opens the account only for carried transactions, and then
   // first waits for all commits to be applied. Requires: a replica.
   virtual Result<void> become_owner(const OwnerOptions& options) = 0;
-  // Closes the TransactionManager. Commits that were acknowledged complete; the others report
-  // kOutcomeUnknown and stay in doubt. Nothing is sequenced after it returns.
-  virtual void become_replica() = 0;
+  // Closes the TransactionManager. Commits complete if they were acknowledged, or if
+  // commit_through() covers them before `decision_deadline`; the others report kOutcomeUnknown and
+  // stay in doubt. Nothing is sequenced after it returns.
+  virtual void become_replica(TimePoint decision_deadline = TimePoint::min()) = 0;
   // For later commits' records.
   virtual void set_epoch(Epoch epoch) = 0;
   // Past the deadline, statements wait for a renewal for StoreOptions::lease_timeout, then fail.

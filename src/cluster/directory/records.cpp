@@ -3,10 +3,19 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/log.h"
 
 namespace tenantdb::cluster {
+
+bool is_newer(const AccountRecord& record, const AccountRecord& other) {
+  return std::pair(record.revision, record.epoch) > std::pair(other.revision, other.epoch);
+}
+
+bool allows_handover(const AccountRecord& record) {
+  return record.move && record.standby && record.move->destination == record.standby->server;
+}
 
 std::vector<std::string> get_copy_servers(const AccountRecord& record) {
   std::vector<std::string> servers{record.owner.server};

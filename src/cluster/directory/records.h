@@ -48,10 +48,16 @@ struct AccountRecord {
   bool needs_recovery = false;
   // Of the directory entry; not part of its value.
   Revision revision = kAbsent;
+  // False after a hand-over that only servers know of: the entry at `revision` names the source.
+  bool is_stored = true;
 
   bool operator==(const AccountRecord&) const = default;
 };
 
+// Orders the versions of one account's record. A hand-over raises the epoch but not the revision.
+bool is_newer(const AccountRecord& record, const AccountRecord& other);
+// Whether the standby is a move's destination. It may then be the owner already.
+bool allows_handover(const AccountRecord& record);
 // The servers on which `record` places a copy, the owner first.
 std::vector<std::string> get_copy_servers(const AccountRecord& record);
 

@@ -203,8 +203,10 @@ std::optional<TimePoint> AccountController::release_roles() {
 
 Result<void> AccountController::confirm_copy() {
   CopyHealth health = *unconfirmed_health_;
-  // An image of the disk may date from the time when the copy was being filled.
-  if (!has_named_copy() || account_->is_awaiting_snapshot()) {
+  if (!has_named_copy()) {
+    health = CopyHealth::kMissing;
+  } else if (account_->is_awaiting_snapshot()) {
+    // An image of the disk may date from the time when the copy was being filled.
     health = CopyHealth::kOutdated;
   } else if (health == CopyHealth::kIntact && account_->get_quarantine_reason()) {
     health = CopyHealth::kDamaged;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kNotificationDelay = 2ms;
 // The least time between two directory reads for one account, and between two attempts of a caller.
 constexpr Duration kRefreshInterval = 40ms;
+// A source redirects sessions as it sends the hand-over, so they may reach the destination first.
+constexpr Duration kHandoverWaitTimeout = 100ms;
 
 }  // namespace
 
@@ -36,7 +38,7 @@ RouteEntry::RouteEntry(RoutingContext& context, const AccountRecord& record)
     : context_(context),
       name_(record.name),
       id_(record.id),
-      revision_(record.revision),
+      record_order_(record.revision, record.epoch),
       owner_(record.owner.server) {}
 
 Result<std::shared_ptr<const Route>> RouteEntry::get_route(TimePoint deadline) {
@@ -112,6 +114,10 @@ std::unique_ptr<RouteSubscription> RouteEntry::subscribe(std::function<void()> c
 
 Result<std::shared_ptr<txn::Account>> RouteEntry::get_local_account(TimePoint deadline) {
   Lock lock(lock_);
+  if (expects_handover_) {
+    changed_.wait_until(lock, std::min(deadline, context_.runtime.now() + kHandoverWaitTimeout),
+                        [&] { return !expects_handover_ || close_reason_; });
+  }
   TDB_TRY(wait_for_local_service(lock, deadline));
   if (owner_ != context_.local_server) {
     return make_error(ErrorCode::kNotOwner, "not the owner: account={} owner={}", name_, owner_);
@@ -157,10 +163,12 @@ void RouteEntry::set_local_service(const AccountRecord& record, LocalService ser
 }
 
 bool RouteEntry::apply_record(const AccountRecord& record) {
-  if (record.revision <= revision_) {
+  const std::pair order(record.revision, record.epoch);
+  if (order <= record_order_) {
     return false;
   }
-  revision_ = record.revision;
+  record_order_ = order;
+  expects_handover_ = allows_handover(record) && record.standby->server == context_.local_server;
   return std::exchange(owner_, record.owner.server) != record.owner.server;
 }
 

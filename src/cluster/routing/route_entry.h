@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/sync.h"
 #include "cluster/directory/address_book.h"
@@ -85,7 +86,8 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
 
   mutable SpinLock lock_;  // Guards the members below, except `callbacks_`.
   ConditionVariable changed_;
-  Revision revision_;
+  std::pair<Revision, Epoch> record_order_;  // As in is_newer().
+  bool expects_handover_ = false;            // This server may become the owner at any moment.
   std::string owner_;
   LocalService local_;
   std::optional<Error> close_reason_;

@@ -246,8 +246,8 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::import_transactions(
   return sequencer;
 }
 
-void AccountCopy::become_replica() {
-  log_.end_term();
+void AccountCopy::become_replica(TimePoint decision_deadline) {
+  log_.end_term(decision_deadline);
   std::unique_lock lock(lock_);
   term_ = nullptr;
   const std::shared_ptr<Sequencer> sequencer = std::move(sequencer_);

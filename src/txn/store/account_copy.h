@@ -56,7 +56,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Result<std::shared_ptr<TransactionManager>> get_transactions() override;
   bool is_owner() const override;
   Result<void> become_owner(const OwnerOptions& options) override;
-  void become_replica() override;
+  void become_replica(TimePoint decision_deadline = TimePoint::min()) override;
   void set_epoch(Epoch epoch) override { policy_.set_epoch(epoch); }
   void set_lease_deadline(TimePoint deadline) override { policy_.set_lease_deadline(deadline); }
   Sequence set_acknowledgement_required(bool is_required) override;

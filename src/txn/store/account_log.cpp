@@ -186,6 +186,7 @@ Result<void> AccountLog::discard_after(Head head) {
                         to_number(head.sequence), to_number(decided_), term_ != nullptr);
     }
     TDB_PROBE("store.in_doubt_discarded");
+    ++rewind_count_;
     truncate_to(head);
     write_entry(EntryType::kDiscard, view_bytes(head));
   }
@@ -261,14 +262,18 @@ Result<std::shared_ptr<Term>> AccountLog::begin_term(bool requires_acknowledgeme
   return term_;
 }
 
-void AccountLog::end_term() {
+void AccountLog::end_term(TimePoint decision_deadline) {
   const Guard guard(lock_);
+  if (term_ != nullptr) {
+    term_->decision_deadline = decision_deadline;
+  }
   end_term_locked();
 }
 
 void AccountLog::end_term_locked() {
   if (const std::shared_ptr<Term> term = std::exchange(term_, nullptr)) {
     term->last_decided = decided_;
+    term->rewind_count = rewind_count_;
     term->is_active = false;
   }
   for (; !committers_.empty(); committers_.pop_front()) {
@@ -322,8 +327,15 @@ Result<void> AccountLog::wait_for_commit(Sequence sequence, const Term& term) {
     Committer committer{.sequence = sequence};
     {
       const std::lock_guard guard(lock_);
-      // After its term, an undecided sequence may have been given to another commit.
-      const bool is_in_doubt = !term.is_active && sequence > term.last_decided;
+      // After its term, a discarded sequence may have been given to another commit.
+      const bool is_in_log = term.rewind_count == rewind_count_;
+      const bool is_in_doubt =
+          !term.is_active && sequence > (is_in_log ? decided_ : term.last_decided);
+      if (is_in_doubt && is_in_log && health_.ok() &&
+          context_.runtime.now() < term.decision_deadline) {
+        progress_waiters_.wait(lock_, term.decision_deadline);
+        continue;
+      }
       if (!is_in_doubt && sequence <= progress_.applied) {
         return {};
       }

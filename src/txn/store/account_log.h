@@ -21,7 +21,10 @@ namespace tenantdb::txn {
 // One uninterrupted period in which a copy is the owner.
 struct Term {
   std::atomic<bool> is_active = true;
-  Sequence last_decided{};  // Set when it ends. Guarded by the AccountLog's lock.
+  // These are set when it ends, and guarded by the AccountLog's lock.
+  Sequence last_decided{};
+  TimePoint decision_deadline = TimePoint::min();  // See Account::become_replica().
+  std::uint64_t rewind_count = 0;
 };
 
 // The coordinator of an account's two-phase commit. It writes the copy's WAL entries, holds its
@@ -90,7 +93,7 @@ class AccountLog final : private wal::DurabilityListener {
 
   // Requires: no term is active.
   Result<std::shared_ptr<Term>> begin_term(bool requires_acknowledgement);
-  void end_term();
+  void end_term(TimePoint decision_deadline);
   Sequence set_acknowledgement_required(bool is_required);
   // Has no effect unless `as_owner` says whether a term is active.
   void decide_through(Sequence sequence, bool as_owner);
@@ -167,6 +170,7 @@ class AccountLog final : private wal::DurabilityListener {
   Sequence decided_;
   std::uint64_t entry_number_;
   std::uint64_t owner_commit_count_ = 0;
+  std::uint64_t rewind_count_ = 0;  // Rises whenever complete commits are discarded.
   std::shared_ptr<Term> term_;
   bool requires_acknowledgement_ = false;
   bool is_applying_ = true;

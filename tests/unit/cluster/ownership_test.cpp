@@ -41,6 +41,15 @@ TEST(OwnershipTest, ConfirmationFollowsItsDecisionTable) {
   }
 }
 
+TEST(OwnershipTest, MissingCopyIsRebuiltUnderANewIdentifierUnlessItIsTheOnlyOne) {
+  EXPECT_EQ(confirm_record(make_record("a---"), "a", CopyHealth::kMissing), make_record("a---", 2));
+  for (const char* server : {"a", "b", "c"}) {
+    const AccountRecord record = confirm_record(make_record("abc-"), server, CopyHealth::kMissing);
+    EXPECT_EQ(get_role(record, server), CopyRole::kCandidate);
+    EXPECT_NE(find_copy_id(record, server), CopyId(*server));
+  }
+}
+
 TEST(OwnershipTest, SwitchMakesTheSourceTheStandby) {
   EXPECT_EQ(switch_owner(make_record("a-cc")), make_record("ca--", 2));
   EXPECT_EQ(switch_owner(make_record("abcc")), make_record("cab-", 2));

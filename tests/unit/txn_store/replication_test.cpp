@@ -35,6 +35,32 @@ TEST_F(ReplicationTest, CommitsOnlyAfterTheAcknowledgement) {
   EXPECT_EQ(read_rows(replica), (Rows{{"key", "v"}}));
 }
 
+TEST_F(ReplicationTest, FormerOwnersCommitCompletesByTheNewOwnersWatermark) {
+  owner_.set_acknowledgement_required(true);
+  TaskGroup client(runtime_);
+  Event finished;
+  client.spawn("client", [&] {
+    EXPECT_TRUE(commit_row(owner_, "key").ok());
+    finished.set();
+  });
+  owner_.wait_until_durable(Sequence{1}, get_deadline()).value();
+  owner_.become_replica(/*decision_deadline=*/kNoDeadline);
+  EXPECT_FALSE(finished.wait_until(runtime_.now() + 20ms));
+  owner_.commit_through(Sequence{1});
+  client.join();
+}
+
+TEST_F(ReplicationTest, FormerOwnersCommitIsUnknownOnceItIsDiscarded) {
+  owner_.set_acknowledgement_required(true);
+  TaskGroup client(runtime_);
+  client.spawn("client", [&] {
+    EXPECT_TRUE(commit_row(owner_, "key").has_error(ErrorCode::kOutcomeUnknown));
+  });
+  owner_.wait_until_durable(Sequence{1}, get_deadline()).value();
+  owner_.become_replica(/*decision_deadline=*/kNoDeadline);
+  owner_.discard_after(Sequence{}).value();
+}
+
 TEST_F(ReplicationTest, RemovingTheStandbyReleasesWaitingCommits) {
   owner_.set_acknowledgement_required(true);
   TaskGroup client(runtime_);
