@@ -186,3 +186,30 @@ def test_dump_is_consistent_during_writes_and_moves(
     destination = Tenant.create_in_mariadb(mariadb)
     import_dump(destination, dumps[-1])
     assert read_rows(destination)["b_filler"] == read_rows(tenant)["b_filler"]
+
+
+def test_foreign_key_waits_for_its_parent_database(tenant: Tenant) -> None:
+    """A dump creates the child first. --add-drop-database also drops the parent's database."""
+    parent = f"{tenant.database}_parent"
+    tenant.execute(
+        "SET foreign_key_checks = 0",
+        f"CREATE TABLE child (id INT REFERENCES {parent}.t (id) ON DELETE CASCADE)")
+    for _ in range(2):
+        assert tenant.execute(
+            "SET foreign_key_checks = 0", f"DROP DATABASE IF EXISTS {parent}", "DELETE FROM child",
+            f"CREATE DATABASE {parent}", f"CREATE TABLE {parent}.t (id INT PRIMARY KEY)",
+            "SET foreign_key_checks = 1", f"INSERT INTO {parent}.t VALUES (1), (2)",
+            "INSERT INTO child VALUES (1), (2)", f"DELETE FROM {parent}.t WHERE id = 1",
+            "SELECT * FROM child",
+        ) == [(2,)]
+
+
+def test_comment_that_ends_with_a_lone_carriage_return_is_refused(account: Account) -> None:
+    with pytest.raises(pymysql.ProgrammingError, match="lone CR"):
+        account.execute("-- A dump\rCREATE DATABASE shop;\r")
+
+
+def test_change_log_has_whole_executable_comments(account: Account) -> None:
+    statement = "CREATE DATABASE shop /*!40100 DEFAULT CHARACTER SET latin1 */"
+    account.execute(statement, "FLUSH BINARY LOGS")
+    assert account.read_change_log("shop")[0]["ddl"] == statement

@@ -69,16 +69,19 @@ NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const Join
   const TableReference reference = plan_.tables[reference_index];
   const TableDefinition& definition = *reference.definition;
   const std::string_view database = input_.tables.resolve_database(reference.database);
-  const Table* view = input_.tables.find_table(database, reference.name);
+  const Table* view = input_.tables.find_table(database, reference.name, reference.scope);
   if (std::ranges::count(open_views_, view) != 0) {
     throw_error(ErrorNumber::kViewRecursion, "`{}`.`{}` contains view recursion", database,
                 reference.name);
   }
+  ViewScope view_scope = text_.view_scope;
+  view_scope.is_in_view = true;
+  if (!definition.view.has_invoker_rights) {
+    view_scope.definer = definition.view.definer;
+    view_scope.allows_missing_definer = definition.view.allows_missing_definer;
+  }
   const ScopedValue text(
-      text_,
-      {.is_stored = true,
-       .database = reference.database,
-       .definer = definition.view.has_invoker_rights ? text_.definer : definition.view.definer});
+      text_, {.is_stored = true, .database = reference.database, .view_scope = view_scope});
   const auto throw_invalid_view = [&] {
     throw_error(ErrorNumber::kViewInvalid,
                 "View '{}.{}' references invalid table(s) or column(s) or function(s) or "

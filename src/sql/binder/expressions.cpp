@@ -265,8 +265,7 @@ ExpressionPtr StatementBinder::bind_match(const ast::Match& match, Scope& scope)
   for (const ast::Column* name : match.columns) {
     const NamedColumn& column =
         get_column(*name, scope.relation ? *scope.relation : empty_relation, scope.clause);
-    if (!column.origin || scope.block == nullptr ||
-        (!origins.empty() && column.origin->table != origins.front().table)) {
+    if (!column.origin || scope.block == nullptr) {
       throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to MATCH");
     }
     origins.push_back(*column.origin);
@@ -278,7 +277,17 @@ ExpressionPtr StatementBinder::bind_match(const ast::Match& match, Scope& scope)
                std::ranges::is_permutation(candidate.parts, origins, {}, &KeyPart::column_index,
                                            &ColumnOrigin::column);
       });
-  if (index == definition.indexes.end()) {
+  const bool is_one_table = std::ranges::all_of(
+      origins, [&](const ColumnOrigin& origin) { return origin.table == origins.front().table; });
+  const bool has_index = is_one_table && index != definition.indexes.end();
+  if (!is_one_table && !match.is_boolean_mode) {
+    throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to MATCH");
+  }
+  if (definition.engine == TableEngine::kMemory) {
+    throw_error(ErrorNumber::kEngineLacksFulltext,
+                "The storage engine MEMORY doesn't support FULLTEXT indexes");
+  }
+  if (!has_index && (!match.is_boolean_mode || definition.engine == TableEngine::kInnoDb)) {
     throw_error(ErrorNumber::kNoFulltextIndex,
                 "Can't find FULLTEXT index matching the column list");
   }
@@ -286,14 +295,22 @@ ExpressionPtr StatementBinder::bind_match(const ast::Match& match, Scope& scope)
   if (!list_slots(*pattern).empty()) {
     throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to AGAINST");
   }
-  const Collation& collation = *definition.columns[origins.front().column].type.collation;
+  const Type& first_type = definition.columns[origins.front().column].type;
+  const Collation& collation =
+      first_type.has_collation() ? *first_type.collation : *definition.collation;
+  ExpressionList unindexed_columns;
+  for (const ast::Column* name : has_index ? decltype(match.columns)() : match.columns) {
+    unindexed_columns.push_back(
+        factory_.make_cast(bind(*name, scope), make_string_type(TypeId::kLongText, collation)));
+  }
   return std::make_shared<MatchNode>(FulltextSearch{
       .state = allocate_state(),
       .table = origins.front().table,
       .index = static_cast<std::uint32_t>(index - definition.indexes.begin()),
       .row_key_slot = origins.front().first_slot + static_cast<Slot>(definition.columns.size()),
       .pattern = factory_.make_cast(pattern, make_string_type(TypeId::kVarchar, collation)),
-      .is_boolean_mode = match.is_boolean_mode});
+      .is_boolean_mode = match.is_boolean_mode,
+      .unindexed_columns = std::move(unindexed_columns)});
 }
 
 }  // namespace tenantdb::sql

@@ -188,12 +188,12 @@ std::uint32_t StatementBinder::add_table_reference(const ast::TableName& name,
   TableReference reference{.database = get_plan_database(name.database),
                            .name = std::string(name.name),
                            .alias = std::string(alias.empty() ? name.name : alias),
-                           .definer = text_.definer,
+                           .scope = text_.view_scope,
                            .access = access};
   const std::string_view database = input_.tables.resolve_database(reference.database);
   context_.host.check_table_access(database, reference.name, reference.alias, reference.access,
-                                   reference.definer);
-  const Table* table = input_.tables.find_table(database, reference.name);
+                                   reference.scope);
+  const Table* table = input_.tables.find_table(database, reference.name, reference.scope);
   if (table == nullptr) {
     throw_error(ErrorNumber::kNoSuchTable, "Table '{}.{}' doesn't exist", database, reference.name);
   }

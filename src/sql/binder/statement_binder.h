@@ -54,7 +54,7 @@ class StatementBinder {
   struct TextContext {
     bool is_stored = false;
     std::string database;  // Of unqualified names; empty for the session's.
-    std::string definer;   // Empty if the session's own grants apply.
+    ViewScope view_scope;
     const CommonTables* common_tables = nullptr;
   };
 

@@ -46,10 +46,14 @@ std::vector<Database> CatalogStore::list_databases() {
 void CatalogStore::put_database(const Database& database) {
   write_entry(kSystemDatabase, make_key(kDatabaseKeyPrefix, database.name),
               encode_database(database));
+  move_entries(kSystemDatabase, make_missing_database_prefix(database.name), database.id, "",
+               kChildKeyPrefix);
 }
 
 void CatalogStore::erase_database(const Database& database) {
   for (const TablePtr& table : list_tables(database)) write_references(*table, false);
+  move_entries(database.id, "", kSystemDatabase, make_missing_database_prefix(database.name),
+               kChildKeyPrefix);
   write_entry(kSystemDatabase, make_key(kDatabaseKeyPrefix, database.name), std::nullopt);
 }
 
@@ -144,26 +148,39 @@ void CatalogStore::write_entry(DatabaseId database, std::string_view key,
   if (before != value) get_or_throw(transaction_.write(space, key, before, value));
 }
 
+void CatalogStore::move_entries(DatabaseId source, std::string_view source_prefix,
+                                DatabaseId target, std::string_view target_prefix,
+                                std::string_view key_prefix) {
+  std::vector<std::pair<std::string, std::string>> entries;
+  scan_prefix(
+      transaction_, source, make_key(source_prefix, key_prefix), read_options_,
+      [&](const txn::Cursor& cursor) { entries.emplace_back(cursor.key(), cursor.value()); });
+  for (const auto& [key, value] : entries) {
+    write_entry(source, key, std::nullopt);
+    write_entry(target, make_key(target_prefix, key.substr(source_prefix.size())), value);
+  }
+}
+
 void CatalogStore::write_references(const Table& table, bool is_present) {
   const QualifiedName child{table.database_name, table.definition->name};
   for (const ForeignKeyDefinition& foreign_key : table.definition->foreign_keys) {
     DatabaseId parent_database = table.database;
+    std::string key = make_child_table_key(foreign_key.parent_table, child);
     if (!foreign_key.parent_database.empty()) {
       const std::optional<Database> database = find_database(foreign_key.parent_database);
-      if (!database && is_present) {
-        throw_not_supported("a foreign key that references a missing database");
-      }
-      if (!database) continue;
-      parent_database = database->id;
+      parent_database = database ? database->id : kSystemDatabase;
+      if (!database) key.insert(0, make_missing_database_prefix(foreign_key.parent_database));
     }
-    write_entry(parent_database, make_child_table_key(foreign_key.parent_table, child),
+    write_entry(parent_database, key,
                 is_present ? txn::Transaction::OptionalValue("") : std::nullopt);
   }
 }
 
 TablePtr CatalogStore::make_table(const Database& database, std::string_view bytes) {
   auto table = std::make_shared<Table>(decode_table(bytes, database));
-  table->child_tables = list_child_tables(database, table->definition->name);
+  if (supports_foreign_keys(table->definition->engine)) {
+    table->child_tables = list_child_tables(database, table->definition->name);
+  }
   return table;
 }
 

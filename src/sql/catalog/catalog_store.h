@@ -46,6 +46,10 @@ class CatalogStore {
  private:
   void write_entry(DatabaseId database, std::string_view key,
                    txn::Transaction::OptionalValue value);
+  // Moves the entries under `source_prefix` + `key_prefix`, and replaces `source_prefix` in each
+  // key.
+  void move_entries(DatabaseId source, std::string_view source_prefix, DatabaseId target,
+                    std::string_view target_prefix, std::string_view key_prefix);
   void write_references(const Table& table, bool is_present);
   TablePtr make_table(const Database& database, std::string_view bytes);
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "sql/catalog/table_engine.h"
 #include "sql/types/type.h"
 #include "txn/space.h"
 
@@ -76,7 +77,7 @@ struct IndexDefinition {
 
 enum class ReferentialAction : std::uint8_t { kRestrict, kNoAction, kCascade, kSetNull };
 
-// Both tables must have an index that starts with the whole columns, in this order.
+// See foreign_key_index.h for the index that each of the two tables needs.
 struct ForeignKeyDefinition {
   std::string name;
   std::vector<std::uint32_t> column_indexes;
@@ -96,6 +97,9 @@ struct ViewDefinition {
   std::string query_text;  // Unqualified names are in the view's own database.
   std::string definer;
   bool has_invoker_rights = false;
+  // The definer did not exist when the view was created, as in a dump from another server. While it
+  // is missing, the view serves only logins that have the privileges on its tables themselves.
+  bool allows_missing_definer = false;
 };
 
 enum class TableKind : std::uint8_t {
@@ -116,7 +120,7 @@ struct TableDefinition {
   std::vector<ForeignKeyDefinition> foreign_keys;
   std::vector<CheckDefinition> checks;
   const Collation* collation = &get_default_collation(Charset::kUtf8mb4);
-  std::string engine;
+  TableEngine engine = TableEngine::kInnoDb;
   std::string row_format;
   std::string comment;
   ViewDefinition view;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include <bit>
+#include <cmath>
 #include "base/coding.h"
 #include "sql/catalog/words.h"
 #include "sql/error.h"
@@ -136,12 +138,14 @@ std::string_view get_entry_row_key(std::string_view entry_value) {
   return row_key;
 }
 
-std::uint64_t get_entry_word_count(std::string_view entry_value) {
+double get_entry_word_weight(std::string_view entry_value, TableEngine engine) {
   ByteReader reader(entry_value);
   reader.read_length_prefixed();
-  const std::uint64_t count = reader.read_varint();
+  const double weight = engine == TableEngine::kInnoDb
+                            ? static_cast<double>(reader.read_varint())
+                            : std::bit_cast<float>(reader.read_fixed<std::uint32_t>());
   require_valid(reader);
-  return count;
+  return weight;
 }
 
 void visit_index_entries(const TableDefinition& definition, const IndexDefinition& index,
@@ -160,11 +164,19 @@ void visit_index_entries(const TableDefinition& definition, const IndexDefinitio
     visit(key, value);
     return;
   }
-  for (const auto& [word_key, count] : count_words(definition, index, row)) {
+  const auto word_counts = count_words(definition, index, row);
+  const bool stores_counts = definition.engine == TableEngine::kInnoDb;
+  const double row_weight = stores_counts ? 0 : compute_row_weight(word_counts);
+  for (const auto& [word_key, count] : word_counts) {
     key.assign(word_key).append(row_key);
     value.clear();
     append_length_prefixed(value, row_key);
-    append_varint(value, count);
+    if (stores_counts) {
+      append_varint(value, count);
+    } else {
+      append_fixed(value, std::bit_cast<std::uint32_t>(
+                              static_cast<float>((1 + std::log(count)) * row_weight)));
+    }
     visit(key, value);
   }
 }

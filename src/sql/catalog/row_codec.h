@@ -57,8 +57,8 @@ bool append_index_key(std::string& key, const TableDefinition& definition,
 
 // The row key in the value of any index entry.
 std::string_view get_entry_row_key(std::string_view entry_value);
-// How often the word of a FULLTEXT entry occurs in its row.
-std::uint64_t get_entry_word_count(std::string_view entry_value);
+// The weight of a FULLTEXT entry's word in its row. For InnoDB, that is its number of occurrences.
+double get_entry_word_weight(std::string_view entry_value, TableEngine engine);
 
 // Calls `visit` with the key and value of each entry that a row has in a secondary index. `row_key`
 // is the row's key in the row space. `key` and `value` are scratch buffers.

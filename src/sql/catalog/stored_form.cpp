@@ -12,8 +12,9 @@
 namespace tenantdb::sql {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
-constexpr char kChildKeyPrefix = 'r';
+constexpr std::uint32_t kDatabaseFormatVersion = 1;
+// Version 1 is a subset, in which every table's engine is InnoDB.
+constexpr std::uint32_t kTableFormatVersion = 2;
 
 void require(bool condition, std::string_view subject) {
   if (!condition) {
@@ -38,6 +39,13 @@ template <typename Enumeration>
 Enumeration decode_enumeration(std::uint32_t number, Enumeration last) {
   require(number <= to_number(last), "enumeration value");
   return static_cast<Enumeration>(number);
+}
+
+// A view of format version 1 has no engine.
+TableEngine decode_engine(std::string_view name) {
+  const std::optional<TableEngine> engine = name.empty() ? TableEngine::kInnoDb : find_engine(name);
+  require(engine.has_value(), "engine");
+  return *engine;
 }
 
 OwnedValue decode_value(std::string_view bytes) {
@@ -152,26 +160,28 @@ std::string encode_definition(const TableDefinition& definition) {
     stored_check.set_expression(check.expression);
   }
   message.set_collation_id(definition.collation->id);
-  message.set_engine(definition.engine);
+  message.set_engine(std::string(get_engine_name(definition.engine)));
   message.set_row_format(definition.row_format);
   message.set_comment(definition.comment);
   message.set_view_query_text(definition.view.query_text);
   message.set_view_definer(definition.view.definer);
   message.set_view_has_invoker_rights(definition.view.has_invoker_rights);
+  message.set_view_allows_missing_definer(definition.view.allows_missing_definer);
   return message.SerializeAsString();
 }
 
 TableDefinition decode_definition(std::string_view bytes) {
   const auto message = parse_message<stored::Definition>(bytes);
-  TableDefinition definition{.name = message.name(),
-                             .kind = decode_enumeration(message.kind(), TableKind::kVirtual),
-                             .field_count = message.field_count(),
-                             .collation = decode_collation(message.collation_id()),
-                             .engine = message.engine(),
-                             .row_format = message.row_format(),
-                             .comment = message.comment(),
-                             .view = {message.view_query_text(), message.view_definer(),
-                                      message.view_has_invoker_rights()}};
+  TableDefinition definition{
+      .name = message.name(),
+      .kind = decode_enumeration(message.kind(), TableKind::kVirtual),
+      .field_count = message.field_count(),
+      .collation = decode_collation(message.collation_id()),
+      .engine = decode_engine(message.engine()),
+      .row_format = message.row_format(),
+      .comment = message.comment(),
+      .view = {message.view_query_text(), message.view_definer(), message.view_has_invoker_rights(),
+               message.view_allows_missing_definer()}};
   for (const stored::Column& column : message.columns()) {
     require(definition.kind != TableKind::kBase || column.field_index() < message.field_count(),
             "field index");
@@ -243,7 +253,7 @@ std::string make_table_version_key(SpaceId row_space, std::uint32_t version) {
 }
 
 std::string make_child_tables_prefix(std::string_view parent_table) {
-  std::string key(1, kChildKeyPrefix);
+  std::string key(kChildKeyPrefix);
   append_length_prefixed(key, parent_table);
   return key;
 }
@@ -252,6 +262,12 @@ std::string make_child_table_key(std::string_view parent_table, const QualifiedN
   std::string key = make_child_tables_prefix(parent_table);
   append_length_prefixed(key, child.database);
   return key + child.name;
+}
+
+std::string make_missing_database_prefix(std::string_view database) {
+  std::string key(kChildKeyPrefix);
+  append_length_prefixed(key, database);
+  return key;
 }
 
 QualifiedName decode_child_table_key(std::string_view key) {
@@ -265,7 +281,7 @@ QualifiedName decode_child_table_key(std::string_view key) {
 
 std::string encode_database(const Database& database) {
   stored::Database message;
-  message.set_format_version(kFormatVersion);
+  message.set_format_version(kDatabaseFormatVersion);
   message.set_name(database.name);
   message.set_id(to_number(database.id));
   message.set_collation_id(database.collation->id);
@@ -274,13 +290,13 @@ std::string encode_database(const Database& database) {
 
 Database decode_database(std::string_view bytes) {
   const auto message = parse_message<stored::Database>(bytes);
-  require(message.format_version() == kFormatVersion, "format version");
+  require(message.format_version() == kDatabaseFormatVersion, "format version");
   return {message.name(), DatabaseId{message.id()}, decode_collation(message.collation_id())};
 }
 
 std::string encode_table(const Table& table) {
   stored::Table message;
-  message.set_format_version(kFormatVersion);
+  message.set_format_version(kTableFormatVersion);
   message.set_definition(encode_definition(*table.definition));
   message.set_row_space(to_number(table.row_space));
   for (const SpaceId space : table.index_spaces) message.add_index_spaces(to_number(space));
@@ -292,7 +308,8 @@ std::string encode_table(const Table& table) {
 
 Table decode_table(std::string_view bytes, const Database& database) {
   const auto message = parse_message<stored::Table>(bytes);
-  require(message.format_version() == kFormatVersion, "format version");
+  require(message.format_version() >= 1 && message.format_version() <= kTableFormatVersion,
+          "format version");
   Table table{.definition = get_definition_pool().intern(message.definition()),
               .database_name = database.name,
               .database = database.id,

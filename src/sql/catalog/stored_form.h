@@ -18,6 +18,8 @@ inline constexpr std::string_view kTableKeyPrefix = "t";
 inline constexpr std::string_view kTableVersionKeyPrefix = "v";
 // In each other database: a row space follows.
 inline constexpr std::string_view kPendingSpacesKeyPrefix = "p";
+// In every database: the references to parent tables, described below.
+inline constexpr std::string_view kChildKeyPrefix = "r";
 
 // The key of one retained version of a table, whose value is as for the current version. Versions
 // of one row space sort in order, after make_table_versions_prefix().
@@ -28,6 +30,8 @@ std::string make_table_versions_prefix(SpaceId row_space);
 std::string make_child_tables_prefix(std::string_view parent_table);
 std::string make_child_table_key(std::string_view parent_table, const QualifiedName& child);
 QualifiedName decode_child_table_key(std::string_view key);
+// While the parent's database does not exist, those keys follow this prefix in the system database.
+std::string make_missing_database_prefix(std::string_view database);
 
 std::string encode_database(const Database& database);
 Database decode_database(std::string_view bytes);

@@ -5,16 +5,20 @@
 #include <algorithm>
 #include <array>
 
+#include <cmath>
+#include "sql/types/ascii.h"
 #include "sql/types/encoding.h"
 
 namespace tenantdb::sql {
 namespace {
 
-constexpr std::size_t kMinWordCharacters = 3;
 constexpr std::size_t kMaxWordCharacters = 84;
-constexpr std::array<std::string_view, 18> kStopWords = {
+constexpr std::array<std::string_view, 18> kInnoDbStopWords = {
     "about", "are", "com",  "for",  "from",  "how", "that", "the",  "this",
     "und",   "was", "what", "when", "where", "who", "will", "with", "www"};
+constexpr std::string_view kMyIsamStopWords[] = {
+#include "sql/catalog/myisam_stop_words.inc"
+};
 
 bool is_word_character(char32_t code_point) {
   if (code_point < 0x80) {
@@ -47,12 +51,14 @@ void visit_words(std::string_view text, Charset charset,
   }
 }
 
-bool is_indexed_word(std::string_view word, Charset charset) {
+bool is_indexed_word(std::string_view word, Charset charset, TableEngine engine) {
   const std::size_t character_count = count_characters(word, charset);
-  return character_count >= kMinWordCharacters && character_count <= kMaxWordCharacters &&
-         std::ranges::none_of(kStopWords, [&](std::string_view stop_word) {
-           return is_ascii(word) && are_names_equal(word, stop_word);
-         });
+  if (engine == TableEngine::kInnoDb) {
+    return character_count >= kMinWordCharacters && character_count <= kMaxWordCharacters &&
+           !std::ranges::binary_search(kInnoDbStopWords, std::string_view(ascii::to_lower(word)));
+  }
+  return character_count > kMinWordCharacters && character_count < kMaxWordCharacters &&
+         !std::ranges::binary_search(kMyIsamStopWords, std::string_view(ascii::to_lower(word)));
 }
 
 absl::btree_map<std::string, std::uint32_t> count_words(const TableDefinition& definition,
@@ -65,13 +71,22 @@ absl::btree_map<std::string, std::uint32_t> count_words(const TableDefinition& d
     if (text.is_null()) continue;
     const Type& type = definition.columns[part.column_index].type;
     visit_words(text.as_string(), type.get_charset(), [&](std::string_view word) {
-      if (!is_indexed_word(word, type.get_charset())) return;
+      if (!is_indexed_word(word, type.get_charset(), definition.engine)) return;
       key.clear();
       append_key(key, Value::from_string(word), type);
       ++counts[key];
     });
   }
   return counts;
+}
+
+double compute_row_weight(const absl::btree_map<std::string, std::uint32_t>& word_counts) {
+  constexpr double kLengthPenalty = 0.0115;
+  double weight_sum = 0;
+  for (const auto& entry : word_counts) weight_sum += 1 + std::log(entry.second);
+  const auto distinct_count = static_cast<double>(word_counts.size());
+  return word_counts.empty() ? 0
+                             : distinct_count / weight_sum / (1 + kLengthPenalty * distinct_count);
 }
 
 }  // namespace tenantdb::sql

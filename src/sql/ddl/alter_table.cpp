@@ -9,6 +9,7 @@
 #include "sql/ddl/names.h"
 #include "sql/ddl/space_builder.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/stored_expressions.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -16,6 +17,16 @@ namespace {
 
 // Each dropped column leaves a gap in new rows until the table is copied.
 constexpr std::uint32_t kMaxFieldGapCount = 256;
+
+// A repair keeps every row, even one that violates a check, and every value that it cannot verify.
+TableDefinitionPtr make_repair_definition(const TableDefinition& original) {
+  TableDefinition definition = keep_verifiable_expressions(original);
+  definition.checks.clear();
+  for (ColumnDefinition& column : definition.columns) {
+    column.check_expression = kSatisfiedCheck;
+  }
+  return intern_definition(definition);
+}
 
 class TableAlteration {
  public:
@@ -27,10 +38,15 @@ class TableAlteration {
         old_definition_(*old_table_->definition),
         table_(*old_table_) {}
 
+  void repair_table() {
+    is_repair_ = true;
+    run();
+  }
+
   // Returns the number of rows copied.
   std::uint64_t run() {
     edit_definition(claim_new_name());
-    const bool copies_rows = requires_copy();
+    const bool copies_rows = is_repair_ || requires_copy();
     if (copies_rows) {
       draft_.definition.reset_fields();
     } else {
@@ -96,14 +112,19 @@ class TableAlteration {
     }
     resolve_new_foreign_keys(change_, old_name, draft_);
     draft_.definition.name = new_name.name;
-    if (new_name != old_name && !table_.is_temporary()) {
+    if ((new_name != old_name || changes_engine()) && !table_.is_temporary()) {
       validate_waiting_children(change_, {new_name.database, table_.database}, draft_.definition);
     }
     update_foreign_keys(change_, *old_table_, new_name, draft_);
   }
 
+  bool changes_engine() const { return draft_.definition.engine != old_definition_.engine; }
+
   // Returns the old index that has the same entries.
   std::optional<std::size_t> find_equal_index(const IndexDefinition& index) const {
+    if (index.kind == IndexKind::kFulltext && changes_engine()) {
+      return std::nullopt;
+    }
     const auto is_same_part = [this](KeyPart part, const KeyPart& old_part) {
       const std::optional<std::uint32_t> source = draft_.source_columns[part.column_index];
       part.column_index = source.value_or(0);
@@ -155,6 +176,12 @@ class TableAlteration {
     return change_.get_transaction(*old_table_).get_counter(old_table_->get_row_space());
   }
 
+  bool keeps_auto_increment_column() const {
+    const std::optional<std::uint32_t> column = draft_.definition.find_auto_increment_column();
+    return column && draft_.source_columns[*column] &&
+           draft_.source_columns[*column] == old_definition_.find_auto_increment_column();
+  }
+
   bool lowers_counter() const {
     const std::optional<std::uint64_t> next_value = statement_.options.auto_increment;
     return next_value && draft_.definition.find_auto_increment_column() &&
@@ -190,13 +217,17 @@ class TableAlteration {
     require_row_access_allowed(true);
     change_.exclude_writers(*old_table_);
     assign_spaces(table_, builder.create_spaces(count_spaces(*table_.definition)));
-    if (!lowers_counter() && old_definition_.find_auto_increment_column()) {
+    if (!lowers_counter() && keeps_auto_increment_column()) {
       raise_counter(get_old_counter());
     }
     apply_counter_option();
     std::uint64_t row_count = 0;
+    Table target = table_;
+    if (is_repair_) {
+      target.definition = make_repair_definition(draft_.definition);
+    }
     builder.fill_spaces([&](TableScan& scan) {
-      row_count += context_.get_executor().copy_rows(*old_table_, table_, draft_.source_columns,
+      row_count += context_.get_executor().copy_rows(*old_table_, target, draft_.source_columns,
                                                      statement_.is_ignore, scan,
                                                      context_.make_statement_context());
     });
@@ -250,6 +281,7 @@ class TableAlteration {
   const TableDefinition& old_definition_;
   TableDraft draft_;
   Table table_;
+  bool is_repair_ = false;
 };
 
 // Dumps wrap each table's rows in DISABLE KEYS and ENABLE KEYS, which need no commit.
@@ -297,6 +329,15 @@ ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& stat
   return {.affected_rows = row_count,
           .info = fmt::format("Records: {}  Duplicates: 0  Warnings: {}", row_count,
                               context.get_diagnostics().count())};
+}
+
+void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
+                   const QualifiedName& name) {
+  SchemaChange change(context, statement);
+  TablePtr table = change.get_target(name, kSelectPrivilege | kInsertPrivilege);
+  require_base_table(*table);
+  TableAlteration(change, ast::AlterTable(), std::move(table)).repair_table();
+  change.commit();
 }
 
 void rename_tables(SessionContext& context, const ast::RenameTable& statement) {

@@ -90,8 +90,15 @@ class TableCreation {
     return definition;
   }
 
+  TableEngine get_default_engine() const {
+    const SystemVariables& variables = context_.get_variables();
+    return statement_.is_temporary ? variables.temporary_engine.value_or(variables.default_engine)
+                                   : variables.default_engine;
+  }
+
   TableDraft edit_definition(const Database& database) {
-    const TableDefinition empty{.name = name_.name, .collation = database.collation};
+    const TableDefinition empty{
+        .name = name_.name, .collation = database.collation, .engine = get_default_engine()};
     TableEditor editor(context_, name_.database, empty);
     editor.apply_column_changes(statement_.options, statement_.elements);
     if (statement_.query != nullptr) {

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/catalog/foreign_key_index.h"
 #include "sql/ddl/columns.h"
-#include "sql/ddl/indexes.h"
+#include "sql/ddl/stored_expressions.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -34,13 +35,12 @@ std::string find_defect(const TableDefinition& child, const ForeignKeyDefinition
     return "";
   }
   const auto parent_columns = find_parent_columns(foreign_key, *parent);
-  if (parent->kind != TableKind::kBase || !parent_columns ||
-      find_index_on(*parent, *parent_columns) == nullptr) {
+  if (!find_foreign_key_index(*parent, parent_columns)) {
     return fmt::format("no index of '{}' starts with the referenced columns", parent->name);
   }
-  for (std::size_t part = 0; part < parent_columns->size(); ++part) {
+  for (std::size_t part = 0; part < parent_columns.size(); ++part) {
     const ColumnDefinition& column = child.columns[foreign_key.column_indexes[part]];
-    if (!are_types_compatible(column.type, parent->columns[(*parent_columns)[part]].type)) {
+    if (!are_types_compatible(column.type, parent->columns[parent_columns[part]].type)) {
       return fmt::format("column '{}' and the referenced column have different types", column.name);
     }
   }
@@ -155,10 +155,19 @@ class ForeignKeyUpdate {
     require_usable_columns(foreign_key, columns, ErrorNumber::kReferencedColumnChange);
   }
 
-  // With @@foreign_key_checks off, the two sides' types can be changed one after the other.
+  // With @@foreign_key_checks off, the two sides' types can be changed one after the other, and an
+  // index can be dropped before its replacement exists.
   void require_usable_columns(const ForeignKeyDefinition& foreign_key,
                               std::span<const std::uint32_t> columns, ErrorNumber number) {
-    if (find_index_on(draft_.definition, columns) == nullptr) {
+    if (!change_.get_context().get_variables().checks_foreign_keys) {
+      return;
+    }
+    std::vector<std::uint32_t> old_columns;
+    for (const std::uint32_t index : columns) {
+      old_columns.push_back(*draft_.source_columns[index]);
+    }
+    if (!find_foreign_key_index(draft_.definition, columns) &&
+        find_foreign_key_index(*old_table_.definition, old_columns)) {
       throw_error(ErrorNumber::kDropIndexUsedByForeignKey,
                   "Cannot drop the index: needed in the foreign key constraint '{}'",
                   foreign_key.name);
@@ -168,7 +177,7 @@ class ForeignKeyUpdate {
       const Type& old_type = old_table_.definition->columns[*draft_.source_columns[index]].type;
       const bool is_kept = are_types_compatible(old_type, column.type) &&
                            is_widening(old_type.with_nullable(false), column.type);
-      if (!is_kept && change_.get_context().get_variables().checks_foreign_keys) {
+      if (!is_kept) {
         throw_error(number, "Cannot change column '{}': used in a foreign key constraint '{}'",
                     column.name, foreign_key.name);
       }
@@ -193,17 +202,43 @@ QualifiedName get_parent_name(std::string_view database, const ForeignKeyDefinit
           foreign_key.parent_table};
 }
 
-std::optional<std::vector<std::uint32_t>> find_parent_columns(
-    const ForeignKeyDefinition& foreign_key, const TableDefinition& parent) {
-  std::vector<std::uint32_t> columns;
-  for (const std::string& name : foreign_key.parent_columns) {
-    const std::optional<std::uint32_t> column = parent.find_column(name);
-    if (!column) {
-      return std::nullopt;
+void validate_cascaded_columns(const TableDefinition& definition) {
+  std::set<std::uint32_t> columns;
+  for (const ForeignKeyDefinition& foreign_key : definition.foreign_keys) {
+    if (foreign_key.on_delete == ReferentialAction::kSetNull ||
+        foreign_key.on_update >= ReferentialAction::kCascade) {
+      columns.insert(foreign_key.column_indexes.begin(), foreign_key.column_indexes.end());
     }
-    columns.push_back(*column);
   }
-  return columns;
+  for (const std::uint32_t index : columns) {
+    if (definition.columns[index].is_generated()) {
+      throw_error(ErrorNumber::kForeignKeyOnGeneratedColumn,
+                  "Cannot define a foreign key with SET NULL or ON UPDATE CASCADE on the generated "
+                  "column '{}'",
+                  definition.columns[index].name);
+    }
+  }
+  add_dependent_columns(definition, columns);
+  const auto validate_expression = [&](const std::string& text, std::string_view clause,
+                                       std::string_view name) {
+    for (const std::uint32_t index : list_used_columns(text, definition)) {
+      if (columns.contains(index)) {
+        throw_error(ErrorNumber::kExpressionNotAllowed,
+                    "Function or expression '{}' cannot be used in the {} clause of `{}`, because "
+                    "a foreign key's action changes it",
+                    definition.columns[index].name, clause, name);
+      }
+    }
+  };
+  for (const ColumnDefinition& column : definition.columns) {
+    validate_expression(column.check_expression, "CHECK", column.name);
+    if (column.is_declared_stored) {
+      validate_expression(column.generated_expression, "GENERATED ALWAYS AS", column.name);
+    }
+  }
+  for (const CheckDefinition& check : definition.checks) {
+    validate_expression(check.expression, "CHECK", check.name);
+  }
 }
 
 void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, TableDraft& draft) {
@@ -216,7 +251,9 @@ void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, T
                                        kReferencesPrivilege);
     }
     const TablePtr other = parent_name != name ? change.lock_table(parent_name) : nullptr;
-    const TableDefinition* parent = other ? other->definition.get() : nullptr;
+    const TableDefinition* parent = other && supports_foreign_keys(other->definition->engine)
+                                        ? other->definition.get()
+                                        : nullptr;
     parent = parent_name == name ? &draft.definition : parent;
     if (parent == nullptr && context.get_variables().checks_foreign_keys) {
       require_no_defect(name, fmt::format("table '{}' doesn't exist", parent_name.name));
@@ -228,6 +265,9 @@ void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, T
 
 void validate_waiting_children(SchemaChange& change, const Database& database,
                                const TableDefinition& definition) {
+  if (!supports_foreign_keys(definition.engine)) {
+    return;
+  }
   const QualifiedName name{database.name, definition.name};
   for (const QualifiedName& child_name :
        change.get_store().list_child_tables(database, name.name)) {
@@ -245,6 +285,12 @@ void validate_waiting_children(SchemaChange& change, const Database& database,
 
 void update_foreign_keys(SchemaChange& change, const Table& old_table,
                          const QualifiedName& new_name, TableDraft& draft) {
+  if (!supports_foreign_keys(draft.definition.engine) &&
+      (!draft.definition.foreign_keys.empty() || !old_table.child_tables.empty())) {
+    throw_error(ErrorNumber::kTableHasForeignKeys,
+                "Cannot change the engine of '{}' to {}: a foreign key constraint uses the table",
+                old_table.definition->name, get_engine_name(draft.definition.engine));
+  }
   ForeignKeyUpdate update(change, old_table, new_name, draft);
   update.update_own_keys();
   for (const QualifiedName& child : old_table.child_tables) {

@@ -9,17 +9,17 @@
 #include "sql/ddl/table_editor.h"
 
 // Keeps foreign keys well formed while tables are created, changed and dropped: whenever both
-// tables exist, the columns start an index on each side. A parent may be missing, or a type may
-// have been changed, only if @@foreign_key_checks was off. Every function throws SqlError.
+// tables exist, the columns start an index on each side. A parent or an index may be missing, or a
+// type may have been changed, only if @@foreign_key_checks was off. Every function throws SqlError.
 namespace tenantdb::sql {
 
 // Of the names that unnamed foreign keys get.
 std::string get_foreign_key_name_prefix(std::string_view table_name);
 QualifiedName get_parent_name(std::string_view database, const ForeignKeyDefinition& foreign_key);
 
-// Absent if the parent lacks one of the columns.
-std::optional<std::vector<std::uint32_t>> find_parent_columns(
-    const ForeignKeyDefinition& foreign_key, const TableDefinition& parent);
+// Refuses, as MariaDB does, a check or a STORED column that depends on a column which a cascade
+// sets.
+void validate_cascaded_columns(const TableDefinition& definition);
 
 // Checks the draft's new foreign keys, locks their parents, and spells their columns as those do.
 void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, TableDraft& draft);

@@ -21,6 +21,10 @@ bool starts_with_columns(const IndexDefinition& index, std::span<const std::uint
 }
 
 void validate_fulltext_index(const TableDefinition& definition, IndexDefinition& index) {
+  if (definition.engine == TableEngine::kMemory) {
+    throw_error(ErrorNumber::kEngineLacksFulltext,
+                "The storage engine MEMORY doesn't support FULLTEXT indexes");
+  }
   const Collation* collation = definition.columns[index.parts.front().column_index].type.collation;
   for (KeyPart& part : index.parts) {
     const ColumnDefinition& column = definition.columns[part.column_index];

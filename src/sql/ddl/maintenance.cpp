@@ -3,7 +3,9 @@
 
 #include <array>
 
+#include <algorithm>
 #include "sql/catalog/catalog_store.h"
+#include "sql/ddl/row_check.h"
 #include "sql/ddl/statements.h"
 #include "sql/inspect/table_check.h"
 #include "sql/session/session_context.h"
@@ -20,11 +22,13 @@ constexpr std::array<std::string_view, 5> kOperationNames{"analyze", "check", "c
 
 class Maintenance {
  public:
-  Maintenance(SessionContext& context, Operation operation)
+  Maintenance(SessionContext& context, const ast::MaintainTable& statement)
       : context_(context),
-        operation_(operation),
-        result_(parse_columns(operation == Operation::kChecksum ? "Table,Checksum#"
-                                                                : "Table,Op,Msg_type,Msg_text*")) {}
+        statement_(statement),
+        operation_(statement.operation),
+        result_(parse_columns(operation_ == Operation::kChecksum ? "Table,Checksum#"
+                                                                 : "Table,Op,Msg_type,Msg_text*")) {
+  }
 
   ResultTable& get_result() { return result_; }
 
@@ -48,12 +52,27 @@ class Maintenance {
     }
     const bool checks =
         is_base_table && (operation_ == Operation::kCheck || operation_ == Operation::kRepair);
-    if (const auto index = checks ? find_inconsistent_index(*table, scan) : std::nullopt) {
-      add_message("Warning",
-                  fmt::format("Index '{}' does not match the rows; drop and add it", *index));
-      return add_message("error", "Corrupt");
+    std::vector<TableDefect> defects;
+    if (checks) {
+      defects = find_row_defects(*table, scan, context_.make_statement_context());
+      if (const auto index = find_inconsistent_index(*table, scan)) {
+        defects.push_back({fmt::format("Index '{}' does not match the rows", *index), true});
+      }
     }
-    add_message("status", "OK");
+    const bool repairs = operation_ == Operation::kRepair;
+    if (repairs && std::ranges::any_of(defects, &TableDefect::is_repairable)) {
+      rebuild_table(context_, statement_, name);
+    }
+    bool is_corrupt = false;
+    for (const TableDefect& defect : defects) {
+      if (repairs && defect.is_repairable) {
+        add_message("Info", "Repaired: " + defect.message);
+      } else {
+        add_message("Warning", defect.message + (defect.is_repairable ? "; run REPAIR TABLE" : ""));
+        is_corrupt = true;
+      }
+    }
+    add_message(is_corrupt ? "error" : "status", is_corrupt ? "Corrupt" : "OK");
   }
 
  private:
@@ -81,6 +100,7 @@ class Maintenance {
   }
 
   SessionContext& context_;
+  const ast::MaintainTable& statement_;
   Operation operation_;
   ResultTable result_;
 };
@@ -92,7 +112,7 @@ ExecutionResult maintain_tables(SessionContext& context, const ast::MaintainTabl
   if (statement.operation != Operation::kChecksum) {
     context.get_transactions().isolate_statement();
   }
-  Maintenance maintenance(context, statement.operation);
+  Maintenance maintenance(context, statement);
   for (const ast::TableName& name : statement.names) {
     maintenance.process_table(context.resolve_table(name));
   }

@@ -23,10 +23,14 @@ ExecutionResult create_table(SessionContext& context, const ast::CreateTable& st
 
 // alter_table.cpp
 ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& statement);
+// Copies the table, which recomputes its generated columns and its indexes.
+void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
+                   const QualifiedName& name);
 void rename_tables(SessionContext& context, const ast::RenameTable& statement);
 
 // drop_table.cpp
 void drop_tables(SessionContext& context, const ast::DropTable& statement);
+void drop_program(SessionContext& context, const ast::DropProgram& statement);
 void truncate_table(SessionContext& context, const ast::TruncateTable& statement);
 
 // maintenance.cpp

@@ -9,6 +9,7 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/names.h"
+#include "sql/ddl/stored_expressions.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/session/session_context.h"
@@ -37,20 +38,6 @@ bool erase_named(std::vector<Element>& elements, std::string_view name) {
 
 }  // namespace
 
-std::set<std::uint32_t> TableEditor::list_used_columns(const std::string& text,
-                                                       const TableDefinition& definition) {
-  std::set<std::uint32_t> columns;
-  const auto record_column = [&](const ast::Column& column) {
-    if (const auto index = definition.find_column(column.name)) {
-      columns.insert(*index);
-    }
-    return std::string();
-  };
-  Arena arena;
-  print_expression(parse_expression(text, arena), {.map_column = record_column});
-  return columns;
-}
-
 TableEditor::TableEditor(SessionContext& context, std::string_view database_name,
                          const TableDefinition& original)
     : context_(context),
@@ -64,20 +51,21 @@ TableEditor::TableEditor(SessionContext& context, std::string_view database_name
 }
 
 void TableEditor::apply_options(const ast::TableOptions& options) {
-  definition_.engine = "InnoDB";
-  // These engines offer a subset of InnoDB's guarantees.
-  if (is_any_of(options.engine, {"MyISAM", "Aria", "MEMORY", "HEAP"})) {
-    context_.add_note(ErrorNumber::kOtherEngineUsed,
-                      fmt::format("Using storage engine InnoDB for table '{}'", definition_.name));
-  } else if (!is_any_of(options.engine, {"", "InnoDB"})) {
-    throw_error(ErrorNumber::kUnknownStorageEngine, "Unknown storage engine '{}'", options.engine);
+  if (!options.engine.empty()) {
+    definition_.engine = get_engine(options.engine);
   }
-  if (is_any_of(options.row_format, {"DYNAMIC", "COMPACT", "COMPRESSED", "REDUNDANT"})) {
+  if (is_any_of(options.row_format,
+                {"DYNAMIC", "COMPACT", "COMPRESSED", "REDUNDANT", "FIXED", "PAGE"})) {
     definition_.row_format = absl::AsciiStrToUpper(std::string(options.row_format));
-  } else if (is_any_of(options.row_format, {"DEFAULT", "FIXED", "PAGE"})) {
+  } else if (is_any_of(options.row_format, {"DEFAULT"})) {
     definition_.row_format.clear();
   } else if (!options.row_format.empty()) {
     throw_not_supported(fmt::format("ROW_FORMAT={}", options.row_format));
+  }
+  // MariaDB could not load an InnoDB table with another engine's row format.
+  if (definition_.engine == TableEngine::kInnoDb &&
+      is_any_of(definition_.row_format, {"FIXED", "PAGE"})) {
+    definition_.row_format.clear();
   }
   if (options.comment) {
     validate_comment(*options.comment, definition_.name, kMaxTableCommentLength);
@@ -304,6 +292,10 @@ void TableEditor::validate_columns() const {
   for (const ColumnDefinition& column : definition_.columns) {
     if (&definition_.columns[*definition_.find_column(column.name)] != &column) {
       throw_error(ErrorNumber::kDuplicateColumnName, "Duplicate column name '{}'", column.name);
+    }
+    if (definition_.engine == TableEngine::kMemory && column.type.is_large_object()) {
+      throw_error(ErrorNumber::kEngineLacksBlobs,
+                  "Storage engine MEMORY doesn't support BLOB/TEXT columns");
     }
     row_bytes += get_stored_size(column.type);
   }

@@ -55,9 +55,6 @@ class TableEditor {
   void rename_in_expressions();
   // Returns `text` with the current names of the original columns.
   std::string rename_columns(const std::string& text) const;
-  // The indexes of the columns of `definition` that the expression `text` names.
-  static std::set<std::uint32_t> list_used_columns(const std::string& text,
-                                                   const TableDefinition& definition);
   void validate_columns() const;
   void report_missing(const ast::TableChange& change, std::string_view kind);
 

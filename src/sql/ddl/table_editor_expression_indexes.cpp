@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/ddl/columns.h"
+#include "sql/ddl/stored_expressions.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/session/session_context.h"
 

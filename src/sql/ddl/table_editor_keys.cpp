@@ -166,7 +166,7 @@ void TableEditor::add_foreign_key(const Change& change) {
   if (!name.empty()) {
     validate_index_name(name);
   }
-  if (has_named(definition_.foreign_keys, name)) {
+  if (supports_foreign_keys(definition_.engine) && has_named(definition_.foreign_keys, name)) {
     return context_.report_failure(
         change.is_conditional, ErrorNumber::kCannotCreateTable,
         fmt::format("Can't create table `{}`.`{}` (errno: 121 \"Duplicate foreign key name '{}'\")",
@@ -229,6 +229,16 @@ TableDraft TableEditor::apply_key_changes(ast::List<Change> changes) {
     } else if (change.type == Change::Type::kAddCheck) {
       add_check(change);
     }
+  }
+  // A dump must load even if its source allowed such a table. Cascades then enforce the checks.
+  if (context_.get_variables().checks_foreign_keys &&
+      (draft_.has_new_expressions || draft_.added_foreign_key_count != 0)) {
+    validate_cascaded_columns(definition_);
+  }
+  // Other engines keep only the index of a foreign key.
+  if (!supports_foreign_keys(definition_.engine)) {
+    definition_.foreign_keys.resize(definition_.foreign_keys.size() -
+                                    std::exchange(draft_.added_foreign_key_count, 0));
   }
   update_index_expressions();
   normalize_indexes(context_, definition_);

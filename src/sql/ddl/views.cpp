@@ -10,6 +10,7 @@
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/storage_error.h"
+#include "sql/types/ascii.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -21,9 +22,14 @@ struct QueryDescription {
 
 QueryDescription describe_query(SessionContext& context, const ast::Query& query) {
   QueryDescription description;
-  context.set_table_observer([&description](std::string_view database, std::string_view name) {
-    description.tables.push_back({std::string(database), std::string(name)});
-  });
+  context.set_table_observer(
+      [&description](std::string_view database, std::string_view name, bool is_temporary) {
+        if (is_temporary) {
+          throw_error(ErrorNumber::kViewUsesTemporaryTable,
+                      "View's SELECT refers to a temporary table '{}'", name);
+        }
+        description.tables.push_back({std::string(database), std::string(name)});
+      });
   const absl::Cleanup remove_observer = [&context] { context.set_table_observer(nullptr); };
   description.columns = context.get_executor().describe(query, context.make_statement_context());
   return description;
@@ -35,17 +41,34 @@ const ast::Query& make_view_query(const QualifiedName& view, Arena& arena) {
                      arena);
 }
 
-void validate_view_tables(SessionContext& context, const QualifiedName& view,
-                          const std::vector<QualifiedName>& tables) {
-  for (const QualifiedName& table : tables) {
-    if (table == view) {
-      throw_error(ErrorNumber::kViewRecursion, "`{}`.`{}` contains view recursion", view.database,
-                  view.name);
-    }
-    if (context.find_temporary_table(table.database, table.name) != nullptr) {
-      throw_error(ErrorNumber::kViewUsesTemporaryTable,
-                  "View's SELECT refers to a temporary table '{}'", table.name);
-    }
+// The view never gets more privileges than its creator has, or than the stated definer has. The
+// administrator of a dump's source server corresponds to the account's main login.
+void assign_definer(SessionContext& context, const ast::UserName& stated, ViewDefinition& view) {
+  const Login& creator = context.get_login();
+  view.definer = creator.is_main ? std::string(kMainDefiner) : creator.get_qualified_name();
+  const std::string stated_name = fmt::format("{}@{}", stated.name, ascii::to_lower(stated.host));
+  const Login* login = find_cached_definer(context.get_catalog(), stated_name);
+  const Login* main_login = find_cached_definer(context.get_catalog(), kMainDefiner);
+  if (stated.name.empty() || stated_name == creator.get_qualified_name() ||
+      (login == nullptr && stated.name == "root") ||
+      (main_login != nullptr && stated.name == main_login->name)) {
+    return;
+  }
+  if (!creator.is_main) {
+    // The creator may not use another login's privileges, so each reader needs its own.
+    view.has_invoker_rights = true;
+    return context.add_note(
+        ErrorNumber::kPrivilegeRequired,
+        fmt::format(
+            "Only the main login can name the definer '{}'@'{}'; the view has SQL SECURITY INVOKER",
+            stated.name, stated.host));
+  }
+  view.definer = stated_name;
+  view.allows_missing_definer = login == nullptr;
+  if (login == nullptr) {
+    context.add_note(ErrorNumber::kUnknownDefiner,
+                     fmt::format("The user specified as a definer ('{}'@'{}') does not exist",
+                                 stated.name, stated.host));
   }
 }
 
@@ -93,7 +116,10 @@ std::vector<ast::Column> expand_star(SessionContext& context, const ast::Query& 
 TableDefinition make_view_definition(SessionContext& context, const ast::CreateView& statement,
                                      const QualifiedName& name) {
   const QueryDescription description = describe_query(context, *statement.query);
-  validate_view_tables(context, name, description.tables);
+  if (std::ranges::count(description.tables, name) != 0) {
+    throw_error(ErrorNumber::kViewRecursion, "`{}`.`{}` contains view recursion", name.database,
+                name.name);
+  }
   TableDefinition definition{.name = name.name, .kind = TableKind::kView};
   add_view_columns(definition, statement, description.columns);
   std::vector<std::string> column_names;
@@ -107,17 +133,8 @@ TableDefinition make_view_definition(SessionContext& context, const ast::CreateV
                                return expand_star(context, *statement.query, select, star);
                              }};
   definition.view = {.query_text = print_query(*statement.query, column_names, options),
-                     .definer = context.get_login().is_main
-                                    ? std::string(kMainDefiner)
-                                    : context.get_login().get_qualified_name(),
                      .has_invoker_rights = statement.has_invoker_rights};
-  // A dump names the logins of its source server.
-  if (!statement.definer.name.empty() && statement.definer.name != context.get_login().name) {
-    context.add_note(
-        ErrorNumber::kUnknownDefiner,
-        fmt::format("The definer is '{}', who created the view, instead of '{}'@'{}'",
-                    context.get_current_user(), statement.definer.name, statement.definer.host));
-  }
+  assign_definer(context, statement.definer, definition.view);
   return definition;
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/fulltext.h"
+#include "sql/executor/fulltext/result.h"
 #include "sql/executor/statistics.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/planner/optimizer.h"
@@ -102,10 +102,8 @@ std::optional<std::span<const Value>> Execution::find_subquery_values(const Subq
 }
 
 Value Execution::evaluate_match(const FulltextSearch& search) {
-  const Value row_key = slots[search.row_key_slot];
-  if (row_key.is_null()) return Value::from_double(0);
   return Value::from_double(
-      get_state<FulltextResult>(search.state, search, *this).get_relevance(row_key.as_string()));
+      get_state<FulltextResult>(search.state, search, *this).compute_relevance());
 }
 
 const JoinOrder& Execution::get_estimated_order(const Join& join) {

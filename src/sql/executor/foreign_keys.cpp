@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/foreign_key_index.h"
+#include "sql/executor/standalone_editor.h"
 #include "sql/parser/printer.h"
 #include "sql/storage_error.h"
 #include "sql/types/comparison.h"
@@ -33,34 +35,6 @@ bool has_null(const ColumnList& columns, std::span<const Value> row) {
   return std::ranges::any_of(columns, [&](std::uint32_t column) { return row[column].is_null(); });
 }
 
-// Empty unless the parent has every referenced column.
-ColumnList find_parent_columns(const ForeignKeyDefinition& foreign_key,
-                               const TableDefinition& parent) {
-  ColumnList columns;
-  for (const std::string& name : foreign_key.parent_columns) {
-    const std::optional<std::uint32_t> column = parent.find_column(name);
-    if (!column) return {};
-    columns.push_back(*column);
-  }
-  return columns;
-}
-
-std::optional<std::uint32_t> find_leading_index(const TableDefinition& definition,
-                                                const ColumnList& columns) {
-  for (std::uint32_t position = 0; position < definition.indexes.size(); ++position) {
-    const IndexDefinition& index = definition.indexes[position];
-    if (index.kind != IndexKind::kFulltext && !columns.empty() &&
-        index.parts.size() >= columns.size() &&
-        std::equal(columns.begin(), columns.end(), index.parts.begin(),
-                   [](std::uint32_t column, const KeyPart& part) {
-                     return part.column_index == column && part.prefix_length == 0;
-                   })) {
-      return position;
-    }
-  }
-  return std::nullopt;
-}
-
 std::string describe_constraint(const Table& child, const ForeignKeyDefinition& foreign_key) {
   std::string child_columns;
   std::string parent_columns;
@@ -90,28 +64,58 @@ struct ForeignKeyEnforcer::Link {
   const ForeignKeyDefinition* foreign_key = nullptr;
   ColumnList own_columns;
   const Table* other = nullptr;
-  std::optional<std::uint32_t> other_index;
-  // For a child, once a cascade reaches it.
-  std::unique_ptr<TableWriter> writer;
-  std::unique_ptr<ForeignKeyEnforcer> enforcer;
-  RowDecoder decoder;
+  std::optional<ForeignKeyIndex> other_index;
+  std::unique_ptr<StandaloneEditor> child_editor;  // Created when a cascade reaches the child.
 
-  // The prefix of the other table's index keys that correspond to `row`.
-  std::string make_key_prefix(std::span<const Value> row) const {
-    const TableDefinition& definition = *other->definition;
+  std::string make_key(std::span<const ForeignKeyIndex::Part> parts,
+                       std::span<const Value> row) const {
     std::string key;
-    for (std::size_t position = 0; position < own_columns.size(); ++position) {
-      const KeyPart& part = definition.indexes[*other_index].parts[position];
-      append_key_part(key, row[own_columns[position]], definition.columns[part.column_index].type,
-                      part);
+    for (const auto& [part, value_index] : parts) {
+      append_key_part(key, row[own_columns[value_index]],
+                      other->definition->columns[part.column_index].type, part);
     }
     return key;
+  }
+
+  // Locks the other table's index entries that correspond to `row`, and calls `visit` with the key
+  // of each one's row until it returns false. Returns whether it did.
+  bool visit_other_rows(txn::Transaction& transaction, std::span<const Value> row,
+                        txn::LockMode lock, absl::FunctionRef<bool(std::string_view)> visit) const {
+    const IndexDefinition& index = other->definition->indexes[other_index->index];
+    const std::string row_key_prefix = make_key(other_index->primary_parts, row);
+    // Only the keys of an index that is not unique end with the row's key.
+    const std::string key =
+        make_key(other_index->index_parts, row) + (index.is_unique() ? "" : row_key_prefix);
+    const std::string end = txn::get_prefix_end(key);
+    const auto cursor =
+        transaction.open_cursor(other->get_index_space(other_index->index), {key, end},
+                                txn::Direction::kForward, {.lock = lock});
+    while (get_or_throw(cursor->next())) {
+      const std::string_view row_key =
+          index.kind == IndexKind::kPrimary ? cursor->key() : get_entry_row_key(cursor->value());
+      if (row_key.starts_with(row_key_prefix) && !visit(row_key)) return true;
+    }
+    return false;
+  }
+
+  // The shared lock keeps the other row from being deleted until the transaction ends.
+  bool has_other_row(txn::Transaction& transaction, std::span<const Value> row) const {
+    const IndexDefinition& index = other->definition->indexes[other_index->index];
+    if (!index.is_unique() || index.parts.size() != own_columns.size()) {
+      return visit_other_rows(transaction, row, txn::LockMode::kShared,
+                              [](std::string_view) { return false; });
+    }
+    std::string buffer;
+    return get_or_throw(transaction.get(other->get_index_space(other_index->index),
+                                        make_key(other_index->index_parts, row), buffer,
+                                        {.lock = txn::LockMode::kShared}))
+        .has_value();
   }
 };
 
 ForeignKeyEnforcer::ForeignKeyEnforcer(const Table& table, Execution& execution,
-                                       std::size_t cascade_depth)
-    : table_(table), execution_(execution), cascade_depth_(cascade_depth) {}
+                                       const Cascade& cascade)
+    : table_(table), execution_(execution), cascade_(cascade) {}
 
 ForeignKeyEnforcer::~ForeignKeyEnforcer() = default;
 
@@ -129,7 +133,7 @@ void ForeignKeyEnforcer::enforce(std::span<const Value> old_row, std::span<const
       old_row.empty() || (definition.has_primary_key() &&
                           TableWriter::has_changed(definition.indexes.front(), old_row, new_row));
   for (const ForeignKeyDefinition& foreign_key : definition.foreign_keys) {
-    if (&foreign_key != cascading_key_ &&
+    if (&foreign_key != cascade_.foreign_key &&
         (is_new || has_changed(foreign_key.column_indexes, old_row, new_row))) {
       check_parent(get_parent_link(foreign_key, nullptr), new_row);
     }
@@ -167,33 +171,15 @@ ForeignKeyEnforcer::Link& ForeignKeyEnforcer::get_parent_link(
                                                              txn::SpaceLockMode::kIntentionShared);
   Link link{&foreign_key, foreign_key.column_indexes, parent};
   if (parent != nullptr) {
-    link.other_index = find_leading_index(*parent->definition,
-                                          find_parent_columns(foreign_key, *parent->definition));
+    link.other_index = find_foreign_key_index(
+        *parent->definition, find_parent_columns(foreign_key, *parent->definition));
   }
   return *parent_links_.emplace_back(std::make_unique<Link>(std::move(link)));
 }
 
-// The shared lock keeps the parent from being deleted until this transaction ends.
 void ForeignKeyEnforcer::check_parent(Link& link, std::span<const Value> row) {
   if (has_null(link.own_columns, row)) return;
-  if (link.other_index) {
-    constexpr txn::ReadOptions kSharedRead{.lock = txn::LockMode::kShared};
-    txn::Transaction& transaction = execution_.get_transaction(*link.other);
-    const IndexDefinition& index = link.other->definition->indexes[*link.other_index];
-    const txn::Space space = link.other->get_index_space(*link.other_index);
-    const std::string key = link.make_key_prefix(row);
-    if (index.is_unique() && index.parts.size() == link.own_columns.size()) {
-      std::string buffer;
-      if (get_or_throw(transaction.get(space, key, buffer, kSharedRead))) return;
-    } else {
-      const std::string end = txn::get_prefix_end(key);
-      if (get_or_throw(
-              transaction.open_cursor(space, {key, end}, txn::Direction::kForward, kSharedRead)
-                  ->next())) {
-        return;
-      }
-    }
-  }
+  if (link.other_index && link.has_other_row(execution_.get_transaction(*link.other), row)) return;
   throw_error(ErrorNumber::kNoReferencedRow,
               "Cannot add or update a child row: a foreign key constraint fails ({})",
               describe_constraint(table_, *link.foreign_key));
@@ -211,8 +197,8 @@ void ForeignKeyEnforcer::open_child_links() {
         continue;
       }
       Link link{&foreign_key, find_parent_columns(foreign_key, *table_.definition), child,
-                find_leading_index(*child->definition, foreign_key.column_indexes)};
-      if (link.own_columns.empty() || !link.other_index) continue;
+                find_foreign_key_index(*child->definition, foreign_key.column_indexes)};
+      if (link.own_columns.empty()) continue;
       links.push_back(std::make_unique<Link>(std::move(link)));
     }
   }
@@ -230,45 +216,44 @@ void ForeignKeyEnforcer::enforce_on_children(Link& link, std::span<const Value> 
   const bool is_restricted = action == ReferentialAction::kRestrict ||
                              action == ReferentialAction::kNoAction ||
                              (!new_row.empty() && child.get_row_space() == table_.get_row_space());
-  const bool is_row_space =
-      child.definition->indexes[*link.other_index].kind == IndexKind::kPrimary;
-  const std::string key = link.make_key_prefix(old_row);
-  const std::string end = txn::get_prefix_end(key);
-  const auto cursor = execution_.get_transaction(child).open_cursor(
-      child.get_index_space(*link.other_index), {key, end}, txn::Direction::kForward,
-      {.lock = is_restricted ? txn::LockMode::kShared : txn::LockMode::kExclusive});
-  while (get_or_throw(cursor->next())) {
-    if (is_restricted) throw_row_is_referenced(child, *link.foreign_key);
-    change_child(link, is_row_space ? cursor->key() : get_entry_row_key(cursor->value()), action,
-                 new_row);
+  txn::Transaction& transaction = execution_.get_transaction(child);
+  // As in InnoDB, a child whose index has been dropped is assumed to reference every row.
+  if (!link.other_index || (is_restricted && link.has_other_row(transaction, old_row))) {
+    throw_row_is_referenced(child, *link.foreign_key);
   }
+  if (is_restricted) return;
+  link.visit_other_rows(transaction, old_row, txn::LockMode::kExclusive,
+                        [&](std::string_view row_key) {
+                          change_child(link, row_key, action, new_row);
+                          return true;
+                        });
 }
 
 void ForeignKeyEnforcer::change_child(Link& link, std::string_view row_key,
                                       ReferentialAction action, std::span<const Value> new_row) {
   const Table& child = *link.other;
   const std::vector<ColumnDefinition>& columns = child.definition->columns;
-  if (!link.writer) {
-    if (cascade_depth_ + 1 >= kMaxCascadeDepth) {
+  if (!link.child_editor) {
+    if (cascade_.depth + 1 >= kMaxCascadeDepth) {
       throw_error(ErrorNumber::kCascadeTooDeep,
                   "Foreign key cascade delete/update exceeds max depth of {}", kMaxCascadeDepth);
     }
-    link.writer = std::make_unique<TableWriter>(child, execution_);
-    link.enforcer = std::make_unique<ForeignKeyEnforcer>(child, execution_, cascade_depth_ + 1);
-    link.enforcer->cascading_key_ = link.foreign_key;
-    link.decoder = RowDecoder::for_rows(*child.definition, std::vector<bool>(columns.size(), true));
+    link.child_editor =
+        std::make_unique<StandaloneEditor>(child, execution_.statement(), execution_.resolver(),
+                                           Cascade{link.foreign_key, cascade_.depth + 1});
   }
-  const RowScope scope(execution_);
+  RowEditor& editor = link.child_editor->get_editor();
+  const RowScope scope(link.child_editor->get_execution());
   execution_.poll();
-  const std::optional<StoredRow> stored = link.writer->read_row(row_key, link.decoder);
+  const std::optional<StoredRow> stored = editor.read_row(row_key);
   if (!stored) return;  // Another cascade has deleted it.
+  editor.begin_row();
   if (action == ReferentialAction::kCascade && new_row.empty()) {
-    link.writer->delete_row(*stored);
-    link.enforcer->enforce(stored->values, {});
+    editor.delete_row(*stored);
     return;
   }
 
-  const std::span<Value> row = execution_.arena->create_array<Value>(columns.size());
+  const std::span<Value> row = editor.row();
   std::ranges::copy(stored->values, row.begin());
   for (std::size_t position = 0; position < link.own_columns.size(); ++position) {
     const std::uint32_t column = link.foreign_key->column_indexes[position];
@@ -277,15 +262,12 @@ void ForeignKeyEnforcer::change_child(Link& link, std::string_view row_key,
         action == ReferentialAction::kCascade ? new_row[link.own_columns[position]] : Value();
     const bool is_too_long = value.kind() == ValueKind::kString && !type.is_large_object() &&
                              count_characters(value.as_string(), type.get_charset()) > type.length;
-    if (is_too_long || (value.is_null() && !type.is_nullable)) {
+    if (is_too_long || (value.is_null() && !type.is_nullable) || columns[column].is_generated()) {
       throw_row_is_referenced(child, *link.foreign_key);
     }
     row[column] = value;
   }
-  if (const auto conflict = link.writer->update_row(*stored, row)) {
-    throw link.writer->make_duplicate_error(*conflict, row);
-  }
-  link.enforcer->enforce(stored->values, row);
+  editor.replace_row(*stored);
 }
 
 }  // namespace tenantdb::sql

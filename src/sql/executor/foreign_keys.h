@@ -10,12 +10,18 @@
 
 namespace tenantdb::sql {
 
+// The cause of a table's row changes. The default is the statement itself.
+struct Cascade {
+  const ForeignKeyDefinition* foreign_key = nullptr;  // The changed rows satisfy it.
+  std::size_t depth = 0;
+};
+
 // Enforces the foreign keys from and to one table, row by row as InnoDB does. Call its methods
 // after the row has been written. They throw error 1451 or 1452, and the caller must then undo the
 // row's writes.
 class ForeignKeyEnforcer {
  public:
-  ForeignKeyEnforcer(const Table& table, Execution& execution, std::size_t cascade_depth = 0);
+  ForeignKeyEnforcer(const Table& table, Execution& execution, const Cascade& cascade = {});
   ForeignKeyEnforcer(const ForeignKeyEnforcer&) = delete;
   ForeignKeyEnforcer& operator=(const ForeignKeyEnforcer&) = delete;
   ~ForeignKeyEnforcer();
@@ -47,11 +53,9 @@ class ForeignKeyEnforcer {
 
   const Table& table_;
   Execution& execution_;
-  const std::size_t cascade_depth_;
+  const Cascade cascade_;
   std::vector<std::unique_ptr<Link>> parent_links_;
   std::optional<std::vector<std::unique_ptr<Link>>> child_links_;
-  // Set when this table's rows change through that constraint's cascade, which satisfies it.
-  const ForeignKeyDefinition* cascading_key_ = nullptr;
 };
 
 }  // namespace tenantdb::sql

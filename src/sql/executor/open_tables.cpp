@@ -42,8 +42,8 @@ bool resolve_tables(const Plan& plan, const StatementContext& context, TableReso
   for (const TableReference& reference : plan.tables) {
     const std::string_view database = resolver.resolve_database(reference.database);
     context.host.check_table_access(database, reference.name, reference.alias, reference.access,
-                                    reference.definer);
-    const Table* table = resolver.find_table(database, reference.name);
+                                    reference.scope);
+    const Table* table = resolver.find_table(database, reference.name, reference.scope);
     if (table == nullptr || table->definition != reference.definition) return false;
     tables.push_back(table);
   }

@@ -15,7 +15,8 @@ bool is_foreign_key_error(const SqlError& error) {
 
 }  // namespace
 
-RowEditor::RowEditor(const WriteTarget& target, Execution& execution, bool checks_foreign_keys)
+RowEditor::RowEditor(const WriteTarget& target, Execution& execution, bool checks_foreign_keys,
+                     const Cascade& cascade)
     : target_(target),
       execution_(execution),
       table_(execution.get_table(target.table)),
@@ -23,7 +24,7 @@ RowEditor::RowEditor(const WriteTarget& target, Execution& execution, bool check
       row_(execution.slots.subspan(target.first_slot, columns_.size())),
       writer_(table_, execution) {
   if (checks_foreign_keys && ForeignKeyEnforcer::is_needed(table_, execution.statement())) {
-    foreign_keys_ = std::make_unique<ForeignKeyEnforcer>(table_, execution);
+    foreign_keys_ = std::make_unique<ForeignKeyEnforcer>(table_, execution, cascade);
   }
 }
 
@@ -96,7 +97,7 @@ Value RowEditor::get_current_timestamp(const Type& type) const {
                                 execution_);
 }
 
-bool RowEditor::complete_row() {
+void RowEditor::compute_generated_columns() {
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const ExpressionPtr& expression = target_.column_expressions[index];
     if (!expression || !columns_[index].is_generated()) continue;
@@ -104,17 +105,27 @@ bool RowEditor::complete_row() {
                                          columns_[index].type, {columns_[index].name, row_number_},
                                          execution_);
   }
+}
+
+const CheckRule* RowEditor::find_violated_check() {
   for (const CheckRule& check : target_.checks) {
     const Value result = check.condition->evaluate(execution_);
-    if (result.is_null() || to_boolean(result, check.condition->type(), execution_)) continue;
-    const SqlError error(ErrorNumber::kConstraintFailed,
-                         fmt::format("CONSTRAINT `{}` failed for `{}`.`{}`", check.name,
-                                     table_.database_name, table_.definition->name));
-    if (rejects_failed_checks_) throw SqlError(error);
-    report(error);
-    return false;
+    if (!result.is_null() && !to_boolean(result, check.condition->type(), execution_))
+      return &check;
   }
-  return true;
+  return nullptr;
+}
+
+bool RowEditor::complete_row() {
+  compute_generated_columns();
+  const CheckRule* check = find_violated_check();
+  if (check == nullptr) return true;
+  const SqlError error(ErrorNumber::kConstraintFailed,
+                       fmt::format("CONSTRAINT `{}` failed for `{}`.`{}`", check->name,
+                                   table_.database_name, table_.definition->name));
+  if (rejects_failed_checks_) throw SqlError(error);
+  report(error);
+  return false;
 }
 
 RowEditor::InsertOutcome RowEditor::insert_row() {
@@ -146,16 +157,18 @@ RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
       row_[column] = get_current_timestamp(columns_[column].type);
     }
   }
+  if (!replace_row(old_row)) return UpdateOutcome::kSkipped;
+  if (counter_column && is_changed(*counter_column)) raise_auto_increment();
+  return UpdateOutcome::kChanged;
+}
+
+bool RowEditor::replace_row(const StoredRow& old_row) {
   const auto write = [&] {
     const auto conflict = writer_.update_row(old_row, row_);
     if (conflict) report(writer_.make_duplicate_error(*conflict, row_));
     return !conflict;
   };
-  if (!complete_row() || !write_with_foreign_keys(write, old_row.values, row_)) {
-    return UpdateOutcome::kSkipped;
-  }
-  if (counter_column && is_changed(*counter_column)) raise_auto_increment();
-  return UpdateOutcome::kChanged;
+  return complete_row() && write_with_foreign_keys(write, old_row.values, row_);
 }
 
 bool RowEditor::delete_row(const StoredRow& row) {

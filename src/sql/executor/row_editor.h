@@ -11,7 +11,8 @@
 namespace tenantdb::sql {
 
 // Builds rows of a write target in its slots, with MySQL's conversions, defaults and constraints,
-// and writes them. With IGNORE, a violated constraint is a warning and the row is skipped.
+// and writes them. Statements, cascades and table copies all change rows through this class.
+// With IGNORE, a violated constraint is a warning and the row is skipped.
 class RowEditor {
  public:
   enum class UpdateOutcome : std::uint8_t { kChanged, kUnchanged, kSkipped };
@@ -21,7 +22,8 @@ class RowEditor {
     std::optional<TableWriter::Conflict> conflict;  // Left to the caller.
   };
 
-  RowEditor(const WriteTarget& target, Execution& execution, bool checks_foreign_keys = true);
+  RowEditor(const WriteTarget& target, Execution& execution, bool checks_foreign_keys = true,
+            const Cascade& cascade = {});
 
   std::span<Value> row() { return row_; }
   TableWriter& writer() { return writer_; }
@@ -40,12 +42,18 @@ class RowEditor {
   void assign_default(std::uint32_t column);
   void assign(const ColumnAssignment& assignment);
 
-  // Computes the generated columns. Returns false if IGNORE skips the row for a CHECK.
+  void compute_generated_columns();
+  // Returns the first check that the row violates, or null.
+  const CheckRule* find_violated_check();
+  // Does both. Returns false if IGNORE skips the row for a CHECK.
   bool complete_row();
   // Requires: complete_row().
   InsertOutcome insert_row();
   // Replaces `old_row` by the row in the slots, in which `assignments` have been made.
   UpdateOutcome update_row(const StoredRow& old_row, std::span<const ColumnAssignment> assignments);
+  // As update_row(), but leaves ON UPDATE CURRENT_TIMESTAMP columns alone, as a cascade does.
+  // Returns false if IGNORE skips the row.
+  bool replace_row(const StoredRow& old_row);
   bool delete_row(const StoredRow& row);
 
   std::optional<StoredRow> read_row(std::string_view row_key) {

@@ -35,6 +35,13 @@ struct VirtualTableFilter {
   std::string_view value;
 };
 
+// Where a table's name is written: in the statement itself, or in the query of a view.
+struct ViewScope {
+  bool is_in_view = false;              // A view's names never refer to temporary tables.
+  std::string definer;                  // Empty if the session's own grants apply.
+  bool allows_missing_definer = false;  // As in ViewDefinition.
+};
+
 // The session's services to the executor. Every method may throw SqlError.
 class StatementHost {
  public:
@@ -50,11 +57,10 @@ class StatementHost {
   // Returns a table that hides the catalog, or null: a temporary table, a virtual table, or the
   // target of CREATE TABLE ... SELECT. It must stay valid until the statement ends.
   virtual const Table* find_session_table(std::string_view database, std::string_view name) = 0;
-  // Checks grants, LOCK TABLES and READ ONLY. Called before the table is looked up. Inside a
-  // view with definer's rights, the grants of `definer` apply; otherwise it is empty.
+  // Checks grants, LOCK TABLES and READ ONLY. Called before the table is looked up.
   virtual void check_table_access(std::string_view database, std::string_view name,
                                   std::string_view alias, std::uint8_t access,
-                                  std::string_view definer) = 0;
+                                  const ViewScope& scope) = 0;
   // Calls `consume` with each row. The filters are hints, which the executor applies again.
   virtual void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
                                   absl::FunctionRef<void(std::span<const Value>)> consume) = 0;

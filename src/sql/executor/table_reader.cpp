@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/fulltext.h"
+#include "sql/executor/fulltext/result.h"
 #include "sql/executor/stale_entries.h"
 #include "sql/storage_error.h"
 
@@ -163,7 +163,7 @@ bool TableReader::read_range_union(Continuation consume) {
 bool TableReader::read_matches(Continuation consume) {
   const FulltextSearch& search = *source_.required_match;
   return read_row_keys(
-      execution_.get_state<FulltextResult>(search.state, search, execution_).list_by_relevance(),
+      execution_.get_state<FulltextResult>(search.state, search, execution_).list_row_keys(),
       consume);
 }
 

@@ -36,8 +36,11 @@ class TableResolver {
   }
 
   // Null if there is no such table.
-  const Table* find_table(std::string_view database, std::string_view name) {
-    if (const Table* table = context_.host.find_session_table(database, name)) return table;
+  const Table* find_table(std::string_view database, std::string_view name,
+                          const ViewScope& scope) {
+    const Table* table = context_.host.find_session_table(database, name);
+    if (table != nullptr && (!scope.is_in_view || table->definition->kind == TableKind::kVirtual))
+      return table;
     return get_cache().find_table(database, name);
   }
 

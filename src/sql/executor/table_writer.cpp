@@ -114,9 +114,9 @@ std::optional<StoredRow> TableWriter::read_row(std::string_view row_key,
   return row;
 }
 
-SqlError TableWriter::make_duplicate_error(const Conflict& conflict,
-                                           std::span<const Value> row) const {
-  const IndexDefinition& index = definition_.indexes[conflict.index];
+std::string TableWriter::format_key(std::uint32_t index_position,
+                                    std::span<const Value> row) const {
+  const IndexDefinition& index = definition_.indexes[index_position];
   std::string entry;
   for (const KeyPart& part : index.parts) {
     const Type& type = definition_.columns[part.column_index].type;
@@ -128,8 +128,14 @@ SqlError TableWriter::make_duplicate_error(const Conflict& conflict,
     if (&part != &index.parts.front()) entry.push_back('-');
     entry += describe_value(value, type, execution_);
   }
+  return entry;
+}
+
+SqlError TableWriter::make_duplicate_error(const Conflict& conflict,
+                                           std::span<const Value> row) const {
   return {ErrorNumber::kDuplicateEntry,
-          fmt::format("Duplicate entry '{}' for key '{}'", entry, index.name)};
+          fmt::format("Duplicate entry '{}' for key '{}'", format_key(conflict.index, row),
+                      definition_.indexes[conflict.index].name)};
 }
 
 bool TableWriter::has_changed(const IndexDefinition& index, std::span<const Value> old_row,

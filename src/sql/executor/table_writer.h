@@ -45,6 +45,8 @@ class TableWriter {
 
   static bool has_changed(const IndexDefinition& index, std::span<const Value> old_row,
                           std::span<const Value> row);
+  // Returns the values of the index in `row`, for a message.
+  std::string format_key(std::uint32_t index_position, std::span<const Value> row) const;
   SqlError make_duplicate_error(const Conflict& conflict, std::span<const Value> row) const;
   const Table& table() const { return table_; }
   txn::Transaction& transaction() { return transaction_; }

@@ -19,6 +19,8 @@ HashSum hash_entry(std::string_view key, std::string_view value) {
   return HashSum{hash.high64} << 64 | hash.low64;
 }
 
+}  // namespace
+
 void scan_rows(const Table& table, SpaceScanner scan,
                absl::FunctionRef<void(std::string_view key, std::span<const Value> row)> visit) {
   const TableDefinition& definition = *table.definition;
@@ -31,8 +33,6 @@ void scan_rows(const Table& table, SpaceScanner scan,
     visit(key, row);
   });
 }
-
-}  // namespace
 
 std::optional<std::string> find_inconsistent_index(const Table& table, SpaceScanner scan) {
   const TableDefinition& definition = *table.definition;

@@ -47,7 +47,7 @@ Change parse_removal(TokenStream& tokens) {
     tokens.accept("COLUMN");
   }
   change.is_conditional = accept_if_exists(tokens);
-  change.name = tokens.read_identifier();
+  change.name = read_column_name(tokens);
   tokens.accept_any({"RESTRICT", "CASCADE"});
   return change;
 }
@@ -56,7 +56,7 @@ void parse_column_change(TokenStream& tokens, bool renames, TableChanges& change
   tokens.accept("COLUMN");
   Change change{.type = Change::Type::kChangeColumn, .is_conditional = accept_if_exists(tokens)};
   if (renames) {
-    change.name = tokens.read_identifier();
+    change.name = read_column_name(tokens);
   }
   const std::size_t index = changes.size();
   parse_column_definition(tokens, change, changes);
@@ -69,7 +69,7 @@ Change parse_default_change(TokenStream& tokens) {
   tokens.reject_any({"INDEX", "KEY", "CHECK", "CONSTRAINT"}, "ALTER TABLE ... ALTER ");
   tokens.accept("COLUMN");
   Change change{.type = Change::Type::kSetDefault, .is_conditional = accept_if_exists(tokens)};
-  change.name = tokens.read_identifier();
+  change.name = read_column_name(tokens);
   if (!tokens.accept("DROP", "DEFAULT")) {
     tokens.expect("SET", "DEFAULT");
     change.default_value = parse_default_value(tokens);

@@ -154,6 +154,16 @@ struct DropTable : NodeOf<Statement, StatementKind::kDropTable> {
   bool if_exists = false;
 };
 
+// Drops an object of a type that cannot be created, and which is therefore always missing.
+struct DropProgram : NodeOf<Statement, StatementKind::kDropProgram> {
+  enum class Type : std::uint8_t { kTrigger, kProcedure, kFunction, kEvent, kSequence };
+  static constexpr std::string_view kKeywords[] = {"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT",
+                                                   "SEQUENCE"};
+  Type type = Type::kTrigger;
+  TableName name;
+  bool if_exists = false;
+};
+
 struct RenameTable : NodeOf<Statement, StatementKind::kRenameTable> {
   struct Pair {
     TableName old_name;

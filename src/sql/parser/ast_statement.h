@@ -53,6 +53,7 @@ enum class StatementKind : std::uint8_t {
   kCreateTable,
   kAlterTable,
   kDropTable,
+  kDropProgram,
   kRenameTable,
   kTruncateTable,
   kCreateView,

@@ -195,8 +195,16 @@ ast::Statement& parse_flush(TokenStream& tokens) {
     if (tokens.is_at_any({"WITH", "FOR"})) {
       throw_not_supported("FLUSH TABLES with a lock");
     }
-  } else if (!tokens.accept_any({"PRIVILEGES", "STATUS"})) {
-    throw_not_supported("FLUSH, other than PRIVILEGES, STATUS and TABLES");
+  } else {
+    // An account has none of these logs and caches, and its grants apply at once.
+    do {
+      if (tokens.accept_any({"BINARY", "ENGINE", "ERROR", "GENERAL", "RELAY", "SLOW"})) {
+        tokens.expect("LOGS");
+      } else if (!tokens.accept_any({"HOSTS", "LOGS", "PRIVILEGES", "STATUS", "USER_RESOURCES"}) &&
+                 !tokens.accept("QUERY", "CACHE")) {
+        throw_not_supported("this form of FLUSH");
+      }
+    } while (tokens.accept(","));
   }
   return tokens.create<ast::Flush>();
 }

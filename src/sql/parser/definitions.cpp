@@ -19,9 +19,9 @@ ast::List<ast::TableName> parse_table_names(TokenStream& tokens) {
 
 ast::CharacterSetClause parse_database_options(TokenStream& tokens) {
   ast::CharacterSetClause defaults;
-  while (try_parse_character_set_option(tokens, defaults)) {
+  while (accept_disabled_encryption(tokens) || try_parse_character_set_option(tokens, defaults)) {
   }
-  tokens.reject_any({"COMMENT", "ENCRYPTION", "UPGRADE"}, "database option ");
+  tokens.reject_any({"COMMENT", "UPGRADE"}, "database option ");
   return defaults;
 }
 
@@ -174,6 +174,15 @@ ast::Statement& parse_drop(TokenStream& tokens) {
   if (tokens.accept("USER")) {
     return parse_drop_user(tokens);
   }
+  for (std::size_t index = 0; index < std::size(ast::DropProgram::kKeywords); ++index) {
+    if (tokens.accept(ast::DropProgram::kKeywords[index])) {
+      auto& drop = tokens.create<ast::DropProgram>();
+      drop.type = static_cast<ast::DropProgram::Type>(index);
+      drop.if_exists = accept_if_exists(tokens);
+      drop.name = tokens.read_table_name();
+      return drop;
+    }
+  }
   auto& drop = tokens.create<ast::DropTable>();
   drop.is_temporary = tokens.accept("TEMPORARY");
   drop.is_view = !drop.is_temporary && tokens.accept("VIEW");
@@ -211,7 +220,7 @@ ast::Statement& parse_maintenance(TokenStream& tokens, ast::MaintainTable::Opera
   tokens.expect_any({"TABLE", "TABLES"});
   maintenance.names = parse_table_names(tokens);
   // There is one level of thoroughness.
-  while (tokens.accept_any({"QUICK", "FAST", "MEDIUM", "EXTENDED", "CHANGED"}) ||
+  while (tokens.accept_any({"QUICK", "FAST", "MEDIUM", "EXTENDED", "CHANGED", "USE_FRM"}) ||
          tokens.accept("FOR", "UPGRADE")) {
   }
   return maintenance;

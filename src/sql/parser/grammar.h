@@ -101,6 +101,10 @@ ast::Statement& parse_delete(TokenStream& tokens);
 
 // table_elements.cpp
 using TableChanges = ListBuilder<ast::TableChange>;
+// Accepts an option that turns encryption off. Throws error 1235 for one that turns it on.
+bool accept_disabled_encryption(TokenStream& tokens);
+// Reads the name of a column in DDL, and skips the database and table that may qualify it.
+std::string_view read_column_name(TokenStream& tokens);
 bool accept_if_exists(TokenStream& tokens);
 bool accept_if_not_exists(TokenStream& tokens);
 // Completes `change` with a column and appends it, then the keys that the column declares.
@@ -146,6 +150,6 @@ ast::Statement* try_parse_command(TokenStream& tokens);
 
 // parser.cpp
 // From its first token.
-const ast::Statement& parse_any_statement(TokenStream& tokens);
+ast::Statement& parse_any_statement(TokenStream& tokens);
 
 }  // namespace tenantdb::sql::grammar

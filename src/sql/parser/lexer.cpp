@@ -62,6 +62,11 @@ bool is_required_mysql_clause(std::string_view comment) {
          comment.starts_with("/*!80023 INVISIBLE */");
 }
 
+// In a script whose lines end with a lone CR, the first line comment would hide every statement.
+bool has_statement_after_carriage_return(std::string_view comment) {
+  return comment.find(';', comment.find('\r')) != std::string_view::npos;
+}
+
 char decode_escape(char byte) {
   switch (byte) {
     case '0':
@@ -176,7 +181,11 @@ bool Lexer::skip_space_and_comments() {
     const char byte = peek_byte();
     if (byte == '#' ||
         (byte == '-' && peek_byte(1) == '-' && static_cast<unsigned char>(peek_byte(2)) <= ' ')) {
-      position_ = std::find(position_, end_, '\n');
+      const char* const line_end = std::find(position_, end_, '\n');
+      if (has_statement_after_carriage_return({position_, line_end})) {
+        return false;
+      }
+      position_ = line_end;
     } else if (byte == '/' && peek_byte(1) == '*') {
       if (!skip_or_enter_block_comment()) {
         return false;

@@ -80,7 +80,8 @@ bool normalize_statement(std::string_view text, Dialect dialect, Arena& arena,
     // The name may also be a table's or an alias, so the key stays specific to it.
     output.key.append("\\8").append(std::exchange(output.database, {}));
   }
-  output.text = {start, static_cast<std::size_t>(end - start)};
+  // An executable comment may open before the first token, or close after the last one.
+  output.text = {text.data(), token.text.data()};
   output.remaining_text = lexer.get_remaining_text();
   return output.key.size() <= kMaxKeyBytes;
 }

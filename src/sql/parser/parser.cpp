@@ -85,7 +85,7 @@ void expect_end_of_text(TokenStream& tokens) {
 
 }  // namespace
 
-const ast::Statement& parse_any_statement(TokenStream& tokens) {
+ast::Statement& parse_any_statement(TokenStream& tokens) {
   const TokenStream::Level level(tokens);
   const char* const start = tokens.get_position();
   ast::Statement* statement = try_parse_data_statement(tokens);
@@ -105,8 +105,13 @@ const ast::Statement& parse_any_statement(TokenStream& tokens) {
 const ast::Statement& parse_statement(std::string_view text, Dialect dialect, Arena& arena,
                                       std::string_view* remaining_text) {
   grammar::TokenStream tokens(text, dialect, arena);
-  const ast::Statement& statement =
+  ast::Statement& statement =
       tokens.is_at_end() ? tokens.create<ast::Empty>() : grammar::parse_any_statement(tokens);
+  // The change log records the text, so it must have both ends of each executable comment.
+  if (statement.kind > ast::StatementKind::kExplain &&
+      (statement.text.find("/*") != text.npos || statement.text.find("*/") != text.npos)) {
+    statement.text = {text.data(), tokens.get_token().text.data()};
+  }
   if (remaining_text != nullptr && tokens.is_at_end()) {
     *remaining_text = tokens.get_remaining_text();
   } else {

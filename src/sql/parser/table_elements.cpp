@@ -1,7 +1,9 @@
 // Columns, keys, constraints and table options.
 
+#include <algorithm>
 #include "sql/error.h"
 #include "sql/parser/grammar.h"
+#include "sql/types/ascii.h"
 
 namespace tenantdb::sql::grammar {
 namespace {
@@ -224,7 +226,40 @@ void skip_option_value(TokenStream& tokens) {
   }
 }
 
+bool is_any_name(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::any_of(
+      names, [name](std::string_view other) { return ascii::equals_ignoring_case(name, other); });
+}
+
+// SHOW CREATE TABLE quotes the names of the options that an engine defines.
+bool accept_option_name(TokenStream& tokens, std::initializer_list<std::string_view> names) {
+  const Token& token = tokens.get_token();
+  if (token.type == TokenType::kQuotedIdentifier &&
+      is_any_name(token.text.substr(1, token.text.size() - 2), names)) {
+    tokens.advance();
+    return true;
+  }
+  return tokens.accept_any(names);
+}
+
 }  // namespace
+
+bool accept_disabled_encryption(TokenStream& tokens) {
+  if (!tokens.accept("DEFAULT", "ENCRYPTION") &&
+      !accept_option_name(tokens, {"ENCRYPTED", "ENCRYPTION"})) {
+    return false;
+  }
+  tokens.accept("=");
+  if (!is_any_name(tokens.read_name(), {"N", "NO", "DEFAULT"})) {
+    throw_not_supported("encrypted tables");
+  }
+  return true;
+}
+
+std::string_view read_column_name(TokenStream& tokens) {
+  const std::string_view name = tokens.read_table_name().name;
+  return tokens.accept(".") ? tokens.read_identifier() : name;
+}
 
 bool accept_if_exists(TokenStream& tokens) {
   return tokens.accept("IF", "EXISTS");
@@ -246,7 +281,7 @@ const ast::Expression* parse_default_value(TokenStream& tokens) {
 
 void parse_column_definition(TokenStream& tokens, Change change, TableChanges& changes) {
   auto& column = tokens.create<ast::ColumnDefinition>();
-  column.name = tokens.read_identifier();
+  column.name = read_column_name(tokens);
   ColumnParser parser(tokens, column);
   parser.parse_type_and_attributes();
   change.column = &column;
@@ -339,8 +374,7 @@ bool try_parse_table_option(TokenStream& tokens, ast::TableOptions& options) {
   if (tokens.is_at("WITH", "SYSTEM", "VERSIONING")) {
     throw_not_supported("WITH SYSTEM VERSIONING");
   }
-  tokens.reject_any({"PARTITION", "UNION", "CONNECTION", "ENCRYPTED", "ENCRYPTION", "DATA",
-                     "SEQUENCE", "INSERT_METHOD"},
+  tokens.reject_any({"PARTITION", "UNION", "CONNECTION", "DATA", "SEQUENCE", "INSERT_METHOD"},
                     "table option ");
   const auto accept_option = [&tokens](std::string_view name) {
     return tokens.accept(name, "=") || tokens.accept(name);
@@ -353,14 +387,16 @@ bool try_parse_table_option(TokenStream& tokens, ast::TableOptions& options) {
     options.comment = tokens.read_string();
   } else if (accept_option("ROW_FORMAT")) {
     options.row_format = tokens.read_name();
-  } else if (tokens.accept_any({"AVG_ROW_LENGTH", "CHECKSUM", "COMPRESSION", "DELAY_KEY_WRITE",
-                                "KEY_BLOCK_SIZE", "MAX_ROWS", "MIN_ROWS", "PACK_KEYS",
-                                "PAGE_CHECKSUM", "PAGE_COMPRESSED", "STATS_AUTO_RECALC",
-                                "STATS_PERSISTENT", "STATS_SAMPLE_PAGES", "TABLESPACE",
-                                "TRANSACTIONAL"})) {
+  } else if (accept_option_name(
+                 tokens, {"AUTOEXTEND_SIZE", "AVG_ROW_LENGTH", "CHECKSUM", "COMPRESSION",
+                          "DELAY_KEY_WRITE", "KEY_BLOCK_SIZE", "MAX_ROWS", "MIN_ROWS", "PACK_KEYS",
+                          "PAGE_CHECKSUM", "PAGE_COMPRESSED", "PAGE_COMPRESSION_LEVEL",
+                          "STATS_AUTO_RECALC", "STATS_PERSISTENT", "STATS_SAMPLE_PAGES", "STORAGE",
+                          "TABLE_CHECKSUM", "TABLESPACE", "TRANSACTIONAL"})) {
     skip_option_value(tokens);
   } else {
-    return try_parse_character_set_option(tokens, options.defaults);
+    return accept_disabled_encryption(tokens) ||
+           try_parse_character_set_option(tokens, options.defaults);
   }
   return true;
 }

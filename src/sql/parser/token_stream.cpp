@@ -166,6 +166,12 @@ std::string_view TokenStream::get_text_since(const char* start) const {
 
 void TokenStream::throw_syntax_error() const {
   const std::size_t offset = token_.text.data() - text_.data();
+  if (token_.type == TokenType::kInvalid &&
+      (text_.substr(offset).starts_with('#') || text_.substr(offset).starts_with("--"))) {
+    throw_error(ErrorNumber::kSyntaxError,
+                "A comment hides statements because its line ends with a lone CR; convert the line "
+                "ends to LF or CRLF");
+  }
   const ConvertedText context = convert_charset(text_.substr(offset, kErrorContextBytes),
                                                 dialect_.charset, Charset::kUtf8mb4, arena_);
   throw_error(ErrorNumber::kSyntaxError,

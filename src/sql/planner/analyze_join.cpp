@@ -16,7 +16,8 @@ void move_elements(std::vector<Element>& from, std::vector<Element>& to) {
 // The search that `condition` requires a row to match: MATCH(...) or MATCH(...) > 0.
 const FulltextSearch* find_required_match(const Expression& condition) {
   if (condition.kind() == ExpressionKind::kMatch) {
-    return &static_cast<const MatchNode&>(condition).search();
+    const FulltextSearch& search = static_cast<const MatchNode&>(condition).search();
+    return search.unindexed_columns.empty() ? &search : nullptr;
   }
   if (condition.kind() != ExpressionKind::kGreater ||
       condition.arguments()[0]->kind() != ExpressionKind::kMatch) {

@@ -16,6 +16,10 @@ void visit_slots(const Expression& expression, absl::FunctionRef<void(Slot)> vis
       break;
     case ExpressionKind::kMatch:
       visit(static_cast<const MatchNode&>(expression).search().row_key_slot);
+      for (const ExpressionPtr& column :
+           static_cast<const MatchNode&>(expression).search().unindexed_columns) {
+        visit_slots(*column, visit);
+      }
       break;
     default:
       for (const ExpressionPtr& argument : expression.arguments()) visit_slots(*argument, visit);

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "sql/executor/statement_context.h"
 #include "sql/planner/query.h"
 
 namespace tenantdb::sql {
@@ -24,7 +25,7 @@ struct TableReference {
   std::string database;  // Empty for TableResolver::get_default_database().
   std::string name;
   std::string alias;
-  std::string definer;  // As for StatementHost::check_table_access().
+  ViewScope scope;
   TableDefinitionPtr definition;
   std::uint8_t access = 0;  // TableAccess bits.
   ReadLock lock = ReadLock::kNone;

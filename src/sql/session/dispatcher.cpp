@@ -213,6 +213,8 @@ void Dispatcher::run_schema_change(const ast::Statement& statement) {
       return;
     case Kind::kDropTable:
       return drop_tables(context_, statement.as<ast::DropTable>());
+    case Kind::kDropProgram:
+      return drop_program(context_, statement.as<ast::DropProgram>());
     case Kind::kRenameTable:
       return rename_tables(context_, statement.as<ast::RenameTable>());
     case Kind::kTruncateTable:

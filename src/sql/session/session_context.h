@@ -35,7 +35,8 @@ class SessionContext final : public StatementHost, public SessionAccess {
     // The rows of a virtual table.
     std::span<const std::vector<Cell>> rows;
   };
-  using TableObserver = std::function<void(std::string_view database, std::string_view name)>;
+  using TableObserver =
+      std::function<void(std::string_view database, std::string_view name, bool is_temporary)>;
 
   SessionContext(Session::Dependencies dependencies, SessionIdentity identity);
   ~SessionContext() override { set_settings_charge(0); }
@@ -140,7 +141,7 @@ class SessionContext final : public StatementHost, public SessionAccess {
   }
   const Table* find_session_table(std::string_view database, std::string_view name) override;
   void check_table_access(std::string_view database, std::string_view name, std::string_view alias,
-                          std::uint8_t access, std::string_view definer) override;
+                          std::uint8_t access, const ViewScope& scope) override;
   void scan_virtual_table(const Table& table, std::span<const VirtualTableFilter> filters,
                           absl::FunctionRef<void(std::span<const Value>)> consume) override;
   std::string_view get_local_file() const override { return local_file_.value_or(""); }
@@ -179,7 +180,7 @@ class SessionContext final : public StatementHost, public SessionAccess {
  private:
   void apply_handshake_collation();
   void load_catalog();
-  void require_definer_privileges(std::string_view definer, std::string_view database,
+  void require_definer_privileges(const ViewScope& scope, std::string_view database,
                                   Privileges privileges);
   void check_table_lock(std::string_view database, std::string_view name, std::string_view alias,
                         std::uint8_t access) const;

@@ -68,11 +68,9 @@ std::optional<std::string> read_variable(SessionContext& context,
   static const SystemVariables global_variables;
   const SystemVariables& variables =
       scope == ast::VariableScope::kGlobal ? global_variables : context.get_variables();
-  if (definition.name == "character_set_results" && variables.result_collation == nullptr) {
-    return std::nullopt;
-  }
   if (definition.read != nullptr) {
-    return definition.read(variables, context);
+    std::string text = definition.read(variables, context);
+    return definition.is_nullable && text.empty() ? std::nullopt : std::optional(std::move(text));
   }
   if (definition.flag != nullptr) {
     return variables.*definition.flag ? "ON" : "OFF";
@@ -113,7 +111,7 @@ TypedValue to_typed_value(const VariableDefinition& definition,
 std::string to_variable_text(SessionContext& context, const VariableDefinition& definition,
                              const TypedValue& value) {
   if (value.value.is_null()) {
-    if (definition.name != "character_set_results") {
+    if (!definition.is_nullable) {
       throw_wrong_value(definition, "NULL");
     }
     return "";

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "sql/catalog/table_engine.h"
 #include "sql/executor/statement_context.h"
 #include "sql/expression/factory.h"
 #include "sql/functions/locale.h"
@@ -29,6 +30,8 @@ enum class IsolationLevel : std::uint8_t {
 struct SystemVariables {
   SqlMode sql_mode;
   TimeZone time_zone;
+  TableEngine default_engine = TableEngine::kInnoDb;
+  std::optional<TableEngine> temporary_engine;
   Charset client_charset = Charset::kUtf8mb4;
   const Collation* connection_collation = &get_default_collation(Charset::kUtf8mb4);
   const Collation* result_collation = connection_collation;  // Null for NULL.
@@ -76,6 +79,7 @@ struct VariableDefinition {
   std::uint64_t SystemVariables::*number = nullptr;
   std::uint64_t minimum = 0;
   std::uint64_t maximum = UINT64_MAX;
+  bool is_nullable = false;  // The empty text stands for NULL.
   std::string (*read)(const SystemVariables&, SessionContext&) = nullptr;
   void (*write)(SystemVariables&, std::string_view) = nullptr;
 };
@@ -86,7 +90,7 @@ std::span<const VariableDefinition> list_variable_definitions();
 // `name` is in lower case.
 const VariableDefinition& get_variable_definition(std::string_view name);
 
-// The global value is that of a new session. Only @@character_set_results can be NULL.
+// The global value is that of a new session.
 std::optional<std::string> read_variable(SessionContext& context,
                                          const VariableDefinition& definition,
                                          ast::VariableScope scope);

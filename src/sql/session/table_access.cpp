@@ -117,10 +117,14 @@ void SessionContext::require_table_privileges(std::string_view database, std::st
   }
 }
 
-void SessionContext::require_definer_privileges(std::string_view definer, std::string_view database,
+void SessionContext::require_definer_privileges(const ViewScope& scope, std::string_view database,
                                                 Privileges privileges) {
+  const std::string_view definer = scope.definer;
   const Login* login = find_cached_definer(*catalog_, definer);
   if (login == nullptr) {
+    if (scope.allows_missing_definer && (privileges & ~get_login().get_privileges(database)) == 0) {
+      return;
+    }
     throw_error(ErrorNumber::kUnknownDefiner,
                 "The user specified as a definer ('{}') does not exist", definer);
   }
@@ -164,25 +168,27 @@ void SessionContext::check_table_lock(std::string_view database, std::string_vie
 
 void SessionContext::check_table_access(std::string_view database, std::string_view name,
                                         std::string_view alias, std::uint8_t access,
-                                        std::string_view definer) {
+                                        const ViewScope& scope) {
   if (name == kStatementTableName) [[unlikely]] {
     return;
   }
   has_used_table_ = true;
+  const bool is_temporary = !settings_.temporary_tables.empty() && !scope.is_in_view &&
+                            find_temporary_table(database, name) != nullptr;
   if (table_observer_) [[unlikely]] {
-    table_observer_(database, name);
+    table_observer_(database, name, is_temporary);
   }
   const bool is_write = (access & kWriteAccess) != 0;
-  if (!settings_.temporary_tables.empty() && find_temporary_table(database, name) != nullptr) {
+  if (is_temporary) {
     if (is_write) {
       transactions_.note_session_change();
     }
     return;
   }
-  if (definer.empty() || is_information_schema(database)) {
+  if (scope.definer.empty() || is_information_schema(database)) {
     require_table_privileges(database, name, access);
   } else {
-    require_definer_privileges(definer, database, access);
+    require_definer_privileges(scope, database, access);
   }
   if (is_write) {
     require_writable(transactions_);

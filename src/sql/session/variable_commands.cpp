@@ -61,7 +61,7 @@ class VariableChange {
 
   std::string compute_text(const VariableDefinition& definition, const Assignment& assignment) {
     if (assignment.value == nullptr) {
-      return *read_variable(context_, definition, ast::VariableScope::kGlobal);
+      return read_variable(context_, definition, ast::VariableScope::kGlobal).value_or("");
     }
     return to_variable_text(context_, definition,
                             context_.evaluate(*assignment.value, parameters_));

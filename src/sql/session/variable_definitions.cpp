@@ -117,14 +117,30 @@ std::string read_max_connections(const Variables&, SessionContext& context) {
 
 template <const Collation* Variables::*kMember>
 Definition define_charset(std::string_view name) {
+  constexpr bool kIsNullable = kMember == &Variables::result_collation;
+  return {.name = name,
+          .is_nullable = kIsNullable,
+          .read =
+              [](const Variables& variables, SessionContext&) {
+                return variables.*kMember != nullptr ? format_charset((variables.*kMember)->charset)
+                                                     : "";
+              },
+          .write =
+              [](Variables& variables, std::string_view text) {
+                variables.*kMember = kIsNullable && text.empty()
+                                         ? nullptr
+                                         : &get_default_collation(get_charset(text));
+              }};
+}
+
+Definition define_default_engine(std::string_view name) {
   return define_text(
       name,
       [](const Variables& variables, SessionContext&) {
-        return format_charset((variables.*kMember)->charset);
+        return std::string(get_engine_name(variables.default_engine));
       },
       [](Variables& variables, std::string_view text) {
-        const bool is_null = text.empty() && kMember == &Variables::result_collation;
-        variables.*kMember = is_null ? nullptr : &get_default_collation(get_charset(text));
+        variables.default_engine = get_engine(text);
       });
 }
 
@@ -171,6 +187,20 @@ std::vector<Definition> list_text_variables() {
             return variables.time_zone.get_name();
           },
           write_time_zone),
+      define_default_engine("default_storage_engine"),
+      define_default_engine("storage_engine"),
+      {.name = "default_tmp_storage_engine",
+       .is_nullable = true,
+       .read =
+           [](const Variables& variables, SessionContext&) {
+             return std::string(
+                 variables.temporary_engine ? get_engine_name(*variables.temporary_engine) : "");
+           },
+       .write =
+           [](Variables& variables, std::string_view text) {
+             variables.temporary_engine =
+                 text.empty() ? std::nullopt : std::optional(get_engine(text));
+           }},
       define_text("transaction_isolation", read_isolation, write_isolation),
       define_text("tx_isolation", read_isolation, write_isolation),
   };
@@ -284,36 +314,44 @@ using NamedValue = std::pair<std::string_view, std::string_view>;
 
 // Tuning and permissions to skip work. They are remembered, and no value changes a result.
 constexpr NamedValue kHints[] = {
+    {"aria_sort_buffer_size", "268434432"},
     {"big_tables", "OFF"},
     {"bulk_insert_buffer_size", "8388608"},
-    {"default_storage_engine", "InnoDB"},
-    {"default_tmp_storage_engine", "InnoDB"},
+    {"eq_range_index_dive_limit", "200"},
     {"in_predicate_conversion_threshold", "1000"},
     {"innodb_strict_mode", "ON"},
     {"join_buffer_size", "262144"},
+    {"join_cache_level", "2"},
     {"low_priority_updates", "OFF"},
     {"max_heap_table_size", "16777216"},
     {"max_join_size", "18446744073709551615"},
+    {"max_length_for_sort_data", "1024"},
+    {"max_seeks_for_key", "4294967295"},
     {"max_sort_length", "1024"},
     {"myisam_sort_buffer_size", "134216704"},
     {"net_read_timeout", "30"},
     {"net_write_timeout", "60"},
     {"note_verbosity", "basic,explain"},
+    {"optimizer_prune_level", "2"},
     {"optimizer_search_depth", "62"},
     {"optimizer_switch", ""},
     {"optimizer_use_condition_selectivity", "4"},
     {"query_cache_type", "OFF"},
     {"read_buffer_size", "131072"},
     {"read_rnd_buffer_size", "262144"},
+    {"slow_query_log", "OFF"},
     {"sort_buffer_size", "2097152"},
     {"sql_big_selects", "ON"},
     {"sql_buffer_result", "OFF"},
+    {"sql_log_off", "OFF"},
     {"sql_quote_show_create", "ON"},
     {"sql_warnings", "OFF"},
-    {"storage_engine", "InnoDB"},
+    {"tmp_disk_table_size", "18446744073709551615"},
+    {"tmp_memory_table_size", "16777216"},
     {"tmp_table_size", "16777216"},
     {"unique_checks", "ON"},
     {"use_stat_tables", "NEVER"},
+    {"wsrep_sync_wait", "0"},
 };
 
 constexpr NamedValue kFixedDefaults[] = {
@@ -321,50 +359,83 @@ constexpr NamedValue kFixedDefaults[] = {
     {"completion_type", "NO_CHAIN"},
     {"default_week_format", "0"},
     {"explicit_defaults_for_timestamp", "ON"},
+    {"innodb_ft_enable_stopword", "ON"},
+    {"innodb_table_locks", "ON"},
     {"max_error_count", "64"},
     {"old_mode", "UTF8_IS_UTF8MB3"},
+    {"old_passwords", "OFF"},
     {"profiling", "OFF"},
     {"sql_auto_is_null", "OFF"},
     {"sql_log_bin", "ON"},
     {"sql_safe_updates", "OFF"},
+    {"wsrep_on", "OFF"},
 };
 
-// What clients read to learn about the server.
+// What clients read to learn about the server. Buffer and cache sizes are MariaDB's defaults, from
+// which installers and indexers derive their batch sizes. The server's paths are not disclosed.
 constexpr NamedValue kConstants[] = {
+    {"basedir", ""},
     {"binlog_format", "ROW"},
     {"character_set_filesystem", "binary"},
     {"character_set_system", "utf8mb3"},
+    {"datadir", ""},
     {"event_scheduler", "DISABLED"},
     {"ft_boolean_syntax", "+ -><()~*:\"\"&|"},
     {"ft_max_word_len", "84"},
-    {"ft_min_word_len", "3"},
+    {"ft_min_word_len", "4"},
+    {"ft_stopword_file", "(built-in)"},
+    {"general_log", "OFF"},
+    {"have_compress", "NO"},
     {"have_geometry", "NO"},
+    {"have_profiling", "NO"},
     {"have_query_cache", "NO"},
+    {"have_rtree_keys", "NO"},
+    {"have_symlink", "DISABLED"},
     {"hostname", "tenantdb"},
     {"init_connect", ""},
     {"innodb_autoinc_lock_mode", "2"},
+    {"innodb_buffer_pool_size", "134217728"},
     {"innodb_default_row_format", "dynamic"},
     {"innodb_file_per_table", "ON"},
     {"innodb_flush_log_at_trx_commit", "1"},
+    {"innodb_force_recovery", "0"},
     {"innodb_ft_max_token_size", "84"},
     {"innodb_ft_min_token_size", "3"},
+    {"innodb_log_buffer_size", "16777216"},
+    {"innodb_log_file_size", "100663296"},
     {"innodb_page_size", "16384"},  // Applications derive the maximum key length from it.
+    {"innodb_read_only", "OFF"},
+    {"innodb_rollback_on_timeout", "OFF"},
+    {"innodb_stats_on_metadata", "OFF"},
+    {"key_buffer_size", "134217728"},
     {"license", ""},
     {"local_infile", "ON"},
     {"log_bin", "OFF"},
     {"log_bin_trust_function_creators", "OFF"},
+    {"log_error", ""},
     {"lower_case_file_system", "OFF"},
     {"lower_case_table_names", "0"},
+    {"max_prepared_stmt_count", "16382"},
     {"net_buffer_length", "16384"},
+    {"open_files_limit", "32768"},
     {"performance_schema", "OFF"},
+    {"plugin_dir", ""},
     {"protocol_version", "10"},
+    {"query_cache_limit", "1048576"},
     {"query_cache_size", "0"},
     {"read_only", "OFF"},
     {"server_id", "1"},
     {"skip_name_resolve", "ON"},
+    {"skip_networking", "OFF"},
     {"system_time_zone", "UTC"},
+    {"table_definition_cache", "400"},
+    {"table_open_cache", "2000"},
+    {"thread_cache_size", "151"},
+    {"thread_stack", "299008"},
+    {"tmpdir", ""},
     {"version", kServerVersion},
     {"version_comment", "tenantdb"},
+    {"version_compile_machine", ""},
     {"version_compile_os", "Linux"},
 };
 

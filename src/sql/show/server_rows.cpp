@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <chrono>
+#include <map>
 #include "sql/access/access_statements.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/session/session_context.h"
@@ -9,6 +11,13 @@
 
 namespace tenantdb::sql {
 namespace {
+
+const std::chrono::steady_clock::time_point kProcessStartTime = std::chrono::steady_clock::now();
+
+// Administration tools require these counters, which are not kept for an account and read as 0.
+constexpr std::string_view kUntrackedCounters[] = {
+    "Aborted_clients",      "Aborted_connects", "Bytes_received", "Bytes_sent",  "Connections",
+    "Max_used_connections", "Queries",          "Questions",      "Slow_queries"};
 
 std::string get_variable_label(const RowOutput& output, std::string_view name) {
   return output.is_for_show ? std::string(name) : absl::AsciiStrToUpper({name.data(), name.size()});
@@ -79,10 +88,16 @@ void add_collation_applicability_rows(const RowOutput& output) {
 void add_engine_rows(const RowOutput& output) {
   output.add_row({"InnoDB", "DEFAULT", "Supports transactions, row-level locking and foreign keys",
                   "YES", "NO", "YES"});
+  for (const std::string_view name : std::span(kEngineNames).subspan(1)) {
+    output.add_row(
+        {name, "YES", "Transactional and durable; ignores foreign keys", "YES", "NO", "YES"});
+  }
 }
 
 void add_plugin_rows(const RowOutput& output) {
-  output.add_row({"InnoDB", "ACTIVE", "STORAGE ENGINE", {}, {}});
+  for (const std::string_view name : kEngineNames) {
+    output.add_row({name, "ACTIVE", "STORAGE ENGINE", {}, {}});
+  }
   output.add_row({"mysql_native_password", "ACTIVE", "AUTHENTICATION", {}, {}});
 }
 
@@ -121,13 +136,22 @@ void add_status_rows(const RowOutput& output) {
       processes, [](const ProcessInfo& process) { return !process.statement.empty(); });
   const txn::TransactionStatistics statistics =
       output.context.get_transactions().get_manager().get_statistics();
-  const auto add_counter = [&output](std::string_view name, std::uint64_t value) {
+  // Tools divide by the uptime, so it is rounded up.
+  const auto uptime =
+      std::chrono::ceil<std::chrono::seconds>(std::chrono::steady_clock::now() - kProcessStartTime);
+  std::map<std::string_view, std::uint64_t> counters{
+      {"Innodb_deadlocks", statistics.deadlock_count},
+      {"Innodb_row_lock_waits", statistics.lock_wait_count},
+      {"Threads_connected", processes.size()},
+      {"Threads_running", running_count},
+      {"Uptime", uptime.count()},
+      {"Uptime_since_flush_status", uptime.count()}};
+  for (const std::string_view name : kUntrackedCounters) {
+    counters.emplace(name, 0);
+  }
+  for (const auto& [name, value] : counters) {
     output.add_row({get_variable_label(output, name), std::to_string(value)});
-  };
-  add_counter("Innodb_deadlocks", statistics.deadlock_count);
-  add_counter("Innodb_row_lock_waits", statistics.lock_wait_count);
-  add_counter("Threads_connected", processes.size());
-  add_counter("Threads_running", running_count);
+  }
 }
 
 void add_account_privilege_rows(const RowOutput& output) {

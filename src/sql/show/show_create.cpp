@@ -153,13 +153,14 @@ class TableFormatter {
   }
 
   std::string format_options() const {
-    std::string text = " ENGINE=" + definition_.engine;
+    std::string text = fmt::format(" ENGINE={}", get_engine_name(definition_.engine));
     if (const auto next_value = find_next_auto_increment(context_, table_); next_value > 1) {
       text += fmt::format(" AUTO_INCREMENT={}", *next_value);
     }
     const Collation& collation = *definition_.collation;
     text += fmt::format(" DEFAULT CHARSET={}", get_charset_name(collation.charset));
     text += collation.charset == Charset::kBinary ? "" : fmt::format(" COLLATE={}", collation.name);
+    text += definition_.engine == TableEngine::kAria ? " PAGE_CHECKSUM=1" : "";
     text += definition_.row_format.empty() ? "" : " ROW_FORMAT=" + definition_.row_format;
     return text +
            (definition_.comment.empty() ? "" : " COMMENT=" + quote_string(definition_.comment));

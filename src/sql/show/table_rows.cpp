@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/foreign_key_index.h"
 #include "sql/ddl/foreign_keys.h"
-#include "sql/ddl/indexes.h"
 #include "sql/ddl/views.h"
 #include "sql/show/information_rows.h"
 #include "sql/show/show_create.h"
@@ -112,10 +112,11 @@ std::string format_column_privileges(SessionContext& context, const Table& table
 Cell find_referenced_index_name(SessionContext& context, const QualifiedName& parent_name,
                                 const ForeignKeyDefinition& foreign_key) {
   const Table* parent = context.get_catalog().find_table(parent_name.database, parent_name.name);
-  const auto columns =
-      parent ? find_parent_columns(foreign_key, *parent->definition) : std::nullopt;
-  const IndexDefinition* index = columns ? find_index_on(*parent->definition, *columns) : nullptr;
-  return index != nullptr ? Cell(index->name) : Cell();
+  if (parent == nullptr) return {};
+  const TableDefinition& definition = *parent->definition;
+  const auto match =
+      find_foreign_key_index(definition, find_parent_columns(foreign_key, definition));
+  return match ? Cell(definition.indexes[match->index].name) : Cell();
 }
 
 template <typename Visit>
@@ -128,6 +129,20 @@ void visit_checks(const TableDefinition& definition, Visit visit) {
   for (const CheckDefinition& check : definition.checks) {
     visit(check.name, "Table", check.expression);
   }
+}
+
+// Returns the declared row format, or else the one that the declared engine would choose.
+std::string get_row_format(const TableDefinition& definition) {
+  if (!definition.row_format.empty()) {
+    return definition.row_format.front() + absl::AsciiStrToLower(definition.row_format.substr(1));
+  }
+  if (definition.engine == TableEngine::kAria) return "Page";
+  if (definition.engine == TableEngine::kMemory) return "Fixed";
+  const bool has_variable_length =
+      std::ranges::any_of(definition.columns, [](const ColumnDefinition& column) {
+        return column.type.id == TypeId::kVarchar || column.type.is_large_object();
+      });
+  return definition.engine == TableEngine::kInnoDb || has_variable_length ? "Dynamic" : "Fixed";
 }
 
 }  // namespace
@@ -161,16 +176,13 @@ void add_table_rows(const RowOutput& output, const Table& table) {
                            {}});
   }
   const TableSizes sizes = get_sizes(output.context, table);
-  std::string row_format =
-      absl::AsciiStrToLower(definition.row_format.empty() ? "dynamic" : definition.row_format);
-  row_format.front() = absl::ascii_toupper(row_format.front());
   output.add_row({kCatalog,
                   table.database_name,
                   definition.name,
                   "BASE TABLE",
-                  definition.engine,
+                  get_engine_name(definition.engine),
                   10,
-                  row_format,
+                  get_row_format(definition),
                   sizes.row_count,
                   sizes.get_average_row_bytes(),
                   sizes.data_bytes,

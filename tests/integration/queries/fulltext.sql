@@ -20,3 +20,12 @@ SELECT id FROM article WHERE MATCH (title) AGAINST (body);
 UPDATE article SET body = 'Pasta database' WHERE id = 3;
 DELETE FROM article WHERE MATCH (title) AGAINST ('tutorial');
 SELECT id FROM article WHERE MATCH (title, body) AGAINST ('database sauce');
+
+-- Each word of a term with punctuation takes the term's operator.
+INSERT INTO article VALUES (6, 'D''Artagnan', 'rock''n''roll'), (7, 'Rock', 'version 10.11.4');
+SELECT id FROM article WHERE MATCH (title, body) AGAINST ('+d''Artagnan' IN BOOLEAN MODE);
+SELECT id FROM article WHERE MATCH (title, body) AGAINST ('+rock''n''roll' IN BOOLEAN MODE);
+SELECT id FROM article WHERE MATCH (title, body) AGAINST ('rock -d''Artagnan' IN BOOLEAN MODE);
+SELECT id FROM article WHERE MATCH (title, body) AGAINST ('+d''Art*' IN BOOLEAN MODE);
+SELECT id FROM article WHERE MATCH (title, body) AGAINST ('rock@roll' IN BOOLEAN MODE);
+SELECT id FROM article WHERE MATCH (title, body) AGAINST ('"the database server"' IN BOOLEAN MODE);

@@ -138,7 +138,7 @@ TEST(RowCodecTest, IndexCoversItsWholeColumnsAndThePrimaryKey) {
 TEST(WordsTest, SplitsAtPunctuationAndOmitsShortAndStopWords) {
   std::vector<std::string_view> words;
   visit_words("The café—a snake_case x86 it's", Charset::kUtf8mb4, [&](std::string_view word) {
-    if (is_indexed_word(word, Charset::kUtf8mb4)) words.push_back(word);
+    if (is_indexed_word(word, Charset::kUtf8mb4, TableEngine::kInnoDb)) words.push_back(word);
   });
   EXPECT_THAT(words, ElementsAre("café", "snake_case", "x86"));
 }

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sql/catalog/definitions.h"
+
+namespace tenantdb::sql {
+
+// An index that finds a table's rows by the columns of a foreign key. As in InnoDB, the primary
+// key's columns continue those of a secondary index.
+struct ForeignKeyIndex {
+  struct Part {
+    KeyPart key_part;
+    std::size_t value_index = 0;  // Into the foreign key's columns.
+  };
+
+  std::uint32_t index = 0;
+  std::vector<Part> index_parts;  // A prefix of the index's parts.
+  std::vector<Part>
+      primary_parts;  // A prefix of the primary key's parts, if the index is too short.
+};
+
+// Returns an index that starts with the whole `columns`, in this order.
+std::optional<ForeignKeyIndex> find_foreign_key_index(const TableDefinition& definition,
+                                                      std::span<const std::uint32_t> columns);
+
+// Returns an empty list if `parent` lacks one of the referenced columns.
+std::vector<std::uint32_t> find_parent_columns(const ForeignKeyDefinition& foreign_key,
+                                               const TableDefinition& parent);
+
+}  // namespace tenantdb::sql

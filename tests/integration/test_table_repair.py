@@ -1,0 +1,60 @@
+"""CHECK TABLE finds rows that contradict their table's definition, and REPAIR TABLE fixes them."""
+
+import uuid
+from pathlib import Path
+
+import pytest
+
+from harness import Account, Cluster
+from harness.sql import get_error_number, query_rows
+from harness.tenant import Tenant
+
+# Written by a build whose cascades skipped generated columns and checks. Deleting team 1 has set
+# `team_id` to NULL in player 10, whose indexed `is_free AS (team_id IS NULL)` is still 0, and in
+# coach 30, despite `CONSTRAINT employed CHECK (team_id IS NOT NULL)`. Team 2 has player 20 and
+# coach 40.
+STALE_SNAPSHOT = Path(__file__).parent / "dumps" / "stale_rows.snapshot"
+
+
+@pytest.fixture
+def stale_account(cluster: Cluster) -> Account:
+    name = f"stale_{uuid.uuid4().hex[:8]}"
+    cluster.run("restore", name, "--snapshot", STALE_SNAPSHOT)
+    return Account(cluster, name, "pw")
+
+
+def list_messages(account: Account, statement: str) -> list[str]:
+    return [row[3] for row in account.execute(statement, database="shop")]
+
+
+def test_stale_generated_column_is_repaired(stale_account: Account) -> None:
+    defect = "Generated column 'is_free' is stale in 1 row(s), first at primary key '10'"
+    assert list_messages(stale_account, "CHECK TABLE player") == [
+        f"{defect}; run REPAIR TABLE", "Corrupt"]
+    assert list_messages(stale_account, "REPAIR TABLE player, team") == [
+        f"Repaired: {defect}", "OK", "OK"]
+    assert list_messages(stale_account, "CHECK TABLE player") == ["OK"]
+    assert stale_account.execute(
+        "SELECT id FROM shop.player FORCE INDEX (is_free) WHERE is_free = 1") == [(10,)]
+    stale_account.verify()
+
+
+def test_violated_check_is_reported_and_its_row_is_kept(stale_account: Account) -> None:
+    for operation in ["CHECK", "REPAIR", "CHECK"]:
+        assert list_messages(stale_account, f"{operation} TABLE coach") == [
+            "CONSTRAINT `employed` fails for 1 row(s), first at primary key '30'; "
+            "update or delete them", "Corrupt"]
+    with stale_account.connect() as connection:
+        query_rows(connection, "UPDATE shop.coach SET team_id = 2")
+        assert get_error_number(connection, "DELETE FROM shop.team") == 4025
+        assert query_rows(connection, "SELECT * FROM shop.coach") == [(30, 2), (40, 2)]
+    assert list_messages(stale_account, "CHECK TABLE coach") == ["OK"]
+
+
+def test_valid_rows_pass_in_another_time_zone(tenant: Tenant) -> None:
+    assert tenant.execute(
+        "CREATE TABLE t (created TIMESTAMP NULL CHECK (HOUR(created) = 3),"
+        " day DATE AS (DATE(created)), weekday INT AS (WEEKDAY(day)))",
+        "SET time_zone = '+09:00'", "INSERT INTO t (created) VALUES ('2020-01-02 03:00:00')",
+        "ALTER TABLE t ADD settings JSON NOT NULL", "SET time_zone = '+00:00'", "CHECK TABLE t",
+    )[0][2:] == ("status", "OK")
