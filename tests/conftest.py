@@ -72,6 +72,7 @@ def account(cluster: Cluster) -> Account:
 @pytest.fixture(scope="session")
 def mariadb(tmp_path_factory: pytest.TempPathFactory) -> Iterator[MariaDb]:
     server = MariaDb(tmp_path_factory.mktemp("mariadb"))
+    server.load_time_zones()
     yield server
     server.close()
     shutil.rmtree(server.directory)

@@ -134,6 +134,7 @@ enum class ErrorNumber : std::uint16_t {
   kNotPreparable = 1295,
   kCascadeTooDeep = 1296,
   kUnknownTimeZone = 1298,
+  kInvalidTimestamp = 1299,
   kInvalidCharacterString = 1300,
   kResultExceedsPacket = 1301,
   kRoutineOrSavepointMissing = 1305,

@@ -17,6 +17,7 @@ from harness import Cluster, MariaDb
 def start_servers(stack: ExitStack, directory: Path) -> tuple[Endpoint, Endpoint]:
     mariadb = MariaDb(directory / "mariadb")
     stack.callback(mariadb.close)
+    mariadb.load_time_zones()
     cluster = Cluster(directory / "cluster", server_count=1)
     stack.callback(cluster.close)
     cluster.start()

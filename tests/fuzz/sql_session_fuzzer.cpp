@@ -57,7 +57,7 @@ class CheckingSink final : public ResultSink {
 
  private:
   std::span<const ResultColumn> columns_;
-  mysql::ResultEncoder encoder_;
+  mysql::ResultEncoder encoder_{mysql::kClientExtendedMetadata};
   std::string output_;
 };
 

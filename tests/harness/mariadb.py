@@ -11,6 +11,8 @@ from harness.polling import wait_until
 from harness.ports import PortRange
 from harness.sql import Connection, open_connection
 
+TIME_ZONES = ("UTC", "Europe/Berlin", "America/New_York", "Australia/Lord_Howe")
+
 
 class MariaDb:
     """Runs on its own data directory and port, with Debian's default character set."""
@@ -54,6 +56,15 @@ class MariaDb:
 
     def make_install_command(self, options: list[str]) -> list[str]:
         return ["mariadb-install-db", *options, "--skip-test-db"]
+
+    def load_time_zones(self) -> None:
+        for name in TIME_ZONES:
+            statements = subprocess.check_output(
+                ["mariadb-tzinfo-to-sql", f"/usr/share/zoneinfo/{name}", name])
+            subprocess.run(
+                ["mariadb", "--no-defaults", "--host=127.0.0.1", f"--port={self.port}",
+                 f"--user={self.user}", f"--password={self.password}", "mysql"],
+                input=statements, check=True)
 
     def connect(self, database: Optional[str] = None, **options: Any) -> Connection:
         return open_connection(self.port, self.user, self.password, database, **options)

@@ -90,6 +90,14 @@ def test_log_lines(shop: Account) -> None:
     assert "\x1b" not in shop.cluster.run("log", "show", f"{shop.name}/shop").stdout
 
 
+def test_log_identifies_floating_point_values(shop: Account) -> None:
+    shop.execute("CREATE TABLE shop.readings (a FLOAT, b FLOAT, c FLOAT(9,1), d DOUBLE)",
+                 "INSERT INTO shop.readings VALUES (16777215, 0.1, 1234567.5, 0.1e0 + 0.2e0)")
+    line = shop.cluster.run("log", "show", f"{shop.name}/shop", "--json").stdout.splitlines()[-1]
+    assert json.loads(line)["changes"][0]["after"] == {
+        "a": "16777215", "b": "0.1", "c": "1234567.5", "d": "0.30000000000000004"}
+
+
 def test_log_of_a_dropped_database(shop: Account) -> None:
     insert_orders(shop, range(2))
     shop.execute("ALTER TABLE shop.orders DROP COLUMN code", "UPDATE shop.orders SET state = 'x'")

@@ -60,7 +60,7 @@ Response RequestRunner::run_query(const Request& request, ReplyChannel& channel)
 }
 
 Response RequestRunner::prepare_statement(const Request& request, ReplyChannel& channel) {
-  ColumnCollector collector;
+  ColumnCollector collector(capabilities_);
   const sql::Reply& reply = session_.prepare(request.text, *request.statement, collector);
   if (reply.outcome != sql::Outcome::kSucceeded) {
     return report_failure(reply, channel);
@@ -82,7 +82,7 @@ Response RequestRunner::prepare_statement(const Request& request, ReplyChannel& 
   append_fixed(header, reply.warning_count);
   writer.end_packet();
   for (std::size_t index = 0; index < parameter_count; ++index) {
-    ResultEncoder::append_parameter_definition(writer.begin_packet());
+    encoder_.append_parameter_definition(writer.begin_packet());
     writer.end_packet();
   }
   if (parameter_count > 0) {
@@ -118,7 +118,7 @@ Response RequestRunner::list_fields(const Request& request, ReplyChannel& channe
       fmt::format("SELECT * FROM `{}`",
                   absl::StrReplaceAll({request.text.data(), request.text.size()}, {{"`", "``"}}));
   sql::PreparedStatement statement;
-  ColumnCollector collector;
+  ColumnCollector collector(capabilities_);
   const sql::Reply& reply = session_.prepare(query, statement, collector);
   if (reply.outcome != sql::Outcome::kSucceeded) {
     return report_failure(reply, channel);
@@ -142,7 +142,7 @@ Response RequestRunner::use_database(std::string_view name, ReplyChannel& channe
 }
 
 Response RequestRunner::abort_transaction(ReplyChannel& channel) {
-  ColumnCollector sink;
+  ColumnCollector sink(capabilities_);
   const sql::Reply& reply = session_.execute("ROLLBACK", false, sink);
   if (reply.outcome == sql::Outcome::kNotOwner) {
     return report_failure(reply, channel);

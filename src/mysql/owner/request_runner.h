@@ -35,7 +35,7 @@ class RequestRunner {
 
   sql::Session& session_;
   const std::uint32_t capabilities_;
-  ResultEncoder encoder_;
+  ResultEncoder encoder_{capabilities_};
   sql::Arena parameter_arena_;
   std::vector<sql::Value> parameters_;
 };

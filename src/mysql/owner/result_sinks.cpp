@@ -45,12 +45,11 @@ bool StreamingSink::discard_output() {
 
 void ColumnCollector::send_columns(std::span<const sql::ResultColumn> columns,
                                    const sql::ResultFormat& format) {
-  ResultEncoder encoder;
-  encoder.set_columns(columns, format);
+  encoder_.set_columns(columns, format);
   columns_.resize(columns.size());
   for (std::size_t index = 0; index < columns.size(); ++index) {
     columns_[index].name = columns[index].name;
-    encoder.append_column_definition(columns_[index].definition, index);
+    encoder_.append_column_definition(columns_[index].definition, index);
   }
 }
 

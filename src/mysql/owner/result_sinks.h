@@ -56,6 +56,8 @@ class ColumnCollector final : public sql::ResultSink {
     std::string definition;  // The packet's payload.
   };
 
+  explicit ColumnCollector(std::uint32_t capabilities) : encoder_(capabilities) {}
+
   void send_columns(std::span<const sql::ResultColumn> columns,
                     const sql::ResultFormat& format) override;
   void send_row(std::span<const sql::Value> /*row*/) override {}
@@ -63,6 +65,7 @@ class ColumnCollector final : public sql::ResultSink {
   const std::vector<Column>& get_columns() const { return columns_; }
 
  private:
+  ResultEncoder encoder_;
   std::vector<Column> columns_;
 };
 

@@ -30,6 +30,8 @@ enum Capability : std::uint32_t {
   kClientConnectAttributes = 1U << 20,
   kClientLengthEncodedAuthData = 1U << 21,
   kClientDeprecateEof = 1U << 24,
+  // The handshake carries this one among MariaDB's extended capabilities, in a field of their own.
+  kClientExtendedMetadata = 1U << 28,
 };
 
 enum StatusFlag : std::uint16_t {

@@ -11,8 +11,9 @@ namespace {
 constexpr char kProtocolVersion = 10;
 constexpr char kUtf8mb4GeneralCollationId = 45;
 constexpr std::size_t kChallengePrefixBytes = 8;
-constexpr std::size_t kGreetingReservedBytes = 10;
-constexpr std::size_t kResponseReservedBytes = 23;
+constexpr std::size_t kGreetingReservedBytes = 6;
+constexpr std::size_t kResponseReservedBytes = 19;
+constexpr std::uint32_t kMariaDbExtendedMetadata = 1U << 3;
 constexpr std::size_t kTlsRequestBytes = 32;
 
 constexpr std::uint32_t kServerCapabilities =
@@ -62,6 +63,7 @@ void write_greeting(PacketWriter& writer, const Greeting& greeting) {
   append_fixed(output, static_cast<std::uint16_t>(capabilities >> 16));
   output.push_back(static_cast<char>(greeting.challenge.size() + 1));
   output.append(kGreetingReservedBytes, '\0');
+  append_fixed(output, kMariaDbExtendedMetadata);
   append_null_terminated(output, greeting.challenge.substr(kChallengePrefixBytes));
   append_null_terminated(output, kNativePasswordPlugin);
   writer.end_packet();
@@ -83,7 +85,8 @@ bool is_tls_request(std::string_view payload) {
 Result<LoginPacket> parse_handshake_response(std::string_view payload) {
   ByteReader reader(payload);
   LoginPacket login;
-  login.capabilities = reader.read_fixed<std::uint32_t>() & kServerCapabilities;
+  const auto client_capabilities = reader.read_fixed<std::uint32_t>();
+  login.capabilities = client_capabilities & kServerCapabilities;
   constexpr std::uint32_t kRequired = kClientProtocol41 | kClientSecureConnection;
   if ((login.capabilities & kRequired) != kRequired) {
     return Error{ErrorCode::kInvalidArgument, "the client does not support protocol 4.1"};
@@ -91,6 +94,10 @@ Result<LoginPacket> parse_handshake_response(std::string_view payload) {
   reader.read_fixed<std::uint32_t>();  // The client's own packet size limit.
   login.collation_id = reader.read_fixed<std::uint8_t>();
   reader.read_bytes(kResponseReservedBytes);
+  if ((reader.read_fixed<std::uint32_t>() & kMariaDbExtendedMetadata) != 0 &&
+      (client_capabilities & kClientLongPassword) == 0) {
+    login.capabilities |= kClientExtendedMetadata;
+  }
   login.user = read_null_terminated(reader);
   login.auth_response = (login.capabilities & kClientLengthEncodedAuthData) != 0
                             ? read_length_encoded_string(reader)

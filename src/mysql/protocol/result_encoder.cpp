@@ -28,6 +28,13 @@ std::uint16_t get_table_flags(const sql::ResultColumn& column) {
          (column.has_no_default ? kNoDefaultFlag : 0);
 }
 
+// An attribute is its kind (0 for the type's name, 1 for its format) and a length-encoded string.
+std::string_view get_extended_metadata(const sql::ResultColumn& column) {
+  using std::string_view_literals::operator""sv;
+  if (column.type.is_uuid()) return "\0\4uuid"sv;
+  return column.type.is_json() ? "\1\4json"sv : ""sv;
+}
+
 void append_fixed_fields(std::string& output, const sql::ColumnMetadata& metadata) {
   std::array<char, 13> fields{12};  // Their length, the fields, and two bytes of padding.
   store_fixed(&fields[1], metadata.collation_id);
@@ -100,13 +107,15 @@ void ResultEncoder::append_column_definition(std::string& output, std::size_t co
            column.original_table, column.name, column.original_name}) {
     append_converted(output, name, sql::Charset::kUtf8mb4);
   }
+  if (has_extended_metadata_) append_length_encoded_string(output, get_extended_metadata(column));
   append_fixed_fields(output, metadata_[column_index]);
 }
 
-void ResultEncoder::append_parameter_definition(std::string& output) {
+void ResultEncoder::append_parameter_definition(std::string& output) const {
   for (const std::string_view name : {"def", "", "", "", "?", ""}) {
     append_length_encoded_string(output, name);
   }
+  if (has_extended_metadata_) append_length_encoded_string(output, "");
   append_fixed_fields(output, {.protocol_type = static_cast<std::uint8_t>(FieldType::kNull),
                                .collation_id = kBinaryCollationId,
                                .flags = kBinaryFlag});

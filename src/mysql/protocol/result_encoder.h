@@ -14,6 +14,10 @@ namespace tenantdb::mysql {
 // Produces the payloads of a result set's packets. Reusable; each call appends to `output`.
 class ResultEncoder {
  public:
+  // `capabilities` are those of the client.
+  explicit ResultEncoder(std::uint32_t capabilities)
+      : has_extended_metadata_((capabilities & kClientExtendedMetadata) != 0) {}
+
   // The arguments must stay valid while the other functions are called.
   void set_columns(std::span<const sql::ResultColumn> columns, const sql::ResultFormat& format);
 
@@ -22,13 +26,14 @@ class ResultEncoder {
   void append_binary_row(std::string& output, std::span<const sql::Value> row);
 
   // The definition that describes each placeholder in the reply to COM_STMT_PREPARE.
-  static void append_parameter_definition(std::string& output);
+  void append_parameter_definition(std::string& output) const;
 
  private:
   void append_converted(std::string& output, std::string_view text, sql::Charset charset);
   void append_text_value(std::string& output, sql::Value value, const sql::Type& type);
   void append_binary_value(std::string& output, sql::Value value, std::size_t column_index);
 
+  bool has_extended_metadata_;
   std::span<const sql::ResultColumn> columns_;
   sql::ResultFormat format_;
   sql::Charset result_charset_ = sql::Charset::kBinary;

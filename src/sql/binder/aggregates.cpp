@@ -110,7 +110,9 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
   const Slot slot = allocate_slots(1, owner->block);
   owner->block->is_grouped = true;
   owner->block->aggregates.push_back({aggregate, slot});
-  return make_result_node(call, slot, aggregate->type());
+  Type type = aggregate->type();
+  type.prints_value_digits = type.id == TypeId::kBit && owner->has_implicit_grouping;
+  return make_result_node(call, slot, type);
 }
 
 ExpressionPtr StatementBinder::bind_window_call(const ast::Call& call, Scope& scope) {

@@ -1,4 +1,5 @@
 #include "sql/binder/statement_binder.h"
+#include "sql/expression/call.h"
 
 // Literals, parameters, variables and the types of casts.
 namespace tenantdb::sql {
@@ -8,15 +9,24 @@ StatementHost& get_host(EvaluationContext& context) {
   return static_cast<PlanContext&>(context).get_host();
 }
 
+Type keep_decimal_digits(Type type) {
+  type.prints_value_digits = type.id == TypeId::kDecimal || type.id == TypeId::kBit;
+  return type;
+}
+
 class UserVariableNode final : public Expression {
  public:
   UserVariableNode(std::string_view name, Type type, Volatility volatility)
-      : Expression(ExpressionKind::kOther, std::move(type), {}, volatility), name_(name) {}
+      : Expression(ExpressionKind::kUserVariable, std::move(type), {}, volatility), name_(name) {}
 
-  // An assignment can change the variable's type, but not that of this node.
   Value evaluate(EvaluationContext& context) const override {
-    const TypedValue current = get_host(context).get_user_variable(name_);
-    return convert_value(current.value, current.type, type(), context).copy_to(*context.arena);
+    return convert_to_static_type(evaluate_typed(context), type(), context);
+  }
+  bool has_dynamic_type() const override { return !is_statement_constant(); }
+  TypedValue evaluate_typed(EvaluationContext& context) const override {
+    TypedValue current = get_host(context).get_user_variable(name_);
+    current.value = current.value.copy_to(*context.arena);
+    return current;
   }
 
  private:
@@ -26,7 +36,8 @@ class UserVariableNode final : public Expression {
 class UserVariableAssignmentNode final : public Expression {
  public:
   UserVariableAssignmentNode(std::string_view name, const ExpressionPtr& value)
-      : Expression(ExpressionKind::kOther, value->type(), {value}, Volatility::kPerCall),
+      : Expression(ExpressionKind::kUserVariable, keep_decimal_digits(value->type()), {value},
+                   Volatility::kPerCall),
         name_(name) {}
 
   Value evaluate(EvaluationContext& context) const override {
@@ -58,7 +69,9 @@ class SystemVariableNode final : public Expression {
 // The type that a user variable has after a value of `type` is assigned to it.
 Type make_variable_type(const Type& type) {
   if (type.is_floating()) return make_floating_type();
-  if (type.id == TypeId::kDecimal) return make_decimal_type(Decimal::kMaxPrecision, type.scale);
+  if (type.id == TypeId::kDecimal) {
+    return keep_decimal_digits(make_decimal_type(Decimal::kMaxPrecision, Decimal::kMaxScale));
+  }
   if (type.is_numeric()) return make_integer_type(TypeId::kBigInt, type.is_unsigned);
   return make_string_type(TypeId::kLongText,
                           type.collation ? *type.collation : get_bin_collation(Charset::kBinary));
@@ -159,8 +172,8 @@ Type StatementBinder::make_general_type(Value value) const {
 ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& variable, Scope& scope) {
   plan_.is_cacheable = false;  // The variable's present type is part of the plan.
   if (variable.assigned_value != nullptr) {
-    return std::make_shared<UserVariableAssignmentNode>(
-        variable.name, factory_.make_result(bind(*variable.assigned_value, scope)));
+    return std::make_shared<UserVariableAssignmentNode>(variable.name,
+                                                        bind(*variable.assigned_value, scope));
   }
   if (file_ != nullptr &&
       std::ranges::any_of(file_->fields, [&](const InsertPlan::File::Field& field) {

@@ -43,6 +43,49 @@ ResultColumn describe_derived_column(const ResultColumn& inner, std::string_view
   return column;
 }
 
+bool reads_table(const ast::Query& query, std::string_view name);
+
+bool reads_table(const ast::TableReference& table, std::string_view name) {
+  if (const auto* named = table.try_as<ast::NamedTable>()) {
+    return named->name.database.empty() && are_names_equal(named->name.name, name);
+  }
+  if (const auto* join = table.try_as<ast::Join>()) {
+    return reads_table(*join->left, name) || reads_table(*join->right, name);
+  }
+  return reads_table(*table.as<ast::DerivedTable>().query, name);
+}
+
+// Whether a FROM clause of `query` or of its derived tables has the unqualified `name`.
+bool reads_table(const ast::Query& query, std::string_view name) {
+  if (const auto* select = query.try_as<ast::Select>()) {
+    return select->from != nullptr && reads_table(*select->from, name);
+  }
+  if (const auto* operation = query.try_as<ast::SetOperation>()) {
+    return reads_table(*operation->left, name) || reads_table(*operation->right, name);
+  }
+  const auto* nested = query.try_as<ast::NestedQuery>();
+  return nested != nullptr && reads_table(*nested->query, name);
+}
+
+// The operands of the UNION that defines a recursive table.
+struct RecursiveOperands {
+  std::vector<const ast::Query*> anchors;
+  std::vector<const ast::Query*> steps;  // Those that read the table.
+  bool is_distinct = false;
+
+  void add_query(const ast::Query& query, std::string_view table_name) {
+    const auto* operation = query.try_as<ast::SetOperation>();
+    if (operation == nullptr || operation->type != ast::SetOperation::Type::kUnion ||
+        query.has_clauses()) {
+      (reads_table(query, table_name) ? steps : anchors).push_back(&query);
+      return;
+    }
+    is_distinct |= operation->is_distinct;
+    add_query(*operation->left, table_name);
+    add_query(*operation->right, table_name);
+  }
+};
+
 bool is_view_error(ErrorNumber number) {
   return number == ErrorNumber::kNoSuchTable || number == ErrorNumber::kUnknownColumn;
 }
@@ -140,10 +183,9 @@ NamedTable& StatementBinder::bind_recursive_reference(Recursion& recursion, std:
                                                       const JoinContext& join) {
   if (recursion.columns == nullptr) {
     throw_error(ErrorNumber::kRecursionWithoutAnchor,
-                "Recursive WITH table '{}' must be an anchor query, UNION, and one recursive query",
+                "Recursive WITH table '{}' must be a UNION of anchor queries and recursive queries",
                 alias);
   }
-  recursion.is_referenced = true;
   return add_materialized_table({.kind = Source::Kind::kWorkingTable,
                                  .alias = std::string(alias),
                                  .working_table = recursion.working_table,
@@ -162,36 +204,48 @@ NamedTable& StatementBinder::bind_common_table_query(const CommonTables& clause,
     visible.recursion = &recursion;
   }
   const ScopedValue common_tables(text_.common_tables, &visible);
-  const auto* operation = query.try_as<ast::SetOperation>();
-  if (!clause.owner->is_recursive || operation == nullptr || has_clauses(query) ||
-      operation->type != ast::SetOperation::Type::kUnion) {
-    return bind_derived_table(query, alias, clause.outer_scope, join);
-  }
-  const QueryPtr bound = bind_recursive_query(*operation, recursion, clause.outer_scope);
-  return add_derived_source(bound, alias, join);
+  const QueryPtr recursive_query =
+      clause.owner->is_recursive
+          ? bind_recursive_query(clause.owner->common_tables[index], recursion, clause.outer_scope)
+          : nullptr;
+  return recursive_query ? add_derived_source(recursive_query, alias, join)
+                         : bind_derived_table(query, alias, clause.outer_scope, join);
 }
 
-QueryPtr StatementBinder::bind_recursive_query(const ast::SetOperation& syntax,
-                                               Recursion& recursion, Scope* outer) {
+QueryPtr StatementBinder::bind_union_all(std::span<const ast::Query* const> operands, Scope* outer,
+                                         std::string_view role) {
+  if (operands.size() == 1) return bind_query(*operands.front(), outer, role);
+  QueryPtr left = bind_union_all(operands.first(operands.size() / 2), outer, role);
+  return make_set_operation(ast::SetOperation::Type::kUnion, false, std::move(left),
+                            bind_union_all(operands.subspan(operands.size() / 2), outer, role));
+}
+
+QueryPtr StatementBinder::bind_recursive_query(const ast::CommonTable& table, Recursion& recursion,
+                                               Scope* outer) {
+  RecursiveOperands operands;
+  operands.add_query(*table.query, table.name);
+  if (operands.anchors.empty() || operands.steps.empty()) return nullptr;
+
   const ScopedValue pins_literals(pins_literals_, true);
   auto query = std::make_shared<RecursiveQuery>();
-  query->anchor = bind_query(*syntax.left, outer, "DERIVED");
+  query->anchor = bind_union_all(operands.anchors, outer, "DERIVED");
+  if (operands.anchors.size() > 1) unify_set_operation(*query->anchor);
   query->columns = query->anchor->columns;
-  for (ResultColumn& column : query->columns) column.type.is_nullable = true;
+  for (ResultColumn& column : query->columns) {
+    column.type.is_nullable = true;
+    column.type.is_current_time = column.type.prints_value_digits = false;
+  }
   recursion.columns = &query->columns;
   recursion.working_table = query->working_table = allocate_state();
   recursion.iteration_slot = query->iteration_slot = allocate_slots(1, nullptr);
-  query->step = bind_query(*syntax.right, outer, "RECURSIVE UNION");
+  query->step = bind_union_all(operands.steps, outer, "RECURSIVE UNION");
 
-  QueryPtr plain_union = make_set_operation(syntax, query->anchor, query->step);
-  if (!recursion.is_referenced) {
-    unify_set_operation(*plain_union);
-    return plain_union;
-  }
+  const QueryPtr all_operands =
+      make_set_operation(ast::SetOperation::Type::kUnion, false, query->anchor, query->step);
   convert_columns(*query->step, query->columns);
-  query->is_distinct = syntax.is_distinct;
-  query->is_volatile = plain_union->is_volatile;
-  query->outer_slots = plain_union->outer_slots;
+  query->is_distinct = operands.is_distinct;
+  query->is_volatile = all_operands->is_volatile;
+  query->outer_slots = all_operands->outer_slots;
   std::erase(query->outer_slots, recursion.iteration_slot);
   return query;
 }
@@ -234,9 +288,21 @@ NamedTable& StatementBinder::merge_derived_table(const ast::Select& select, std:
 
 NamedTable& StatementBinder::add_derived_source(const QueryPtr& query, std::string_view alias,
                                                 const JoinContext& join) {
+  bool is_volatile = query->is_volatile;
+  if (query->kind == Query::Kind::kBlock) {
+    auto& block = static_cast<QueryBlock&>(*query);
+    is_volatile |= std::ranges::any_of(block.join.sources, &Source::is_volatile);
+    // A user variable's decimal is rounded to its column's scale.
+    for (ExpressionPtr& output : block.outputs) {
+      if (!output->type().prints_value_digits) continue;
+      output =
+          factory_.make_result(factory_.make_conversion(output, output->type().get_column_type()));
+    }
+  }
   return add_materialized_table({.kind = Source::Kind::kDerived,
                                  .alias = std::string(alias),
                                  .query = query,
+                                 .is_volatile = is_volatile,
                                  .outer_slots = query->outer_slots},
                                 query->columns, join);
 }
@@ -253,7 +319,8 @@ NamedTable& StatementBinder::add_materialized_table(Source source,
         describe_derived_column({.name = inner.name, .type = inner.type}, table.alias);
     column.type.is_nullable |= join.is_nullable;
     column.type.is_hex_literal = column.type.is_boolean = column.type.is_extracted_json = false;
-    column.type.is_temporal_text = false;
+    column.type.is_temporal_text = column.type.is_current_time = false;
+    column.type.prints_value_digits = false;
     if (column.type.has_collation()) column.type.coercibility = Coercibility::kImplicit;
     auto node = std::make_shared<SlotNode>(slot++, column.type);
     table.columns.push_back({std::move(column), std::move(node)});

@@ -248,15 +248,15 @@ ExpressionPtr StatementBinder::bind_row_comparison(const ast::Call& call, Scope&
                                       *arguments[1], *query, scope, false);
     }
   }
-  ExpressionList alternatives;
+  const ExpressionList left = bind_row(*arguments[0], scope);
+  std::vector<ExpressionList> rows;
   for (const ast::Expression* argument : arguments.subspan(1)) {
-    const ExpressionList left = bind_row(*arguments[0], scope);
-    const ExpressionList right = bind_row(*argument, scope);
-    if (left.size() != right.size()) throw_operand_count_error(left.size());
-    alternatives.push_back(factory_.make_row_comparison(comparison, left, right));
+    count_nodes(left.size());
+    rows.push_back(bind_row(*argument, scope));
+    if (rows.back().size() != left.size()) throw_operand_count_error(left.size());
   }
-  return alternatives.size() == 1 ? alternatives.front()
-                                  : factory_.make_call("or", std::move(alternatives));
+  return call.name == "in" ? factory_.make_row_in(left, rows)
+                           : factory_.make_row_comparison(comparison, left, rows.front());
 }
 
 ExpressionPtr StatementBinder::bind_match(const ast::Match& match, Scope& scope) {

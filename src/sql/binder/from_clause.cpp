@@ -48,6 +48,9 @@ ResultColumn describe_column(const TableReference& table, std::uint32_t column_i
                            .is_auto_increment = column.is_auto_increment,
                            .has_no_default = column.default_kind == DefaultKind::kNone &&
                                              !column.type.is_nullable && !column.is_auto_increment};
+  // This is how a JSON column appears in a dump.
+  description.type.has_json_check =
+      column.type.is_string() && column.check_expression.starts_with("json_valid(");
   for (const IndexDefinition& index : definition.indexes) {
     if (index.kind == IndexKind::kPrimary) {
       description.is_primary_key =
@@ -220,6 +223,7 @@ NamedTable& StatementBinder::bind_base_table(std::uint32_t reference,
                   .column_count = static_cast<std::uint32_t>(table.definition->columns.size())},
                  join);
   NamedTable& named = name_table_columns(reference, source.first_slot, join.is_nullable);
+  recompute_virtual_columns(named, source, join.is_nullable);
   named.sources = make_source_set(join.scope.block->join.sources.size() - 1);
   named.is_updatable = is_base;
   return named;

@@ -179,6 +179,7 @@ void StatementBinder::bind_insert_query(const ast::InsertStatement& statement,
     }
   };
   insert.query = bind_query(*statement.query, nullptr, "PRIMARY", bind_update);
+  use_exact_outputs(*insert.query);
   if (insert.query->columns.size() != insert.columns.size()) throw_column_count_mismatch(1);
   if (!has_bound_update) bind_on_duplicate_key(statement, relation, relation, insert);
 

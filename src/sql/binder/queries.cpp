@@ -20,6 +20,16 @@ void collect_operands(Query& query, std::vector<Query*>& operands) {
   collect_operands(*static_cast<SetOperation&>(query).right, operands);
 }
 
+// For an operand of a distinct UNION, which removes the duplicates of the unions within it too.
+void keep_union_duplicates(Query& query) {
+  if (query.kind != Query::Kind::kSetOperation) return;
+  auto& operation = static_cast<SetOperation&>(query);
+  if (operation.type != ast::SetOperation::Type::kUnion) return;
+  operation.is_distinct = false;
+  keep_union_duplicates(*operation.left);
+  keep_union_duplicates(*operation.right);
+}
+
 bool calculates_found_rows(const ast::Query* query) {
   while (const auto* operation = query->try_as<ast::SetOperation>()) query = operation->left;
   return query->kind == ast::QueryKind::kSelect && query->as<ast::Select>().calculates_found_rows;
@@ -41,11 +51,6 @@ ExpressionPtr convert_operand_column(const ExpressionFactory& factory, Expressio
 }
 
 }  // namespace
-
-bool StatementBinder::has_clauses(const ast::Query& query) {
-  return !query.common_tables.empty() || !query.order_by.empty() ||
-         query.limit.row_count != nullptr;
-}
 
 QueryPtr StatementBinder::bind_query(const ast::Query& query, Scope* outer, std::string_view role,
                                      BlockHook before_analysis) {
@@ -72,7 +77,7 @@ QueryPtr StatementBinder::bind_query(const ast::Query& query, Scope* outer, std:
   if (const auto* operation = query.try_as<ast::SetOperation>()) {
     QueryPtr left = bind_set_operand(*operation->left, outer, role);
     body = make_set_operation(
-        *operation, std::move(left),
+        operation->type, operation->is_distinct, std::move(left),
         bind_set_operand(*operation->right, outer, get_operand_role(operation->type)));
     unify_set_operation(*body);
   } else if (const auto* values = query.try_as<ast::Values>()) {
@@ -88,37 +93,30 @@ QueryPtr StatementBinder::bind_query(const ast::Query& query, Scope* outer, std:
 QueryPtr StatementBinder::bind_set_operand(const ast::Query& query, Scope* outer,
                                            std::string_view role) {
   const auto* operation = query.try_as<ast::SetOperation>();
-  if (operation == nullptr || has_clauses(query)) return bind_query(query, outer, role);
+  if (operation == nullptr || query.has_clauses()) return bind_query(query, outer, role);
   const auto depth = descend(1);
   QueryPtr left = bind_set_operand(*operation->left, outer, role);
   return make_set_operation(
-      *operation, std::move(left),
+      operation->type, operation->is_distinct, std::move(left),
       bind_set_operand(*operation->right, outer, get_operand_role(operation->type)));
 }
 
-QueryPtr StatementBinder::make_set_operation(const ast::SetOperation& syntax, QueryPtr left,
-                                             QueryPtr right) {
+QueryPtr StatementBinder::make_set_operation(ast::SetOperation::Type type, bool is_distinct,
+                                             QueryPtr left, QueryPtr right) {
   if (left->columns.size() != right->columns.size()) {
     throw_error(ErrorNumber::kUnionColumnCountMismatch,
                 "The used SELECT statements have a different number of columns");
   }
   auto operation = std::make_shared<SetOperation>();
-  operation->type = syntax.type;
-  operation->is_distinct = syntax.is_distinct;
+  operation->type = type;
+  operation->is_distinct = is_distinct;
   operation->columns = left->columns;
   operation->is_volatile = left->is_volatile || right->is_volatile;
   std::ranges::set_union(left->outer_slots, right->outer_slots,
                          std::back_inserter(operation->outer_slots));
-  // A distinct union removes the duplicates of the unions within it too.
-  const auto is_union = [](const SetOperation& candidate) {
-    return candidate.type == ast::SetOperation::Type::kUnion;
-  };
-  if (is_union(*operation) && operation->is_distinct) {
-    for (Query* inner = left.get();
-         inner->kind == Query::Kind::kSetOperation && is_union(*static_cast<SetOperation*>(inner));
-         inner = static_cast<SetOperation*>(inner)->left.get()) {
-      static_cast<SetOperation*>(inner)->is_distinct = false;
-    }
+  if (type == ast::SetOperation::Type::kUnion && is_distinct) {
+    keep_union_duplicates(*left);
+    keep_union_duplicates(*right);
   }
   operation->left = std::move(left);
   operation->right = std::move(right);

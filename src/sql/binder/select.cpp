@@ -262,6 +262,15 @@ void StatementBinder::bind_limit(const ast::Limit& limit, QueryBlock& block) {
   if (limit.offset != nullptr) block.offset = bind(*limit.offset, scope);
 }
 
+void StatementBinder::use_exact_outputs(Query& query) {
+  if (query.kind != Query::Kind::kBlock) return;
+  auto& block = static_cast<QueryBlock&>(query);
+  // MariaDB passes the rows of other blocks through a temporary table, which rounds them.
+  if (block.group_by.empty() && block.windows.empty()) {
+    std::ranges::copy(block.exact_outputs, block.outputs.begin());
+  }
+}
+
 void StatementBinder::set_outputs(Scope& scope) {
   QueryBlock& block = *scope.block;
   for (SelectItem& item : scope.items) {
@@ -269,6 +278,7 @@ void StatementBinder::set_outputs(Scope& scope) {
     if (block.is_distinct && !get_slot(*output)) {
       output = compute_into_slot(std::move(output), block.computed_before_distinct, &block);
     }
+    block.exact_outputs.push_back(get_slot(*output) ? output : item.exact_value);
     block.outputs.push_back(std::move(output));
     block.columns.push_back(item.output.description);
   }

@@ -36,6 +36,7 @@ void StatementBinder::bind_statement(const ast::Statement& statement) {
       throw_error(ErrorNumber::kUnionColumnCountMismatch,
                   "The used SELECT statements have a different number of columns");
     }
+    if (!body.into_variables.empty()) use_exact_outputs(*body.block);
     plan_.body = std::move(body);
   } else {
     default_lock_ = ReadLock::kWriteInput;
@@ -58,7 +59,7 @@ SelectPlan StatementBinder::bind_select_statement(const ast::Query& query) {
 ExpressionPtr StatementBinder::bind_standalone_expression(const ast::Expression& expression) {
   Scope scope{.clause = Clause::kAssignment};
   pins_literals_ = true;
-  return factory_.make_result(bind(expression, scope));
+  return bind(expression, scope);
 }
 
 WriteTarget StatementBinder::bind_standalone_target(const TableDefinitionPtr& definition) {

@@ -18,7 +18,6 @@ struct Recursion {
   StateId working_table = 0;
   const std::vector<ResultColumn>* columns = nullptr;  // Null until the anchor is bound.
   Slot iteration_slot = 0;
-  bool is_referenced = false;
 };
 
 inline Type make_boolean_type(bool is_nullable) {
@@ -154,6 +153,10 @@ class StatementBinder {
   NamedTable& name_table_columns(std::uint32_t reference, Slot first_slot, bool is_nullable);
   Source& add_source(Source source, const JoinContext& join);
 
+  // virtual_columns.cpp
+  // Makes the VIRTUAL columns of `table` that depend on the time zone read their expressions.
+  void recompute_virtual_columns(NamedTable& table, const Source& source, bool is_nullable);
+
   // derived_tables.cpp
   // Renames the columns unless `names` is empty, and checks that their names differ.
   static void name_derived_columns(NamedTable& table, ast::List<std::string_view> names);
@@ -163,8 +166,11 @@ class StatementBinder {
                                        const JoinContext& join);
   NamedTable& bind_common_table_query(const CommonTables& clause, std::size_t index,
                                       std::string_view alias, const JoinContext& join);
-  QueryPtr bind_recursive_query(const ast::SetOperation& syntax, Recursion& recursion,
-                                Scope* outer);
+  // Returns null unless `table` is a UNION of which an operand refers to `table`.
+  QueryPtr bind_recursive_query(const ast::CommonTable& table, Recursion& recursion, Scope* outer);
+  // Leaves the operands' types to be unified by the caller.
+  QueryPtr bind_union_all(std::span<const ast::Query* const> operands, Scope* outer,
+                          std::string_view role);
   NamedTable& bind_derived_table(const ast::Query& query, std::string_view alias, Scope* outer,
                                  const JoinContext& join);
   NamedTable& merge_derived_table(const ast::Select& select, std::string_view alias, Scope* outer,
@@ -175,12 +181,12 @@ class StatementBinder {
                                      const JoinContext& join);
 
   // queries.cpp
-  static bool has_clauses(const ast::Query& query);
   QueryPtr bind_query(
       const ast::Query& query, Scope* outer, std::string_view role,
       BlockHook before_analysis = [](Scope&) {});
   QueryPtr bind_set_operand(const ast::Query& query, Scope* outer, std::string_view role);
-  QueryPtr make_set_operation(const ast::SetOperation& syntax, QueryPtr left, QueryPtr right);
+  QueryPtr make_set_operation(ast::SetOperation::Type type, bool is_distinct, QueryPtr left,
+                              QueryPtr right);
   void unify_set_operation(Query& root);
   void convert_columns(Query& query, const std::vector<ResultColumn>& columns);
   QueryPtr bind_values(const ast::Values& syntax, Scope* outer);
@@ -205,6 +211,8 @@ class StatementBinder {
   void bind_order_by(ast::List<ast::OrderItem> order_by, Scope& scope);
   void bind_limit(const ast::Limit& limit, QueryBlock& block);
   void set_outputs(Scope& scope);
+  // For a query whose values are stored or computed with: its decimals keep all of their digits.
+  static void use_exact_outputs(Query& query);
 
   // writes.cpp
   WriteTarget bind_write_target(std::uint32_t reference, Slot first_slot);

@@ -45,7 +45,9 @@ ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope&
     return make_subquery_node(std::move(subquery), make_boolean_type(false), {});
   }
   check_column_count(*subquery.query, 1);
-  const sql::Type type = subquery.query->columns.front().type.with_nullable(true);
+  use_exact_outputs(*subquery.query);
+  sql::Type type = subquery.query->columns.front().type.with_nullable(true);
+  type.prints_value_digits = type.id == TypeId::kBit;
   return make_subquery_node(std::move(subquery), type, {});
 }
 

@@ -312,11 +312,8 @@ ColumnDefinition make_column(SessionContext& context, const ast::ColumnDefinitio
 ColumnDefinition make_column(SessionContext& context, const ResultColumn& result_column) {
   constexpr std::uint32_t kMaxIntWidth = 9;
   validate_name(result_column.name, "column", ErrorNumber::kWrongColumnName);
-  ColumnDefinition column{result_column.name, result_column.type};
+  ColumnDefinition column{result_column.name, result_column.type.get_column_type()};
   Type& type = column.type;
-  type.coercibility = Coercibility::kImplicit;
-  type.is_hex_literal = false;
-  type.is_boolean = false;
   if (const ColumnDefinition* source = find_source_column(context, result_column);
       source != nullptr && have_same_definition(source->type, type)) {
     column.comment = source->comment;

@@ -16,13 +16,15 @@ struct DiscardingSink final : ResultSink {
 
 class TableCreation {
  public:
-  TableCreation(SessionContext& context, const ast::CreateTable& statement)
+  TableCreation(SessionContext& context, const ast::CreateTable& statement,
+                std::span<const Value> parameters)
       : context_(context),
         statement_(statement),
+        parameters_(parameters),
         name_(context.resolve_table(statement.name)),
         change_(context, statement) {}
 
-  ExecutionResult run(std::span<const Value> parameters) {
+  ExecutionResult run() {
     validate_name(name_.name, "table", ErrorNumber::kWrongTableName);
     const Database database = statement_.is_temporary ? open_temporary_database() : open_database();
     const TablePtr existing = statement_.is_temporary
@@ -42,7 +44,7 @@ class TableCreation {
       get_or_throw(change_.get_transaction(table).raise_counter(
           table.get_row_space(), *statement_.options.auto_increment - 1));
     }
-    ExecutionResult result = statement_.query ? insert_rows(table, parameters) : ExecutionResult();
+    ExecutionResult result = statement_.query ? insert_rows(table) : ExecutionResult();
     if (existing != nullptr) {
       replace_table(*existing, table);
     }
@@ -102,8 +104,8 @@ class TableCreation {
     TableEditor editor(context_, name_.database, empty);
     editor.apply_column_changes(statement_.options, statement_.elements);
     if (statement_.query != nullptr) {
-      query_columns_ =
-          context_.get_executor().describe(*statement_.query, context_.make_statement_context());
+      query_columns_ = context_.get_executor().describe(
+          *statement_.query, context_.make_statement_context(), parameters_, statement_.text);
       std::vector<ColumnDefinition> columns;
       for (const ResultColumn& column : query_columns_) {
         columns.push_back(make_column(context_, column));
@@ -127,7 +129,7 @@ class TableCreation {
   }
 
   // The target has a name of its own, so that the query can read a table that it will hide.
-  ExecutionResult insert_rows(const Table& table, std::span<const Value> parameters) {
+  ExecutionResult insert_rows(const Table& table) {
     std::vector<ast::Column> columns(query_columns_.size());
     std::vector<const ast::Column*> column_list;
     for (std::size_t index = 0; index < columns.size(); ++index) {
@@ -135,6 +137,7 @@ class TableCreation {
       column_list.push_back(&columns[index]);
     }
     ast::InsertStatement insert;
+    insert.text = statement_.text;
     insert.parameter_count = statement_.parameter_count;
     insert.is_ignore = statement_.is_ignore;
     insert.is_replace = statement_.is_replace;
@@ -144,7 +147,7 @@ class TableCreation {
     context_.set_statement_table({&table});
     DiscardingSink sink;
     ExecutionResult result = context_.get_executor().execute(
-        insert, parameters, context_.make_statement_context(), sink);
+        insert, parameters_, context_.make_statement_context(), sink);
     context_.set_statement_table({});
     return result;
   }
@@ -158,6 +161,7 @@ class TableCreation {
 
   SessionContext& context_;
   const ast::CreateTable& statement_;
+  const std::span<const Value> parameters_;
   const QualifiedName name_;
   SchemaChange change_;
   std::vector<ResultColumn> query_columns_;
@@ -167,7 +171,7 @@ class TableCreation {
 
 ExecutionResult create_table(SessionContext& context, const ast::CreateTable& statement,
                              std::span<const Value> parameters) {
-  return TableCreation(context, statement).run(parameters);
+  return TableCreation(context, statement, parameters).run();
 }
 
 }  // namespace tenantdb::sql

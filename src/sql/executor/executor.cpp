@@ -236,10 +236,12 @@ std::vector<ResultColumn> Executor::describe(const ast::Statement& statement,
 }
 
 std::vector<ResultColumn> Executor::describe(const ast::Query& query,
-                                             const StatementContext& context) {
-  Preparation preparation(context, {});
+                                             const StatementContext& context,
+                                             std::span<const Value> parameters,
+                                             std::string_view statement_text) {
+  Preparation preparation(context, parameters);
   Plan plan;
-  bind_query(query, preparation.make_bind_input({}), plan);
+  bind_query(query, preparation.make_bind_input(statement_text), plan);
   return copy_result_columns(plan);
 }
 

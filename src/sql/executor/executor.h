@@ -60,10 +60,13 @@ class Executor {
   // or committed, since until then the rows may rest on commits that are not durable.
   void send_deferred_rows(ResultSink& sink);
 
-  // Both bind without running, taking each `?` as NULL. Empty if there is no result set.
+  // Both bind without running, taking each `?` without a value as NULL. The list is empty if there
+  // is no result set.
   std::vector<ResultColumn> describe(const ast::Statement& statement,
                                      const StatementContext& context);
-  std::vector<ResultColumn> describe(const ast::Query& query, const StatementContext& context);
+  std::vector<ResultColumn> describe(const ast::Query& query, const StatementContext& context,
+                                     std::span<const Value> parameters = {},
+                                     std::string_view statement_text = {});
 
   // For SET, DO and DEFAULT; may contain subqueries. The value is valid until the next call.
   TypedValue evaluate(const ast::Expression& expression, std::span<const Value> parameters,

@@ -36,6 +36,11 @@ struct StepState {
   bool has_match = false;  // Of an outer join.
 };
 
+bool has_from(const Query& query) {
+  return query.kind != Query::Kind::kBlock ||
+         !static_cast<const QueryBlock&>(query).join.sources.empty();
+}
+
 std::vector<VirtualTableFilter> list_filters(const Source& source, Execution& execution) {
   std::vector<VirtualTableFilter> filters;
   for (const Predicate& leaf : source.predicate.children) {
@@ -77,11 +82,25 @@ class JoinRunner {
         states_[step]->has_run = false;
       }
     }
+    materialize_volatile_sources();
     consume_ = &consume;
     return finish_step(0);
   }
 
  private:
+  // A derived table may assign user variables. The query around it reads their final values, and
+  // the other derived tables read those of one without FROM, such as (SELECT @rank := 0).
+  void materialize_volatile_sources() {
+    for (const bool needs_from : {false, true}) {
+      for (const Source& source : join_.sources) {
+        if (!source.is_volatile || has_from(*source.query) != needs_from) continue;
+        const auto step = std::ranges::find(steps_, &source, &JoinStep::source);
+        StepState& state = *states_[step - steps_.begin()];
+        if (!std::exchange(state.has_run, true)) state.rows = materialize(source);
+      }
+    }
+  }
+
   // Continues with the row that `step` has produced. Like run_step, returns false to end the join.
   bool finish_step(std::size_t step) {
     if (!execution_.are_all_true(steps_[step].filters)) return true;

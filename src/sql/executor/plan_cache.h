@@ -48,6 +48,7 @@ class PlanCache {
     SqlMode sql_mode;
     int division_scale_increment;
     Charset client_charset;
+    bool has_time_zone_transitions;
 
     bool operator==(const Settings&) const = default;
   };

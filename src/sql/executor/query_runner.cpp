@@ -29,28 +29,13 @@ class RowCounter {
   std::string key_;
 };
 
-const Collation* get_collation(const ResultColumn& column) {
-  return column.type.collation;
-}
-
-// A chain of UNIONs with equal collations needs only the outermost one's filter.
 bool run_union_inputs(const SetOperation& operation, Execution& execution, RowConsumer consume) {
-  const auto* left = operation.left->kind == Query::Kind::kSetOperation
-                         ? static_cast<const SetOperation*>(operation.left.get())
-                         : nullptr;
-  const bool is_chain =
-      left != nullptr && left->type == ast::SetOperation::Type::kUnion &&
-      std::ranges::equal(left->columns, operation.columns, {}, get_collation, get_collation);
-  return (is_chain ? run_union_inputs(*left, execution, consume)
-                   : run_query(*operation.left, execution, consume)) &&
+  return run_query(*operation.left, execution, consume) &&
          run_query(*operation.right, execution, consume);
 }
 
 bool run_union(const SetOperation& operation, Execution& execution, RowConsumer consume) {
-  if (!operation.is_distinct) {
-    return run_query(*operation.left, execution, consume) &&
-           run_query(*operation.right, execution, consume);
-  }
+  if (!operation.is_distinct) return run_union_inputs(operation, execution, consume);
   DistinctFilter filter(execution);
   std::string key;
   const auto consume_new = [&](std::span<const Value> row) {

@@ -24,11 +24,6 @@ enum TableAccess : std::uint8_t {
 
 };
 
-struct TypedValue {
-  Value value;
-  Type type;
-};
-
 // `column` = `value` holds for every row that the statement needs. Text is UTF-8.
 struct VirtualTableFilter {
   std::uint32_t column_index = 0;

@@ -148,20 +148,43 @@ class PartitionEvaluator {
     return target >= start && target < end ? evaluate_argument_at(target) : Value();
   }
 
-  // A frame with the same start as the previous one only adds rows to its accumulator.
+  // A frame is a suffix of the rows before `split_`, followed by the rows of `tail_`. Each row is
+  // added to the tail once and to a suffix once, so a partition takes linear time. Nothing is
+  // subtracted, which would lose the precision of doubles and is impossible for MIN and MAX.
   Value aggregate_frame(std::int64_t start, std::int64_t end) {
-    if (accumulator_ == nullptr || start != accumulated_start_ || end < accumulated_end_) {
-      accumulator_memory_.arena().reset();
-      accumulator_ = function_.aggregate->create_accumulator(accumulator_memory_.arena());
-      accumulated_start_ = accumulated_end_ = start;
+    if (tail_ == nullptr || start > split_ || start < split_ - std::ssize(suffixes_) ||
+        end < tail_end_) {
+      const bool has_moved = tail_ != nullptr && function_.aggregate->can_merge();
+      build_suffixes(start, has_moved ? end : start);
     }
-    for (; accumulated_end_ < end; ++accumulated_end_) {
+    for (; tail_end_ < end; ++tail_end_) {
       const RowScope scope(execution_);
-      load_row(accumulated_end_);
-      accumulator_->add_row(execution_);
+      load_row(tail_end_);
+      tail_->add_row(execution_);
     }
     accumulator_memory_.update_charge(0);
-    return accumulator_->get_result(execution_);
+    if (start == split_) return tail_->get_result(execution_);
+    Accumulator* frame = function_.aggregate->create_accumulator(*execution_.arena);
+    frame->merge_rows(*suffixes_[split_ - start - 1], execution_);
+    frame->merge_rows(*tail_, execution_);
+    return frame->get_result(execution_);
+  }
+
+  // Aggregates each suffix of the rows in [`start`, `split`), and starts an empty tail after them.
+  void build_suffixes(std::int64_t start, std::int64_t split) {
+    Arena& arena = accumulator_memory_.arena();
+    arena.reset();
+    split_ = tail_end_ = split;
+    tail_ = function_.aggregate->create_accumulator(arena);
+    suffixes_ = arena.create_array<Accumulator*>(split - start);
+    for (std::int64_t index = 0; index < std::ssize(suffixes_); ++index) {
+      const RowScope scope(execution_);
+      load_row(split - index - 1);
+      suffixes_[index] = function_.aggregate->create_accumulator(arena);
+      suffixes_[index]->add_row(execution_);
+      if (index > 0) suffixes_[index]->merge_rows(*suffixes_[index - 1], execution_);
+      accumulator_memory_.update_charge(0);
+    }
   }
 
   const QueryBlock& block_;
@@ -172,9 +195,10 @@ class PartitionEvaluator {
   std::int64_t peer_start_ = 0;
   std::int64_t peer_end_ = 0;
   OperatorMemory accumulator_memory_;
-  Accumulator* accumulator_ = nullptr;
-  std::int64_t accumulated_start_ = 0;
-  std::int64_t accumulated_end_ = 0;
+  std::span<Accumulator*> suffixes_;  // Element i has the i + 1 rows before `split_`.
+  Accumulator* tail_ = nullptr;       // Has the rows in [`split_`, `tail_end_`).
+  std::int64_t split_ = 0;
+  std::int64_t tail_end_ = 0;
 };
 
 // Computes one function over rows that arrive sorted by partition and order. Holds one partition,

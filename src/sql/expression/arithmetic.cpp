@@ -53,6 +53,9 @@ ExpressionPtr build_integer_operation(const Call& call, int digit_count, bool is
 }
 
 Value get_number(const Arguments& arguments, std::size_t index) {
+  if (!arguments.originals.empty() && arguments.node.type().id == TypeId::kDecimal) {
+    return Value::from_decimal(arguments.get_decimal(index), *arguments.context.arena);
+  }
   return to_number(arguments.values[index], arguments.get_type(index), arguments.context);
 }
 
@@ -107,6 +110,17 @@ ExpressionPtr build_negation(const Call& call) {
   });
 }
 
+// As in MariaDB, operands that cancel each other give a zero without fractional digits.
+Value add_or_subtract_decimals(const Arguments& arguments, bool subtracts) {
+  Arena& arena = *arguments.context.arena;
+  const Value left = get_number(arguments, 0);
+  const Value right = get_number(arguments, 1);
+  const Value sum = add_decimals(left, subtracts ? negate_decimal(right, arena) : right, arena);
+  const bool cancels = sum.is_small_decimal() && sum.as_integer() == 0 &&
+                       (subtracts || !left.as_decimal().is_zero());
+  return cancels ? Value::from_small_decimal(0, 0) : sum;
+}
+
 ExpressionPtr build_addition(const Call& call) {
   const bool subtracts = call.name == "-";
   if (call.size() == 1) return subtracts ? build_negation(call) : call.arguments[0];
@@ -122,11 +136,7 @@ ExpressionPtr build_addition(const Call& call) {
     case NumericClass::kDecimal:
       return call.build(get_decimal_result(digit_count, get_common_scale(call)),
                         [subtracts](const Arguments& arguments) {
-                          Arena& arena = *arguments.context.arena;
-                          const Value right = get_number(arguments, 1);
-                          return add_decimals(get_number(arguments, 0),
-                                              subtracts ? negate_decimal(right, arena) : right,
-                                              arena);
+                          return add_or_subtract_decimals(arguments, subtracts);
                         });
     case NumericClass::kDouble:
       break;
@@ -314,6 +324,7 @@ Value add_decimals(Value left, Value right, Arena& arena) {
 
 std::optional<Decimal> divide_decimals(const Decimal& dividend, const Decimal& divisor,
                                        int scale_increment) {
+  if (dividend.is_zero()) return Decimal();
   // MariaDB computes in words of nine digits.
   const auto round_to_words = [](int digit_count) { return (digit_count + 8) / 9 * 9; };
   const int scale = std::max(round_to_words(dividend.scale()) + round_to_words(divisor.scale()),

@@ -17,7 +17,9 @@ class FunctionExpression final : public Expression {
                    options.volatility),
         implementation_(std::move(implementation)),
         charset_(options.charset.value_or(this->type().get_charset())),
-        accepts_null_(options.accepts_null) {}
+        accepts_null_(options.accepts_null),
+        has_dynamic_argument_(
+            std::ranges::any_of(this->arguments(), &Expression::has_dynamic_type)) {}
 
   Value evaluate(EvaluationContext& context) const override {
     std::array<Value, 4> buffer;
@@ -25,6 +27,8 @@ class FunctionExpression final : public Expression {
     const std::span<Value> values = count <= buffer.size()
                                         ? std::span(buffer).first(count)
                                         : context.arena->create_array<Value>(count);
+    if (has_dynamic_argument_) [[unlikely]]
+      return evaluate_with_originals(values, context);
     for (std::size_t index = 0; index < count; ++index) {
       values[index] = arguments()[index]->evaluate(context);
       if (values[index].is_null() && !accepts_null_) return {};
@@ -33,9 +37,27 @@ class FunctionExpression final : public Expression {
   }
 
  private:
+  [[gnu::noinline]] Value evaluate_with_originals(std::span<Value> values,
+                                                  EvaluationContext& context) const {
+    std::vector<TypedValue> originals;
+    originals.reserve(values.size());
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      const Expression& argument = *arguments()[index];
+      TypedValue& original = originals.emplace_back(argument.evaluate_typed(context));
+      if (original.value.is_null() && !accepts_null_) return {};
+      values[index] = argument.has_dynamic_type()
+                          ? convert_to_static_type(original, argument.type(), context)
+                          : original.value;
+      // Implementations rely on the character set of a string argument's static type.
+      if (argument.type().is_string()) original = {values[index], argument.type()};
+    }
+    return implementation_({values, *this, charset_, context, originals});
+  }
+
   Implementation implementation_;
   Charset charset_;
   bool accepts_null_;
+  bool has_dynamic_argument_;
 };
 
 class CachedExpression final : public Expression {
@@ -85,19 +107,19 @@ std::uint64_t Arguments::get_bits(std::size_t index) const {
 }
 
 double Arguments::get_double(std::size_t index) const {
-  return to_double(values[index], get_type(index), context);
+  return to_double(get_original(index), get_original_type(index), context);
 }
 
 Decimal Arguments::get_decimal(std::size_t index) const {
-  return to_decimal(values[index], get_type(index), context);
+  return to_decimal(get_original(index), get_original_type(index), context);
 }
 
 std::string_view Arguments::get_text(std::size_t index) const {
-  return coerce_text(values[index], get_type(index), charset, context);
+  return coerce_text(get_original(index), get_original_type(index), charset, context);
 }
 
 std::string_view Arguments::get_bytes(std::size_t index) const {
-  return to_text(values[index], get_type(index), context);
+  return to_text(get_original(index), get_original_type(index), context);
 }
 
 CivilTime Arguments::get_civil_time(std::size_t index) const {
@@ -134,6 +156,18 @@ std::string_view coerce_text(Value value, const Type& from, Charset to,
   return converted.text;
 }
 
+Value convert_to_static_type(const TypedValue& original, const Type& type,
+                             ConversionContext context) {
+  Diagnostics ignored_warnings;
+  context.diagnostics = &ignored_warnings;
+  context.are_warnings_errors = false;
+  // MariaDB truncates a variable's double to an integer, although it rounds a decimal.
+  const bool truncates = type.is_integer() && original.value.kind() == ValueKind::kDouble;
+  return convert_value(
+      truncates ? Value::from_double(std::trunc(original.value.as_double())) : original.value,
+      original.type, type, context);
+}
+
 ExpressionPtr make_function(Type type, ExpressionList arguments, Implementation implementation,
                             const FunctionOptions& options) {
   for (const ExpressionPtr& argument : arguments) {
@@ -144,9 +178,9 @@ ExpressionPtr make_function(Type type, ExpressionList arguments, Implementation 
 }
 
 ExpressionPtr cache_if_constant(ExpressionPtr operand) {
-  if (!operand->is_statement_constant() || operand->kind() != ExpressionKind::kOther) {
-    return operand;
-  }
+  const bool is_computed =
+      operand->kind() == ExpressionKind::kOther || operand->kind() == ExpressionKind::kUserVariable;
+  if (!operand->is_statement_constant() || !is_computed) return operand;
   return std::make_shared<CachedExpression>(operand);
 }
 

@@ -20,10 +20,19 @@ struct Arguments {
   const Expression& node;
   Charset charset;  // Of get_text's results.
   EvaluationContext& context;
+  // Empty unless an argument has a dynamic type; then `values` before their conversion.
+  std::span<const TypedValue> originals;
 
   std::size_t size() const { return values.size(); }
   bool is_null(std::size_t index) const { return values[index].is_null(); }
   const Type& get_type(std::size_t index) const { return node.arguments()[index]->type(); }
+
+  Value get_original(std::size_t index) const {
+    return originals.empty() ? values[index] : originals[index].value;
+  }
+  const Type& get_original_type(std::size_t index) const {
+    return originals.empty() ? get_type(index) : originals[index].type;
+  }
 
   // Saturates at the limits of BIGINT.
   std::int64_t get_integer(std::size_t index) const;
@@ -46,6 +55,10 @@ struct Arguments {
 // literal's character with '?', which would match other rows.
 std::string_view coerce_text(Value value, const Type& from, Charset to,
                              const ConversionContext& context);
+
+// Converts the result of Expression::evaluate_typed to the node's own `type`, without a warning.
+Value convert_to_static_type(const TypedValue& original, const Type& type,
+                             ConversionContext context);
 
 using Implementation = std::function<Value(const Arguments&)>;
 

@@ -8,8 +8,8 @@ namespace tenantdb::sql {
 namespace {
 
 Value convert_argument(const Arguments& arguments) {
-  return convert_value(arguments.values[0], arguments.get_type(0), arguments.node.type(),
-                       arguments.context);
+  return convert_value(arguments.get_original(0), arguments.get_original_type(0),
+                       arguments.node.type(), arguments.context);
 }
 
 void warn_out_of_range(const ConversionContext& context) {
@@ -146,7 +146,8 @@ ExpressionPtr ExpressionFactory::make_conversion(ExpressionPtr operand, const Ty
       source.get_charset() == target.get_charset() && (source.is_uuid() || !target.is_uuid()) &&
       (source.id == TypeId::kTimestamp) == (target.id == TypeId::kTimestamp) &&
       (target.id != TypeId::kDate || source.id == TypeId::kDate) &&
-      (target.id != TypeId::kDecimal || source.scale == target.scale);
+      (target.id != TypeId::kDecimal || source.scale == target.scale) &&
+      source.prints_value_digits == target.prints_value_digits;
   if (source.id == TypeId::kNull || has_same_values) return operand;
   Type type =
       target.with_nullable(target.is_uuid() || (target.is_temporal() && !source.is_temporal()));
@@ -154,9 +155,9 @@ ExpressionPtr ExpressionFactory::make_conversion(ExpressionPtr operand, const Ty
 }
 
 ExpressionPtr ExpressionFactory::make_result(ExpressionPtr operand) const {
-  if (operand->type().id != TypeId::kDecimal || operand->kind() != ExpressionKind::kOther) {
-    return operand;
-  }
+  const bool is_computed =
+      operand->kind() == ExpressionKind::kOther || operand->kind() == ExpressionKind::kSubquery;
+  if (operand->type().id != TypeId::kDecimal || !is_computed) return operand;
   return make_function(operand->type(), {operand}, round_to_type);
 }
 

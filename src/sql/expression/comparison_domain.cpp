@@ -18,14 +18,17 @@ bool is_exact_number(const Type& type) {
   return type.is_numeric() && !type.is_floating();
 }
 
-Type get_temporal_domain(const Expression& temporal, const Expression& other) {
+Type get_temporal_domain(const Expression& temporal, const Expression& other,
+                         const TypingOptions& options) {
   const TypeId id = temporal.type().id;
   if (id == TypeId::kTime && (other.type().id == id || !other.type().is_temporal())) {
     return make_temporal_type(id, kMaxFractionDigits);
   }
-  // Converting the other operand to UTC keeps a TIMESTAMP column's index usable.
-  const bool is_utc =
-      id == TypeId::kTimestamp && (other.type().id == id || other.is_statement_constant());
+  // Converting the other operand to UTC keeps a TIMESTAMP column's index usable. That
+  // requires each local time to have one instant.
+  const bool is_utc = id == TypeId::kTimestamp &&
+                      (other.type().id == id ||
+                       (other.is_statement_constant() && !options.has_time_zone_transitions));
   return make_temporal_type(is_utc ? id : TypeId::kDatetime, kMaxFractionDigits);
 }
 
@@ -40,20 +43,21 @@ bool prefers_exact_domain(const Expression& number, const Expression& other) {
 }
 
 // Returns kVarchar, without a collation, for strings.
-Type get_pair_domain(const Expression& left, const Expression& right) {
+Type get_pair_domain(const Expression& left, const Expression& right,
+                     const TypingOptions& options) {
   const Type& left_type = left.type();
   const Type& right_type = right.type();
   if (left_type.id == TypeId::kNull && right_type.id == TypeId::kNull) return {};
-  if (right_type.id == TypeId::kNull) return get_pair_domain(left, left);
-  if (left_type.id == TypeId::kNull) return get_pair_domain(right, right);
+  if (right_type.id == TypeId::kNull) return get_pair_domain(left, left, options);
+  if (left_type.id == TypeId::kNull) return get_pair_domain(right, right, options);
   if (left_type.is_uuid() || right_type.is_uuid()) {
     check_uuid_operand(left_type);
     check_uuid_operand(right_type);
     return make_uuid_type();
   }
-  if (right_type.id == TypeId::kTimestamp) return get_temporal_domain(right, left);
-  if (left_type.is_temporal()) return get_temporal_domain(left, right);
-  if (right_type.is_temporal()) return get_temporal_domain(right, left);
+  if (right_type.id == TypeId::kTimestamp) return get_temporal_domain(right, left, options);
+  if (left_type.is_temporal()) return get_temporal_domain(left, right, options);
+  if (right_type.is_temporal()) return get_temporal_domain(right, left, options);
   if (left_type.has_collation() && right_type.has_collation()) return {.id = TypeId::kVarchar};
   if ((left_type.id == TypeId::kYear && is_column(left) && right.is_statement_constant()) ||
       (right_type.id == TypeId::kYear && is_column(right) && left.is_statement_constant())) {
@@ -61,7 +65,10 @@ Type get_pair_domain(const Expression& left, const Expression& right) {
   }
   if ((is_exact_number(left_type) && is_exact_number(right_type)) ||
       prefers_exact_domain(left, right) || prefers_exact_domain(right, left)) {
-    return make_decimal_type(Decimal::kMaxPrecision, 0);
+    const bool keeps_dynamic_fraction = (left.has_dynamic_type() || right.has_dynamic_type()) &&
+                                        !(left_type.is_integer() && right_type.is_integer());
+    return make_decimal_type(Decimal::kMaxPrecision,
+                             keeps_dynamic_fraction ? Decimal::kMaxScale : 0);
   }
   return get_double_result(std::max(get_numeric_scale(left_type), get_numeric_scale(right_type)));
 }
@@ -156,11 +163,11 @@ Value convert_operand_value(Value value, const Type& type, const Type& domain,
 
 }  // namespace
 
-Type get_comparison_domain(const ExpressionList& operands, std::string_view operation,
-                           bool is_equality) {
-  Type domain = get_pair_domain(*operands[0], *operands[1]);
+Type get_comparison_domain(const ExpressionFactory& factory, const ExpressionList& operands,
+                           std::string_view operation, bool is_equality) {
+  Type domain = get_pair_domain(*operands[0], *operands[1], factory.options());
   for (std::size_t index = 2; index < operands.size(); ++index) {
-    const Type next = get_pair_domain(*operands[0], *operands[index]);
+    const Type next = get_pair_domain(*operands[0], *operands[index], factory.options());
     if (operands[index]->type().id == TypeId::kNull) continue;
     if (next.id == domain.id || operands[1]->type().id == TypeId::kNull) {
       domain = next.scale >= domain.scale || next.id != domain.id ? next : domain;
@@ -181,22 +188,34 @@ Type get_comparison_domain(const ExpressionList& operands, std::string_view oper
 ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr operand,
                                 const Type& domain) {
   operand = factory.make_result(std::move(operand));
-
-  if (operand->type().id != TypeId::kNull && !is_ordered_as_domain(operand->type(), domain)) {
+  const bool needs_original = operand->has_dynamic_type() && domain.scale != 0;
+  if (needs_original ||
+      (operand->type().id != TypeId::kNull && !is_ordered_as_domain(operand->type(), domain))) {
     const Type type = domain.id == TypeId::kYear ? get_decimal_result(4, 0) : domain;
     operand = make_function(
         type.with_nullable(domain.is_uuid()), {operand}, [domain](const Arguments& arguments) {
-          return convert_operand_value(arguments.values[0], arguments.get_type(0), domain,
-                                       arguments.context);
+          return convert_operand_value(arguments.get_original(0), arguments.get_original_type(0),
+                                       domain, arguments.context);
         });
   }
   return cache_if_constant(std::move(operand));
 }
 
+ExpressionPtr convert_to_instant(const ExpressionPtr& local_time, TimeZone::Occurrence occurrence) {
+  return cache_if_constant(make_function(
+      get_temporal_result(TypeId::kTimestamp, kMaxFractionDigits), {local_time},
+      [occurrence](const Arguments& arguments) {
+        const TimeZone& zone = *arguments.context.time_zone;
+        const std::int64_t local = round_down_to_calendar(arguments.values[0].as_integer());
+        const std::int64_t utc = zone.to_utc(local, occurrence);
+        return Value::from_datetime(zone.to_local(utc) == local ? utc : truncate_fraction(utc, 0));
+      }));
+}
+
 EqualityMatcher::EqualityMatcher(const ExpressionFactory& factory, ExpressionList& operands,
                                  std::string_view operation) {
   for (std::size_t index = 1; index < operands.size(); ++index) {
-    Type domain = get_pair_domain(*operands[0], *operands[index]);
+    Type domain = get_pair_domain(*operands[0], *operands[index], factory.options());
     auto known = std::ranges::find(domains_, domain.id, &Type::id);
     if (operands[index]->type().id == TypeId::kNull) {
       domain_indexes_.push_back(0);
@@ -206,7 +225,8 @@ EqualityMatcher::EqualityMatcher(const ExpressionFactory& factory, ExpressionLis
     known->scale = std::max(known->scale, domain.scale);
     domain_indexes_.push_back(static_cast<std::uint8_t>(known - domains_.begin()));
   }
-  if (domains_.empty()) domains_.push_back(get_pair_domain(*operands[0], *operands[0]));
+  if (domains_.empty())
+    domains_.push_back(get_pair_domain(*operands[0], *operands[0], factory.options()));
   for (Type& domain : domains_) {
     if (domain.id != TypeId::kVarchar) continue;
     domain = get_string_domain(operands, operation, domains_.size() == 1);

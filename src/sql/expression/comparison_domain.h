@@ -11,12 +11,15 @@ namespace tenantdb::sql {
 
 // The domain in which the first operand is compared with all of the others. `is_equality` allows
 // one in which only equality is meaningful.
-Type get_comparison_domain(const ExpressionList& operands, std::string_view operation,
-                           bool is_equality);
+Type get_comparison_domain(const ExpressionFactory& factory, const ExpressionList& operands,
+                           std::string_view operation, bool is_equality);
 
 // Returns `operand` itself when it orders in `domain` as its own type does.
 ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr operand,
                                 const Type& domain);
+
+// The TIMESTAMP at which the session's clock shows the DATETIME `local_time`, or passes it.
+ExpressionPtr convert_to_instant(const ExpressionPtr& local_time, TimeZone::Occurrence occurrence);
 
 // Finds the first candidate that equals an operand, for IN and CASE. The operand is evaluated once
 // although each candidate may need another domain.

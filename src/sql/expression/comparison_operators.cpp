@@ -178,30 +178,79 @@ ExpressionList convert_arguments(const Call& call, const Type& domain) {
   return operands;
 }
 
+// A TIMESTAMP column is compared with constants in local time, which no index orders if the time
+// zone has transitions. Adds the implied conditions on the instant, which an index can serve.
+ExpressionPtr add_instant_conditions(const Call& call, ExpressionPtr condition) {
+  using Kind = ExpressionKind;
+  const Kind kind = condition->kind();
+  if (!call.factory.options().has_time_zone_transitions || kind == Kind::kOther ||
+      kind == Kind::kNotEqual) {
+    return condition;
+  }
+  const bool is_mirrored = call.size() == 2 && call.arguments[0]->is_statement_constant();
+  const ExpressionPtr& column = call.arguments[is_mirrored];
+  ExpressionList constants = condition->arguments();
+  const bool is_local = constants[is_mirrored]->type().id == TypeId::kDatetime;
+  constants.erase(constants.begin() + is_mirrored);
+  if (column->kind() != Kind::kColumn || column->type().id != TypeId::kTimestamp || !is_local ||
+      !std::ranges::all_of(constants, &Expression::is_statement_constant)) {
+    return condition;
+  }
+  const auto compare = [&](std::string_view name, const ExpressionPtr& constant,
+                           TimeZone::Occurrence occurrence) {
+    return call.factory.make_call(name, {column, convert_to_instant(constant, occurrence)});
+  };
+  using enum TimeZone::Occurrence;
+  ExpressionList terms = {std::move(condition)};
+  if (kind == Kind::kEqual || kind == Kind::kIn) {
+    ExpressionList operands = {column};
+    for (const ExpressionPtr& constant : constants) {
+      operands.push_back(convert_to_instant(constant, kFirst));
+      operands.push_back(convert_to_instant(constant, kLast));
+    }
+    terms.push_back(call.factory.make_call("in", std::move(operands)));
+  } else if (kind == Kind::kNullSafeEqual) {
+    terms.push_back(call.factory.make_call(
+        "or", {compare("<=>", constants[0], kFirst), compare("<=>", constants[0], kLast)}));
+  } else {
+    const bool is_minimum =
+        (kind == Kind::kGreater || kind == Kind::kGreaterOrEqual) != is_mirrored;
+    if (kind == Kind::kBetween || is_minimum)
+      terms.push_back(compare(">=", constants.front(), kFirst));
+    if (kind == Kind::kBetween || !is_minimum)
+      terms.push_back(compare("<=", constants.back(), kLast));
+  }
+  return call.factory.make_call("and", std::move(terms));
+}
+
 ExpressionPtr build_comparison(const Call& call) {
   const ComparisonOperator& comparison = get_comparison(call.name);
-  const Type domain = get_comparison_domain(call.arguments, call.name,
-                                            comparison.accepts_less == comparison.accepts_greater);
+  Type domain = get_comparison_domain(call.factory, call.arguments, call.name,
+                                      comparison.accepts_less == comparison.accepts_greater);
+  // Unlike IN and BETWEEN, these operators round a user variable to its static type's scale.
+  if (domain.id == TypeId::kDecimal) domain.scale = 0;
   // Unlike IN, BETWEEN and LIKE, these operators see the string inside a JSON_EXTRACT result.
   Call unquoted = call;
   for (ExpressionPtr& operand : unquoted.arguments) {
     if (operand->type().is_extracted_json && domain.is_string())
       operand = call.factory.make_call("json_unquote", {operand});
   }
-  return std::make_shared<ComparisonExpression>(comparison, convert_arguments(unquoted, domain),
-                                                domain.collation);
+  return add_instant_conditions(
+      call, std::make_shared<ComparisonExpression>(comparison, convert_arguments(unquoted, domain),
+                                                   domain.collation));
 }
 
 ExpressionPtr build_between(const Call& call) {
-  const Type domain = get_comparison_domain(call.arguments, call.name, false);
-  return std::make_shared<BetweenExpression>(convert_arguments(call, domain), domain.collation);
+  const Type domain = get_comparison_domain(call.factory, call.arguments, call.name, false);
+  return add_instant_conditions(
+      call, std::make_shared<BetweenExpression>(convert_arguments(call, domain), domain.collation));
 }
 
 ExpressionPtr build_in(const Call& call) {
   if (call.size() == 2) return call.factory.make_call("=", call.arguments);
   ExpressionList operands = call.arguments;
   EqualityMatcher matcher(call.factory, operands, call.name);
-  return std::make_shared<InExpression>(operands, std::move(matcher));
+  return add_instant_conditions(call, std::make_shared<InExpression>(operands, std::move(matcher)));
 }
 
 ExpressionPtr build_like(const Call& call) {
@@ -247,7 +296,7 @@ ExpressionPtr ExpressionFactory::make_row_comparison(std::string_view name,
 
 std::pair<ExpressionPtr, ExpressionPtr> ExpressionFactory::make_comparable(
     ExpressionPtr left, ExpressionPtr right) const {
-  const Type domain = get_comparison_domain({left, right}, "=", false);
+  const Type domain = get_comparison_domain(*this, {left, right}, "=", false);
   const auto convert = [&](const ExpressionPtr& operand) {
     const ExpressionPtr converted = convert_to_domain(*this, operand, domain);
     // An exact number and a double have different keys.

@@ -18,6 +18,7 @@ Expression::Expression(ExpressionKind kind, Type type, ExpressionList arguments,
       type_(std::move(type)),
       arguments_(std::move(arguments)) {
   type_.is_zerofill = type_.is_zerofill && kind == ExpressionKind::kColumn;
+  type_.prints_value_digits = type_.prints_value_digits && kind != ExpressionKind::kOther;
   for (const ExpressionPtr& argument : arguments_) {
     volatility_ = std::max(volatility_, argument->volatility_);
     depth_ = std::max<std::uint16_t>(depth_, argument->depth_ + 1);

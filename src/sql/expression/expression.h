@@ -17,12 +17,13 @@ namespace tenantdb::sql {
 // index applies (see make_key_probe), and compare_values accepts the operands' values.
 enum class ExpressionKind : std::uint8_t {
   kLiteral,
-  kColumn,     // Defined by the binder.
-  kParameter,  // Defined by the binder.
-  kSubquery,   // Defined by the binder.
-  kMatch,      // Defined by the binder.
-  kAnd,        // Two or more; nested ANDs are flattened.
-  kOr,         // Likewise.
+  kColumn,        // Defined by the binder.
+  kParameter,     // Defined by the binder.
+  kSubquery,      // Defined by the binder.
+  kMatch,         // Defined by the binder.
+  kUserVariable,  // A read or an assignment; defined by the binder.
+  kAnd,           // Two or more; nested ANDs are flattened.
+  kOr,            // Likewise.
   kNot,
   kEqual,
   kNullSafeEqual,
@@ -33,6 +34,7 @@ enum class ExpressionKind : std::uint8_t {
   kGreaterOrEqual,
   kBetween,  // Operand, lower bound, upper bound.
   kIn,       // Operand, then the list.
+  kRowIn,    // See RowInExpression.
   kLike,     // Operand and pattern, with the escape character '\'. Others are kOther.
   kIsNull,
   kIsNotNull,
@@ -61,6 +63,14 @@ class Expression {
   // or parameter's memory, or this tree. A decimal's scale may differ from type().scale
   // until ExpressionFactory::make_result rounds it.
   virtual Value evaluate(EvaluationContext& context) const = 0;
+
+  // Whether the value can have another type than type(), to which evaluate() converts it: a user
+  // variable that its statement assigns. Functions convert evaluate_typed() instead, so that no
+  // digits or characters are lost on the way.
+  virtual bool has_dynamic_type() const { return false; }
+  virtual TypedValue evaluate_typed(EvaluationContext& context) const {
+    return {evaluate(context), type_};
+  }
 
   // The value of a literal, for result types that depend on one, as that of ROUND(x, 2) does. A
   // parameter node returns its current value and records that the plan is valid for it only.

@@ -13,7 +13,8 @@ namespace tenantdb::sql {
 struct TypingOptions {
   const Collation* connection_collation = &get_default_collation(Charset::kUtf8mb4);
   SqlMode sql_mode;
-  int division_scale_increment = 4;  // @@div_precision_increment
+  int division_scale_increment = 4;        // @@div_precision_increment
+  bool has_time_zone_transitions = false;  // TimeZone::has_transitions of @@time_zone.
 };
 
 // Builds expression nodes: derives each result type as MariaDB does and inserts the implicit
@@ -44,6 +45,8 @@ class ExpressionFactory {
   // Compares rows of equal length; `name` is a comparison operator.
   ExpressionPtr make_row_comparison(std::string_view name, const ExpressionList& left,
                                     const ExpressionList& right) const;
+  // `left` IN (`rows`), all of which have the same length.
+  ExpressionPtr make_row_in(const ExpressionList& left, std::span<const ExpressionList> rows) const;
   // `branches` alternates WHEN and THEN. `operand` and `otherwise` may be null.
   ExpressionPtr make_case(ExpressionPtr operand, ExpressionList branches,
                           ExpressionPtr otherwise) const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/check.h"
 #include "sql/expression/arithmetic.h"
 #include "sql/expression/call.h"
 #include "sql/functions/json_arguments.h"
@@ -45,6 +46,10 @@ class NamedAggregate final : public Aggregate {
     return definition_.create(*this, arena);
   }
 
+  bool can_merge() const override {
+    return !call_.is_distinct && call_.name != "group_concat" && !call_.name.starts_with("json_");
+  }
+
   const AggregateCall& call() const { return call_; }
   int scale_increment() const { return scale_increment_; }
 
@@ -75,11 +80,20 @@ class RowAccumulator : public Accumulator {
     add_values(values, context);
   }
 
+  void merge_rows(const Accumulator& accumulator, EvaluationContext& context) final {
+    const auto& other = static_cast<const RowAccumulator&>(accumulator);
+    if (other.row_count_ == 0) return;
+    merge_state(other, context);
+    row_count_ += other.row_count_;
+  }
+
  protected:
   ~RowAccumulator() = default;
 
   virtual bool accepts_null() const { return false; }
   virtual void add_values(std::span<const Value> values, EvaluationContext& context) = 0;
+  // `other` has this object's class and at least one row, which `row_count_` does not yet include.
+  virtual void merge_state(const RowAccumulator& other, EvaluationContext& context) = 0;
 
   // If true, get_result() must start with add_spilled_values(), and no row may follow it.
   virtual bool can_spill() const { return false; }
@@ -131,6 +145,8 @@ class RowAccumulator : public Accumulator {
 class ArenaValue {
  public:
   Value get() const { return value_; }
+  // The memory of `value` must outlive its use.
+  void assign_reference(Value value) { value_ = value; }
 
   void assign(Value value, Arena& arena) {
     const std::string_view bytes = value.get_external_bytes();
@@ -149,6 +165,7 @@ class CountAccumulator final : public RowAccumulator {
   using RowAccumulator::RowAccumulator;
 
   void add_values(std::span<const Value>, EvaluationContext&) override {}
+  void merge_state(const RowAccumulator&, EvaluationContext&) override {}
   bool can_spill() const override { return true; }
 
   Value get_result(EvaluationContext& context) override {
@@ -171,6 +188,15 @@ class SumAccumulator final : public RowAccumulator {
     exact_sum_.assign(
         add_decimals(sum, to_number(values[0], get_argument_type(), context), *context.arena),
         arena_);
+  }
+
+  void merge_state(const RowAccumulator& accumulator, EvaluationContext& context) override {
+    const auto& other = static_cast<const SumAccumulator&>(accumulator);
+    approximate_sum_ += other.approximate_sum_;
+    if (aggregate_.type().is_floating()) return;
+    const Value sum = other.exact_sum_.get();
+    exact_sum_.assign(row_count_ == 0 ? sum : add_decimals(exact_sum_.get(), sum, *context.arena),
+                      arena_);
   }
 
   bool can_spill() const override { return true; }
@@ -201,14 +227,21 @@ class ExtremumAccumulator final : public RowAccumulator {
   using RowAccumulator::RowAccumulator;
 
   void add_values(std::span<const Value> values, EvaluationContext&) override {
-    const int order = compare_values(values[0], extremum_.get(), aggregate_.type().collation);
-    if (row_count_ == 1 || (aggregate_.kind() == AggregateKind::kMinimum ? order < 0 : order > 0)) {
-      extremum_.assign(values[0], arena_);
-    }
+    if (is_new_extremum(values[0])) extremum_.assign(values[0], arena_);
+  }
+  void merge_state(const RowAccumulator& other, EvaluationContext&) override {
+    const Value value = static_cast<const ExtremumAccumulator&>(other).extremum_.get();
+    if (is_new_extremum(value)) extremum_.assign_reference(value);
   }
   Value get_result(EvaluationContext&) override { return extremum_.get(); }
 
  private:
+  bool is_new_extremum(Value value) const {
+    const int order = compare_values(value, extremum_.get(), aggregate_.type().collation);
+    return extremum_.get().is_null() ||
+           (aggregate_.kind() == AggregateKind::kMinimum ? order < 0 : order > 0);
+  }
+
   ArenaValue extremum_;
 };
 
@@ -217,13 +250,18 @@ class BitAccumulator final : public RowAccumulator {
   using RowAccumulator::RowAccumulator;
 
   void add_values(std::span<const Value> values, EvaluationContext& context) override {
-    const auto bits =
-        static_cast<std::uint64_t>(to_integer(values[0], get_argument_type(), context));
-    bits_ = is_named("bit_and") ? bits_ & bits : is_named("bit_or") ? bits_ | bits : bits_ ^ bits;
+    add_bits(static_cast<std::uint64_t>(to_integer(values[0], get_argument_type(), context)));
+  }
+  void merge_state(const RowAccumulator& other, EvaluationContext&) override {
+    add_bits(static_cast<const BitAccumulator&>(other).bits_);
   }
   Value get_result(EvaluationContext&) override { return Value::from_unsigned(bits_); }
 
  private:
+  void add_bits(std::uint64_t bits) {
+    bits_ = is_named("bit_and") ? bits_ & bits : is_named("bit_or") ? bits_ | bits : bits_ ^ bits;
+  }
+
   std::uint64_t bits_ = is_named("bit_and") ? ~0ULL : 0;
 };
 
@@ -237,6 +275,17 @@ class VarianceAccumulator final : public RowAccumulator {
     const double deviation = number - mean_;
     mean_ += deviation / static_cast<double>(row_count_);
     squared_deviations_ += deviation * (number - mean_);
+  }
+
+  // The pairwise formula of Chan, Golub and LeVeque.
+  void merge_state(const RowAccumulator& accumulator, EvaluationContext&) override {
+    const auto& other = static_cast<const VarianceAccumulator&>(accumulator);
+    const double deviation = other.mean_ - mean_;
+    const double weight =
+        static_cast<double>(other.row_count_) / static_cast<double>(row_count_ + other.row_count_);
+    mean_ += deviation * weight;
+    squared_deviations_ += other.squared_deviations_ +
+                           static_cast<double>(row_count_) * weight * deviation * deviation;
   }
 
   Value get_result(EvaluationContext&) override {
@@ -258,6 +307,9 @@ class ConcatenationAccumulator final : public RowAccumulator {
   using RowAccumulator::RowAccumulator;
 
   bool accepts_null() const override { return !is_named("group_concat"); }
+  void merge_state(const RowAccumulator&, EvaluationContext&) override {
+    TDB_CHECK(aggregate_.can_merge(), "aggregate={} cannot be merged", aggregate_.call().name);
+  }
 
   void add_values(std::span<const Value> values, EvaluationContext& context) override {
     const bool is_full = aggregate_.call().order_by.empty() && aggregate_.call().offset == 0 &&
@@ -364,7 +416,7 @@ Type get_sum_type(const Call& call) {
 Type get_extremum_type(const Call& call) {
   Type type = make_nullable(call.get_type(0));
   type.is_zerofill = type.is_hex_literal = type.is_boolean = type.is_extracted_json = false;
-  type.is_temporal_text = false;
+  type.is_temporal_text = type.prints_value_digits = false;
   return type;
 }
 

@@ -14,6 +14,9 @@ class Accumulator {
  public:
   // Evaluates the arguments on the current row.
   virtual void add_row(EvaluationContext& context) = 0;
+  // Adds the rows of `other`, which must outlive this accumulator's use and get no further row
+  // meanwhile. Requires: both belong to one aggregate, and Aggregate::can_merge.
+  virtual void merge_rows(const Accumulator& other, EvaluationContext& context) = 0;
   // Valid until the next add_row, or until the accumulator or `context.arena` is released. The
   // decimal result of AVG has more digits than its type, as that of a division has.
   virtual Value get_result(EvaluationContext& context) = 0;
@@ -32,6 +35,7 @@ class Aggregate {
   // The accumulator and all that it keeps, DISTINCT keys included, count against `arena`, which
   // must not be rewound between rows.
   virtual Accumulator* create_accumulator(Arena& arena) const = 0;
+  virtual bool can_merge() const = 0;
 
   AggregateKind kind() const { return kind_; }
   const Type& type() const { return type_; }

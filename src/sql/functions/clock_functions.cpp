@@ -18,16 +18,17 @@ ExpressionPtr build_current(const Call& call) {
                 "Too big precision specified for '{}'. Maximum is {}", call.name,
                 kMaxFractionDigits);
   }
-  return make_function(
-      get_temporal_result(Id, static_cast<int>(*scale)), {},
-      [is_utc = call.name.starts_with("utc_")](const Arguments& arguments) {
-        const EvaluationContext& context = arguments.context;
-        std::int64_t now = truncate_fraction(from_unix_microseconds(context.start_time),
-                                             arguments.node.type().scale);
-        if (!is_utc) now = context.time_zone->to_local(now);
-        if (Id == TypeId::kTime) return Value::from_time(now - truncate_to_date(now));
-        return Value::from_datetime(Id == TypeId::kDate ? truncate_to_date(now) : now);
-      });
+  const bool is_utc = call.name.starts_with("utc_");
+  Type type = get_temporal_result(Id, static_cast<int>(*scale));
+  type.is_current_time = Id == TypeId::kDatetime && !is_utc;
+  return make_function(type, {}, [is_utc](const Arguments& arguments) {
+    const EvaluationContext& context = arguments.context;
+    std::int64_t now =
+        truncate_fraction(from_unix_microseconds(context.start_time), arguments.node.type().scale);
+    if (!is_utc) now = context.time_zone->to_local(now);
+    if (Id == TypeId::kTime) return Value::from_time(now - truncate_to_date(now));
+    return Value::from_datetime(Id == TypeId::kDate ? truncate_to_date(now) : now);
+  });
 }
 
 ExpressionPtr build_unix_timestamp(const Call& call) {

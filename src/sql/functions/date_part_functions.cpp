@@ -2,6 +2,7 @@
 #include "sql/functions/interval.h"
 #include "sql/functions/locale.h"
 #include "sql/functions/temporal_arguments.h"
+#include "sql/types/ascii.h"
 
 // Functions that take a date or time apart.
 namespace tenantdb::sql {
@@ -123,17 +124,35 @@ ExpressionPtr build_time_to_seconds(const Call& call) {
              });
 }
 
+// Whether `value` is text in which a space or a colon follows the first number.
+bool is_day_interval(Value value) {
+  if (value.kind() != ValueKind::kString) return false;
+  std::string_view text = ascii::skip_spaces(value.as_string());
+  constexpr std::size_t kMinDateDigitCount = 6;
+  const std::size_t digit_count = ascii::count_leading_digits(text);
+  text.remove_prefix(digit_count);
+  return digit_count < kMinDateDigitCount && (text.starts_with(' ') || text.starts_with(':'));
+}
+
 // Concatenates the fields' digits.
 Value extract_fields(const Arguments& arguments, const IntervalFields& fields) {
   const Value value = arguments.values[0];
+  const Type& type = arguments.get_type(0);
+  // Text such as '90 05:00:00' is an interval of days, although it also parses as a date.
   const bool prefers_time =
       fields.first > IntervalFields::kDay ||
       (fields.first == IntervalFields::kDay &&
-       !read_temporal(value, arguments.get_type(0), false, arguments.context));
-  const auto temporal =
-      read_temporal_or_warn(value, arguments.get_type(0), prefers_time, arguments.context);
+       (is_day_interval(value) || !read_temporal(value, type, false, arguments.context)));
+  // Unlike a TIME, an interval is not limited to 838 hours.
+  auto temporal = read_temporal(value, type, prefers_time, arguments.context);
+  if (!temporal || temporal->has_trailing_text) {
+    temporal = read_temporal_or_warn(value, type, prefers_time, arguments.context);
+  }
   if (!temporal) return {};
-  const CivilTime& time = temporal->time;
+  CivilTime time = temporal->time;
+  if (temporal->is_clamped) {
+    time = unpack_time((kMaxTime + temporal->excess_microseconds) * (time.is_negative ? -1 : 1));
+  }
   const int parts[] = {time.year,   time.month,  time.day + time.hour / 24, time.hour % 24,
                        time.minute, time.second, time.microsecond};
   std::int64_t number = 0;

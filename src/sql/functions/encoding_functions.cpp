@@ -199,9 +199,25 @@ Value format_address(const Arguments& arguments, std::string_view bytes) {
                                          bytes.data(), text, sizeof text));
 }
 
+// inet_pton refuses the leading zeros of an IPv4 address such as 192.000.002.001.
+std::string remove_octet_padding(std::string_view address) {
+  if (address.find('.') == std::string_view::npos) return std::string(address);
+  constexpr std::size_t kMaxOctetLength = 3;
+  std::string text(address.substr(0, address.rfind(':') + 1));
+  for (std::size_t start = text.size(); start <= address.size();) {
+    const std::size_t end = std::min(address.find('.', start), address.size());
+    std::string_view octet = address.substr(start, end - start);
+    while (octet.size() > 1 && octet.size() <= kMaxOctetLength && octet.front() == '0')
+      octet.remove_prefix(1);
+    text.append(octet).append(address.substr(end, 1));
+    start = end + 1;
+  }
+  return text;
+}
+
 // Returns 4 or 16 bytes, or none.
 std::string parse_address(const Arguments& arguments) {
-  const std::string text(arguments.get_bytes(0));
+  const std::string text = remove_octet_padding(arguments.get_bytes(0).substr(0, INET6_ADDRSTRLEN));
   char bytes[sizeof(in6_addr)];
   if (text.find('\0') != std::string::npos) return {};
   if (inet_pton(AF_INET, text.c_str(), bytes) == 1) return {bytes, sizeof(in_addr)};

@@ -296,7 +296,7 @@ void append_as_json(std::string& output, Value value, const Type& type,
     Type plain_type = type;
     plain_type.is_zerofill = false;
     output += to_text(value, plain_type, context);
-  } else if (type.id == TypeId::kJson) {
+  } else if (type.is_json()) {
     output += to_text_in_charset(value, type, Charset::kUtf8mb4, context);
   } else {
     append_json_string(output, to_text_in_charset(value, type, Charset::kUtf8mb4, context));

@@ -21,6 +21,7 @@ struct MatchMonitor {
   static constexpr std::size_t kStepsPerCheck = 1 << 14;
 
   SessionAccess* session = nullptr;
+  std::size_t steps_per_callout = 1;
   std::size_t position = 0;
   std::size_t step_count = 0;
   std::exception_ptr interruption;  // Exceptions must not pass through PCRE.
@@ -28,7 +29,8 @@ struct MatchMonitor {
   static int handle_callout(pcre2_callout_block* callout, void* data) {
     MatchMonitor& monitor = *static_cast<MatchMonitor*>(data);
     const std::size_t previous = std::exchange(monitor.position, callout->current_position);
-    monitor.step_count += 1 + monitor.position - std::min(previous, monitor.position);
+    monitor.step_count +=
+        monitor.steps_per_callout + monitor.position - std::min(previous, monitor.position);
     if (monitor.step_count < kStepsPerCheck) return 0;
     monitor.step_count = 0;
     try {
@@ -53,6 +55,42 @@ std::string get_error_message(int error) {
   return reinterpret_cast<const char*>(message);
 }
 
+// The length of the escape, quoted text, comment, class or single byte that starts `pattern`.
+std::size_t get_token_length(std::string_view pattern, bool is_in_class = false) {
+  const auto find_end = [pattern](std::string_view terminator) {
+    const std::size_t offset = pattern.find(terminator, 2);
+    return offset == std::string_view::npos ? pattern.size() : offset + terminator.size();
+  };
+  if (pattern.starts_with("\\Q")) return find_end("\\E");
+  if (pattern.starts_with('\\')) return std::min<std::size_t>(2, pattern.size());
+  if (is_in_class) return pattern.starts_with("[:") ? find_end("]") : 1;
+  if (pattern.starts_with("(?#") || pattern.starts_with("(*")) return find_end(")");
+  if (pattern.starts_with("(?")) return std::min<std::size_t>(3, pattern.size());
+  if (!pattern.starts_with('[')) return 1;
+  std::size_t length = pattern.starts_with("[^]") ? 3 : pattern.starts_with("[]") ? 2 : 1;
+  while (length < pattern.size() && pattern[length] != ']') {
+    length += get_token_length(pattern.substr(length), true);
+  }
+  return std::min(length + 1, pattern.size());
+}
+
+// Adds a callout at the start and after each group and quantifier. Every path of a backtracking
+// search then reaches one within a single pass over the pattern.
+std::string insert_callouts(std::string_view pattern) {
+  constexpr std::string_view kCallout = "(?C)";
+  const auto is_one_of = [](std::string_view token, std::string_view characters) {
+    return token.size() == 1 && characters.find(token) != std::string_view::npos;
+  };
+  std::string result(kCallout);
+  while (!pattern.empty()) {
+    const std::string_view token = pattern.substr(0, get_token_length(pattern));
+    pattern.remove_prefix(token.size());
+    result += token;
+    if (is_one_of(token, ")*+?}") && !is_one_of(pattern.substr(0, 1), "*+?{")) result += kCallout;
+  }
+  return result;
+}
+
 // The most recently used pattern of one node.
 class Regexp {
  public:
@@ -60,12 +98,19 @@ class Regexp {
     if (code_ && pattern == pattern_) return;
     const std::uint32_t options =
         (collation.charset == Charset::kBinary ? 0 : PCRE2_UTF | PCRE2_UCP) |
-        (collation.is_case_sensitive() ? 0 : PCRE2_CASELESS) | PCRE2_NEVER_BACKSLASH_C |
-        PCRE2_AUTO_CALLOUT;
+        (collation.is_case_sensitive() ? 0 : PCRE2_CASELESS) | PCRE2_NEVER_BACKSLASH_C;
     int error = 0;
     PCRE2_SIZE error_offset = 0;
-    code_.reset(pcre2_compile(get_code_units(pattern), pattern.size(), options, &error,
-                              &error_offset, nullptr));
+    code_.reset(pcre2_compile(get_code_units(pattern), pattern.size(), options | PCRE2_AUTO_CALLOUT,
+                              &error, &error_offset, nullptr));
+    steps_per_callout_ = 1;
+    // A callout before each item makes the code four times as large, and PCRE limits it to 64 KiB.
+    if (!code_ && error == PCRE2_ERROR_PATTERN_TOO_LARGE) {
+      const std::string sparse_pattern = insert_callouts(pattern);
+      code_.reset(pcre2_compile(get_code_units(sparse_pattern), sparse_pattern.size(), options,
+                                &error, &error_offset, nullptr));
+      steps_per_callout_ = pattern.size();
+    }
     if (!code_) {
       throw_error(ErrorNumber::kRegexpError, "Regex error '{} at offset {}'",
                   get_error_message(error), error_offset);
@@ -79,7 +124,7 @@ class Regexp {
   // Searches from `offset`; `text` is validated when that is 0.
   bool search(std::string_view text, std::size_t offset, const EvaluationContext& context) {
     text_ = text;
-    MatchMonitor monitor{context.session};
+    MatchMonitor monitor{context.session, steps_per_callout_};
     pcre2_set_callout(limits_.get(), MatchMonitor::handle_callout, &monitor);
     group_count_ = pcre2_match(code_.get(), get_code_units(text), text.size(), offset,
                                offset > 0 ? PCRE2_NO_UTF_CHECK : 0, match_.get(), limits_.get());
@@ -108,6 +153,7 @@ class Regexp {
                                            pcre2_match_context_free};
   std::string_view text_;
   int group_count_ = 0;
+  std::size_t steps_per_callout_ = 1;
 };
 
 // Results are computed in UTF-8, which PCRE needs, and converted back.

@@ -1,6 +1,7 @@
 // The functions of sql/inspect.h that read a snapshot.
 
 #include <absl/strings/escaping.h>
+#include <cfloat>
 
 #include <algorithm>
 #include <map>
@@ -13,6 +14,7 @@
 #include "sql/inspect/catch_errors.h"
 #include "sql/inspect/table_check.h"
 #include "sql/types/format.h"
+#include "sql/types/numeric.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -89,6 +91,15 @@ class TableChangeDecoder final : public ChangeDecoder {
       return std::nullopt;
     }
     std::string text = format_value(value, type);
+    // The text form of a FLOAT has six digits, and up to nine are needed to identify it.
+    const auto is_rounded = [&] {
+      return type.id == TypeId::kFloat &&
+             static_cast<float>(parse_double(text).number) != value.as_double();
+    };
+    for (int digit_count = FLT_DIG + 1; digit_count <= FLT_DECIMAL_DIG && is_rounded();
+         ++digit_count) {
+      text = format_double(value.as_double(), digit_count);
+    }
     if (type.id == TypeId::kBit ||
         (type.has_collation() && type.get_charset() == Charset::kBinary)) {
       return "0x" + absl::BytesToHexString(text);

@@ -59,6 +59,10 @@ struct Query : Node<QueryKind> {
   bool is_recursive = false;
   List<OrderItem> order_by;
   Limit limit;
+
+  bool has_clauses() const {
+    return !common_tables.empty() || !order_by.empty() || limit.row_count != nullptr;
+  }
 };
 
 struct SelectItem {
@@ -93,7 +97,8 @@ struct Select : NodeOf<Query, QueryKind::kSelect> {
   LockClause lock;
 };
 
-// Chains are left-deep, and at most kMaxNestingDepth long.
+// A run of UNION or of UNION ALL, which are associative, is a balanced tree, so its length is not
+// limited by kMaxNestingDepth. Other chains are left-deep.
 struct SetOperation : NodeOf<Query, QueryKind::kSetOperation> {
   enum class Type : std::uint8_t { kUnion, kIntersect, kExcept };
   Type type = Type::kUnion;

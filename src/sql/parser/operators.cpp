@@ -203,6 +203,9 @@ const Expression* parse_prefixed(TokenStream& tokens, Precedence minimum) {
   };
   while (tokens.accept("+")) {
   }
+  if (tokens.is_at("-", "INTERVAL")) {
+    return parse_primary(tokens);
+  }
   if (tokens.accept("-")) {
     return parse_unary("negate", Precedence::kUnary);
   }

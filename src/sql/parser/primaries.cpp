@@ -148,20 +148,24 @@ const Expression* parse_case(TokenStream& tokens, const char* start) {
   return finish_expression(tokens, call, start);
 }
 
-// After INTERVAL: the function INTERVAL(a, b, ...) or `INTERVAL amount UNIT + date`.
+// Parses an optional "-", then the function INTERVAL(a, b, ...) or `INTERVAL amount UNIT + date`.
 const Expression* parse_leading_interval(TokenStream& tokens, const char* start) {
+  const bool is_negated = tokens.accept("-");
+  const char* const keyword = tokens.get_position();
+  tokens.expect("INTERVAL");
   const Expression* amount =
       tokens.is_at("(") ? parse_primary(tokens) : parse_operand(tokens, Precedence::kOr);
   if (const auto* row = amount->try_as<ast::Row>()) {
     auto& call = tokens.create<ast::Call>();
     call.name = "interval";
     call.arguments = row->elements;
-    return finish_expression(tokens, call, start);
+    const Expression* result = finish_expression(tokens, call, keyword);
+    return is_negated ? make_call(tokens, start, "negate", {result}) : result;
   }
   const Expression* unit = parse_interval_unit(tokens);
   tokens.expect("+");
   const Expression* date = parse_operand(tokens, Precedence::kBitOr);
-  return make_call(tokens, start, "date_add", {date, amount, unit});
+  return make_call(tokens, start, is_negated ? "date_sub" : "date_add", {date, amount, unit});
 }
 
 const Expression* parse_column_or_path(TokenStream& tokens) {
@@ -286,7 +290,7 @@ const Expression* parse_primary(TokenStream& tokens) {
   if (tokens.accept("CASE")) {
     return parse_case(tokens, start);
   }
-  if (tokens.accept("INTERVAL")) {
+  if (tokens.is_at("INTERVAL") || tokens.is_at("-", "INTERVAL")) {
     return parse_leading_interval(tokens, start);
   }
   if (const Expression* call = try_parse_function(tokens)) {

@@ -1,5 +1,8 @@
 // SELECT, set operations and common table expressions.
 
+#include <bit>
+#include <vector>
+
 #include "sql/error.h"
 #include "sql/parser/grammar.h"
 
@@ -177,7 +180,6 @@ ast::SetOperation& parse_set_operator(TokenStream& tokens, const Query* left) {
                                             : Type::kIntersect;
   tokens.advance();
   operation.is_distinct = tokens.accept("DISTINCT") || !tokens.accept("ALL");
-  tokens.record_height(tokens.get_height() + 1);
   return operation;
 }
 
@@ -186,8 +188,34 @@ Query* parse_intersections(TokenStream& tokens, Query* left) {
     ast::SetOperation& operation = parse_set_operator(tokens, left);
     operation.right = parse_query_primary(tokens, nullptr);
     left = &operation;
+    tokens.record_height(tokens.get_height() + 1);
   }
   return left;
+}
+
+// Relinks the left-deep chain `operations`, whose first operand is `first`, as a balanced tree.
+const Query* balance_chain(const Query* first, std::span<ast::SetOperation* const> operations) {
+  if (operations.empty()) {
+    return first;
+  }
+  const std::size_t middle = operations.size() / 2;
+  ast::SetOperation* root = operations[middle];
+  root->left = balance_chain(first, operations.first(middle));
+  root->right = balance_chain(root->right, operations.subspan(middle + 1));
+  return root;
+}
+
+// Parses one EXCEPT, or all consecutive UNIONs that have the same quantifier.
+Query* parse_operator_run(TokenStream& tokens, const Query* first) {
+  std::vector<ast::SetOperation*> operations;
+  do {
+    operations.push_back(
+        &parse_set_operator(tokens, operations.empty() ? first : operations.back()));
+    operations.back()->right = parse_intersections(tokens, parse_query_primary(tokens, nullptr));
+  } while (operations.back()->type == ast::SetOperation::Type::kUnion && tokens.is_at("UNION") &&
+           tokens.is_at("UNION", "ALL") != operations.back()->is_distinct);
+  tokens.record_height(tokens.get_height() + std::bit_width(operations.size()));
+  return to_mutable(balance_chain(first, operations));
 }
 
 Query* wrap_query(TokenStream& tokens, const Query* query) {
@@ -200,9 +228,7 @@ Query* wrap_query(TokenStream& tokens, const Query* query) {
 Query* parse_query_tail(TokenStream& tokens, Query* query, IntoVariables* into) {
   query = parse_intersections(tokens, query);
   while (tokens.is_at("UNION") || tokens.is_at("EXCEPT")) {
-    ast::SetOperation& operation = parse_set_operator(tokens, query);
-    operation.right = parse_intersections(tokens, parse_query_primary(tokens, nullptr));
-    query = &operation;
+    query = parse_operator_run(tokens, query);
   }
   const ast::List<ast::OrderItem> order_by = parse_order_by(tokens);
   const ast::Limit limit = parse_limit(tokens);

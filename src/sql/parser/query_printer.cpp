@@ -25,9 +25,12 @@ std::string_view get_alias(const ast::SelectItem& item) {
   return is_named_by_value || text.size() > kMaxImplicitAliasBytes || !is_ascii(text) ? "" : text;
 }
 
-bool has_own_clauses(const ast::Query& query) {
-  return !query.common_tables.empty() || !query.order_by.empty() ||
-         query.limit.row_count != nullptr;
+// Whether all operators of `query` outside parentheses are UNION with this quantifier.
+bool is_union_run(const ast::Query& query, bool is_distinct) {
+  const auto* operation = query.try_as<ast::SetOperation>();
+  return operation == nullptr ||
+         (operation->type == ast::SetOperation::Type::kUnion &&
+          operation->is_distinct == is_distinct && is_union_run(*operation->left, is_distinct));
 }
 
 }  // namespace
@@ -123,9 +126,9 @@ void TreePrinter::write_set_operation(const ast::SetOperation& operation, bool i
   static constexpr std::array kKeywords{" union ", " intersect ", " except "};
   const auto write_operand = [&](const ast::Query& operand, bool is_left) {
     const auto* inner = operand.try_as<ast::SetOperation>();
-    const bool needs_parentheses =
-        has_own_clauses(operand) ||
-        (inner != nullptr && (!is_left || inner->type != operation.type));
+    const bool continues_run = inner != nullptr && inner->type == operation.type &&
+                               (is_left || is_union_run(*inner, operation.is_distinct));
+    const bool needs_parentheses = operand.has_clauses() || (inner != nullptr && !continues_run);
     text_ += needs_parentheses ? "(" : "";
     write_query(operand, is_outermost, is_left ? column_names : std::span<const std::string>());
     text_ += needs_parentheses ? ")" : "";

@@ -114,6 +114,7 @@ struct Source {
   const TableDefinition* definition = nullptr;
   IndexHints hints;
   std::shared_ptr<Query> query;  // Of kDerived.
+  bool is_volatile = false;      // `query` is, or a derived table within it.
   StateId working_table = 0;
   SlotList outer_slots;  // Those of enclosing queries that its rows depend on.
   Slot first_slot = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/expression/row_in.h"
+
 namespace tenantdb::sql {
 namespace {
 
@@ -82,7 +84,10 @@ class PredicateExtractor {
                        extract_comparison(Kind::kGreaterOrEqual, *arguments[0], *arguments[1]),
                        extract_comparison(Kind::kLessOrEqual, *arguments[0], *arguments[2]));
       case ExpressionKind::kIn:
-        return extract_list(arguments);
+        return extract_list(arguments, 1);
+      case ExpressionKind::kRowIn:
+        return extract_list(arguments,
+                            static_cast<const RowInExpression&>(condition).get_column_count());
       case ExpressionKind::kLike:
         if (!arguments[0]->type().is_string() || arguments[0]->type().is_uuid())
           return std::nullopt;
@@ -107,12 +112,19 @@ class PredicateExtractor {
     return junction.finish();
   }
 
-  std::optional<Predicate> extract_list(const ExpressionList& arguments) const {
-    Junction junction(Kind::kOr);
-    for (std::size_t index = 1; index < arguments.size() && !junction.admits_every_row(); ++index) {
-      junction.add(extract_comparison(Kind::kEqual, *arguments[0], *arguments[index]));
+  // The first `column_count` arguments equal those of one of the following rows.
+  std::optional<Predicate> extract_list(const ExpressionList& arguments,
+                                        std::size_t column_count) const {
+    Junction rows(Kind::kOr);
+    for (std::size_t start = column_count; start < arguments.size() && !rows.admits_every_row();
+         start += column_count) {
+      Junction row(Kind::kAnd);
+      for (std::size_t column = 0; column < column_count; ++column) {
+        row.add(extract_comparison(Kind::kEqual, *arguments[column], *arguments[start + column]));
+      }
+      rows.add(row.finish());
     }
-    return junction.finish();
+    return rows.finish();
   }
 
   static std::optional<Predicate> combine(Kind kind, std::optional<Predicate> left,
@@ -212,6 +224,10 @@ bool is_null_rejecting(const Expression& condition, const Join& join, SourceSet 
       return std::ranges::any_of(condition.arguments(), rejects);
     case ExpressionKind::kOr:
       return std::ranges::all_of(condition.arguments(), rejects);
+    case ExpressionKind::kRowIn:
+      return std::ranges::any_of(condition.arguments(), [&](const ExpressionPtr& argument) {
+        return propagates_null(*argument, join, sources);
+      });
     case ExpressionKind::kIsNotNull:
       return propagates_null(*condition.arguments().front(), join, sources);
     default:

@@ -101,6 +101,7 @@ struct QueryBlock final : Query {
   ExpressionPtr limit;
   bool calculates_found_rows = false;
   ExpressionList outputs;
+  ExpressionList exact_outputs;  // The select items, before computed decimals are rounded.
 
   // What Join::desired_order is for.
   enum class OrderUse : std::uint8_t {

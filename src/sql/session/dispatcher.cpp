@@ -301,14 +301,17 @@ const ExecutionResult& Dispatcher::run_named(const ast::Execute& statement, Resu
   std::vector<Value> parameters;
   for (const ast::Expression* argument : statement.arguments) {
     auto [value, type] = context_.evaluate(*argument);
-    // A parameter has no type of its own: its text is in the client's character set.
-    if (!value.is_null() && (type.has_collation() || type.is_temporal())) {
+    if (value.kind() == ValueKind::kDatetime) {
+      const std::int64_t local = *to_datetime(value, type, context_.make_conversion_context());
+      value = type.id == TypeId::kDate ? Value::from_date(local) : Value::from_datetime(local);
+    } else if (!value.is_null() && type.has_collation()) {
+      // A parameter has no collation of its own: its text is in the client's character set.
       const std::string_view text = to_text(value, type, context_.make_conversion_context());
       const Charset client_charset = context_.get_variables().client_charset;
-      value = Value::from_string(
-          type.get_charset() == Charset::kBinary
-              ? text
-              : convert_charset(text, type.get_charset(), client_charset, arena).text);
+      value = type.get_charset() == Charset::kBinary
+                  ? Value::from_blob(text)
+                  : Value::from_string(
+                        convert_charset(text, type.get_charset(), client_charset, arena).text);
     }
     parameters.push_back(value);
   }

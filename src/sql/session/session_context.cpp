@@ -33,7 +33,8 @@ Type widen_variable_type(Value value, const Type& type) {
     case ValueKind::kDouble:
       return make_floating_type();
     case ValueKind::kDecimal:
-      return make_decimal_type(65, type.scale);
+      return make_decimal_type(Decimal::kMaxPrecision,
+                               std::min(value.as_decimal().scale(), Decimal::kMaxScale));
     default:
       return make_string_type(TypeId::kLongText, type.collation != nullptr
                                                      ? *type.collation
@@ -217,7 +218,8 @@ StatementContext SessionContext::make_statement_context() {
       .time_zone = &variables.time_zone,
       .database = get_default_database(),
       .typing = {variables.connection_collation, get_sql_mode(),
-                 static_cast<int>(variables.division_scale_increment)},
+                 static_cast<int>(variables.division_scale_increment),
+                 variables.time_zone.has_transitions()},
       .dialect = get_dialect(),
       .client_charset = variables.client_charset,
       .result_collation = variables.result_collation,

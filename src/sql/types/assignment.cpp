@@ -221,6 +221,10 @@ class Assignment {
         value_.as_integer() != 0) {
       return Value::from_datetime(truncate_fraction(value_.as_integer(), to_.scale));
     }
+    if (from_.is_current_time && to_.id == TypeId::kTimestamp) {
+      return Value::from_datetime(truncate_fraction(from_unix_microseconds(context_.start_time),
+                                                    std::min(from_.scale, to_.scale)));
+    }
     const auto temporal = read_temporal(value_, from_, false, context_);
     std::optional<std::int64_t> packed;
     if (temporal) packed = fit_datetime(get_packed_datetime(*temporal, context_));
@@ -247,12 +251,22 @@ class Assignment {
     const std::int64_t instant = to_unix_microseconds(utc);
     const bool is_in_range =
         instant > 0 && instant / kMicrosecondsPerSecond <= kMaxTimestampSeconds;
-    return is_in_range ? std::optional(utc) : std::nullopt;
+    if (!is_in_range) return std::nullopt;
+    // The start of daylight saving time skips an hour of local time.
+    if (context_.time_zone->has_transitions() && context_.time_zone->to_local(utc) != local) {
+      if (context_.are_warnings_errors) return std::nullopt;
+      context_.warn(ErrorNumber::kInvalidTimestamp, describe("Invalid TIMESTAMP value"));
+    }
+    return utc;
   }
 
   // The source's text in the column's character set. Only the first `length` characters must be
   // convertible.
   std::string_view read_text(std::size_t length = -1) const {
+    // A computed decimal keeps all of its digits, also those that a result would round away.
+    if (value_.kind() == ValueKind::kDecimal && !from_.is_zerofill) {
+      return context_.arena->copy(value_.as_decimal().to_string());
+    }
     const std::string_view source = to_text(value_, from_, context_);
     const ConvertedText converted =
         convert_charset(source, from_.get_charset(), to_.get_charset(), *context_.arena);

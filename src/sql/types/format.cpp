@@ -15,7 +15,7 @@ void append_integer(std::string& output, Integer number) {
 }
 
 void append_unsigned(std::string& output, std::uint64_t number, const Type& type) {
-  if (type.id == TypeId::kBit) {
+  if (type.id == TypeId::kBit && !type.prints_value_digits) {
     for (std::uint32_t index = (type.length + 7) / 8; index-- > 0;) {
       output += static_cast<char>(number >> (8 * index));
     }
@@ -53,7 +53,9 @@ void append_text(std::string& output, Value value, const Type& type, const TimeZ
       append_unsigned(output, value.as_unsigned(), type);
       break;
     case ValueKind::kDecimal:
-      output += value.as_decimal().round(type.scale).to_string();
+      output +=
+          (type.prints_value_digits ? value.as_decimal() : value.as_decimal().round(type.scale))
+              .to_string();
       break;
     case ValueKind::kDouble:
       output += format_floating(value.as_double(), type);

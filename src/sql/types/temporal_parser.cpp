@@ -127,10 +127,12 @@ std::optional<ParsedTemporal> make_time(std::int64_t hour, std::int64_t minute, 
   const bool is_negative = result.time.is_negative;
   result.id = TypeId::kTime;
   result.is_clamped = hour > unpack_time(kMaxTime).hour;
-  const std::int64_t magnitude =
-      result.is_clamped
-          ? kMaxTime
-          : ((hour * 60 + minute) * 60 + second) * kMicrosecondsPerSecond + result.time.microsecond;
+  constexpr std::int64_t kMaxIntervalHours = 87'649'415;
+  const std::int64_t interval =
+      ((std::min(hour, kMaxIntervalHours) * 60 + minute) * 60 + second) * kMicrosecondsPerSecond +
+      result.time.microsecond;
+  const std::int64_t magnitude = std::min(interval, kMaxTime);
+  result.excess_microseconds = interval - magnitude;
   result.time = unpack_time(is_negative ? -magnitude : magnitude);
   return result;
 }

@@ -14,7 +14,8 @@ struct ParsedTemporal {
   CivilTime time;
   int scale = 0;  // The number of fractional digits in the input, up to 6.
   bool has_trailing_text = false;
-  bool is_clamped = false;  // A time exceeded 838:59:59.
+  bool is_clamped = false;               // A time exceeded 838:59:59.
+  std::int64_t excess_microseconds = 0;  // By how much it did, up to about 10,000 years.
 };
 
 // These check each field's range, but not the day against the month's length.

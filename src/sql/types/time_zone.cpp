@@ -81,20 +81,25 @@ std::string TimeZone::get_name() const {
   return fmt::format("{}{:02}:{:02}", *offset_seconds_ < 0 ? '-' : '+', minutes / 60, minutes % 60);
 }
 
+bool TimeZone::has_transitions() const {
+  return named_zone_ && named_zone_->rules != absl::UTCTimeZone();
+}
+
 std::int64_t TimeZone::to_local(std::int64_t utc) const {
   if (!named_zone_) return shift_datetime(utc, offset_seconds_.value_or(0));
   const absl::Time instant = absl::FromUnixMicros(to_unix_microseconds(utc));
   return shift_datetime(utc, named_zone_->rules.At(instant).offset);
 }
 
-std::int64_t TimeZone::to_utc(std::int64_t local) const {
+std::int64_t TimeZone::to_utc(std::int64_t local, Occurrence occurrence) const {
   if (!named_zone_) return shift_datetime(local, -offset_seconds_.value_or(0));
   const CivilTime time = unpack_datetime(local);
   if (time.has_zero_in_date()) return local;
-  // A skipped time maps to the transition, and a repeated time to its first occurrence.
-  const absl::Time instant = absl::FromCivil(
-      absl::CivilSecond(time.year, time.month, time.day, time.hour, time.minute, time.second),
-      named_zone_->rules);
+  const absl::TimeZone::TimeInfo instants = named_zone_->rules.At(
+      absl::CivilSecond(time.year, time.month, time.day, time.hour, time.minute, time.second));
+  const absl::Time instant = instants.kind == absl::TimeZone::TimeInfo::SKIPPED ? instants.trans
+                             : occurrence == Occurrence::kFirst                 ? instants.pre
+                                                                                : instants.post;
   return from_unix_microseconds(absl::ToUnixMicros(instant) + time.microsecond);
 }
 

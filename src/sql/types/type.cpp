@@ -136,6 +136,17 @@ std::uint16_t get_protocol_flags(const Type& type) {
 
 }  // namespace
 
+Type Type::get_column_type() const {
+  return {.id = id,
+          .is_unsigned = is_unsigned,
+          .is_zerofill = is_zerofill,
+          .is_nullable = is_nullable,
+          .scale = scale,
+          .length = length,
+          .collation = collation,
+          .members = members};
+}
+
 ValueKind Type::get_value_kind() const {
   if (is_integer()) return is_unsigned ? ValueKind::kUnsigned : ValueKind::kInteger;
   if (is_string()) return ValueKind::kString;

@@ -68,6 +68,10 @@ struct Type {
   bool is_extracted_json = false;    // JSON_EXTRACT, which compares and converts without quotes.
   bool is_temporal_text = false;     // DATE_ADD of a string, which is a date or time as a number.
   bool hides_zero_fraction = false;  // A DATETIME(6) that is printed without ".000000".
+  // A DECIMAL that is printed with each value's own scale, or a BIT that is printed as a number.
+  bool prints_value_digits = false;
+  bool has_json_check = false;   // A text column with CHECK (JSON_VALID(column)).
+  bool is_current_time = false;  // NOW(), whose instant is known even if its local time repeats.
   TextFraction text_fraction = TextFraction::kPossible;
   Coercibility coercibility = Coercibility::kImplicit;
   std::uint8_t scale = 0;  // Fractional digits of a number or of seconds.
@@ -83,6 +87,7 @@ struct Type {
   bool is_temporal() const { return id >= TypeId::kDate && id <= TypeId::kTimestamp; }
   bool is_string() const { return id >= TypeId::kChar && id <= TypeId::kJson; }
   bool is_large_object() const { return id >= TypeId::kTinyText && id <= TypeId::kJson; }
+  bool is_json() const { return id == TypeId::kJson || has_json_check; }
   bool is_uuid() const { return collation != nullptr && collation->is_uuid; }
   bool has_members() const { return id >= TypeId::kEnum; }
   bool has_collation() const { return id >= TypeId::kChar; }
@@ -100,6 +105,13 @@ struct Type {
     type.is_nullable = nullable;
     return type;
   }
+  // The type of a table column that holds this expression type's values.
+  Type get_column_type() const;
+};
+
+struct TypedValue {
+  Value value;
+  Type type;
 };
 
 // All return nullable types. A `display_width` of 0 selects the default.

@@ -112,6 +112,7 @@ Type unify_strings(std::span<const Type> types, std::string_view operation) {
     result = make_string_type(is_json ? TypeId::kJson : id, *unified.collation);
   }
   result.coercibility = unified.coercibility;
+  result.has_json_check = std::ranges::all_of(types, &Type::is_json);
   return result;
 }
 

@@ -113,7 +113,8 @@ TEST(ParserTest, RejectsMalformedText) {
 
 TEST(ParserTest, LimitsNestingButNotLength) {
   constexpr std::size_t kCount = 100'000;
-  for (const char* piece : {"(", "-", "NOT ", "1+", "f(", "(SELECT ", "1 UNION SELECT ", "CASE "}) {
+  for (const char* piece : {"(", "-", "NOT ", "1+", "f(", "(SELECT ", "1 EXCEPT SELECT ",
+                            "1 UNION SELECT 1 UNION ALL SELECT ", "CASE "}) {
     EXPECT_EQ(get_error_number("SELECT " + repeat_text(piece, kCount) + "1"), 1436) << piece;
   }
   for (const char* piece : {"(", "a,", "a JOIN "}) {
