@@ -90,7 +90,7 @@ class Server::Implementation {
 
  private:
   // A server that was replaced while it was cut off holds its commits until it learns of that. It
-  // has no lease, so its answer comes too late, and the gateway stops waiting for them.
+  // cannot confirm its role, so it answers late, and the gateway stops waiting for them.
   std::string answer_ping(std::string_view request) {
     const auto account = context_.router.get_local_account(
         ByteReader(request).read_fixed<AccountId>(), context_.runtime.now());

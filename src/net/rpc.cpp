@@ -17,6 +17,10 @@ constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kIdleTimeout = 60s;
 constexpr std::size_t kBulkConnectionCount = 4;
 
+bool is_per_loop(Lane lane) {
+  return lane == Lane::kSession || lane == Lane::kConfirmation;
+}
+
 // The first bytes that the dialing side sends.
 struct Greeting {
   std::array<char, 4> magic = {'T', 'D', 'B', 'R'};
@@ -80,9 +84,9 @@ class RpcNode::Implementation {
     if (is_stopped_) {
       return std::make_unique<FailedStream>();
     }
-    const std::size_t index = lane == Lane::kSession ? runtime_.get_current_loop_index()
-                              : lane == Lane::kBulk  ? ++bulk_stream_count_ % kBulkConnectionCount
-                                                     : 0;
+    const std::size_t index = is_per_loop(lane)     ? runtime_.get_current_loop_index()
+                              : lane == Lane::kBulk ? ++bulk_stream_count_ % kBulkConnectionCount
+                                                    : 0;
     const Key key{address, lane, index};
     if (const auto entry = connections_.find(key); entry != connections_.end()) {
       if (auto stream = entry->second->open_stream(method)) {
@@ -109,7 +113,7 @@ class RpcNode::Implementation {
   using Key = std::tuple<std::string, Lane, std::size_t>;
 
   std::size_t count_connections(Lane lane) const {
-    if (lane == Lane::kSession) {
+    if (is_per_loop(lane)) {
       return runtime_.get_loop_count();
     }
     return lane == Lane::kBulk ? kBulkConnectionCount : 1;
@@ -130,7 +134,7 @@ class RpcNode::Implementation {
   void start_connection(const Key& key, std::shared_ptr<RpcConnection> connection) {
     const Lane lane = std::get<Lane>(key);
     const std::size_t loop_index =
-        lane == Lane::kSession ? std::get<std::size_t>(key) : next_loop_index_++;
+        is_per_loop(lane) ? std::get<std::size_t>(key) : next_loop_index_++;
     const Greeting greeting{.lane = lane, .loop_index = static_cast<std::uint16_t>(loop_index)};
     connections_[key] = connection;
     spawn_for_lane(tasks_, greeting, [this, key, greeting, connection = std::move(connection)] {

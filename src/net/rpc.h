@@ -22,8 +22,9 @@ inline constexpr std::size_t kMaxRpcMessageBytes = std::size_t{1} << 30;
 enum class Lane : std::uint8_t {
   kControl,  // Runs on the control loop, handlers included.
   kReplication,
-  kSession,  // One connection per event loop, so that a stream is served on its opener's loop.
-  kBulk,     // Several connections, so that encryption runs in parallel.
+  kSession,       // One connection per event loop, so that a stream is served on its opener's loop.
+  kBulk,          // Several connections, so that encryption runs in parallel.
+  kConfirmation,  // As kSession, for the short messages that reads wait for.
 };
 
 // An ordered, flow-controlled, bidirectional sequence of messages. One task may send while another

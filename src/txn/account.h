@@ -16,6 +16,7 @@
 #include "changelog/reader.h"
 #include "changelog/record.h"
 #include "engine/snapshot.h"
+#include "txn/ownership_confirmer.h"
 #include "txn/transaction_manager.h"
 
 namespace tenantdb::txn {
@@ -124,7 +125,7 @@ struct OwnerOptions {
   // If true, commits wait for acknowledge(), those in doubt included. If false, every complete
   // commit that the copy holds is committed.
   bool requires_acknowledgement = false;
-  TimePoint lease_deadline = kNoDeadline;
+  std::shared_ptr<OwnershipConfirmer> confirmer;  // nullptr if no other copy can take over.
   // From TransactionManager::export_transactions() on the previous owner.
   std::string_view carried_transactions;
   Duration carried_age{};  // The time since they arrived.
@@ -190,8 +191,6 @@ class Account {
   virtual void become_replica(TimePoint decision_deadline = TimePoint::min()) = 0;
   // For later commits' records.
   virtual void set_epoch(Epoch epoch) = 0;
-  // Past the deadline, statements wait for a renewal for StoreOptions::lease_timeout, then fail.
-  virtual void set_lease_deadline(TimePoint deadline) = 0;
   // Turning it on affects the commits after the returned sequence, so publish a standby only once
   // it is durable through that one. Turning it off commits everything that waits.
   virtual Sequence set_acknowledgement_required(bool is_required) = 0;

@@ -60,9 +60,12 @@ struct CommitRequest {
 // What transactions need from the layer that orders, logs and applies an account's commits.
 class CommitPipeline {
  public:
-  // Whether this server owns the account and holds its lease. Called for every statement. May
-  // suspend while a lease is being renewed; fails with kNotOwner.
+  // Fails with kNotOwner unless this server believes that it owns the account. Called for every
+  // statement. Suspends while the standby is disconnected.
   virtual Result<void> check_ownership() = 0;
+  // Fails with kNotOwner unless this server is proven to have owned the account when the call
+  // began. Costs a round trip to the standby.
+  virtual Result<void> confirm_ownership() = 0;
   // Throttles the writer, before a commit of `byte_count` bytes. May suspend; a fence does not wait
   // for it.
   virtual Result<void> admit_commit(std::uint64_t byte_count,

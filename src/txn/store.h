@@ -36,7 +36,8 @@ struct StoreOptions {
   // removes the limit.
   std::uint64_t large_commit_rate = std::uint64_t{32} << 20;
   Duration idle_timeout = std::chrono::seconds(30);
-  Duration lease_timeout = std::chrono::seconds(1);
+  // A statement fails with kNotOwner after waiting this long for its OwnershipConfirmer.
+  Duration confirmation_timeout = std::chrono::milliseconds(1500);
 
   std::uint64_t log_segment_bytes = std::uint64_t{8} << 20;
   std::uint64_t log_retention_bytes = std::uint64_t{1} << 30;  // For each database.

@@ -133,11 +133,15 @@ class Transaction {
 
   // Statements.
 
-  // Checks ownership and lease. Suspends while the account is fenced.
+  // Checks ownership. Suspends while the account is fenced.
   virtual Result<void> begin_statement(const StatementOptions& options) = 0;
   // Keeps the statement's writes. Waits until all commits that its locking reads saw are durable,
   // so call it, or one of the next three, before replying.
   virtual Result<void> end_statement() = 0;
+  // Proves that no newer owner existed when this transaction's reads began. A new snapshot does so
+  // by itself, as does the end of a statement that keeps no write. After a write the commit is the
+  // proof, so call this before end_statement() only if such a statement returns rows.
+  virtual Result<void> confirm_reads() = 0;
   // Ends the statement and undoes its writes; its locks remain. If this fails, report its error
   // instead of the statement's, which may rest on a commit that was lost.
   virtual Result<void> rollback_statement() = 0;

@@ -60,7 +60,7 @@ class LocalTransactionManager final : public TransactionManager,
     return *attachment_;
   }
 
-  Result<void> check_ownership() override { return shared_.pipeline.check_ownership(); }
+  Result<void> check_ownership() override { return shared_.pipeline.confirm_ownership(); }
 
   AdvanceExport export_ahead(bool is_first) override { return transfer_.export_ahead(is_first); }
   Result<void> import_ahead(std::string_view exported) override {

@@ -100,7 +100,7 @@ class TransactionManager {
 
   // For the cluster and storage layers. One task at a time may call these, except close().
 
-  // See CommitPipeline::check_ownership().
+  // See CommitPipeline::confirm_ownership().
   virtual Result<void> check_ownership() = 0;
 
   // Serializes the transactions that are between two statements, without stopping any. Later

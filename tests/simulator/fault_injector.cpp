@@ -174,7 +174,10 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
       return schedule_undo(draw_outage(), [&] { machine.get_disk().set_sync_time_factor(1); });
     case Fault::kPause:
       TDB_PROBE("fault.pause");
-      return schedule_fault(machine, [this, &machine] { machine.pause(draw_outage()); });
+      return schedule_fault(machine, [this, &machine] {
+        const bool stops_clocks = random_.draw_chance(0.5);
+        machine.pause(draw_outage(), stops_clocks);
+      });
     case Fault::kPartition:
       return schedule_fault(machine, [this, &machine] { partition_machine(machine); });
     case Fault::kConnectionReset:

@@ -146,13 +146,14 @@ void Machine::end_process(bool loses_power, std::optional<Duration> downtime) {
   }
 }
 
-void Machine::pause(Duration duration) {
+void Machine::pause(Duration duration, bool stops_clocks) {
   if (!is_running()) {
     return;
   }
-  log_info("pause: machine={} seconds={:.3f}", name_, to_seconds(duration));
+  log_info("pause: machine={} seconds={:.3f} stops_clocks={}", name_, to_seconds(duration),
+           stops_clocks);
   Process& root = scheduler_.get_root();
-  server_->process.pause();
+  server_->process.pause(stops_clocks);
   root.spawn(Placement::kAnyLoop, "resume", [&root, &process = server_->process, duration] {
     root.sleep_for(duration);
     process.resume();

@@ -52,7 +52,7 @@ class Machine {
   // task of the server.
   void kill(std::optional<Duration> downtime);
   void cut_power(std::optional<Duration> downtime);
-  void pause(Duration duration);
+  void pause(Duration duration, bool stops_clocks = false);
   // Requires: no process is running.
   void replace_disk(std::unique_ptr<Disk> disk);
 

@@ -56,8 +56,11 @@ DEFECTS = [
         "    stage(records);\n"
         "    if (last > engine_.get_staged_sequence()) engine_.stage(last, [](auto&) {});\n"),
     Defect(
-        "read_without_lease", "src/txn/transaction/local_transaction.cpp",
-        "TDB_TRY(shared_.pipeline.check_ownership());", ""),
+        "read_without_confirmation", "src/txn/transaction/local_transaction.cpp",
+        "TDB_TRY(shared_.pipeline.confirm_ownership());", ""),
+    Defect(
+        "confirm_closed_feed", "src/cluster/replication/outgoing_link.cpp",
+        "is_feed_open = answer.is_feed_open();", "is_feed_open = true;"),
     Defect(
         "reply_before_read_commit_is_durable", "src/txn/transaction/local_transaction.cpp",
         "if (dependency_ > shared_.engine.get_published_sequence() &&", "if (false &&"),

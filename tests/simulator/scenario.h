@@ -21,7 +21,7 @@ enum class Fault : std::uint8_t {
   kDiskFull,
   kSlowDisk,
   // The rest need several servers.
-  kPause,
+  kPause,  // Half of them also stop the clocks.
   kPartition,
   kConnectionReset,
   kDirectoryFaults,

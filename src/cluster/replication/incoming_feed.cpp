@@ -28,10 +28,7 @@ void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::Welcome w
     const std::lock_guard guard(account_mutex_);
     account_ = std::move(account);
   }
-  const Result<Duration> lease = link_->grant_lease();
-  // An ended feed's promise is final, so it may not back a new lease.
-  if (lease.ok() && !get_promise_deadline()) {
-    welcome.set_lease_ns(lease->count());
+  if (!get_promise_deadline()) {
     wire::FeedMessage message;
     *message.mutable_welcome() = std::move(welcome);
     link_->get_link().send_message(get_id(), std::move(message));

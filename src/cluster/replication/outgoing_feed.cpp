@@ -26,7 +26,6 @@ OutgoingFeed::OutgoingFeed(ReplicationContext& context, OutgoingLinks& links, Pa
 void OutgoingFeed::start() {
   parameters_.quorum->begin_feed(parameters_.replica.copy_id, get_id());
   account_.add_observer(*this);
-  attach_time_ = context_.runtime.now();
   if (const Result<void> result = link_->add_endpoint(shared_from_this()); !result.ok()) {
     fail(result.error());
     return;
@@ -60,6 +59,7 @@ void OutgoingFeed::fail(Error error) {
     is_following_ = false;
   }
   streams_.cancel();
+  parameters_.quorum->record_failure(parameters_.replica.copy_id, get_id());
   parameters_.notify_owner();
 }
 
@@ -159,12 +159,7 @@ bool OutgoingFeed::fill_message(wire::FeedMessage& message) {
 
 void OutgoingFeed::handle_message(wire::FeedMessage& message) {
   if (message.has_welcome()) {
-    parameters_.quorum->record_lease(parameters_.replica.copy_id, get_id(),
-                                     attach_time_ + Duration(message.welcome().lease_ns()));
-    {
-      const std::lock_guard guard(lock_);
-      is_welcomed_ = true;
-    }
+    parameters_.quorum->record_acceptance(parameters_.replica.copy_id, get_id(), link_);
     context_.tasks.spawn(
         "catch-up",
         [self = shared_from_this(), welcome = message.welcome()] {
@@ -196,8 +191,7 @@ void OutgoingFeed::handle_message(wire::FeedMessage& message) {
 void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
   const txn::Progress progress = account_.get_progress();
   std::unique_lock lock(lock_);
-  // Before the welcome, the replica has promised nothing for this account.
-  if (!is_welcomed_ || status_.phase == FeedPhase::kFailed) {
+  if (status_.phase == FeedPhase::kFailed) {
     return;
   }
   status_.round_trip = heartbeat.round_trip;
@@ -211,7 +205,6 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
       is_following_ && check_stall(progress.sequenced.sequence, context_.runtime.now());
   const bool owes_watermark = is_following_ && progress.committed > sent_committed_;
   lock.unlock();
-  parameters_.quorum->record_lease(parameters_.replica.copy_id, get_id(), heartbeat.lease_deadline);
   if (is_stalled) {
     TDB_PROBE("cluster.replica_too_slow");
     fail(make_error(ErrorCode::kTimeout, "no acknowledgement: server={} timeout_ms={:.0f}",

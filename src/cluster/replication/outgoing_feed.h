@@ -83,9 +83,8 @@ class OutgoingFeed final : public OutgoingEndpoint,
   ReplicationContext& context_;
   const Parameters parameters_;
   txn::Account& account_;
-  const std::shared_ptr<Link> link_;
+  const std::shared_ptr<OutgoingLink> link_;
   FeedStreams streams_;
-  TimePoint attach_time_;
   std::atomic<bool> is_following_ = false;
   std::atomic<bool> is_eager_ = false;
   txn::Progress observed_progress_;  // Guarded by the account's lock.
@@ -95,7 +94,6 @@ class OutgoingFeed final : public OutgoingEndpoint,
 
   mutable SpinLock lock_;  // Guards the members below.
   FeedStatus status_;
-  bool is_welcomed_ = false;
   std::optional<Sequence> watched_sequence_;
   std::optional<Sequence> unsent_follow_;
   std::optional<Sequence> unsent_probe_;

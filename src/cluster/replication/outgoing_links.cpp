@@ -20,15 +20,15 @@ Error make_stop_error() {
 
 }  // namespace
 
-std::shared_ptr<Link> OutgoingLinks::open_link(const std::string& server) {
+std::shared_ptr<OutgoingLink> OutgoingLinks::open_link(const std::string& server) {
   const std::lock_guard guard(mutex_);
   Entry& entry = links_[server];
   entry.use_time = context_.runtime.now();
-  std::shared_ptr<Link>& link = entry.link;
+  std::shared_ptr<OutgoingLink>& link = entry.link;
   if (link) {
     return link;
   }
-  link = std::make_shared<Link>(context_.runtime, LinkId{context_.runtime.generate_random()});
+  link = std::make_shared<OutgoingLink>(context_, server);
   if (is_stopped_) {
     link->fail(make_stop_error());
     return link;
@@ -38,6 +38,7 @@ std::shared_ptr<Link> OutgoingLinks::open_link(const std::string& server) {
     if (!result.ok()) {
       link->fail(result.error());
     }
+    link->close_confirmation_streams();
     context_.runtime.sleep_for(kReconnectDelay);
     std::unique_lock lock(mutex_);
     links_.erase(server);
@@ -86,7 +87,7 @@ Result<void> OutgoingLinks::run_link(const std::string& server, Link& link) {
       },
       Placement::kControlLoop);
   // A server that can send but not receive would otherwise keep attaching feeds, and each time
-  // obtain a lease that postpones the failover.
+  // postpone the failover.
   answered.wait();
   link.serve_stream(*stream, [](wire::FeedMessage&) {});
   return {};
@@ -125,17 +126,16 @@ Error OutgoingLinks::exchange_heartbeats(const std::string& server, const std::s
           result.has_error(ErrorCode::kTimeout) && runtime.now() < deadline && !link.has_failed();
     }
     const TimePoint now = runtime.now();
-    if (!result.ok() || (reply.lease_ns() == 0 && now >= deadline)) {
+    if (!result.ok() || (!reply.is_link_open() && now >= deadline)) {
       return make_error(ErrorCode::kUnavailable, "no heartbeat: server={} silence_ms={:.0f}: {}",
                         server, to_milliseconds(now - answer_time),
                         result.ok() ? "the link is not open" : result.error().message);
     }
     const auto endpoints = link.list_endpoints();
-    if (reply.lease_ns() > 0) {
+    if (reply.is_link_open()) {
       answer_time = now;
       answered.set();
-      const Heartbeat heartbeat{send_time + Duration(reply.lease_ns()), now - send_time,
-                                reply.draining()};
+      const Heartbeat heartbeat{now - send_time, reply.draining()};
       for (const auto& endpoint : endpoints) {
         static_cast<OutgoingEndpoint&>(*endpoint).handle_heartbeat(heartbeat);
       }

@@ -9,13 +9,12 @@
 #include <string>
 
 #include "cluster/replication/context.h"
-#include "cluster/replication/link.h"
+#include "cluster/replication/outgoing_link.h"
 
 namespace tenantdb::cluster {
 
 // What an answered heartbeat tells the feeds of its link.
 struct Heartbeat {
-  TimePoint lease_deadline;  // Counted from the time at which the heartbeat was sent.
   Duration round_trip;
   bool is_peer_draining = false;
 };
@@ -36,7 +35,7 @@ class OutgoingLinks {
   explicit OutgoingLinks(ReplicationContext& context) : context_(context) {}
 
   // Never suspends: messages queue while the link connects.
-  std::shared_ptr<Link> open_link(const std::string& server);
+  std::shared_ptr<OutgoingLink> open_link(const std::string& server);
   FeedId allocate_feed_id() { return FeedId{++feed_count_}; }
   std::size_t get_link_count() const;
   // Fails all current and later links.
@@ -51,7 +50,7 @@ class OutgoingLinks {
   bool check_idle(const std::string& server, bool has_feeds);
 
   struct Entry {
-    std::shared_ptr<Link> link;
+    std::shared_ptr<OutgoingLink> link;
     TimePoint use_time;
   };
 

@@ -9,7 +9,7 @@ Result<void> Quorum::start_serving(Epoch epoch, std::string_view carried_transac
   std::unique_lock lock(mutex_);
   const txn::OwnerOptions options{.epoch = epoch,
                                   .requires_acknowledgement = !required_copies_.empty(),
-                                  .lease_deadline = get_lease_deadline(),
+                                  .confirmer = confirmer_,
                                   .carried_transactions = carried_transactions,
                                   .carried_age = carried_age};
   // Replay may take long, and the tasks that report to this quorum serve other accounts too.
@@ -18,7 +18,6 @@ Result<void> Quorum::start_serving(Epoch epoch, std::string_view carried_transac
   TDB_TRY(account_->become_owner(options));
   lock.lock();
   is_serving_ = true;
-  account_->set_lease_deadline(get_lease_deadline());
   publish_watermark();
   return {};
 }
@@ -28,6 +27,7 @@ void Quorum::stop_serving() {
   if (std::exchange(is_serving_, false)) {
     lock.unlock();
     account_->become_replica();
+    confirmer_->stop();
   }
 }
 
@@ -35,8 +35,8 @@ Sequence Quorum::set_required_copies(std::vector<CopyId> copies) {
   const std::lock_guard guard(mutex_);
   if (copies != required_copies_) {
     const bool was_empty = std::exchange(required_copies_, std::move(copies)).empty();
+    update_confirmer();
     if (is_serving_) {
-      account_->set_lease_deadline(get_lease_deadline());
       if (was_empty != required_copies_.empty()) {
         account_->set_acknowledgement_required(was_empty);
       }
@@ -50,7 +50,9 @@ void Quorum::begin_feed(CopyId copy, FeedId feed) {
   const std::lock_guard guard(mutex_);
   Member& member = members_[copy];
   member.feed = feed;
+  member.link = nullptr;
   member.durable = Sequence{};
+  update_confirmer();
 }
 
 void Quorum::remove_copy(CopyId copy) {
@@ -66,13 +68,21 @@ void Quorum::record_durable(CopyId copy, FeedId feed, Sequence sequence) {
   }
 }
 
-void Quorum::record_lease(CopyId copy, FeedId feed, TimePoint deadline) {
+void Quorum::record_acceptance(CopyId copy, FeedId feed, std::shared_ptr<OutgoingLink> link) {
   const std::lock_guard guard(mutex_);
   if (Member* member = find_member(copy, feed)) {
-    member->lease_deadline = std::max(member->lease_deadline, deadline);
-    if (is_serving_) {
-      account_->set_lease_deadline(get_lease_deadline());
-    }
+    member->link = std::move(link);
+    member->is_disconnected = false;
+    update_confirmer();
+  }
+}
+
+void Quorum::record_failure(CopyId copy, FeedId feed) {
+  const std::lock_guard guard(mutex_);
+  if (Member* member = find_member(copy, feed)) {
+    member->link = nullptr;
+    member->is_disconnected = true;
+    update_confirmer();
   }
 }
 
@@ -81,12 +91,12 @@ Quorum::Member* Quorum::find_member(CopyId copy, FeedId feed) {
   return member != members_.end() && member->second.feed == feed ? &member->second : nullptr;
 }
 
-TimePoint Quorum::get_lease_deadline() {
-  TimePoint deadline = kNoDeadline;
+void Quorum::update_confirmer() {
+  ReadConfirmer::Replicas replicas;
   for (const CopyId copy : required_copies_) {
-    deadline = std::min(deadline, members_[copy].lease_deadline);
+    replicas.push_back(members_[copy]);
   }
-  return deadline;
+  confirmer_->set_replicas(std::move(replicas));
 }
 
 void Quorum::publish_watermark() {

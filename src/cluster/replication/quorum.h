@@ -6,16 +6,18 @@
 
 #include "base/sync.h"
 #include "cluster/replication/context.h"
+#include "cluster/replication/read_confirmer.h"
 #include "txn/account.h"
 
 namespace tenantdb::cluster {
 
-// Turns the acknowledgements and leases of an owner's replicas into the account's commit watermark
-// and lease: each is the minimum over the required replicas. Those are the standby and, from before
-// it is published, the next standby. Thread-safe.
+// Makes an owner's commits wait for the acknowledgements of its required replicas, and its reads
+// for their confirmations. Those are the standby and, from before it is published, the next
+// standby. Thread-safe.
 class Quorum {
  public:
-  explicit Quorum(std::shared_ptr<txn::Account> account) : account_(std::move(account)) {}
+  Quorum(Runtime& runtime, std::shared_ptr<txn::Account> account)
+      : account_(std::move(account)), confirmer_(std::make_shared<ReadConfirmer>(runtime)) {}
 
   // Makes the account an owner. Requires: the required replicas hold its whole log durably.
   Result<void> start_serving(Epoch epoch, std::string_view carried_transactions,
@@ -31,21 +33,21 @@ class Quorum {
   void remove_copy(CopyId copy);
   // These ignore all but the copy's latest feed.
   void record_durable(CopyId copy, FeedId feed, Sequence sequence);
-  void record_lease(CopyId copy, FeedId feed, TimePoint deadline);
+  void record_acceptance(CopyId copy, FeedId feed, std::shared_ptr<OutgoingLink> link);
+  void record_failure(CopyId copy, FeedId feed);
 
  private:
-  struct Member {
-    FeedId feed{};
+  struct Member : ReadConfirmer::Replica {
     Sequence durable{};
-    TimePoint lease_deadline;
   };
 
   // These require: `mutex_` is held.
   Member* find_member(CopyId copy, FeedId feed);
-  TimePoint get_lease_deadline();
+  void update_confirmer();
   void publish_watermark();
 
   const std::shared_ptr<txn::Account> account_;
+  const std::shared_ptr<ReadConfirmer> confirmer_;
   Mutex mutex_;  // Guards the members below.
   std::map<CopyId, Member> members_;
   std::vector<CopyId> required_copies_;

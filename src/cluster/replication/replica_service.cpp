@@ -16,6 +16,8 @@ ReplicaService::ReplicaService(ReplicationContext& context, AttachHandler handle
   rpc.register_stream_handler(kLinkMethod, std::bind_front(&ReplicaService::serve_link, this));
   rpc.register_stream_handler(kHeartbeatMethod,
                               std::bind_front(&ReplicaService::serve_heartbeats, this));
+  rpc.register_stream_handler(kConfirmationMethod,
+                              std::bind_front(&ReplicaService::serve_confirmations, this));
   rpc.register_stream_handler(kCatchUpMethod, [this](net::RpcStream& stream) -> Result<void> {
     TDB_ASSIGN(const auto feed, find_feed(stream));
     return feed->serve_catch_up(stream);
@@ -81,11 +83,22 @@ Result<void> ReplicaService::serve_heartbeats(net::RpcStream& stream) {
     TDB_TRY(context_.check_disk());
     wire::HeartbeatReply reply;
     if (const auto link = find_link(heartbeat.server(), LinkId{heartbeat.link_id()})) {
-      TDB_ASSIGN(const Duration lease, link->grant_lease());
-      reply.set_lease_ns(lease.count());
+      TDB_TRY(link->grant_lease());
+      reply.set_is_link_open(true);
     }
     reply.set_draining(context_.is_draining);
     TDB_TRY(send_message(stream, reply));
+  }
+}
+
+Result<void> ReplicaService::serve_confirmations(net::RpcStream& stream) {
+  wire::FeedAddress address;
+  TDB_TRY(receive_message(stream, address, context_.runtime.now() + kReceiveTimeout));
+  const auto link = find_link(address.server(), LinkId{address.link_id()});
+  for (wire::Confirmation message;;) {
+    TDB_TRY(receive_message(stream, message));
+    message.set_is_feed_open(link && link->get_link().find_endpoint(FeedId{message.feed_id()}));
+    TDB_TRY(send_message(stream, message));
   }
 }
 

@@ -28,6 +28,7 @@ class ReplicaService {
  private:
   Result<void> serve_link(net::RpcStream& stream);
   Result<void> serve_heartbeats(net::RpcStream& stream);
+  Result<void> serve_confirmations(net::RpcStream& stream);
   // Reads the FeedAddress that starts a bulk stream.
   Result<std::shared_ptr<IncomingFeed>> find_feed(net::RpcStream& stream);
   std::shared_ptr<IncomingLink> find_link(const std::string& server, LinkId id);

@@ -104,6 +104,10 @@ Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
   if (!transactions) {
     return report_account_error(transactions.error(), channel);
   }
+  // A replaced owner has old passwords.
+  if (const Result<void> owned = (*transactions)->check_ownership(); !owned) {
+    return report_account_error(owned.error(), channel);
+  }
   transactions_ = std::move(*transactions);
 
   const sql::SessionIdentity& identity = header_.identity;
@@ -169,7 +173,7 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
   if (!transactions) {
     return report_account_error(transactions.error(), channel);
   }
-  // Without a lease the session must not resume, so that the gateway's routing timeout applies.
+  // On a replaced owner the session must not resume, so that the gateway's routing timeout applies.
   if (const Result<void> owned = (*transactions)->check_ownership(); !owned) {
     return report_account_error(owned.error(), channel);
   }

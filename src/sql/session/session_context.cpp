@@ -382,6 +382,7 @@ std::uint64_t SessionContext::release_all_named_locks() {
 }
 
 std::optional<std::uint64_t> SessionContext::find_named_lock_holder(std::string_view name) {
+  get_or_throw(transactions_.check_ownership());
   return transactions_.get_session_transaction().get_named_lock_holder(name);
 }
 

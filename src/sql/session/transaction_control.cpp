@@ -180,7 +180,8 @@ void TransactionControl::discard_transaction() {
 }
 
 Result<void> TransactionControl::check_ownership() {
-  return manager_->begin({.is_single_statement = true})->begin_statement(options_);
+  TDB_TRY(manager_->begin({.is_single_statement = true})->begin_statement(options_));
+  return manager_->check_ownership();
 }
 
 void TransactionControl::begin(std::optional<bool> is_read_only) {

@@ -352,7 +352,7 @@ ExecutionResult run_show(SessionContext& context, const ast::Show& statement,
                          std::span<const Value> parameters, ResultSink& sink) {
   if (statement.type != Form::kWarnings && statement.type != Form::kErrors) {
     context.note_table_use();
-    // The catalog cache can answer without a transaction, and so without a check of the lease.
+    // The catalog cache can answer without a transaction, and so without a check of ownership.
     get_or_throw(context.get_transactions().check_ownership());
   }
   return ShowRunner(context, statement)

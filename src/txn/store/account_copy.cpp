@@ -217,7 +217,7 @@ Result<void> AccountCopy::become_owner(const OwnerOptions& options) {
              log_.begin_term(options.requires_acknowledgement));
   order_lock.unlock();
   policy_.set_epoch(options.epoch);
-  policy_.set_lease_deadline(options.lease_deadline);
+  policy_.set_confirmer(options.confirmer);
   policy_.set_write_rate_limit(0);
 
   std::shared_ptr<Sequencer> sequencer;

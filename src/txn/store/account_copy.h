@@ -58,7 +58,6 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Result<void> become_owner(const OwnerOptions& options) override;
   void become_replica(TimePoint decision_deadline = TimePoint::min()) override;
   void set_epoch(Epoch epoch) override { policy_.set_epoch(epoch); }
-  void set_lease_deadline(TimePoint deadline) override { policy_.set_lease_deadline(deadline); }
   Sequence set_acknowledgement_required(bool is_required) override;
   void acknowledge(Sequence sequence) override { log_.decide_through(sequence, true); }
   void set_write_rate_limit(std::uint64_t bytes_per_second) override;

@@ -26,9 +26,14 @@ TimePoint get_next_turn(TimePoint now, TimePoint start_time, std::uint64_t byte_
 
 }  // namespace
 
-void OwnerPolicy::set_lease_deadline(TimePoint deadline) {
-  lease_deadline_ = deadline;
-  wake_waiters();
+std::shared_ptr<OwnershipConfirmer> OwnerPolicy::get_confirmer() {
+  const std::lock_guard guard(lock_);
+  return confirmer_;
+}
+
+void OwnerPolicy::set_confirmer(std::shared_ptr<OwnershipConfirmer> confirmer) {
+  const std::lock_guard guard(lock_);
+  confirmer_.swap(confirmer);
 }
 
 void OwnerPolicy::set_write_rate_limit(std::uint64_t bytes_per_second) {
@@ -39,30 +44,6 @@ void OwnerPolicy::set_write_rate_limit(std::uint64_t bytes_per_second) {
 void OwnerPolicy::wake_waiters() {
   const std::lock_guard guard(lock_);
   changed_.notify_all();
-}
-
-bool OwnerPolicy::has_lease() const {
-  const TimePoint deadline = lease_deadline_;
-  return deadline == kNoDeadline || runtime_.now() < deadline;
-}
-
-Result<void> OwnerPolicy::check_lease(const Term& term) {
-  if (!has_lease()) {
-    TDB_PROBE("store.lease_expired");
-    std::unique_lock lock(lock_);
-    if (!changed_.wait_until(lock, runtime_.now() + context_.options.lease_timeout,
-                             [&] { return !term.is_active || has_lease(); })) {
-      return make_error(ErrorCode::kNotOwner,
-                        "this server's lease on the account has expired: epoch={}",
-                        to_number(get_epoch()));
-    }
-  }
-  if (!term.is_active) {
-    return make_error(ErrorCode::kNotOwner,
-                      "this server is no longer the account's owner: epoch={}",
-                      to_number(get_epoch()));
-  }
-  return {};
 }
 
 void OwnerPolicy::throttle_commit(std::uint64_t byte_count, const Term& term) {

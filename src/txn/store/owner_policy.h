@@ -19,13 +19,12 @@ class OwnerPolicy {
 
   Epoch get_epoch() const { return epoch_; }
   void set_epoch(Epoch epoch) { epoch_ = epoch; }
-  void set_lease_deadline(TimePoint deadline);
+  std::shared_ptr<OwnershipConfirmer> get_confirmer();
+  void set_confirmer(std::shared_ptr<OwnershipConfirmer> confirmer);
   void set_write_rate_limit(std::uint64_t bytes_per_second);
   // Call it after a term has ended.
   void wake_waiters();
 
-  // Succeeds while the term is active and the lease holds; waits for a late renewal.
-  Result<void> check_lease(const Term& term);
   // Waits for the commit's turn under the rate limit, or until the limit or the term ends.
   void throttle_commit(std::uint64_t byte_count, const Term& term);
   // Waits for the commit's turn under CommitLimits::max_commits_per_second, or until the term ends.
@@ -34,20 +33,18 @@ class OwnerPolicy {
   void limit_large_commits(std::uint64_t byte_count, const Term& term);
 
  private:
-  bool has_lease() const;
-
   StoreContext& context_;
   Runtime& runtime_;
   std::atomic<Epoch> epoch_{};
-  std::atomic<TimePoint> lease_deadline_{kNoDeadline};
   std::atomic<std::uint64_t> bytes_per_second_ = 0;
   std::atomic<TimePoint> large_commit_time_{};
 
   SpinLock lock_;
   ConditionVariable changed_;
-  TimePoint next_commit_time_;        // Guarded by `lock_`.
-  TimePoint last_turn_time_;          // Of limit_commit_rate(). Guarded by `lock_`.
-  TimePoint next_large_commit_time_;  // Guarded by `lock_`.
+  std::shared_ptr<OwnershipConfirmer> confirmer_;  // Guarded by `lock_`.
+  TimePoint next_commit_time_;                     // Guarded by `lock_`.
+  TimePoint last_turn_time_;                       // Of limit_commit_rate(). Guarded by `lock_`.
+  TimePoint next_large_commit_time_;               // Guarded by `lock_`.
 };
 
 }  // namespace tenantdb::txn

@@ -68,7 +68,33 @@ Sequencer::Sequencer(Dependencies dependencies)
 
 void Sequencer::begin_term(std::shared_ptr<const Term> term) {
   term_ = std::move(term);
+  confirmer_ = policy_.get_confirmer();
   end_ = storage_->get_end();
+}
+
+Result<void> Sequencer::check_ownership() {
+  return check_term(!confirmer_ || !term_->is_active ||
+                    confirmer_->wait_until_connected(context_.options.confirmation_timeout));
+}
+
+Result<void> Sequencer::confirm_ownership() {
+  return check_term(!confirmer_ || !term_->is_active ||
+                    confirmer_->confirm_ownership(context_.options.confirmation_timeout));
+}
+
+Result<void> Sequencer::check_term(bool is_confirmed) const {
+  if (!term_->is_active) {
+    return make_error(ErrorCode::kNotOwner,
+                      "this server is no longer the account's owner: epoch={}",
+                      to_number(policy_.get_epoch()));
+  }
+  if (!is_confirmed) {
+    TDB_PROBE("store.ownership_unconfirmed");
+    return make_error(ErrorCode::kNotOwner,
+                      "the standby does not confirm that this server owns the account: epoch={}",
+                      to_number(policy_.get_epoch()));
+  }
+  return {};
 }
 
 Result<void> Sequencer::admit_commit(std::uint64_t byte_count,

@@ -40,7 +40,8 @@ class Sequencer final : public CommitPipeline {
 
   TransactionManager& get_transactions() { return *transactions_; }
 
-  Result<void> check_ownership() override { return policy_.check_lease(*term_); }
+  Result<void> check_ownership() override;
+  Result<void> confirm_ownership() override;
   Result<void> admit_commit(std::uint64_t byte_count,
                             std::uint64_t max_commits_per_second) override;
   Result<Sequence> sequence_commit(const CommitRequest& request) override;
@@ -54,6 +55,8 @@ class Sequencer final : public CommitPipeline {
  private:
   struct QueuedCommit;
 
+  // Fails with kNotOwner if the term has ended or `is_confirmed` is false.
+  Result<void> check_term(bool is_confirmed) const;
   Result<Sequence> sequence_in_memory(const CommitRequest& request, const CommitSummary& summary);
   Result<Sequence> sequence_bulk(const CommitRequest& request, const CommitSummary& summary);
 
@@ -74,6 +77,7 @@ class Sequencer final : public CommitPipeline {
   Mutex& order_mutex_;
   const std::shared_ptr<AccountStorage> storage_;
   std::shared_ptr<const Term> term_;
+  std::shared_ptr<OwnershipConfirmer> confirmer_;  // Of `term_`. May be nullptr.
   Combiner<QueuedCommit> combiner_;
 
   // Guarded by `order_mutex_`. As of the last sealed record; other databases are as applied.

@@ -62,11 +62,24 @@ std::string_view LocalTransaction::make_engine_key(Space space, std::string_view
 Result<void> LocalTransaction::begin_statement(const StatementOptions& options) {
   set_idle(false);
   statement_ = options;
+  is_statement_confirmed_ = false;
   TDB_TRY(shared_.pipeline.check_ownership());
   return shared_.gate.pass();
 }
 
-Result<void> LocalTransaction::finish_statement() {
+Result<void> LocalTransaction::confirm_reads() {
+  if (has_unconfirmed_reads_) {
+    TDB_TRY(shared_.pipeline.confirm_ownership());
+    has_unconfirmed_reads_ = false;
+    is_statement_confirmed_ = true;
+  }
+  return {};
+}
+
+Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
+  if (!keeps_writes) {
+    TDB_TRY(confirm_reads());
+  }
   set_view_in_use(false);
   if (options_.isolation == Isolation::kReadCommitted) {
     read_view_.reset();
@@ -86,7 +99,7 @@ Result<void> LocalTransaction::finish_statement() {
 }
 
 Result<void> LocalTransaction::end_statement() {
-  TDB_TRY(finish_statement());
+  TDB_TRY(finish_statement(/*keeps_writes=*/writes_.get_mark() != statement_start_));
   if (writes_.get_mark() != statement_start_) {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
     TDB_TRY(compact_writes());
@@ -185,6 +198,11 @@ void LocalTransaction::visit_idle_view(absl::FunctionRef<void(ReadView&)> visito
 Result<Sequence> LocalTransaction::acquire_snapshot() {
   set_view_in_use(true);
   if (!read_view_) {
+    require_confirmation();
+  }
+  // Rows may be sent from here on, and they may show what earlier statements read and wrote.
+  TDB_TRY(confirm_reads());
+  if (!read_view_) {
     Gate::Entry entry;
     if (carries_snapshot()) {
       TDB_ASSIGN(entry, begin_change());
@@ -228,6 +246,7 @@ Result<Transaction::OptionalValue> LocalTransaction::get(Space space, std::strin
 Result<Transaction::OptionalValue> LocalTransaction::get_locked(Space space, std::string_view key,
                                                                 std::string& buffer,
                                                                 ReadOptions options) {
+  require_confirmation();
   TDB_ASSIGN(const LockOutcome outcome,
              shared_.locks.lock_key(locks_, space, key, options.lock, {options.wait, statement_}));
   TDB_TRY(shared_.gate.pass());
@@ -256,6 +275,7 @@ std::unique_ptr<Cursor> LocalTransaction::open_cursor(Space space, KeyRange rang
 Result<LockOutcome> LocalTransaction::lock_scan_step(Space space, KeyRange passed,
                                                      std::optional<std::string_view> key,
                                                      ReadOptions options) {
+  require_confirmation();
   const ScanStep step{passed, key, options.lock, options_.isolation == Isolation::kRepeatableRead};
   TDB_ASSIGN(const LockOutcome outcome,
              shared_.locks.lock_scan_step(locks_, space, step, {options.wait, statement_}));
@@ -379,6 +399,7 @@ Result<void> LocalTransaction::lock_space(Space space, SpaceLockMode mode, LockW
   TDB_TRY(shared_.locks.lock_space(locks_, space, mode, {wait, statement_}));
   // Writers release their locks before they are visible. After LOCK TABLES, plain reads must agree.
   if (mode >= SpaceLockMode::kShared) {
+    require_confirmation();
     add_dependency(get_latest_sequence());
   }
   return shared_.gate.pass();
@@ -396,6 +417,8 @@ Result<void> LocalTransaction::acquire_named_lock(std::string_view name, std::ui
     return make_error(ErrorCode::kResourceExhausted, "too many named locks: limit={}",
                       kMaxNamedLockCount);
   }
+  require_confirmation();
+  TDB_TRY(confirm_reads());
   locks_.tag = holder_tag;
   TDB_TRY(shared_.locks.lock_key(locks_, kNamedLockSpace, name, LockMode::kExclusive,
                                  {.statement = {timeout, statement_.cancelled}}));

@@ -51,6 +51,7 @@ class LocalTransaction final : public Transaction {
   Result<void> undo_writes(std::uint64_t mark) override;
   Result<void> begin_statement(const StatementOptions& options) override;
   Result<void> end_statement() override;
+  Result<void> confirm_reads() override;
   Result<void> rollback_statement() override;
   Result<void> commit(const CommitLimits& limits) override;
   Result<void> rollback() override;
@@ -130,7 +131,9 @@ class LocalTransaction final : public Transaction {
   Result<std::uint32_t> allocate_identifier(DatabaseId database, std::uint64_t minimum);
   void set_view_in_use(bool is_in_use);
   void set_idle(bool is_idle);
-  Result<void> finish_statement();
+  // Notes that the current statement depends on state that a newer owner could have changed.
+  void require_confirmation() { has_unconfirmed_reads_ = !is_statement_confirmed_; }
+  Result<void> finish_statement(bool keeps_writes = false);
   Result<void> compact_writes();
 
   void import_members(ByteReader& input);
@@ -152,6 +155,8 @@ class LocalTransaction final : public Transaction {
   bool is_registered_ = false;  // In SharedState::carried.
   StatementOptions statement_;
   Sequence dependency_{};
+  bool is_statement_confirmed_ = false;
+  bool has_unconfirmed_reads_ = false;  // Of this statement or an earlier one.
   std::string engine_key_;
   LockOwner locks_;
   SpinLock view_lock_;

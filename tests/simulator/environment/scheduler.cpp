@@ -161,15 +161,17 @@ Process::~Process() = default;
 WallTime Process::get_wall_time() const {
   constexpr auto kStart = std::chrono::seconds(1'800'000'000);
   return WallTime(std::chrono::duration_cast<WallTime::duration>(
-      kStart + scheduler_.now().time_since_epoch() + clock_offset_ % 1s));
+      kStart + scheduler_.now().time_since_epoch() - stopped_duration_ + clock_offset_ % 1s));
 }
 
 TimePoint Process::to_local_time(TimePoint global_time) const {
-  return global_time == kNoDeadline ? kNoDeadline : global_time + clock_offset_;
+  return global_time == kNoDeadline ? kNoDeadline : global_time + clock_offset_ - stopped_duration_;
 }
 
 TimePoint Process::to_global_time(TimePoint local_time) const {
-  return local_time == kNoDeadline ? kNoDeadline : std::max(local_time, now()) - clock_offset_;
+  return local_time == kNoDeadline
+             ? kNoDeadline
+             : std::max(local_time, now()) - clock_offset_ + stopped_duration_;
 }
 
 void Process::spawn(Placement placement, const char* name, TaskFunction function) {
@@ -236,11 +238,17 @@ void Process::kill() {
   }
 }
 
-void Process::pause() {
+void Process::pause(bool stops_clocks) {
+  if (stops_clocks && !clock_stop_time_) {
+    clock_stop_time_ = scheduler_.now();
+  }
   is_paused_ = true;
 }
 
 void Process::resume() {
+  if (const auto stop_time = std::exchange(clock_stop_time_, std::nullopt)) {
+    stopped_duration_ += scheduler_.now() - *stop_time;
+  }
   is_paused_ = false;
   for (SimulatedTask* task : std::exchange(held_tasks_, {})) {
     scheduler_.runnable_.push_back(task);

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -67,7 +68,7 @@ class Process final : public Runtime {
   Process(Scheduler& scheduler, std::string name, Duration clock_offset);
   ~Process() override;
 
-  TimePoint now() const override { return scheduler_.now() + clock_offset_; }
+  TimePoint now() const override { return to_local_time(scheduler_.now()); }
   WallTime get_wall_time() const override;
   std::uint64_t generate_random() override { return scheduler_.get_random().draw(); }
   std::size_t get_loop_count() const override { return loop_count_; }
@@ -82,7 +83,8 @@ class Process final : public Runtime {
   // Its tasks never run again, and nothing of theirs is destroyed. Does not return to one of them.
   void kill();
   // As SIGSTOP and SIGCONT. A task that pauses its own process runs on until it next waits.
-  void pause();
+  // With `stops_clocks`, its clocks miss the pause, as those of a suspended virtual machine.
+  void pause(bool stops_clocks);
   void resume();
 
   const std::string& get_name() const { return name_; }
@@ -106,6 +108,8 @@ class Process final : public Runtime {
   const std::size_t loop_count_;
   bool is_alive_ = true;
   bool is_paused_ = false;
+  std::optional<TimePoint> clock_stop_time_;  // In global time.
+  Duration stopped_duration_{};
   std::list<SimulatedTask*> tasks_;
   std::vector<SimulatedTask*> held_tasks_;  // Runnable, but the process is paused.
   std::list<Event*> call_completions_;

@@ -84,6 +84,29 @@ TEST(FailoverTest, OwnerThatCanSendButNotReceiveIsReplaced) {
   });
 }
 
+TEST(FailoverTest, OwnerThatResumesWithStoppedClocksGivesNoStaleRead) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const cluster::AccountRecord record = cluster.get_record("shop");
+    const auto read_on_first_owner = [&] {
+      Result<Sequence> result = Sequence{};
+      cluster.get_machine("s0").call("script", [&](Server& server) {
+        const auto copy = server.store->find_copy({record.id, record.owner.copy_id});
+        const auto transaction = copy->get_transactions().value()->begin();
+        transaction->begin_statement({}).value();
+        result = transaction->acquire_snapshot();
+      });
+      return result;
+    };
+    EXPECT_TRUE(read_on_first_owner().ok());
+    cluster.get_machine("s0").pause(3s, /*stops_clocks=*/true);
+    cluster.isolate_host("s0");
+    cluster.root.sleep_for(2s);
+    ASSERT_EQ(cluster.get_record("shop").owner.server, "s1");
+    EXPECT_TRUE(read_on_first_owner().has_error(ErrorCode::kNotOwner));
+  });
+}
+
 TEST(FailoverTest, PlannedStopCausesNoError) {
   ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");

@@ -89,6 +89,9 @@ class Session : public std::enable_shared_from_this<Session> {
       }
       StatementContext context{transaction, changes_};
       TDB_TRY(program_.statements[next_statement_](context));
+      if (!is_single) {
+        TDB_TRY(transaction.confirm_reads());  // The history records the reads of writes too.
+      }
       TDB_TRY(is_single ? commit(server, transaction, context.changes)
                         : transaction.end_statement());
       record_reads(server, context, start);

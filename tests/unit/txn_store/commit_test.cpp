@@ -181,17 +181,83 @@ TEST_F(CommitTest, ReplayDetectsAnInsertOverAnExistingKey) {
       replay->apply_records(read_stream(*stream).value()).has_error(ErrorCode::kCorruption));
 }
 
-TEST_F(CommitTest, RefusesStatementsWithoutTheLease) {
-  TestServer server(runtime_, [](StoreOptions& options) { options.lease_timeout = 10ms; });
+struct FakeConfirmer final : OwnershipConfirmer {
+  bool wait_until_connected(Duration) override { return is_connected; }
+  bool confirm_ownership(Duration) override {
+    ++confirmation_count;
+    return is_owner;
+  }
+
+  bool is_connected = true;
+  bool is_owner = true;
+  int confirmation_count = 0;
+};
+
+std::shared_ptr<FakeConfirmer> install_confirmer(Account& account) {
+  const auto confirmer = std::make_shared<FakeConfirmer>();
+  account.become_replica();
+  account.become_owner({.epoch = Epoch{2}, .confirmer = confirmer}).value();
+  return confirmer;
+}
+
+TEST_F(CommitTest, RefusesStatementsWhileTheStandbyIsDisconnected) {
+  TestServer server(runtime_);
   Account& account = server.create_owner();
-  account.set_lease_deadline(runtime_.now());
+  const auto confirmer = install_confirmer(account);
+  confirmer->is_connected = false;
   EXPECT_TRUE(commit_row(account, "key").has_error(ErrorCode::kNotOwner));
-  EXPECT_TRUE(
-      account.get_transactions().value()->check_ownership().has_error(ErrorCode::kNotOwner));
-  account.set_lease_deadline(runtime_.now() + 1h);
+  confirmer->is_connected = true;
   EXPECT_TRUE(commit_row(account, "key").ok());
   account.become_replica();
   EXPECT_TRUE(commit_row(account, "key").has_error(ErrorCode::kNotOwner));
+}
+
+TEST_F(CommitTest, NoKindOfReadSucceedsWithoutConfirmation) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  install_confirmer(account)->is_owner = false;
+  const auto manager = account.get_transactions().value();
+  const auto begin_statement = [&] {
+    auto transaction = manager->begin();
+    transaction->begin_statement({}).value();
+    return transaction;
+  };
+  std::string buffer;
+  EXPECT_TRUE(manager->check_ownership().has_error(ErrorCode::kNotOwner));
+  EXPECT_TRUE(begin_statement()->get(kShop, "key", buffer).has_error(ErrorCode::kNotOwner));
+  EXPECT_TRUE(begin_statement()->acquire_named_lock("name", 1, 0s).has_error(ErrorCode::kNotOwner));
+  const auto read_with_lock = [&] {
+    auto transaction = begin_statement();
+    transaction->get(kShop, "key", buffer, {.lock = LockMode::kExclusive}).value();
+    return transaction;
+  };
+  EXPECT_TRUE(read_with_lock()->end_statement().has_error(ErrorCode::kNotOwner));
+  EXPECT_TRUE(read_with_lock()->rollback_statement().has_error(ErrorCode::kNotOwner));
+  EXPECT_TRUE(read_with_lock()->commit().has_error(ErrorCode::kNotOwner));
+}
+
+TEST_F(CommitTest, ConfirmsEachSnapshotOnceAndNoWrite) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  const auto confirmer = install_confirmer(account);
+  const auto transaction = account.get_transactions().value()->begin();
+  std::string buffer;
+  const auto run_statement = [&](const char* key, bool writes) {
+    transaction->begin_statement({}).value();
+    transaction->get(kShop, key, buffer, {.lock = writes ? LockMode::kExclusive : LockMode::kNone})
+        .value();
+    if (writes) {
+      transaction->put(kShop, key, std::nullopt, "value").value();
+    }
+    transaction->end_statement().value();
+    return std::exchange(confirmer->confirmation_count, 0);
+  };
+  EXPECT_EQ(run_statement("first", true), 0);
+  EXPECT_EQ(run_statement("other", false), 1);
+  EXPECT_EQ(run_statement("first", false), 0);
+  EXPECT_EQ(run_statement("second", true), 0);
+  // This read can show what the previous write has read.
+  EXPECT_EQ(run_statement("second", false), 1);
 }
 
 TEST_F(CommitTest, ThrottleDelaysCommits) {

@@ -32,6 +32,7 @@ class EnginePipeline final : public CommitPipeline {
   explicit EnginePipeline(engine::Engine& engine) : engine_(engine) {}
 
   Result<void> check_ownership() override { return {}; }
+  Result<void> confirm_ownership() override { return {}; }
   Result<void> admit_commit(std::uint64_t, std::uint64_t) override { return {}; }
   Result<Sequence> sequence_commit(const CommitRequest& request) override;
   Result<void> wait_until_applied(Sequence sequence) override;

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <memory>
+
+#include "base/sync.h"
+#include "cluster/replication/outgoing_link.h"
+#include "txn/ownership_confirmer.h"
+
+namespace tenantdb::cluster {
+
+// Confirms one owner's reads with every copy that could take over. Such a copy closes its feed
+// before it serves, so an open feed proves that it has not served yet. Thread-safe.
+class ReadConfirmer final : public txn::OwnershipConfirmer {
+ public:
+  struct Replica {
+    std::shared_ptr<OutgoingLink> link;  // Set while the replica has accepted `feed`.
+    FeedId feed{};
+    bool is_disconnected = false;  // A feed has failed, and the replica has accepted no later one.
+  };
+  using Replicas = absl::InlinedVector<Replica, 2>;
+
+  explicit ReadConfirmer(Runtime& runtime) : runtime_(runtime) {}
+
+  void set_replicas(Replicas replicas);
+  // Ends all current and later waits.
+  void stop();
+
+  bool wait_until_connected(Duration timeout) override;
+  bool confirm_ownership(Duration timeout) override;
+
+ private:
+  Runtime& runtime_;
+  SpinLock lock_;  // Guards the members below. The atomic ones may be read without it.
+  ConditionVariable changed_;
+  Replicas replicas_;
+  std::uint64_t change_count_ = 0;
+  bool is_stopped_ = false;
+  std::atomic<bool> has_replicas_ = false;
+  std::atomic<bool> is_connected_ = true;
+};
+
+}  // namespace tenantdb::cluster
