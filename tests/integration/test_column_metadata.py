@@ -19,4 +19,5 @@ def test_extended_metadata(tenant: Tenant) -> None:
     output = subprocess.check_output(
         [*tenant.make_command("mariadb"), "--table", "--column-type-info", tenant.database,
          f"--execute=SELECT {', '.join(expected)} FROM t"], text=True)
-    assert dict(re.findall(r"Field +\d+: +`(.*)`(?: +\((.*)\))?", output)) == expected
+    fields = re.findall(r"Field +\d+: +`(.*)`[\s\S]*?^Type: +\w+(?: \((.*)\))?", output, re.M)
+    assert dict(fields) == expected
