@@ -8,7 +8,6 @@
 namespace tenantdb {
 namespace {
 
-constexpr std::size_t kMaxWorkerCount = 256;
 constexpr Duration kIdleTimeout = 5s;
 
 }  // namespace
@@ -40,7 +39,7 @@ void BlockingPool::execute(absl::FunctionRef<void()> function) {
     if (!idle_workers_.empty()) {
       idle_workers_.back()->notify_one();
       idle_workers_.pop_back();
-    } else if (worker_count_ < kMaxWorkerCount) {
+    } else if (worker_count_ < max_worker_count_) {
       ++worker_count_;
       needs_worker = true;
     }
@@ -55,7 +54,8 @@ void BlockingPool::execute(absl::FunctionRef<void()> function) {
 }
 
 void BlockingPool::run_worker() {
-  set_up_thread("blocking", thread_kind_);
+  set_up_thread(thread_kind_ == ThreadKind::kLongRequest ? "long request" : "blocking",
+                thread_kind_);
   while (Job* job = wait_for_job()) {
     restart_time_slice();
     try {

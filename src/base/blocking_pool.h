@@ -16,7 +16,8 @@ namespace tenantdb {
 // Threads for work that blocks. They start on demand and end when idle.
 class BlockingPool {
  public:
-  explicit BlockingPool(ThreadKind thread_kind) : thread_kind_(thread_kind) {}
+  explicit BlockingPool(ThreadKind thread_kind, std::size_t max_worker_count = 256)
+      : thread_kind_(thread_kind), max_worker_count_(max_worker_count) {}
   // Requires: no call of execute() is running.
   ~BlockingPool();
 
@@ -31,6 +32,7 @@ class BlockingPool {
   Job* wait_for_job();
 
   const ThreadKind thread_kind_;
+  const std::size_t max_worker_count_;
   std::mutex mutex_;  // Guards the members below, except `workers_`.
   std::deque<Job*> jobs_;
   std::vector<ConditionVariable*> idle_workers_;  // A stack, so that surplus workers stay idle.

@@ -8,9 +8,11 @@
 #include <cerrno>
 #include <cstring>
 
+#include "base/blocking_pool.h"
 #include "base/check.h"
 #include "base/fiber.h"
 #include "base/prefetch.h"
+#include "base/resources/session_meter.h"
 #include "base/wake_batch.h"
 
 namespace tenantdb {
@@ -20,6 +22,7 @@ constexpr Duration kTimeSlice = 100us;
 constexpr std::size_t kMaxBurstLength = 32;
 
 thread_local constinit EventLoop* current_loop = nullptr;
+thread_local constinit Fiber* continued_fiber = nullptr;  // See continue_on_thread().
 
 void add_to_epoll(int epoll, int descriptor, std::uint32_t events, ReadinessObserver* observer) {
   epoll_event event{.events = events | EPOLLET, .data = {.ptr = observer}};
@@ -58,10 +61,12 @@ class EventLoop::FiberTask final : public Task {
 
   void yield_if_due() override {
     const TimePoint now = std::chrono::steady_clock::now();
+    const bool is_request = SessionMeter::get_current() != nullptr;
     if (slice_end_ == kNoDeadline) {
-      slice_end_ = now + kTimeSlice;  // Started here, so that short requests read no clock.
-    } else if (now >= slice_end_) {
-      loop_.preempted_.push_back(this);
+      slice_end_ = (is_request ? loop_.run_start_ : now) + kTimeSlice;
+    }
+    if (now >= slice_end_) {
+      (is_request ? loop_.preempted_requests_ : loop_.preempted_services_).push_back(this);
       suspend();
     }
   }
@@ -71,22 +76,23 @@ class EventLoop::FiberTask final : public Task {
     suspend();
   }
 
+  void suspend() {
+    slice_end_ = kNoDeadline;
+    fiber.suspend();
+  }
+
   void expire_deadline() {
     timed_out_ = true;
     unpark();
   }
 
   Fiber fiber;
+  MeterBinding binding;                    // Valid while the fiber is suspended.
   TimePoint deadline = kNoDeadline;        // Of the current park().
   TimePoint armed_deadline = kNoDeadline;  // The key in `timers_`.
 
  private:
   enum State : char { kRunning, kParked, kNotified };
-
-  void suspend() {
-    slice_end_ = kNoDeadline;
-    fiber.suspend();
-  }
 
   EventLoop& loop_;
   std::atomic<State> state_ = kRunning;
@@ -127,6 +133,28 @@ void EventLoop::wait_for_burst() {
   }
 }
 
+void EventLoop::continue_on_thread(BlockingPool& pool) {
+  EventLoop& loop = *current_loop;
+  auto& task = static_cast<FiberTask&>(get_current_task());
+  // The new fiber starts only after this one has suspended.
+  loop.spawn_fiber([&loop, &task, &pool] {
+    pool.execute([&task] {
+      continued_fiber = &task.fiber;
+      task.binding.swap_with_thread();
+      const bool is_alive = task.fiber.resume();
+      task.binding.swap_with_thread();
+      TDB_CHECK(is_alive, "a fiber ended without calling return_to_loop()");
+    });
+    loop.ready_.push_back(&task);
+  });
+  task.suspend();
+}
+
+void EventLoop::return_to_loop() {
+  TDB_CHECK(continued_fiber != nullptr, "the caller has not called continue_on_thread()");
+  std::exchange(continued_fiber, nullptr)->suspend();
+}
+
 void EventLoop::spawn_fiber(TaskFunction function) {
   ++fiber_count_;
   schedule_task(*new FiberTask(*this, std::move(function)));  // Deleted by run_task().
@@ -162,15 +190,24 @@ void EventLoop::run_loop() {
   while (true) {
     poll_descriptors();
     collect_remote_work();
+    run_start_ = std::chrono::steady_clock::now();
+    iteration_monitor_.start_iteration(run_start_);
     fire_timers();
     batch.swap(ready_);
-    const bool has_preempted_task = !preempted_.empty();
+    const bool has_preempted_service = !preempted_services_.empty();
+    const bool has_preempted_request = !preempted_requests_.empty();
     run_batch(batch);
     batch.clear();
-    if (has_preempted_task) {
-      FiberTask& task = *preempted_.front();
-      preempted_.pop_front();
-      run_task(task);
+    if (has_preempted_service) {
+      run_first_task(preempted_services_);
+    }
+    if (has_preempted_request) {
+      run_first_task(preempted_requests_);
+    }
+    if (thread_kind_ == ThreadKind::kInteractive) {
+      iteration_monitor_.finish_iteration(run_start_);
+    }
+    if (has_preempted_service || has_preempted_request) {
       // The loop will not sleep, so the WAL's thread would wait for the kernel's next tick.
       std::this_thread::yield();
     }
@@ -203,10 +240,27 @@ void EventLoop::run_batch(std::span<FiberTask* const> tasks) {
   }
 }
 
+void EventLoop::run_first_task(std::deque<FiberTask*>& queue) {
+  FiberTask& task = *queue.front();
+  queue.pop_front();
+  run_task(task);
+}
+
 void EventLoop::run_task(FiberTask& task) {
+  if (task.binding.meter != nullptr) {
+    task.binding.meter->start_timer(run_start_);
+  }
   set_current_task(&task);
+  task.binding.swap_with_thread();
   const bool is_alive = task.fiber.resume();
+  task.binding.swap_with_thread();
   set_current_task(nullptr);
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (SessionMeter* meter = task.binding.meter) {
+    meter->stop_timer(now);
+    iteration_monitor_.set_run_account(meter->get_account()->name);
+  }
+  iteration_monitor_.finish_run(now - std::exchange(run_start_, now));
   if (!is_alive) {
     disarm_timer(task);
     delete &task;
@@ -226,7 +280,7 @@ void EventLoop::collect_remote_work() {
 }
 
 void EventLoop::poll_descriptors() {
-  bool may_sleep = ready_.empty() && preempted_.empty();
+  bool may_sleep = ready_.empty() && preempted_requests_.empty() && preempted_services_.empty();
   if (may_sleep) {
     const std::lock_guard guard(remote_lock_);
     may_sleep = is_sleeping_ = remote_ready_.empty();
@@ -272,7 +326,7 @@ void EventLoop::disarm_timer(FiberTask& task) {
 }
 
 void EventLoop::fire_timers() {
-  const TimePoint now = std::chrono::steady_clock::now();
+  const TimePoint now = run_start_;
   while (!timers_.empty() && timers_.begin()->first <= now) {
     FiberTask& task = *timers_.begin()->second;
     disarm_timer(task);

@@ -13,11 +13,14 @@
 #include <vector>
 
 #include "base/descriptor.h"
+#include "base/iteration_monitor.h"
 #include "base/runtime.h"
 #include "base/sync.h"
 #include "base/thread_setup.h"
 
 namespace tenantdb {
+
+class BlockingPool;
 
 class ReadinessObserver {
  public:
@@ -39,12 +42,19 @@ class EventLoop {
   // Lets a few fibers that are already runnable reach their own call, and then continues with them
   // back to back. Returns at once if there are none, and outside event loops.
   static void wait_for_burst();
+  // The calling fiber's stack continues on a thread of `pool`, where it behaves as a plain thread
+  // until it calls return_to_loop(). The compiler may cache the address of a thread-local variable
+  // within a function, so no caller of either may use one both before and after the call.
+  static void continue_on_thread(BlockingPool& pool);
+  static void return_to_loop();
 
   std::size_t get_index() const { return index_; }
   ThreadKind get_thread_kind() const { return thread_kind_; }
   std::size_t get_fiber_count() const { return fiber_count_.load(std::memory_order_relaxed); }
   // The total time spent waiting for work. Only for the loop's own thread.
   Duration get_idle_time() const { return idle_time_; }
+  // Only for the loop's own thread.
+  IterationMonitor& get_iteration_monitor() { return iteration_monitor_; }
   void spawn_fiber(TaskFunction function);
 
   void watch_descriptor(int descriptor, ReadinessObserver& observer);
@@ -56,6 +66,7 @@ class EventLoop {
 
   void run_loop();
   void run_batch(std::span<FiberTask* const> tasks);
+  void run_first_task(std::deque<FiberTask*>& queue);
   void run_task(FiberTask& task);
   void schedule_task(FiberTask& task);
   void collect_remote_work();
@@ -76,8 +87,12 @@ class EventLoop {
   bool is_burst_open_ = false;
   Duration idle_time_{};
   // Fibers that used up their time slice. One of them runs per iteration, so that any number of
-  // long computations delays a short request by at most one slice.
-  std::deque<FiberTask*> preempted_;
+  // long computations delays a short request by at most one slice. The server's own work, such as
+  // replication, has a separate queue and never waits behind clients' requests.
+  std::deque<FiberTask*> preempted_requests_;
+  std::deque<FiberTask*> preempted_services_;
+  TimePoint run_start_;  // Of the running fiber.
+  IterationMonitor iteration_monitor_;
   absl::btree_set<std::pair<TimePoint, FiberTask*>> timers_;
 
   alignas(64) SpinLock remote_lock_;  // Guards the members below.

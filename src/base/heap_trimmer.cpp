@@ -34,6 +34,10 @@ std::size_t get_free_bytes(unsigned arena_index) {
          read_statistic("arenas.page");
 }
 
+void purge_arena(unsigned arena_index) {
+  mallctl(fmt::format("arena.{}.purge", arena_index).c_str(), nullptr, nullptr, nullptr, 0);
+}
+
 }  // namespace
 
 bool HeapTrimmer::has_unused_pages(const Samples& samples) {
@@ -44,6 +48,12 @@ bool HeapTrimmer::has_unused_pages(const Samples& samples) {
 void HeapTrimmer::flush_thread_cache() {
   if (mallctl != nullptr) {
     mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
+  }
+}
+
+void HeapTrimmer::release_free_pages() {
+  if (mallctl != nullptr) {
+    purge_arena(kAllArenas);
   }
 }
 
@@ -67,7 +77,7 @@ bool HeapTrimmer::trim_heap() {
     Samples& samples = samples_[index];
     samples[call_count_ % samples.size()] = free_bytes;
     if (total_free_bytes > reserve_bytes || has_unused_pages(samples)) {
-      mallctl(fmt::format("arena.{}.purge", index).c_str(), nullptr, nullptr, nullptr, 0);
+      purge_arena(index);
       total_free_bytes -= free_bytes;
       samples_.erase(index);
       yield_thread_if_due();

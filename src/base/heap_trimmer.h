@@ -21,6 +21,9 @@ class HeapTrimmer {
   // Returns the calling thread's cached allocations, which keep their pages in use.
   static void flush_thread_cache();
 
+  // Returns all free pages at once.
+  static void release_free_pages();
+
   // Call it every few seconds. May compute for tens of milliseconds. Returns true each time
   // that the memory in use has fallen by half.
   bool trim_heap();

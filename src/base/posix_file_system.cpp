@@ -16,6 +16,7 @@
 #include "base/descriptor.h"
 #include "base/file_system.h"
 #include "base/page_cache_reader.h"
+#include "base/resources/session_meter.h"
 #include "base/thread_setup.h"
 
 namespace tenantdb {
@@ -41,6 +42,12 @@ Result<void> check_return_value(long value, const char* operation, const std::st
   return {};
 }
 
+void count_read_bytes(std::size_t byte_count) {
+  if (SessionMeter* meter = SessionMeter::get_current()) {
+    meter->count_read_bytes(byte_count);
+  }
+}
+
 class PosixFile final : public File, public PageCacheReader {
  public:
   PosixFile(Descriptor descriptor, std::string path)
@@ -58,16 +65,21 @@ class PosixFile final : public File, public PageCacheReader {
       }
       total += count;
     }
+    count_read_bytes(total);
     return total;
   }
 
   bool try_read_at(std::uint64_t offset, std::span<char> buffer) override {
     const iovec vector{buffer.data(), buffer.size()};
-    return preadv2(descriptor_.get(), &vector, 1, offset, RWF_NOWAIT) == std::ssize(buffer);
+    const bool is_read =
+        preadv2(descriptor_.get(), &vector, 1, offset, RWF_NOWAIT) == std::ssize(buffer);
+    count_read_bytes(is_read ? buffer.size() : 0);
+    return is_read;
   }
 
   Result<void> write_at(std::uint64_t offset, std::string_view data) override {
     yield_thread_if_due();
+    count_request_writes(data.size());
     while (!data.empty()) {
       const ssize_t count =
           TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), data.data(), data.size(), offset));

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <absl/cleanup/cleanup.h>
 #include <cstdlib>
 #include <random>
 #include <thread>
@@ -11,6 +12,7 @@
 #include "base/fiber.h"
 #include "base/heap_trimmer.h"
 #include "base/log.h"
+#include "base/resources/session_meter.h"
 #include "base/thread_setup.h"
 
 namespace tenantdb {
@@ -125,8 +127,30 @@ EventLoop& SystemRuntime::get_current_loop() {
 }
 
 void SystemRuntime::execute_blocking(absl::FunctionRef<void()> function) {
+  SessionMeter* const meter = SessionMeter::get_current();
   if (const EventLoop* loop = EventLoop::get_current(); loop == nullptr) {
+    if (meter != nullptr) {
+      meter->release_slot();
+    }
     function();
+  } else if (meter != nullptr) {
+    // The binding moves to the pool's thread, so that one thread at a time uses the meter.
+    meter->stop_timer(now());
+    MeterBinding binding;
+    binding.swap_with_thread();
+    const absl::Cleanup rebind = [&] {
+      binding.swap_with_thread();
+      meter->start_timer(now());
+    };
+    blocking_pool_->execute([&] {
+      const Duration start_cpu_time = read_thread_cpu_time();
+      binding.swap_with_thread();
+      const absl::Cleanup unbind = [&] {
+        binding.swap_with_thread();
+        meter->count_cpu_time(read_thread_cpu_time() - start_cpu_time);
+      };
+      function();
+    });
   } else if (loop->get_thread_kind() == ThreadKind::kBulk) {
     bulk_pool_->execute(function);
   } else {

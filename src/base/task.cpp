@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <thread>
 
+#include "base/resources/session_meter.h"
 #include "base/thread_setup.h"
 #include "base/wake_batch.h"
 
@@ -19,6 +20,9 @@ namespace {
 class ThreadTask final : public Task {
  public:
   bool park(TimePoint deadline) override {
+    if (SessionMeter* meter = SessionMeter::get_current()) {
+      meter->release_slot();
+    }
     std::uint32_t expected = kRunning;
     bool timed_out = false;
     if (state_.compare_exchange_strong(expected, kParked)) {

@@ -14,6 +14,8 @@ namespace {
 
 // A third of an interactive thread's CPU share, so that a saturated server can still be drained.
 constexpr int kBulkNiceIncrement = 5;
+// A third of a bulk thread's share, so that long requests do not hold up a move.
+constexpr int kLongRequestNiceIncrement = 10;
 
 constexpr Duration kYieldInterval = 300us;
 
@@ -40,6 +42,12 @@ cpu_set_t get_process_affinity() {
 
 }  // namespace
 
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 std::vector<int> list_usable_cpus() {
   const cpu_set_t affinity = get_process_affinity();
   std::vector<int> cpus;
@@ -64,12 +72,14 @@ void set_up_thread(const char* name, ThreadKind kind, std::optional<int> cpu) {
   sched_setaffinity(0, sizeof affinity, &affinity);
   yield_time = kind == ThreadKind::kInteractive ? kNoDeadline : TimePoint();
   const Duration time_slice = kind == ThreadKind::kInteractive ? 300us : 400us;
-  const bool is_bulk = kind == ThreadKind::kBulk;
+  const int nice_increment = kind == ThreadKind::kLongRequest ? kLongRequestNiceIncrement
+                             : kind == ThreadKind::kBulk      ? kBulkNiceIncrement
+                                                              : 0;
   // A SCHED_BATCH thread preempts no other when it wakes.
   const SchedulingAttributes attributes{
       .policy = SCHED_BATCH,
-      .flags = is_bulk ? 0U : SCHED_FLAG_KEEP_POLICY,
-      .nice = getpriority(PRIO_PROCESS, getpid()) + (is_bulk ? kBulkNiceIncrement : 0),
+      .flags = nice_increment != 0 ? 0U : SCHED_FLAG_KEEP_POLICY,
+      .nice = getpriority(PRIO_PROCESS, getpid()) + nice_increment,
       .time_slice_nanoseconds = static_cast<std::uint64_t>(time_slice.count())};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }

@@ -4,13 +4,19 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
+
 namespace tenantdb {
 
 enum class ThreadKind : std::uint8_t {
   kInteractive,  // Runs in short bursts that a client waits for.
   kBackground,   // May compute for long.
   kBulk,         // Computes for long, and no client waits for it. Has a lower priority.
+  kLongRequest,  // Runs a client's long request. Has the lowest priority.
 };
+
+// A system call.
+Duration read_thread_cpu_time();
 
 // The CPUs that the process may run on, ascending.
 std::vector<int> list_usable_cpus();

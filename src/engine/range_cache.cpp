@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/coding.h"
+#include "base/resources/allocation_sampler.h"
 
 namespace tenantdb::engine {
 namespace {
@@ -102,6 +103,7 @@ std::shared_ptr<const Page> RangeCache::Index::find_covering_page(std::string_vi
 }
 
 void RangeCache::Index::insert(std::shared_ptr<const Page> page) {
+  const UnchargedScope uncharged;
   if (!has_capacity_for(*page) && !cache_.evict_for(page->get_memory_bytes())) {
     return;
   }

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/resources/allocation_sampler.h"
 #include "base/sync.h"
 
 namespace tenantdb::engine {
@@ -216,6 +217,7 @@ bool RowCache::find(OwnerId owner, HashedKey key, Sequence flushed_sequence, std
 
 void RowCache::insert(OwnerId owner, HashedKey key, Sequence flushed_sequence,
                       std::string_view value, absl::FunctionRef<bool()> is_current) {
+  const UnchargedScope uncharged;
   Set& set = get_set(owner, key);
   {
     const std::lock_guard guard(set.lock);

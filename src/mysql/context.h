@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/resources/resource_governor.h"
 #include "mysql/gateway/buffer_budget.h"
 #include "mysql/gateway/handover_tracker.h"
 #include "mysql/gateway/loop_balancer.h"
@@ -51,6 +52,9 @@ struct Context : Server::Dependencies {
   HandoverTracker handovers{runtime, rpc};
   LoopBalancer loop_balancer{runtime.get_loop_count()};
   BufferBudget buffer_budget{std::max<std::size_t>(512 << 20, 8 * sql_options.max_allowed_packet)};
+  ResourceGovernor governor{runtime.get_loop_count(), options.max_process_bytes};
+  std::atomic<std::size_t> connection_count = 0;
+  std::atomic<std::size_t> forwarded_session_count = 0;
   std::atomic<std::size_t> extra_fiber_count = 0;  // See LoopAffinity.
   std::atomic<bool> is_stopping = false;
 };

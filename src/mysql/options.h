@@ -34,7 +34,9 @@ struct ServerOptions {
   // Refuses logins without TLS, except on Unix sockets.
   bool require_tls = false;
 
-  // Client sockets of this process, logged in or not.
+  // For the whole process; see ResourceGovernor.
+  std::uint64_t max_process_bytes = UINT64_MAX;
+  // Client sockets of this process, logged in or not, and sessions that others forward to it.
   std::size_t max_connections = 20000;
   // Per connection.
   std::size_t max_prepared_statements = 16382;

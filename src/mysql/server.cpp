@@ -65,13 +65,13 @@ class Server::Implementation {
       listener.interrupt_reads();
     }
     const TimePoint deadline = context_.runtime.now() + context_.options.drain_timeout;
-    while (connection_count_ > 0 && context_.runtime.now() < deadline) {
+    while (context_.connection_count > 0 && context_.runtime.now() < deadline) {
       context_.runtime.sleep_for(kDrainPollInterval);
     }
     for (net::StreamServer& listener : listeners_) {
       listener.shut_down_streams();
     }
-    while (connection_count_ > 0) {
+    while (context_.connection_count > 0) {
       context_.registry.cancel_all_statements();
       context_.runtime.sleep_for(kDrainPollInterval);
     }
@@ -80,13 +80,15 @@ class Server::Implementation {
   }
 
   ServerStatistics get_statistics() const {
-    ServerStatistics statistics{.open_connection_count = connection_count_,
+    ServerStatistics statistics{.open_connection_count = context_.connection_count,
                                 .open_session_count = context_.registry.count_sessions()};
     for (const Counters::Field field : kTotals) {
       statistics.*field = context_.counters.get_total(field);
     }
     return statistics;
   }
+
+  const ResourceGovernor& get_governor() const { return context_.governor; }
 
  private:
   // A server that was replaced while it was cut off holds its commits until it learns of that. It
@@ -111,7 +113,8 @@ class Server::Implementation {
   }
 
   void serve_connection(net::Stream& socket) {
-    if (++connection_count_ <= context_.options.max_connections) {
+    if (++context_.connection_count + context_.forwarded_session_count <=
+        context_.options.max_connections) {
       context_.counters.increment(&ServerStatistics::accepted_connection_count);
       serve_client(context_, socket);
     } else {
@@ -120,11 +123,10 @@ class Server::Implementation {
       write_error(writer, kTooManyConnections, "Too many connections");
       static_cast<void>(socket.write_all(writer.get_bytes(), context_.runtime.now()));
     }
-    --connection_count_;
+    --context_.connection_count;
   }
 
   Context context_;
-  std::atomic<std::size_t> connection_count_ = 0;
   std::list<net::StreamServer> listeners_;
 };
 
@@ -140,6 +142,10 @@ Result<std::vector<std::string>> Server::start() {
 
 void Server::stop() {
   implementation_->stop();
+}
+
+const ResourceGovernor& Server::get_governor() const {
+  return implementation_->get_governor();
 }
 
 ServerStatistics Server::get_statistics() const {

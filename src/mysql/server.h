@@ -12,6 +12,10 @@
 #include "net/rpc.h"
 #include "sql/session.h"
 
+namespace tenantdb {
+class ResourceGovernor;
+}
+
 namespace tenantdb::cluster {
 class Node;
 class Router;
@@ -47,6 +51,7 @@ class Server {
   void stop();
 
   ServerStatistics get_statistics() const;
+  const ResourceGovernor& get_governor() const;
 
  private:
   class Implementation;

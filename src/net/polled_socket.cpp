@@ -60,7 +60,8 @@ std::uint64_t PolledSocket::get_edge_count(Direction direction) const {
 Result<void> PolledSocket::wait_for_edge(Direction direction, std::uint64_t edge_count,
                                          TimePoint deadline) {
   EventLoop* current_loop = &runtime_.get_current_loop();
-  if (loop_ == nullptr || (direction == kRead && loop_ != current_loop)) {
+  if (loop_ == nullptr ||
+      (direction == kRead && loop_ != current_loop && EventLoop::get_current() != nullptr)) {
     const std::lock_guard guard(registration_mutex_);
     if (EventLoop* previous_loop = loop_.exchange(current_loop)) {
       previous_loop->unwatch_descriptor(descriptor_.get(), readiness_);

@@ -1,5 +1,8 @@
 #include "server/configuration.h"
 
+#include <absl/strings/match.h>
+
+#include "base/resources/process_memory.h"
 #include "cluster/directory/records.h"
 #include "server/units.h"
 
@@ -8,6 +11,9 @@ namespace {
 
 constexpr std::uint64_t kKiB = 1 << 10;
 constexpr std::uint64_t kMiB = 1 << 20;
+constexpr std::uint64_t kMinServerMemoryBytes = 256 * kMiB;
+// With less, caches of the default size shrink in proportion.
+constexpr std::uint64_t kMemoryForDefaultCaches = 4096 * kMiB;
 constexpr std::int64_t kMaxCount = 1'000'000;
 
 void bind_process_settings(Settings& settings, Configuration& configuration) {
@@ -42,8 +48,9 @@ void bind_sql_settings(Settings& settings, Configuration& configuration) {
                     "The PEM private key of `certificate`.");
   settings.add_flag("sql.require_tls", options.require_tls,
                     "Whether to refuse logins without TLS, except on the Unix socket.");
-  settings.add_integer("sql.max_connections", options.max_connections, 1, kMaxCount,
-                       "The most client connections to this process.");
+  settings.add_integer(
+      "sql.max_connections", options.max_connections, 1, kMaxCount,
+      "The most client connections to this process and sessions forwarded to it, together.");
   settings.add_byte_count("sql.max_allowed_packet", configuration.sql.max_allowed_packet, kKiB,
                           "The largest statement.");
   settings.add_integer("sql.max_prepared_statements", options.max_prepared_statements, 0, kMaxCount,
@@ -64,8 +71,28 @@ void bind_sql_settings(Settings& settings, Configuration& configuration) {
                         "Statements that take longer are logged, without their literals.");
 }
 
+void bind_server_memory(Settings& settings, std::optional<std::uint64_t>& limit) {
+  settings.add_parsed_text(
+      "limits.server_memory", [&limit] { return limit ? format_exact_byte_count(*limit) : "auto"; },
+      [&limit](const std::string& text) -> Result<void> {
+        limit.reset();
+        if (!absl::EqualsIgnoreCase(text, "auto")) {
+          TDB_ASSIGN(limit, parse_byte_count(text));
+        }
+        if (limit && *limit < kMinServerMemoryBytes) {
+          return make_error(ErrorCode::kInvalidArgument, "expected auto or at least {}, found {}",
+                            format_exact_byte_count(kMinServerMemoryBytes), text);
+        }
+        return {};
+      },
+      "The most memory of this process; auto is 80% of the machine's memory or of its cgroup's "
+      "limit. Sessions may use half. Beyond that, the largest statement of the largest account "
+      "fails.");
+}
+
 void bind_limit_settings(Settings& settings, Configuration& configuration) {
   sql::SqlOptions& options = configuration.sql;
+  bind_server_memory(settings, configuration.server_memory_bytes);
   settings.add_integer("limits.connections", options.max_connections, 1, kMaxCount,
                        "The default for the most connections of one account.");
   settings.add_duration(
@@ -199,6 +226,24 @@ Result<void> check_server_settings(const Configuration& configuration) {
   return {};
 }
 
+// Derives the options that follow from limits.server_memory.
+void apply_memory_limit(Configuration& configuration) {
+  const std::uint64_t limit =
+      configuration.server_memory_bytes.value_or(read_available_memory_bytes() / 5 * 4);
+  configuration.mysql.max_process_bytes = limit;
+  configuration.sql.max_transaction_memory_bytes =
+      std::max(configuration.sql.max_transaction_memory_bytes,
+               configuration.store.transactions.account_memory_bytes);
+  using Options = engine::EnvironmentOptions;
+  for (const auto cache :
+       {&Options::block_cache_bytes, &Options::row_cache_bytes, &Options::range_cache_bytes}) {
+    std::size_t& cache_bytes = configuration.store.engine.*cache;
+    if (cache_bytes == Options().*cache && limit < kMemoryForDefaultCaches) {
+      cache_bytes = limit / (kMemoryForDefaultCaches / cache_bytes);
+    }
+  }
+}
+
 }  // namespace
 
 Settings bind_settings(Configuration& configuration) {
@@ -236,6 +281,7 @@ Result<Configuration> load_configuration(ProcessKind kind, const std::string& pa
   if (kind == ProcessKind::kServer) {
     TDB_TRY(check_server_settings(configuration));
   }
+  apply_memory_limit(configuration);
   TDB_TRY(check_access_settings(configuration.access));
   if (configuration.sql_socket.empty()) {
     TDB_TRY(require_setting("sql.listen", configuration.sql_endpoint.listen));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,7 @@ struct Configuration {
   std::size_t thread_count = 0;
   bool pins_threads = true;
   Duration handover_timeout = 30s;
+  std::optional<std::uint64_t> server_memory_bytes;  // By default, most of the available memory.
 
   Endpoint sql_endpoint{"127.0.0.1:3306"};
   std::string sql_socket;

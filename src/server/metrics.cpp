@@ -3,12 +3,12 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 #include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 
+#include "base/iteration_monitor.h"
+#include "base/resources/process_memory.h"
 #include "server/version.h"
 
 namespace tenantdb::server {
@@ -54,19 +54,39 @@ std::string format_process_metrics(bool is_ready) {
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   std::error_code error;
   const std::filesystem::directory_iterator descriptors("/proc/self/fd", error);
-  long virtual_pages = 0;
-  long resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
 
   MetricList metrics;
   metrics.add_gauge("tenantdb_build_info", "The version.", 1, {{"version", get_version()}});
   metrics.add_gauge("tenantdb_ready", "Whether the process serves clients.", is_ready);
   metrics.add_counter("process_cpu_seconds_total", "User and system CPU time.",
                       convert_to_seconds(usage.ru_utime) + convert_to_seconds(usage.ru_stime));
-  metrics.add_gauge("process_resident_memory_bytes", "Resident memory.",
-                    resident_pages * sysconf(_SC_PAGESIZE));
+  metrics.add_gauge("process_resident_memory_bytes", "Resident memory.", read_resident_bytes());
   metrics.add_gauge("process_open_fds", "Open file descriptors.", std::distance(descriptors, {}));
   metrics.add_gauge("process_max_fds", "The limit of file descriptors.", descriptor_limit.rlim_cur);
+  return metrics.format();
+}
+
+std::string format_isolation_metrics(const ResourceStatistics& statistics) {
+  const IterationStatistics iterations = get_iteration_statistics();
+  MetricList metrics;
+  metrics.add_counter("tenantdb_long_loop_iterations_total", "Event loop iterations over 10 ms.",
+                      iterations.long_count);
+  metrics.add_counter("tenantdb_cpu_bound_loop_iterations_total",
+                      "Event loop iterations that used over 10 ms of CPU time.",
+                      iterations.cpu_bound_count);
+  metrics.add_counter("tenantdb_cpu_bound_loop_seconds_total", "The CPU time of those iterations.",
+                      to_seconds(iterations.cpu_bound_time));
+  metrics.add_gauge("tenantdb_long_requests", "Requests that continue on worker threads.",
+                    statistics.worker_count);
+  metrics.add_gauge("tenantdb_session_memory_bytes", "Memory that is charged to sessions.",
+                    statistics.memory_bytes);
+  metrics.add_gauge("tenantdb_session_memory_peak_bytes", "Its highest value since the start.",
+                    statistics.peak_memory_bytes);
+  metrics.add_gauge("tenantdb_session_memory_budget_bytes",
+                    "The sessions' share of limits.server_memory.", statistics.memory_budget_bytes);
+  metrics.add_counter("tenantdb_memory_evictions_total",
+                      "Statements and sessions ended at limits.server_memory.",
+                      statistics.eviction_count);
   return metrics.format();
 }
 

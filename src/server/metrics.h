@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/resources/resource_governor.h"
 #include "cluster/status.h"
 #include "mysql/statistics.h"
 #include "server/health.h"
@@ -13,6 +14,7 @@
 namespace tenantdb::server {
 
 std::string format_process_metrics(bool is_ready);
+std::string format_isolation_metrics(const ResourceStatistics& statistics);
 std::string format_sql_metrics(const mysql::ServerStatistics& statistics);
 std::string format_storage_metrics(const txn::StoreStatistics& statistics);
 std::string format_cluster_metrics(const CopySummary& copies,

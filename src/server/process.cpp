@@ -11,6 +11,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/iteration_monitor.h"
 #include "base/log.h"
 #include "base/task_group.h"
 #include "server/service.h"
@@ -128,6 +129,7 @@ Result<void> run_process(ProcessKind kind, const Configuration& configuration) {
   std::signal(SIGPIPE, SIG_IGN);
   umask(S_IRWXG | S_IRWXO);  // Customers' code may run on this machine.
   configure_logging(configuration.logging);
+  enable_iteration_log();
   log_info("starting: name={} version={} pid={}", configuration.name, get_version(), getpid());
   raise_descriptor_limit(configuration.mysql.max_connections);
 

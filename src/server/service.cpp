@@ -126,6 +126,9 @@ Result<void> Service::create_mysql_server() {
         std::min(sql_options.max_storage_bytes, store_->get_statistics().disk_total_bytes / 2);
   }
   mysql_server_ = std::make_unique<mysql::Server>(dependencies, std::move(options), sql_options);
+  if (parts_) {
+    parts_->governor = &mysql_server_->get_governor();
+  }
   return {};
 }
 
@@ -210,6 +213,7 @@ json::object Service::describe_status() const {
 
 std::string Service::format_metrics() const {
   std::string text = format_process_metrics(state_ == State::kReady) +
+                     format_isolation_metrics(mysql_server_->get_governor().get_statistics()) +
                      format_sql_metrics(mysql_server_->get_statistics());
   if (node_) {
     text += format_storage_metrics(store_->get_statistics());

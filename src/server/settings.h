@@ -20,8 +20,13 @@ using SettingValue = std::variant<bool, std::int64_t, std::string, std::vector<s
 // arguments. The variables' initial values are the defaults. They must outlive this object.
 class Settings {
  public:
+  using Getter = std::function<SettingValue()>;
+
   void add_flag(std::string name, bool& target, std::string description);
   void add_text(std::string name, std::string& target, std::string description);
+  void add_parsed_text(std::string name, Getter getter,
+                       std::function<Result<void>(const std::string&)> parser,
+                       std::string description);
   void add_choice(std::string name, std::string& target, std::vector<std::string> choices,
                   std::string description);
   // A relative path in a file starts at that file's directory.
@@ -58,7 +63,6 @@ class Settings {
   std::string format_assigned_values() const;
 
  private:
-  using Getter = std::function<SettingValue()>;
   using Setter = std::function<Result<void>(const SettingValue&)>;
 
   struct Setting {
@@ -75,9 +79,6 @@ class Settings {
   void add_quantity(std::string name, Quantity& target, Quantity minimum,
                     Result<Quantity> (*parse)(std::string_view), std::string (*format)(Quantity),
                     std::string description);
-  void add_parsed_text(std::string name, Getter getter,
-                       std::function<Result<void>(const std::string&)> parser,
-                       std::string description);
   Result<void> set_value(const std::string& name, const SettingValue& value);
   std::string format_settings(const std::function<std::string(const Setting&)>& format) const;
 

@@ -46,7 +46,9 @@ Result<std::shared_ptr<const Page>> DiskCursor::load_page() {
   TDB_ASSIGN(std::shared_ptr<const Page> page,
              snapshot_->read_page({gap.view(), direction_, max_bytes}, kind_));
   uncached_bytes_ += page->bytes.size();
-  if (uncached_bytes_ <= kMaxCachedBytesPerScan || snapshot_->get_pages().has_capacity_for(*page)) {
+  if (page->bytes.size() <= kMaxSharedValueBytes &&
+      (uncached_bytes_ <= kMaxCachedBytesPerScan ||
+       snapshot_->get_pages().has_capacity_for(*page))) {
     snapshot_->get_pages().insert(page);
   }
   return page;

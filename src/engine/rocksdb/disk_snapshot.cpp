@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/resources/session_meter.h"
 #include "engine/rocksdb/instance.h"
 
 namespace tenantdb::engine {
@@ -11,8 +12,9 @@ namespace {
 // Decoding a page of small entries takes about a millisecond at this size.
 constexpr std::size_t kMaxPageBytesOnEventLoop = std::size_t{64} << 10;
 
-// The caller checks the iterator's status.
-std::shared_ptr<const Page> fill_page(rocksdb::Iterator& iterator, const PageRequest& request) {
+// The caller checks the iterator's status. Returns nullptr at a value above `max_value_bytes`.
+std::shared_ptr<const Page> fill_page(rocksdb::Iterator& iterator, const PageRequest& request,
+                                      std::size_t max_value_bytes = SIZE_MAX) {
   const bool is_forward = request.direction == Direction::kForward;
   const auto page = std::make_shared<Page>();
   page->range = {std::string(request.range.lower), std::string(request.range.upper)};
@@ -24,6 +26,13 @@ std::shared_ptr<const Page> fill_page(rocksdb::Iterator& iterator, const PageReq
   };
   for (is_forward ? iterator.Seek(request.range.lower) : iterator.SeekToLast();
        iterator.Valid() && has_capacity(); is_forward ? iterator.Next() : iterator.Prev()) {
+    if (iterator.value().size() > max_value_bytes) {
+      return nullptr;
+    }
+    std::optional<SessionMeter::Scope> charged;
+    if (iterator.value().size() > kMaxSharedValueBytes) {
+      charged.emplace(SessionMeter::get_current());
+    }
     page->append_entry(iterator.key().ToStringView(), iterator.value().ToStringView());
   }
   if (is_forward && iterator.Valid()) {
@@ -80,8 +89,13 @@ Result<bool> DiskSnapshot::get(std::string_view key, std::string& value) const {
   options.snapshot = snapshot_;
   {
     const NonBlockingReadScope scope;
-    const rocksdb::Status status = instance_->get_db().Get(options, key, &value);
-    if (!scope.has_refused_read() && (status.ok() || status.IsNotFound())) {
+    const UnchargedScope uncharged;
+    rocksdb::DB& db = instance_->get_db();
+    rocksdb::PinnableSlice pinned_value;
+    const rocksdb::Status status = db.Get(options, db.DefaultColumnFamily(), key, &pinned_value);
+    if (!scope.has_refused_read() && (status.ok() || status.IsNotFound()) &&
+        pinned_value.size() <= kMaxSharedValueBytes) {
+      value.assign(pinned_value.ToStringView());
       return status.ok();
     }
   }
@@ -97,6 +111,7 @@ std::uint64_t DiskSnapshot::estimate_bytes(KeyRange range) const {
 
 Result<std::shared_ptr<const Page>> DiskSnapshot::read_page(PageRequest request,
                                                             ScanKind kind) const {
+  const UnchargedScope uncharged;
   if (kind == ScanKind::kInteractive) {
     if (auto page = read_page_from_cache({request.range, request.direction,
                                           std::min(request.max_bytes, kMaxPageBytesOnEventLoop)})) {
@@ -111,7 +126,7 @@ std::shared_ptr<const Page> DiskSnapshot::read_page_from_cache(const PageRequest
   std::unique_ptr<CachedIterator> cached = instance_->acquire_iterator(this, snapshot_);
   cached->lower_bound = request.range.lower;
   cached->upper_bound = request.range.upper;
-  std::shared_ptr<const Page> page = fill_page(*cached->iterator, request);
+  std::shared_ptr<const Page> page = fill_page(*cached->iterator, request, kMaxSharedValueBytes);
   if (!cached->iterator->status().ok()) {
     return nullptr;
   }

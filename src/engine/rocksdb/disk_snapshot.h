@@ -17,6 +17,10 @@ class Snapshot;
 
 namespace tenantdb::engine {
 
+// A larger value is copied off the event loop, charged to its reader, and not kept in a cached
+// page.
+inline constexpr std::size_t kMaxSharedValueBytes = std::size_t{1} << 20;
+
 class Instance;
 
 // Asks for the start of `range` in `direction`: one entry, and then more up to `max_bytes`.

@@ -16,6 +16,7 @@
 #include "base/coding.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "base/resources/allocation_sampler.h"
 #include "base/thread_setup.h"
 
 namespace tenantdb::engine {
@@ -259,10 +260,14 @@ Result<void> Instance::ingest_files(const std::vector<std::string>& paths) {
 Result<bool> Instance::read_value(const rocksdb::ReadOptions& options, std::string_view key,
                                   std::string& value) {
   rocksdb::Status status;
+  rocksdb::PinnableSlice pinned_value;
   TDB_TRY(run_checked([&] {
-    status = db_->Get(options, key, &value);
+    const UnchargedScope uncharged;
+    pinned_value.Reset();
+    status = db_->Get(options, db_->DefaultColumnFamily(), key, &pinned_value);
     return status.IsNotFound() ? Result<void>() : check(status);
   }));
+  value.assign(pinned_value.ToStringView());
   return status.ok();
 }
 

@@ -1,5 +1,6 @@
 #include "mysql/gateway/client_channel.h"
 
+#include "base/resources/session_meter.h"
 #include "base/task.h"
 #include "mysql/protocol/constants.h"
 #include "net/tls.h"
@@ -40,18 +41,31 @@ Result<std::string_view> ClientChannel::read_command(BufferReservation& reservat
   // As in MariaDB, a command must be shorter than max_allowed_packet.
   const std::size_t max_bytes = context_.sql_options.max_allowed_packet - 1;
   TDB_ASSIGN(const std::size_t frame_bytes, reader_.peek_frame_bytes());
-  if (reservation.try_resize(frame_bytes < kMaxFramePayloadBytes ? frame_bytes : max_bytes)) {
+  const Result<void> reserved =
+      reserve_command(frame_bytes < kMaxFramePayloadBytes ? frame_bytes : max_bytes, reservation);
+  if (reserved) {
     return read_packet(0, max_bytes);
   }
   if (const auto refused = reader_.read_packet(0, 0);
       !refused.has_error(ErrorCode::kResourceExhausted)) {
     return refused.error();
   }
-  return refuse_packet(
-      kOutOfResources,
-      fmt::format("The account's connections hold too many large commands: max_account_bytes={}",
-                  context_.buffer_budget.get_max_account_bytes()),
-      kNoDeadline);
+  return refuse_packet(kOutOfResources, reserved.error().message, kNoDeadline);
+}
+
+Result<void> ClientChannel::reserve_command(std::size_t byte_count,
+                                            BufferReservation& reservation) {
+  if (!reservation.try_resize(byte_count)) {
+    return make_error(
+        ErrorCode::kResourceExhausted,
+        "The account's connections hold too many large commands: max_account_bytes={}",
+        context_.buffer_budget.get_max_account_bytes());
+  }
+  if (byte_count >= kLargeInputBytes) [[unlikely]] {
+    TDB_TRY(SessionMeter::get_current()->admit_request(byte_count));
+    reader_.reserve_payload(byte_count);
+  }
+  return {};
 }
 
 Result<std::optional<std::string>> ClientChannel::read_file(std::size_t max_bytes,
@@ -67,7 +81,8 @@ Result<std::optional<std::string>> ClientChannel::read_file(std::size_t max_byte
       break;
     }
     file_bytes += part.size();
-    if (contents && file_bytes <= max_bytes && reservation.try_resize(file_bytes)) {
+    if (contents && file_bytes <= max_bytes && reservation.try_resize(file_bytes) &&
+        SessionMeter::get_current()->admit_request(file_bytes)) {
       contents->append(part);
     } else {
       contents.reset();

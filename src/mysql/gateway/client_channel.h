@@ -25,6 +25,7 @@ class ClientChannel final : public ReplyChannel {
   // violation it also sends the error packet.
   Result<std::string_view> read_packet(std::uint8_t sequence_id, std::size_t max_bytes,
                                        TimePoint deadline = kNoDeadline);
+  // The next two require a SessionMeter::Request.
   // Reads the packet that starts a command, having reserved its memory.
   Result<std::string_view> read_command(BufferReservation& reservation);
   // Sends the pending request for a file, and reads the file. If it exceeds `max_bytes` or the
@@ -43,6 +44,7 @@ class ClientChannel final : public ReplyChannel {
   const std::string& get_client_host() const { return client_host_; }
 
  private:
+  Result<void> reserve_command(std::size_t byte_count, BufferReservation& reservation);
   // Discards the packet that the reader has refused, and answers it.
   Error refuse_packet(ErrorNumber number, std::string message, TimePoint deadline);
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/event_loop.h"
+#include "base/resources/session_meter.h"
 #include "mysql/gateway/authenticator.h"
 #include "mysql/gateway/client_channel.h"
 #include "mysql/gateway/loop_affinity.h"
@@ -44,12 +45,7 @@ class ClientConnection {
         return false;
       }
       const TimePoint start_time = context_.runtime.now();
-      BufferReservation reservation(context_.buffer_budget, session_->get_account_id());
-      const auto packet = channel_.read_command(reservation);
-      if (!packet) {
-        return false;
-      }
-      if (!handle_command(ByteReader(*packet))) {
+      if (!serve_command()) {
         session_.reset();
       }
       // Consecutive sends find the kernel's code cached, and wake a local peer less often.
@@ -57,6 +53,18 @@ class ClientConnection {
       affinity_.record_command(start_time);
     }
     return false;
+  }
+
+  bool serve_command() {
+    // COM_CHANGE_USER may have changed the account.
+    if (!meter_ || meter_->get_account()->name != session_->get_account_name()) {
+      meter_.emplace(context_.governor, session_->get_account_name(),
+                     [this] { channel_.get_socket().shut_down(); });
+    }
+    const SessionMeter::Request request(*meter_);
+    BufferReservation reservation(context_.buffer_budget, session_->get_account_id());
+    const auto packet = channel_.read_command(reservation);
+    return packet && handle_command(ByteReader(*packet));
   }
 
   void start_session(std::unique_ptr<RoutedSession> session) {
@@ -260,6 +268,7 @@ class ClientConnection {
   ClientChannel channel_;
   Authenticator authenticator_;
   LoopAffinity affinity_{context_};
+  std::optional<SessionMeter> meter_;
   std::unique_ptr<RoutedSession> session_;
   std::optional<StatementTable> statements_;
   std::uint32_t last_prepared_id_ = 0;  // 0 after a failure; no statement has that id.

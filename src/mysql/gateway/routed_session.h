@@ -29,6 +29,7 @@ class RoutedSession {
   std::optional<TimePoint> follow_owner(ReplyChannel& channel);
 
   AccountId get_account_id() const { return header_.account_id; }
+  const std::string& get_account_name() const { return header_.account_name; }
   bool is_local() const { return backend_ != nullptr && route_->local_account != nullptr; }
   // As of the last response.
   const sql::SessionStatus& get_status() const { return summary_.status; }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/resources/session_meter.h"
 #include "mysql/forwarding.h"
 #include "mysql/owner/hosted_session.h"
 
@@ -15,9 +16,13 @@ class ForwardedSession final : private ReplyChannel {
       : context_(context),
         stream_(stream),
         header_(std::move(header)),
+        meter_(context.governor, header_.account_name, [&stream] { stream.close(); }),
         session_(
             context, header_, [&stream] { stream.close(); },
-            /*requires_resume_token=*/caller != net::PeerRole::kServer) {}
+            /*requires_resume_token=*/caller != net::PeerRole::kServer) {
+    ++context_.forwarded_session_count;
+  }
+  ~ForwardedSession() { --context_.forwarded_session_count; }
 
   Result<void> serve_requests() {
     // A gateway sends nothing while a statement runs, so only the end of the stream can arrive
@@ -30,8 +35,15 @@ class ForwardedSession final : private ReplyChannel {
     const absl::Cleanup remove_callback = [this] { stream_.set_idle_callback(nullptr); };
     while (true) {
       TDB_ASSIGN(const std::string message, stream_.receive());
+      const SessionMeter::Request metered_request(meter_);
+      leave_loop_if_large(message.size());
       TDB_ASSIGN(const ForwardedRequest forwarded, decode_request(message, statement_));
       get_writer().set_sequence_id(forwarded.sequence_id);
+      if (exceeds_session_limit(forwarded.request.kind)) {
+        context_.counters.increment(&ServerStatistics::refused_connection_count);
+        return send_final_reply(forwarded.request, reply_with_error(*this, kTooManyConnections,
+                                                                    "Too many connections"));
+      }
       is_executing_ = forwarded.request.kind != RequestKind::kResume;
       if (stream_.is_closed()) {
         return {};  // The idle callback has already run, so nothing would cancel the request.
@@ -43,6 +55,15 @@ class ForwardedSession final : private ReplyChannel {
   }
 
  private:
+  // Sessions that follow their account may exceed the limit by a tenth, so that a move to a full
+  // server ends none.
+  bool exceeds_session_limit(RequestKind kind) const {
+    const std::size_t max_count = context_.options.max_connections;
+    return opens_session(kind) &&
+           context_.connection_count + context_.forwarded_session_count >
+               max_count + (kind == RequestKind::kResume ? max_count / 10 : 0);
+  }
+
   Result<void> flush() override {
     ForwardedReply reply;
     return send_reply(reply);
@@ -88,6 +109,7 @@ class ForwardedSession final : private ReplyChannel {
   Context& context_;
   net::RpcStream& stream_;
   const SessionHeader header_;
+  SessionMeter meter_;
   HostedSession session_;
   std::atomic<bool> is_executing_ = false;
   sql::PreparedStatement statement_;

@@ -31,6 +31,8 @@ class PacketReader {
   Result<void> wait_for_packet(TimePoint deadline);
   // The size of the next packet's first frame, which stays unread.
   Result<std::size_t> peek_frame_bytes();
+  // Allocates room for the next packet. The next wait_for_packet() frees it.
+  void reserve_payload(std::size_t byte_count) { large_payload_.reserve(byte_count); }
   // Returns the payload, which is valid until the next call on this object. Ignores interrupts.
   // Fails with kResourceExhausted for a payload above `max_bytes`, and with kInvalidArgument unless
   // its frames are numbered from `sequence_id`.

@@ -1,5 +1,8 @@
 #include "server/admin/operations.h"
 
+#include <cmath>
+#include "base/resources/resource_governor.h"
+
 namespace tenantdb::server {
 namespace {
 
@@ -72,6 +75,7 @@ OperationResult list_copies(const ServerParts& server, Request& /*request*/) {
     const auto account = find_stored_copy(server, copy.record);
     const auto statistics = account ? account->get_statistics() : txn::AccountStatistics();
     const auto& standby = copy.record.standby;
+    const UsageReport usage = server.governor->get_usage(copy.record.name);
     copies.push_back({{"account", copy.record.name},
                       {"server", server.name},
                       {"role", cluster::get_role_name(copy.role)},
@@ -81,6 +85,10 @@ OperationResult list_copies(const ServerParts& server, Request& /*request*/) {
                       {"detail", copy.detail},
                       {"sequence", to_number(copy.applied_sequence)},
                       {"commits_per_second", copy.commits_per_second},
+                      {"cpu_percent", 100 * usage.cpu_count},
+                      {"memory_bytes", usage.memory_bytes},
+                      {"read_bytes_per_second", std::llround(usage.read_bytes_per_second)},
+                      {"written_bytes_per_second", std::llround(usage.written_bytes_per_second)},
                       {"open_transactions", statistics.transactions.open_count},
                       {"data_bytes", statistics.data_bytes},
                       {"disk_bytes", statistics.engine_bytes + statistics.log_bytes}});

@@ -8,6 +8,10 @@
 #include "server/admin/protocol.h"
 #include "txn/store.h"
 
+namespace tenantdb {
+class ResourceGovernor;
+}
+
 namespace tenantdb::server {
 
 // The parts of a running server that admin operations use.
@@ -18,6 +22,7 @@ struct ServerParts {
   cluster::Node& node;
   std::string name;
   std::string upload_directory;
+  const ResourceGovernor* governor = nullptr;  // Set before the first request.
 };
 
 struct LocalCopy {

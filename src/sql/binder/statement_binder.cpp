@@ -1,6 +1,6 @@
 #include "sql/binder/statement_binder.h"
 
-#include "base/task.h"
+#include "sql/preemption.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -106,7 +106,7 @@ void StatementBinder::count_nodes(std::size_t count) {
     throw_error(ErrorNumber::kOutOfMemory, "The statement expands to more than {} expressions",
                 limit);
   }
-  if (previous_count / kNodesPerYield != plan_.node_count / kNodesPerYield) yield_if_due();
+  if (previous_count / kNodesPerYield != plan_.node_count / kNodesPerYield) pass_preemption_point();
 }
 
 ScopedValue<std::size_t> StatementBinder::descend(std::size_t weight) {

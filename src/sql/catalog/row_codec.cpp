@@ -9,6 +9,7 @@
 #include "base/coding.h"
 #include "sql/catalog/words.h"
 #include "sql/error.h"
+#include "sql/preemption.h"
 #include "sql/types/encoding.h"
 
 namespace tenantdb::sql {
@@ -97,6 +98,10 @@ void RowDecoder::decode(std::string_view bytes, Value* row, Arena& arena) const 
     } else {
       row[field.column_index] = read_value(input, arena);
     }
+  }
+  if (bytes.size() >= kLargeInputBytes) [[unlikely]] {
+    for (const Field& field : fields_)
+      admit_input(row[field.column_index].get_external_bytes().size());
   }
 }
 

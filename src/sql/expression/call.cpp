@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "sql/expression/expression_states.h"
+#include "sql/preemption.h"
 #include "sql/types/numeric.h"
 
 namespace tenantdb::sql {
@@ -33,6 +34,7 @@ class FunctionExpression final : public Expression {
       values[index] = arguments()[index]->evaluate(context);
       if (values[index].is_null() && !accepts_null_) return {};
     }
+    context.poll_tick();
     return implementation_({values, *this, charset_, context});
   }
 
@@ -133,7 +135,10 @@ Value Arguments::make_string(std::string_view text) const {
 }
 
 bool Arguments::check_result_size(unsigned __int128 byte_count) const {
-  if (byte_count <= kMaxResultBytes) return true;
+  if (byte_count <= kMaxResultBytes) {
+    admit_input(static_cast<std::size_t>(byte_count));
+    return true;
+  }
   context.warn(ErrorNumber::kResultExceedsPacket,
                fmt::format("Result of a function was larger than max_allowed_packet ({}) - "
                            "truncated",

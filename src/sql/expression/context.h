@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/resources/preemption_tick.h"
 #include "sql/types/conversion.h"
 
 namespace tenantdb::sql {
@@ -64,6 +65,15 @@ class ExpressionStates;
 // Everything that changes during one execution of a statement. The executor may derive from it to
 // give its own nodes more.
 struct EvaluationContext : ConversionContext {
+  // Calls SessionAccess::check_interrupt() once per millisecond. Leaves and functions call it, so
+  // that at most one operation lies between two calls, whatever a row costs.
+  void poll_tick() {
+    if (ticks.has_advanced() && session != nullptr) [[unlikely]] {
+      session->check_interrupt();
+    }
+  }
+
+  TickObserver ticks;
   std::span<Value> slots;  // The current rows' columns, as the binder numbered them.
   std::span<const Value> parameters;
   SessionAccess* session = nullptr;

@@ -16,7 +16,10 @@ class LiteralExpression final : public Expression {
         storage_(value),
         value_(storage_.get()) {}
 
-  Value evaluate(EvaluationContext&) const override { return value_; }
+  Value evaluate(EvaluationContext& context) const override {
+    context.poll_tick();
+    return value_;
+  }
   std::optional<Value> inspect_constant() const override { return value_; }
 
  private:

@@ -6,9 +6,9 @@
 #include <charconv>
 #include <string>
 
-#include "base/task.h"
 #include "sql/error.h"
 #include "sql/parser/parser.h"
+#include "sql/preemption.h"
 
 namespace tenantdb::sql::grammar {
 namespace {
@@ -43,7 +43,7 @@ void TokenStream::advance() {
   consumed_end_ = token_.text.data() + token_.text.size();
   token_ = lexer_.read_token();
   if (++token_count_ % kTokensPerYield == 0) {
-    yield_if_due();
+    pass_preemption_point();
   }
 }
 

@@ -19,7 +19,7 @@ class PlanContext : public EvaluationContext {
  public:
   // Call for each unit of work, to let other fibers run and to notice KILL and timeouts.
   void poll() {
-    if (--poll_countdown_ == 0) [[unlikely]] {
+    if (--poll_countdown_ == 0 || ticks.has_advanced()) [[unlikely]] {
       poll_countdown_ = kPollInterval;
       session->check_interrupt();
     }
@@ -60,7 +60,10 @@ class SlotNode final : public Expression {
       : Expression(ExpressionKind::kColumn, std::move(type), {}, Volatility::kPerRow),
         slot_(slot) {}
 
-  Value evaluate(EvaluationContext& context) const override { return context.slots[slot_]; }
+  Value evaluate(EvaluationContext& context) const override {
+    context.poll_tick();
+    return context.slots[slot_];
+  }
   Slot slot() const { return slot_; }
 
  private:
@@ -73,7 +76,10 @@ class ParameterNode final : public Expression {
   ParameterNode(std::uint32_t index, Type type, ParameterRule& rule)
       : Expression(ExpressionKind::kParameter, std::move(type)), index_(index), rule_(rule) {}
 
-  Value evaluate(EvaluationContext& context) const override { return context.parameters[index_]; }
+  Value evaluate(EvaluationContext& context) const override {
+    context.poll_tick();
+    return context.parameters[index_];
+  }
   std::optional<Value> inspect_constant() const override {
     rule_.is_pinned = true;
     return rule_.value.get();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <new>
 
+#include "sql/preemption.h"
 #include "sql/session/commands.h"
 #include "sql/session/dispatcher.h"
 #include "sql/session/session_context.h"
@@ -32,18 +33,33 @@ class TrackingSink final : public ResultSink {
     target_->send_columns(columns, format);
   }
   void send_row(std::span<const Value> row) override {
+    std::size_t row_bytes = 0;
+    for (const Value value : row) {
+      row_bytes += sizeof(Value) + value.get_external_bytes().size();
+    }
+    if (row_bytes >= kLargeInputBytes) [[unlikely]] {
+      admit_large_row(row_bytes);
+    }
     has_sent_row_ = true;
     target_->send_row(row);
-    for (const Value value : row) {
-      unreported_bytes_ += sizeof(Value) + value.get_external_bytes().size();
-    }
+    unreported_bytes_ += row_bytes;
     if (unreported_bytes_ >= kProgressBytes) [[unlikely]] {
       unreported_bytes_ = 0;
       context_.restart_account_time_limit();
+      pass_preemption_point();
     }
   }
 
  private:
+  void admit_large_row(std::size_t row_bytes) const {
+    if (row_bytes > context_.get_max_row_bytes()) {
+      throw_error(ErrorNumber::kOutOfMemory,
+                  "Out of memory: a result row of {} bytes exceeds the limit of {} bytes",
+                  row_bytes, context_.get_max_row_bytes());
+    }
+    admit_input(row_bytes);
+  }
+
   SessionContext& context_;
   std::size_t unreported_bytes_ = 0;
   ResultSink* target_ = nullptr;
@@ -177,7 +193,9 @@ class LocalSession final : public Session {
       if (text) {
         report_lost_transaction(*text);
       }
+      admit_input(text.value_or("").size());
       const ExecutionResult* result = body();
+      context_.lift_memory_limits();
       context_.get_transactions().finish_statement();
       if (result != nullptr) {
         if (result->has_deferred_rows) {
@@ -216,6 +234,7 @@ class LocalSession final : public Session {
   }
 
   void handle_failure(SqlError error, std::optional<ErrorCode> cause) {
+    context_.lift_memory_limits();
     TransactionControl& transactions = context_.get_transactions();
     reply_ = {};
     if (cause != ErrorCode::kNotOwner && cause != ErrorCode::kOutcomeUnknown) {

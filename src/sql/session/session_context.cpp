@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/task.h"
+#include "sql/preemption.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kMaxUserVariableCount = 10'000;
 constexpr std::size_t kMaxUserVariableNameBytes = 256;
 constexpr std::size_t kMaxSettingsBytes = std::size_t{32} << 20;
+// Prevents overflow in multiples of a limit.
+constexpr std::size_t kMaxEffectiveMemoryLimit = std::size_t{1} << 56;
 constexpr std::size_t kSmallValueBytes = 512;
 constexpr std::size_t kMaxLockNameBytes = 192;
 constexpr Duration kInterruptCheckInterval = 20ms;
@@ -89,6 +91,15 @@ void SessionContext::start_statement() {
   }
   arena_.set_limit(get_memory_limit());
   apply_limits();
+  if (SessionMeter* meter = SessionMeter::get_current()) {
+    meter->set_limits(this);
+  }
+}
+
+void SessionContext::lift_memory_limits() {
+  if (SessionMeter* meter = SessionMeter::get_current()) {
+    meter->set_limits(nullptr);
+  }
 }
 
 void SessionContext::load_catalog() {
@@ -207,6 +218,23 @@ MemoryLimit SessionContext::get_memory_limit() const {
           &catalog_->get_account_memory()};
 }
 
+// Whatever the account's limit, a client can read back what it was able to send.
+std::uint64_t SessionContext::get_max_row_bytes() const {
+  return std::max(get_memory_limit().byte_count, 2 * options_.max_allowed_packet);
+}
+
+// These two bound all allocations, such as syntax trees, plans, uncommitted writes and locks.
+std::uint64_t SessionContext::get_max_statement_bytes() const {
+  return 2 * std::min(get_memory_limit().byte_count, kMaxEffectiveMemoryLimit) +
+         options_.max_transaction_memory_bytes;
+}
+
+std::uint64_t SessionContext::get_max_account_bytes() const {
+  return MemoryLimit::kAccountFactor *
+             std::min(get_memory_limit().byte_count, kMaxEffectiveMemoryLimit) +
+         2 * options_.max_transaction_memory_bytes;
+}
+
 StatementContext SessionContext::make_statement_context() {
   const SystemVariables& variables = get_variables();
   const IsolationLevel isolation = transactions_.get_isolation();
@@ -286,6 +314,7 @@ TypedValue SessionContext::get_user_variable(std::string_view name) {
   if (entry == settings_.user_variables.end()) {
     return {Value(), widen_variable_type(Value(), Type())};
   }
+  admit_input(entry->second.value.get().get_external_bytes().size());
   return {entry->second.value.get(), entry->second.type};
 }
 
@@ -332,9 +361,13 @@ std::string SessionContext::get_current_user() const {
   return login_ != nullptr ? login_->get_qualified_name() : get_user();
 }
 
+bool SessionContext::is_interrupted() const {
+  return is_cancelled_.load(std::memory_order_relaxed) || has_timed_out();
+}
+
 void SessionContext::check_interrupt() {
-  yield_if_due();
-  if (is_cancelled_.load(std::memory_order_relaxed) || has_timed_out()) {
+  pass_preemption_point();
+  if (is_interrupted()) {
     throw_error(ErrorNumber::kQueryInterrupted, "Query execution was interrupted");
   }
 }

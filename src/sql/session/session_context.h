@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/resources/session_meter.h"
 #include "sql/access/logins.h"
 #include "sql/executor/executor.h"
 #include "sql/expression/context.h"
@@ -27,7 +28,7 @@ inline constexpr std::string_view kStatementTableName("\0", 1);
 [[noreturn]] void throw_table_lock_error(std::string_view name, bool is_locked_for_reading);
 
 // A session's state, and the services that statements use. Methods throw SqlError.
-class SessionContext final : public StatementHost, public SessionAccess {
+class SessionContext final : public StatementHost, public SessionAccess, private StatementLimits {
  public:
   // A table that exists only for the running statement.
   struct StatementTable {
@@ -77,6 +78,10 @@ class SessionContext final : public StatementHost, public SessionAccess {
   void abandon_statement();
   // Publishes the statement's conditions and releases its memory.
   void end_statement();
+  // From here on, the statement may have committed, so lack of memory no longer fails it.
+  void lift_memory_limits();
+  // The most bytes of one result row.
+  std::uint64_t get_max_row_bytes() const;
   void cancel() { is_cancelled_.store(true, std::memory_order_relaxed); }
   bool has_timed_out() const { return deadline_ != kNoDeadline && runtime_.now() >= deadline_; }
 
@@ -178,6 +183,11 @@ class SessionContext final : public StatementHost, public SessionAccess {
   std::optional<std::uint64_t> find_named_lock_holder(std::string_view name) override;
 
  private:
+  // StatementLimits.
+  std::uint64_t get_max_statement_bytes() const override;
+  std::uint64_t get_max_account_bytes() const override;
+  bool is_interrupted() const override;
+
   void apply_handshake_collation();
   void load_catalog();
   void require_definer_privileges(const ViewScope& scope, std::string_view database,

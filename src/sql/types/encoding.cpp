@@ -5,6 +5,7 @@
 
 #include "base/coding.h"
 #include "sql/error.h"
+#include "sql/preemption.h"
 #include "sql/types/numeric.h"
 
 namespace tenantdb::sql {
@@ -169,6 +170,7 @@ void append_key(std::string& key, Value value, const Type& type, std::uint32_t p
     case ValueKind::kString: {
       std::string_view text = value.as_string();
       if (prefix_length != 0) text = get_prefix(text, prefix_length, type.get_charset());
+      admit_input(text.size());
       return type.collation->append_key(key += kValueKey, text);
     }
   }
@@ -211,6 +213,7 @@ void append_value(std::string& output, Value value) {
       return append_fixed(output += kDoubleTag, value.as_double());
     case ValueKind::kString:
       if (value.as_string().size() > 0xFF - kShortStringTag) {
+        admit_input(value.as_string().size());
         return append_length_prefixed(output += kStringTag, value.as_string());
       }
       output += static_cast<char>(kShortStringTag + value.as_string().size());

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "base/resources/allocation_sampler.h"
 #include "txn/store/queue_reader.h"
 
 namespace tenantdb::txn {
@@ -54,6 +55,7 @@ void CommitApplier::run_background() {
 }
 
 Result<void> CommitApplier::apply_committed(bool may_wait) {
+  const UnchargedScope uncharged;
   TDB_ASSIGN(const auto storage, storage_manager_.open());
   const Progress progress = log_.get_progress();
   QueueReader reader(context_, log_, RecordIndex::get_first_after(progress.applied));

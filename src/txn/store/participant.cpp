@@ -1,6 +1,7 @@
 #include "txn/store/participant.h"
 
 #include "base/coding.h"
+#include "base/resources/allocation_sampler.h"
 #include "txn/store/account_state.h"
 
 namespace tenantdb::txn {
@@ -19,6 +20,7 @@ Result<void> EngineParticipant::prepare(const PrepareRequest& request) {
 }
 
 void EngineParticipant::stage(std::string_view records) {
+  const UnchargedScope uncharged;
   const Sequence staged = engine_.get_staged_sequence();
   while (!records.empty()) {
     const Sequence sequence = load_fixed<changelog::RecordHeader>(records.data()).sequence;

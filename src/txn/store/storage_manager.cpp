@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "base/resources/allocation_sampler.h"
 #include "base/task_group.h"
 #include "changelog/log_readers.h"
 #include "txn/store/queue_reader.h"
@@ -71,6 +72,7 @@ Result<std::shared_ptr<AccountStorage>> StorageManager::open() {
 }
 
 Result<std::shared_ptr<AccountStorage>> StorageManager::open_files() {
+  const UnchargedScope uncharged;
   const std::lock_guard open_guard(open_mutex_);
   TDB_TRY(log_.check_health());
   if (std::shared_ptr<AccountStorage> storage = get_if_open()) {

@@ -1,5 +1,6 @@
 // The end of a LocalTransaction: commit and rollback.
 
+#include "base/resources/session_meter.h"
 #include "txn/transaction/effects.h"
 #include "txn/transaction/local_transaction.h"
 #include "txn/transaction/snapshot_budget.h"
@@ -69,6 +70,7 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits) {
     return rollback();
   }
   TDB_TRY(shared_.pipeline.admit_commit(writes_.get_mark(), limits.max_commits_per_second));
+  count_request_writes(writes_.get_mark());
   TDB_ASSIGN(const Sequence sequence, sequence_commit(effects, limits.max_data_bytes));
   notify_watchers(effects);
   // Locking reads see a staged commit, so the next writer of a hot row need not wait for the sync.

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace tenantdb {
+
+std::int64_t read_resident_bytes();
+
+// The machine's memory, or the lowest limit of the process's cgroup and its ancestors if that is
+// less. `root_directory` contains proc/ and sys/.
+std::uint64_t read_available_memory_bytes(const std::string& root_directory = "/");
+
+}  // namespace tenantdb

@@ -1,0 +1,187 @@
+#include "base/resources/resource_governor.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/heap_trimmer.h"
+#include "base/log.h"
+#include "base/resources/process_memory.h"
+#include "base/resources/session_meter.h"
+
+namespace tenantdb {
+namespace {
+
+constexpr Duration kBusyCheckInterval = 10ms;
+constexpr Duration kIdleCheckInterval = 100ms;
+// How long an evicted request has to fail before its session is closed, and that session to end.
+constexpr Duration kEvictionTimeout = 1s;
+// A smaller charge may be a sampling error.
+constexpr std::int64_t kMinEvictedAccountBytes = 4 * kSampleBytes;
+constexpr Duration kRateInterval = 1s;
+constexpr Duration kRateTimeConstant = 3s;
+constexpr Duration kUnusedAccountLifetime = 30s;
+
+}  // namespace
+
+ResourceGovernor::ResourceGovernor(std::size_t cpu_count, std::uint64_t max_process_bytes)
+    : max_process_bytes_(
+          static_cast<std::int64_t>(std::min<std::uint64_t>(max_process_bytes, INT64_MAX))),
+      memory_budget_(max_process_bytes_ / 2),
+      workers_(cpu_count),
+      monitor_([this] { run_monitor(); }) {}
+
+ResourceGovernor::~ResourceGovernor() {
+  is_stopping_.set();
+  monitor_.join();
+}
+
+UsageReport ResourceGovernor::get_usage(const std::string& account_name) const {
+  const std::lock_guard guard(mutex_);
+  const auto entry = accounts_.find(account_name);
+  if (entry == accounts_.end()) {
+    return {};
+  }
+  UsageReport report = entry->second.rates;
+  report.memory_bytes = entry->second.usage->memory_bytes;
+  return report;
+}
+
+ResourceStatistics ResourceGovernor::get_statistics() const {
+  return {MemoryCharge::get_process_bytes(), MemoryCharge::get_peak_process_bytes(), memory_budget_,
+          eviction_count_, workers_.get_thread_count()};
+}
+
+std::shared_ptr<AccountUsage> ResourceGovernor::open_account(const std::string& name) {
+  const std::lock_guard guard(mutex_);
+  Account& account = accounts_[name];
+  if (account.usage == nullptr) {
+    account.usage = std::make_shared<AccountUsage>(name);
+  }
+  account.last_use_time = std::chrono::steady_clock::now();
+  return account.usage;
+}
+
+void ResourceGovernor::add_session(SessionMeter& session) {
+  const std::lock_guard guard(mutex_);
+  accounts_.at(session.get_account()->name).sessions.insert(&session);
+}
+
+void ResourceGovernor::remove_session(SessionMeter& session) {
+  const std::lock_guard guard(mutex_);
+  accounts_.at(session.get_account()->name).sessions.erase(&session);
+  if (victim_ == &session) {
+    victim_ = nullptr;
+  }
+}
+
+bool ResourceGovernor::has_memory_for(const AccountUsage& account, std::int64_t byte_count) const {
+  const std::int64_t budget = memory_budget_;
+  const bool is_small = account.memory_bytes + byte_count <= budget / 32;
+  return MemoryCharge::get_process_bytes() + byte_count <= budget + (is_small ? budget / 4 : 0);
+}
+
+void ResourceGovernor::run_monitor() {
+  set_up_thread("governor", ThreadKind::kBackground);
+  TimePoint now = std::chrono::steady_clock::now();
+  TimePoint rate_time = now;
+  for (Duration delay = 0s; !is_stopping_.wait_until(now + delay);) {
+    update_memory_budget();
+    now = std::chrono::steady_clock::now();
+    const std::int64_t required_bytes =
+        MemoryCharge::get_process_bytes() + requested_bytes_.exchange(0);
+    if (required_bytes > memory_budget_) {
+      evict_largest_session(now);
+    }
+    if (now - rate_time >= kRateInterval) {
+      update_rates(now, now - std::exchange(rate_time, now));
+    }
+    const bool is_busy = required_bytes > memory_budget_ / 4 || workers_.get_thread_count() > 0;
+    delay = is_busy ? kBusyCheckInterval : kIdleCheckInterval;
+  }
+}
+
+// The last quarter of the limit is for what requests allocate between two preemption points.
+void ResourceGovernor::update_memory_budget() {
+  const std::int64_t target_bytes = max_process_bytes_ / 4 * 3;
+  if (read_resident_bytes() <= target_bytes) {
+    memory_budget_ = std::min(memory_budget_ + max_process_bytes_ / 64, max_process_bytes_ / 2);
+    return;
+  }
+  HeapTrimmer::release_free_pages();
+  const std::int64_t other_bytes = read_resident_bytes() - MemoryCharge::get_process_bytes();
+  memory_budget_ =
+      std::clamp(target_bytes - other_bytes, max_process_bytes_ / 8, max_process_bytes_ / 2);
+}
+
+void ResourceGovernor::evict_largest_session(TimePoint now) {
+  std::unique_lock lock(mutex_);
+  if (is_eviction_pending(now)) {
+    return;
+  }
+  victim_ = find_largest_session();
+  if (victim_ == nullptr) {
+    return;
+  }
+  const std::shared_ptr<AccountUsage> account = victim_->get_account();
+  const std::int64_t session_bytes = victim_->get_required_bytes();
+  const bool fails_request = victim_->try_evict_request();
+  victim_deadline_ = now + kEvictionTimeout;
+  is_victim_closed_ = !fails_request;
+  if (is_victim_closed_) {
+    victim_->close_session();
+  }
+  lock.unlock();
+  ++eviction_count_;
+  log_warning("limits.server_memory is reached, {}: account={} session_bytes={} account_bytes={}",
+              fails_request ? "failing a statement" : "closing a session", account->name,
+              session_bytes, account->memory_bytes.load());
+}
+
+bool ResourceGovernor::is_eviction_pending(TimePoint now) {
+  if (victim_ == nullptr || !(is_victim_closed_ || victim_->is_request_evicted())) {
+    return false;
+  }
+  // A request that waits for its client or for a lock reaches no preemption point.
+  if (now >= victim_deadline_ && !std::exchange(is_victim_closed_, true)) {
+    victim_->close_session();
+    victim_deadline_ = now + kEvictionTimeout;
+  }
+  return now < victim_deadline_;
+}
+
+SessionMeter* ResourceGovernor::find_largest_session() const {
+  SessionMeter* largest_session = nullptr;
+  std::int64_t largest_account_bytes = kMinEvictedAccountBytes;
+  for (const auto& [name, account] : accounts_) {
+    std::int64_t account_bytes = 0;
+    for (const SessionMeter* session : account.sessions) {
+      account_bytes += session->get_required_bytes();
+    }
+    if (account_bytes > largest_account_bytes) {
+      largest_account_bytes = account_bytes;
+      largest_session = std::ranges::max(account.sessions, {}, &SessionMeter::get_required_bytes);
+    }
+  }
+  return largest_session;
+}
+
+void ResourceGovernor::update_rates(TimePoint now, Duration interval) {
+  const double weight = 1 - std::exp(-to_seconds(interval) / to_seconds(kRateTimeConstant));
+  const auto update_rate = [&](double& rate, std::atomic<std::uint64_t>& total, double unit) {
+    rate += weight * (static_cast<double>(total.exchange(0)) * unit / to_seconds(interval) - rate);
+  };
+  const std::lock_guard guard(mutex_);
+  for (auto& [name, account] : accounts_) {
+    update_rate(account.rates.cpu_count, account.usage->cpu_nanoseconds, to_seconds(1ns));
+    update_rate(account.rates.read_bytes_per_second, account.usage->read_bytes, 1);
+    update_rate(account.rates.written_bytes_per_second, account.usage->written_bytes, 1);
+    if (account.usage.use_count() > 1) {
+      account.last_use_time = now;
+    }
+  }
+  absl::erase_if(accounts_, [&](const auto& entry) {
+    return now - entry.second.last_use_time > kUnusedAccountLifetime;
+  });
+}
+
+}  // namespace tenantdb

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <thread>
+
+#include "base/resources/account_usage.h"
+#include "base/resources/preemption_ticker.h"
+#include "base/resources/request_workers.h"
+#include "base/sync.h"
+
+namespace tenantdb {
+
+class SessionMeter;
+
+// One account's use of this process. The rates are means over the last few seconds.
+struct UsageReport {
+  double cpu_count = 0;  // CPU seconds per second.
+  double read_bytes_per_second = 0;
+  double written_bytes_per_second = 0;
+  std::int64_t memory_bytes = 0;
+};
+
+struct ResourceStatistics {
+  std::int64_t memory_bytes = 0;
+  std::int64_t peak_memory_bytes = 0;
+  std::int64_t memory_budget_bytes = 0;
+  std::uint64_t eviction_count = 0;
+  std::size_t worker_count = 0;
+};
+
+// Shares a process's CPUs and memory among the sessions that SessionMeters measure. When their
+// memory exceeds the budget, it evicts the largest session of the largest account: its request
+// fails, or the session is closed if that would not free the memory. Thread-safe.
+class ResourceGovernor {
+ public:
+  // Sessions get half of `max_process_bytes`, and less while the rest of the process needs more.
+  ResourceGovernor(std::size_t cpu_count, std::uint64_t max_process_bytes);
+  // Requires: no SessionMeter refers to it.
+  ~ResourceGovernor();
+
+  UsageReport get_usage(const std::string& account_name) const;
+  ResourceStatistics get_statistics() const;
+
+  // The rest is for SessionMeter.
+
+  std::shared_ptr<AccountUsage> open_account(const std::string& name);
+  void add_session(SessionMeter& session);
+  void remove_session(SessionMeter& session);
+  PreemptionTicker& get_ticker() { return ticker_; }
+  RequestWorkers& get_workers() { return workers_; }
+
+  std::int64_t get_memory_budget() const { return memory_budget_; }
+  // An account that uses little may exceed the budget, so that it does not wait for an eviction.
+  bool has_memory_for(const AccountUsage& account, std::int64_t byte_count) const;
+  // Asks for an eviction, unless the budget has room for `byte_count` by then.
+  void request_memory(std::int64_t byte_count) { requested_bytes_ = byte_count; }
+
+ private:
+  struct Account {
+    std::shared_ptr<AccountUsage> usage;
+    absl::flat_hash_set<SessionMeter*> sessions;
+    UsageReport rates;
+    TimePoint last_use_time;
+  };
+
+  void run_monitor();
+  void update_memory_budget();
+  void evict_largest_session(TimePoint now);
+  // These two require `mutex_`.
+  bool is_eviction_pending(TimePoint now);
+  SessionMeter* find_largest_session() const;
+  void update_rates(TimePoint now, Duration interval);
+
+  const std::int64_t max_process_bytes_;
+  std::atomic<std::int64_t> memory_budget_;
+  std::atomic<std::int64_t> requested_bytes_ = 0;
+  std::atomic<std::uint64_t> eviction_count_ = 0;
+  PreemptionTicker ticker_;
+  RequestWorkers workers_;
+
+  mutable Mutex mutex_;  // Guards the next four members.
+  absl::flat_hash_map<std::string, Account> accounts_;
+  SessionMeter* victim_ = nullptr;  // The evicted session whose memory is awaited.
+  bool is_victim_closed_ = false;
+  TimePoint victim_deadline_;
+
+  Event is_stopping_;
+  std::thread monitor_;
+};
+
+}  // namespace tenantdb

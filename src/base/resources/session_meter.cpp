@@ -1,0 +1,207 @@
+#include "base/resources/session_meter.h"
+
+#include "base/event_loop.h"
+#include "base/resources/preemption_tick.h"
+#include "base/resources/resource_governor.h"
+
+namespace tenantdb {
+namespace {
+
+// A request leaves its event loop once it has run for this long. It must also have passed several
+// preemption points, because the time includes that for which the kernel ran other threads.
+constexpr Duration kMaxTimeOnLoop = 3ms;
+constexpr std::uint32_t kMinPreemptionPointCount = 3;
+constexpr Duration kSlotDuration = 5ms;
+constexpr Duration kReportInterval = 50ms;
+constexpr Duration kMemoryPollInterval = 10ms;
+// A request of this size is never delayed or refused, so that a session can always free memory.
+constexpr std::int64_t kSmallRequestBytes = std::int64_t{1} << 20;
+
+thread_local constinit SessionMeter* current_meter = nullptr;
+
+// Leaves only the process's limit.
+class NoStatementLimits final : public StatementLimits {
+ public:
+  std::uint64_t get_max_statement_bytes() const override { return UINT64_MAX; }
+  std::uint64_t get_max_account_bytes() const override { return UINT64_MAX; }
+  bool is_interrupted() const override { return false; }
+};
+
+TimePoint read_clock() {
+  return std::chrono::steady_clock::now();
+}
+
+}  // namespace
+
+void MeterBinding::swap_with_thread() {
+  std::swap(meter, current_meter);
+  charge_target = exchange_charge_target(charge_target);
+}
+
+SessionMeter::SessionMeter(ResourceGovernor& governor, const std::string& account_name,
+                           std::function<void()> close_session)
+    : governor_(governor),
+      close_session_(std::move(close_session)),
+      account_(governor.open_account(account_name)),
+      charge_(std::make_shared<MemoryCharge>(account_)) {
+  governor_.add_session(*this);
+}
+
+SessionMeter::~SessionMeter() {
+  report_usage();
+  governor_.remove_session(*this);
+}
+
+SessionMeter* SessionMeter::get_current() {
+  return current_meter;
+}
+
+void SessionMeter::begin_request() {
+  governor_.get_ticker().request_ticks();
+  initial_bytes_.store(charge_->get_bytes(), std::memory_order_relaxed);
+  state_.store(State::kRunning, std::memory_order_release);
+  request_cpu_time_ = -unreported_.cpu_time;
+  preemption_point_count_ = 0;
+  start_timer(read_clock());
+}
+
+void SessionMeter::end_request() {
+  limits_ = nullptr;
+  state_.store(State::kIdle, std::memory_order_relaxed);
+  restart_timer();
+  if (is_on_worker_) [[unlikely]] {
+    release_slot();
+    report_usage();
+    is_on_worker_ = false;
+    EventLoop::return_to_loop();
+    governor_.get_workers().release_thread();
+  } else if (timer_start_ >= report_time_) {
+    report_usage();
+  }
+  if (EventLoop* loop = EventLoop::get_current()) {
+    loop->get_iteration_monitor().set_run_account(account_->name);
+  }
+}
+
+Result<void> SessionMeter::admit_work(std::size_t input_bytes) {
+  governor_.get_ticker().request_ticks();
+  restart_timer();
+  if (timer_start_ >= report_time_) {
+    report_usage();
+  }
+  const bool is_long = ++preemption_point_count_ >= kMinPreemptionPointCount &&
+                       request_cpu_time_ + unreported_.cpu_time >= kMaxTimeOnLoop;
+  if (!is_on_worker_ && (is_long || input_bytes >= kLargeInputBytes)) {
+    leave_event_loop();
+  }
+  const auto byte_count = static_cast<std::int64_t>(input_bytes);
+  while (true) {
+    // The slot comes first: only its few holders can pass the check for the same free memory.
+    if (is_on_worker_) {
+      renew_slot();
+    }
+    yield_if_due();
+    TDB_TRY(check_memory_limits(byte_count));
+    if (!must_wait_for_memory(byte_count)) {
+      return {};
+    }
+    awaited_bytes_ = byte_count;
+    governor_.request_memory(byte_count);
+    get_current_task().park(read_clock() + kMemoryPollInterval);
+    awaited_bytes_ = 0;
+  }
+}
+
+Result<void> SessionMeter::admit_request(std::size_t byte_count) {
+  static constexpr NoStatementLimits kNoLimits;
+  limits_ = &kNoLimits;
+  Result<void> result = admit_work(byte_count);
+  limits_ = nullptr;
+  return result;
+}
+
+void SessionMeter::leave_event_loop() {
+  if (EventLoop::get_current() == nullptr) {
+    return;
+  }
+  if (BlockingPool* pool = governor_.get_workers().try_reserve_thread()) {
+    EventLoop::continue_on_thread(*pool);
+    is_on_worker_ = true;
+    worker_cpu_time_ = read_thread_cpu_time();
+  }
+}
+
+void SessionMeter::renew_slot() {
+  if (slot_deadline_ && timer_start_ < *slot_deadline_) {
+    return;
+  }
+  release_slot();
+  if (governor_.get_workers().acquire_slot(*account_, [this] { return is_interrupted(); })) {
+    slot_deadline_ = read_clock() + kSlotDuration;
+  }
+}
+
+void SessionMeter::release_slot() {
+  if (std::exchange(slot_deadline_, std::nullopt)) {
+    governor_.get_workers().release_slot(*account_);
+  }
+}
+
+// On a loop, elapsed time stands for CPU time, whose clock costs a system call.
+void SessionMeter::restart_timer() {
+  const TimePoint now = read_clock();
+  if (is_on_worker_) {
+    const Duration cpu_time = read_thread_cpu_time();
+    count_cpu_time(cpu_time - std::exchange(worker_cpu_time_, cpu_time));
+  } else if (EventLoop::get_current() != nullptr) {
+    stop_timer(now);
+  }
+  start_timer(now);
+}
+
+void SessionMeter::report_usage() {
+  const Usage usage = std::exchange(unreported_, {});
+  request_cpu_time_ += usage.cpu_time;
+  account_->cpu_nanoseconds += usage.cpu_time.count();
+  account_->read_bytes += usage.read_bytes;
+  account_->written_bytes += usage.written_bytes;
+  report_time_ = timer_start_ + kReportInterval;
+}
+
+Result<void> SessionMeter::check_memory_limits(std::int64_t input_bytes) const {
+  const std::int64_t request_bytes = get_request_bytes() + input_bytes;
+  if (limits_ == nullptr || request_bytes <= kSmallRequestBytes) {
+    return {};
+  }
+  if (std::cmp_greater(request_bytes, limits_->get_max_statement_bytes())) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the statement needs more than its limit of {} bytes",
+                      limits_->get_max_statement_bytes());
+  }
+  if (std::cmp_greater(account_->memory_bytes + input_bytes, limits_->get_max_account_bytes())) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the account's sessions together need more than {} bytes",
+                      limits_->get_max_account_bytes());
+  }
+  if (is_request_evicted() || request_bytes > governor_.get_memory_budget()) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the server has reached limits.server_memory, and this statement is its "
+                      "largest consumer: statement_bytes={}",
+                      request_bytes);
+  }
+  return {};
+}
+
+bool SessionMeter::must_wait_for_memory(std::int64_t input_bytes) const {
+  return limits_ != nullptr && get_request_bytes() + input_bytes > kSmallRequestBytes &&
+         !governor_.has_memory_for(*account_, input_bytes) && !is_interrupted();
+}
+
+bool SessionMeter::try_evict_request() {
+  const std::int64_t request_bytes = get_request_bytes() + awaited_bytes_;
+  State expected = State::kRunning;
+  return request_bytes > std::max(kSmallRequestBytes, initial_bytes_.load()) &&
+         state_.compare_exchange_strong(expected, State::kEvicted);
+}
+
+}  // namespace tenantdb

@@ -1,0 +1,166 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/resources/account_usage.h"
+#include "base/resources/allocation_sampler.h"
+#include "base/resources/preemption_tick.h"
+#include "base/result.h"
+#include "base/time.h"
+
+namespace tenantdb {
+
+class ResourceGovernor;
+class SessionMeter;
+
+// What a task's work is charged to. Schedulers install it on the thread while the task runs.
+struct MeterBinding {
+  void swap_with_thread();
+
+  SessionMeter* meter = nullptr;
+  ChargeTarget charge_target = nullptr;
+};
+
+// What a running statement may use. It must outlive its use by a SessionMeter.
+class StatementLimits {
+ public:
+  virtual std::uint64_t get_max_statement_bytes() const = 0;
+  virtual std::uint64_t get_max_account_bytes() const = 0;
+  // Whether the statement was killed or has timed out, which ends its waits.
+  virtual bool is_interrupted() const = 0;
+
+ protected:
+  ~StatementLimits() = default;
+};
+
+// Measures the CPU time, memory and I/O of one session, and keeps its requests from delaying other
+// accounts. Only the task that serves the session calls its methods, unless they say otherwise.
+class SessionMeter {
+ public:
+  // Charges the calling task's work to `meter`, which may be null, during its lifetime.
+  class Scope {
+   public:
+    explicit Scope(SessionMeter* meter) : binding_{meter, meter ? &meter->charge_ : nullptr} {
+      binding_.swap_with_thread();
+    }
+    Scope(const Scope&) = delete;
+    ~Scope() { binding_.swap_with_thread(); }
+
+   private:
+    MeterBinding binding_;
+  };
+
+  // One request. It may continue on a worker thread from any call of admit_work(), and is back on
+  // its event loop when the destructor returns. No reference to a thread-local variable may be
+  // kept across either.
+  class Request {
+   public:
+    explicit Request(SessionMeter& meter) : meter_(meter), scope_(&meter) { meter.begin_request(); }
+    ~Request() { meter_.end_request(); }
+
+   private:
+    SessionMeter& meter_;
+    const Scope scope_;
+  };
+
+  // Another thread calls `close_session` to reclaim the session's memory.
+  SessionMeter(ResourceGovernor& governor, const std::string& account_name,
+               std::function<void()> close_session);
+  SessionMeter(const SessionMeter&) = delete;
+  ~SessionMeter();
+
+  // Null unless the calling task is running a request.
+  static SessionMeter* get_current();
+
+  // A preemption point: call it when the tick has advanced, and with `input_bytes` before work on
+  // at least kLargeInputBytes. Moves a long request to a worker, and waits for a slot and for
+  // memory. Fails with kResourceExhausted, but only while limits are set.
+  // Requires: no std::mutex or SpinLock is held.
+  Result<void> admit_work(std::size_t input_bytes = 0);
+  // As admit_work(), before a request of `byte_count` bytes is buffered. It needs no limits to
+  // fail.
+  Result<void> admit_request(std::size_t byte_count);
+  // Null while the request must not fail, as during and after its commit.
+  void set_limits(const StatementLimits* limits) { limits_ = limits; }
+
+  // Call it before the thread blocks. Only the next preemption point takes a slot again, because
+  // the caller may wake with a lock that others need.
+  void release_slot();
+  // For the event loop, when it suspends and resumes the request.
+  void stop_timer(TimePoint now) { count_cpu_time(now - timer_start_); }
+  void start_timer(TimePoint now) { timer_start_ = now; }
+
+  void count_cpu_time(Duration duration) { unreported_.cpu_time += duration; }
+  void count_read_bytes(std::uint64_t byte_count) { unreported_.read_bytes += byte_count; }
+  void count_written_bytes(std::uint64_t byte_count) { unreported_.written_bytes += byte_count; }
+
+  // These are callable from any thread.
+  const std::shared_ptr<AccountUsage>& get_account() const { return account_; }
+  // Includes the memory that it waits for.
+  std::int64_t get_required_bytes() const { return charge_->get_bytes() + awaited_bytes_; }
+  // Makes the running request fail, if that holds most of the session's memory.
+  bool try_evict_request();
+  bool is_request_evicted() const { return state_ == State::kEvicted; }
+  void close_session() const { close_session_(); }
+
+ private:
+  enum class State : std::uint8_t { kIdle, kRunning, kEvicted };
+
+  struct Usage {
+    Duration cpu_time{};
+    std::uint64_t read_bytes = 0;
+    std::uint64_t written_bytes = 0;
+  };
+
+  void begin_request();
+  void end_request();
+  void leave_event_loop();
+  void renew_slot();
+  void restart_timer();
+  void report_usage();
+  bool is_interrupted() const { return limits_ != nullptr && limits_->is_interrupted(); }
+  std::int64_t get_request_bytes() const { return charge_->get_bytes() - initial_bytes_; }
+  Result<void> check_memory_limits(std::int64_t input_bytes) const;
+  bool must_wait_for_memory(std::int64_t input_bytes) const;
+
+  ResourceGovernor& governor_;
+  const std::function<void()> close_session_;
+  const std::shared_ptr<AccountUsage> account_;
+  const std::shared_ptr<MemoryCharge> charge_;
+  Usage unreported_;  // Collected here, because all of an account's sessions share its totals.
+  TimePoint report_time_;
+  TimePoint timer_start_;
+  Duration worker_cpu_time_{};  // The CPU clock of the worker at `timer_start_`.
+
+  // The running request.
+  std::atomic<State> state_ = State::kIdle;
+  std::atomic<std::int64_t> initial_bytes_ = 0;
+  std::atomic<std::int64_t> awaited_bytes_ = 0;
+  const StatementLimits* limits_ = nullptr;
+  Duration request_cpu_time_{};  // Excludes `unreported_`.
+  std::uint32_t preemption_point_count_ = 0;
+  bool is_on_worker_ = false;
+  std::optional<TimePoint> slot_deadline_;  // Set while it has a slot.
+};
+
+// These do nothing outside a request.
+
+// A preemption point before work on `byte_count` bytes that must not fail.
+inline void leave_loop_if_large(std::size_t byte_count) {
+  if (byte_count >= kLargeInputBytes && SessionMeter::get_current() != nullptr) [[unlikely]] {
+    static_cast<void>(SessionMeter::get_current()->admit_work(byte_count));
+  }
+}
+
+inline void count_request_writes(std::uint64_t byte_count) {
+  if (SessionMeter* meter = SessionMeter::get_current()) {
+    meter->count_written_bytes(byte_count);
+  }
+}
+
+}  // namespace tenantdb

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/resources/preemption_tick.h"
+
+// Preemption points for code that has no session at hand (see SessionMeter::admit_work). They may
+// suspend, continue on another thread, and throw error 1037.
+namespace tenantdb::sql {
+
+void pass_preemption_point(std::size_t input_bytes = 0);
+
+// Call it before a pass over `byte_count` bytes, or before allocating them.
+inline void admit_input(std::size_t byte_count) {
+  if (byte_count >= kLargeInputBytes) [[unlikely]] {
+    pass_preemption_point(byte_count);
+  }
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,158 @@
+"""No account can take a process's event loops, memory or sessions from its neighbours."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+
+import pymysql
+import pytest
+
+from harness import query_rows, query_value, wait_until
+from harness.isolation import read_memory_status
+from harness.raw_client import RawClient
+from harness.sql import get_error_number
+
+MIB = 1 << 20
+OUT_OF_MEMORY_ERROR = 1037
+TOO_MANY_CONNECTIONS_ERROR = 1040
+INTERRUPTED_ERROR = 1317
+STATEMENT_TIMEOUT_ERROR = 1969
+SERVER_MEMORY_BYTES = 512 * MIB
+# Each of the 100 rows takes seconds, and no value is large.
+EXPENSIVE_SCAN = "SELECT COUNT(*) FROM posts WHERE " + " OR ".join(
+    f"LOWER(body) LIKE '%spam{index}%'" for index in range(5000)
+)
+
+
+def create_blog(cluster):
+    account = cluster.create_account(server="s0")
+    account.execute(
+        "CREATE DATABASE d", "USE d",
+        "CREATE TABLE posts (id INT PRIMARY KEY, body LONGTEXT) COLLATE utf8mb4_unicode_520_ci",
+        "CREATE TABLE files LIKE posts",
+        "INSERT INTO posts VALUES " + ",".join(
+            f"({index}, REPEAT('Some text ', 10000))" for index in range(100)),
+        "INSERT INTO files VALUES (1, REPEAT('Some text ', 800000))",
+    )
+    return account
+
+
+@pytest.fixture
+def small_cluster(make_cluster):
+    return make_cluster(server_count=1, gateway_count=1, settings={
+        "limits.server_memory": SERVER_MEMORY_BYTES, "threads": 2,
+    })
+
+
+def read_metric(cluster, name):
+    return cluster.servers[0].read_metrics()[f"tenantdb_{name}"]
+
+
+def test_time_limit_and_kill_interrupt_an_expensive_row(small_cluster):
+    account = create_blog(small_cluster)
+    with account.connect("d") as connection, ThreadPoolExecutor() as pool:
+        limited_scan = f"SET STATEMENT max_statement_time = 0.2 FOR {EXPENSIVE_SCAN}"
+        assert get_error_number(connection, limited_scan) == STATEMENT_TIMEOUT_ERROR
+        scan = pool.submit(get_error_number, connection, EXPENSIVE_SCAN)
+        wait_until(lambda: read_metric(small_cluster, "long_requests") == 1)
+        account.execute(f"KILL QUERY {connection.thread_id()}")
+        assert scan.result() == INTERRUPTED_ERROR
+        assert read_metric(small_cluster, "long_requests") == 0
+
+
+def test_neighbour_commits_and_moves_while_scans_run(make_cluster):
+    cluster = make_cluster(settings={"threads": 2})
+    account, neighbour = create_blog(cluster), cluster.create_account(server="s0")
+    with ThreadPoolExecutor(6) as pool, ExitStack() as stack:
+        connections = [stack.enter_context(account.connect("d", "s0")) for _ in range(6)]
+        scans = [pool.submit(get_error_number, entry, EXPENSIVE_SCAN) for entry in connections]
+        wait_until(lambda: read_metric(cluster, "long_requests") == 6)
+        neighbour.execute("CREATE DATABASE d")
+        assert neighbour.move_to("s2")["state"] == "completed"
+        assert not any(scan.done() for scan in scans)
+        account.execute(*(f"KILL QUERY {entry.thread_id()}" for entry in connections))
+        assert {scan.result() for scan in scans} == {INTERRUPTED_ERROR}
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT {columns} FROM files",
+    "SELECT COUNT(DISTINCT {columns}) FROM files",
+    "SELECT id FROM files ORDER BY {expressions}",
+    "INSERT INTO wide SELECT {columns} FROM files",
+    "SELECT 1 IN ({literals})",
+])
+def test_oversized_statement_fails_within_the_memory_limit(small_cluster, statement):
+    account = create_blog(small_cluster)
+    account.execute(f"CREATE TABLE d.wide ({','.join(f'c{n} LONGBLOB' for n in range(200))})")
+    text = statement.format(
+        columns=",".join(["body"] * 200), literals=",".join(["1"] * 7_000_000),
+        expressions=",".join(f"SUBSTR(body, {index + 1})" for index in range(200)),
+    )
+    with account.connect("d", "g0") as connection:
+        assert get_error_number(connection, text) == OUT_OF_MEMORY_ERROR
+        assert len(query_value(connection, "SELECT body FROM files")) == 8_000_000
+    assert read_memory_status(small_cluster.servers[0], "VmHWM") < SERVER_MEMORY_BYTES
+    wait_until(lambda: read_metric(small_cluster, "session_memory_bytes") < 8 * MIB)
+
+
+def test_accounts_together_stay_within_the_memory_limit(small_cluster):
+    """Each statement needs 100 MB while it waits for its lock, so at most two fit."""
+    statement = "SELECT LENGTH(CONCAT(REPEAT(body, 500), REPEAT(body, 500), GET_LOCK('gate', 60)))"
+    accounts = [create_blog(small_cluster) for _ in range(3)]
+    with ThreadPoolExecutor(12) as pool:
+        with ExitStack() as stack:
+            for account in accounts:
+                query_rows(stack.enter_context(account.connect()), "DO GET_LOCK('gate', 0)")
+            runs = [pool.submit(account.execute, f"{statement} FROM d.posts LIMIT 1")
+                    for account in accounts * 4]
+            wait_until(lambda: sum(run.done() for run in runs) >= 10, timeout=50)
+            neighbour = small_cluster.create_account()
+            assert neighbour.execute("SELECT LENGTH(REPEAT('x', 1500000))") == [(1_500_000,)]
+        assert sum(run.exception() is not None for run in runs) >= 10
+    assert read_metric(small_cluster, "memory_evictions_total") > 0
+    assert read_memory_status(small_cluster.servers[0], "VmHWM") < SERVER_MEMORY_BYTES
+
+
+def test_slow_readers_stay_within_the_memory_limit(small_cluster):
+    account = create_blog(small_cluster)
+    with ExitStack() as stack:
+        for _ in range(16):
+            client = stack.enter_context(RawClient(small_cluster.servers[0].sql_port))
+            client.log_in(account.name, account.password)
+            client.send_command(b"\x03SELECT body, body, body, body, body, body FROM d.files")
+        wait_until(lambda: read_metric(small_cluster, "memory_evictions_total") >= 2)
+        assert small_cluster.create_account().execute("SELECT 1") == [(1,)]
+    assert read_memory_status(small_cluster.servers[0], "VmHWM") < SERVER_MEMORY_BYTES
+    assert f"account={account.name} session_bytes=" in small_cluster.servers[0].read_log()
+
+
+def test_gateway_closes_the_idle_sessions_that_hold_its_memory(small_cluster):
+    account, neighbour = small_cluster.create_account(), small_cluster.create_account()
+    gateway = small_cluster.get_member("g0")
+    with ExitStack() as stack, neighbour.connect(server="g0") as connection:
+        for _ in range(24):
+            client = stack.enter_context(RawClient(gateway.sql_port))
+            client.log_in(account.name, account.password)
+            long_data = b"\x18" + client.prepare("SELECT ?") + b"\0\0" + bytes(MIB // 8)
+            with suppress(ConnectionError):
+                for _ in range(120):
+                    client.send_command(long_data)
+        wait_until(lambda: f"closing a session: account={account.name} " in gateway.read_log())
+        wait_until(lambda: gateway.read_metrics()["tenantdb_session_memory_bytes"] <= 256 * MIB)
+        assert query_value(connection, "SELECT 1") == 1
+
+
+def test_forwarded_sessions_count_against_max_connections(make_cluster):
+    cluster = make_cluster(server_count=1, gateway_count=1, start=False)
+    cluster.servers[0].configure({"sql.max_connections": 5})
+    cluster.start()
+    account = cluster.create_account()
+    with ExitStack() as stack:
+        for member in ["s0", "g0", "g0", "g0", "g0"]:
+            connection = stack.enter_context(account.connect(server=member))
+        for member in ["g0", "s0"]:
+            with pytest.raises(pymysql.Error) as raised:
+                account.connect(server=member)
+            assert raised.value.args[0] == TOO_MANY_CONNECTIONS_ERROR
+        assert query_value(connection, "SELECT 1") == 1
+    wait_until(lambda: read_metric(cluster, "sessions") == 0)
+    account.connect(server="g0").close()
