@@ -21,13 +21,35 @@ bool is_per_loop(Lane lane) {
   return lane == Lane::kSession || lane == Lane::kConfirmation;
 }
 
-// The first bytes that the dialing side sends.
+// The first bytes that each side sends. The version changes only for an incompatible protocol.
 struct Greeting {
   std::array<char, 4> magic = {'T', 'D', 'B', 'R'};
-  std::uint8_t version = 1;
+  std::uint8_t version = 2;
   Lane lane = Lane::kControl;
   std::uint16_t loop_index = 0;  // Spreads a peer's connections over the accepting side's loops.
 };
+
+// Sends `greeting`, and returns the peer's if it is of the same protocol version.
+Result<Greeting> exchange_greetings(Stream& transport, const Greeting& greeting,
+                                    TimePoint deadline) {
+  std::string bytes;
+  append_fixed(bytes, greeting);
+  TDB_TRY(transport.write_all(bytes, deadline));
+  if (const Result<void> received = read_exactly(transport, bytes, deadline); !received) {
+    return make_error(received.error().code,
+                      "the peer sent no greeting; it has stopped or needs an upgrade: "
+                      "protocol_version={}: {}",
+                      greeting.version, received.error().message);
+  }
+  const auto peer_greeting = load_fixed<Greeting>(bytes.data());
+  if (peer_greeting.magic != greeting.magic || peer_greeting.version != greeting.version) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the peer runs an incompatible release: peer_protocol_version={} "
+                      "protocol_version={}",
+                      peer_greeting.version, greeting.version);
+  }
+  return peer_greeting;
+}
 
 // What open_stream() returns after stop().
 class FailedStream final : public RpcStream {
@@ -154,9 +176,7 @@ class RpcNode::Implementation {
     const TimePoint deadline = runtime_.now() + kConnectTimeout;
     TDB_ASSIGN(const auto transport, network_.connect(address, deadline));
     TDB_TRY(require_peer_role(*transport, PeerRole::kServer, deadline));
-    std::string bytes;
-    append_fixed(bytes, greeting);
-    TDB_TRY(transport->write_all(bytes, deadline));
+    TDB_TRY(exchange_greetings(*transport, greeting, deadline));
     connection.serve_transport(*transport, kIdleTimeout, [](auto, auto) {});
     return {};
   }
@@ -167,13 +187,7 @@ class RpcNode::Implementation {
     if (caller != PeerRole::kGateway) {
       TDB_TRY(require_role(caller, PeerRole::kServer, "the caller"));
     }
-    std::array<char, sizeof(Greeting)> bytes;
-    TDB_TRY(read_exactly(transport, bytes, deadline));
-    const auto greeting = load_fixed<Greeting>(bytes.data());
-    if (greeting.magic != Greeting{}.magic || greeting.version != Greeting{}.version) {
-      return make_error(ErrorCode::kInvalidArgument, "unsupported protocol: version={} expected={}",
-                        greeting.version, Greeting{}.version);
-    }
+    TDB_ASSIGN(const Greeting greeting, exchange_greetings(transport, {}, deadline));
     TaskGroup reader(runtime_);
     spawn_for_lane(reader, greeting, [&] {
       std::make_shared<RpcConnection>(runtime_, greeting.lane, RpcConnection::Side::kAcceptor)

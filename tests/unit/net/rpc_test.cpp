@@ -4,6 +4,7 @@
 
 #include "base/task_group.h"
 #include "net/socket_network.h"
+#include "net/stream_server.h"
 #include "unit/net/test_tls.h"
 
 namespace tenantdb::net {
@@ -107,6 +108,22 @@ TEST_F(RpcTest, MethodsServeOnlyTheirRoles) {
        {PeerRole::kNone, PeerRole::kOperator, PeerRole::kMonitor, PeerRole::kEtcd}) {
     EXPECT_TRUE(call_as(role, "echo").has_error(ErrorCode::kUnavailable));
   }
+}
+
+TEST_F(RpcTest, PeerWithAnotherProtocolVersionIsRefused) {
+  constexpr std::string_view kFutureGreeting("TDBR\x63\0\0\0", 8);
+  const auto exchange_greetings = [&](Stream& peer) {
+    std::string greeting(kFutureGreeting.size(), '\0');
+    peer.write_all(kFutureGreeting, get_deadline()).value();
+    read_exactly(peer, greeting, get_deadline()).value();
+    EXPECT_TRUE(greeting.starts_with("TDBR\2"));
+    EXPECT_FALSE(peer.read_some(greeting, get_deadline()).has_error(ErrorCode::kTimeout));
+  };
+  exchange_greetings(*network_->connect(address_, get_deadline()).value());
+
+  const StreamServer peer(runtime_, network_->listen("127.0.0.1:0").value(), exchange_greetings);
+  const auto reply = client_.call(peer.get_address(), Lane::kControl, "echo", "", get_deadline());
+  EXPECT_NE(reply.error().message.find("peer_protocol_version=99"), std::string::npos);
 }
 
 TEST_F(RpcTest, OnlyServersAreDialed) {
