@@ -8,7 +8,9 @@
 namespace tenantdb::mysql {
 namespace {
 
+using testing::AllOf;
 using testing::Each;
+using testing::Ge;
 using testing::Le;
 
 constexpr std::size_t kLoopCount = 8;
@@ -82,7 +84,7 @@ TEST_F(LoopBalancerTest, BusyAccountSpreadsAmongMostlyIdleConnections) {
     add_connections(account, 1, 0.001);
   }
   run_intervals(5);
-  EXPECT_THAT(count_connections_by_loop(1), Each(Le(12)));
+  EXPECT_THAT(count_connections_by_loop(1), Each(AllOf(Ge(1), Le(8))));
 }
 
 TEST_F(LoopBalancerTest, LoadOfClosedConnectionsExpires) {
