@@ -49,6 +49,7 @@ Mutation read_mutation(ByteReader& reader) {
       mutation.counter = reader.read_varint();
       break;
     case Mutation::Kind::kAnnotation:
+    case Mutation::Kind::kReceipt:
       mutation.annotation = reader.read_length_prefixed();
       break;
     default:
@@ -141,6 +142,7 @@ void append_mutation(std::string& output, const Mutation& mutation) {
       append_varint(output, mutation.counter);
       break;
     case Mutation::Kind::kAnnotation:
+    case Mutation::Kind::kReceipt:
       append_length_prefixed(output, mutation.annotation);
       break;
   }

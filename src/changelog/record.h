@@ -82,6 +82,7 @@ struct Mutation {
     kDropDatabase,  // Drops every space.
     kRaiseCounter,  // Uses space and counter.
     kAnnotation,    // Uses annotation.
+    kReceipt,       // Uses annotation. It describes the whole commit, not this database.
   };
 
   Kind kind = Kind::kWrite;

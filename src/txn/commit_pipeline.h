@@ -26,6 +26,7 @@ struct KeyChange {
 };
 
 using ChangeVisitor = absl::FunctionRef<Result<void>(const KeyChange&)>;
+using ReceiptVisitor = absl::FunctionRef<Result<void>(Sequence, std::string_view receipt)>;
 
 struct CounterValue {
   Space space;
@@ -51,6 +52,7 @@ struct CommitRequest {
   std::span<const DatabaseId> dropped_databases;
   std::span<const CounterValue> counters;
   std::span<const Annotation> annotations;
+  std::string_view receipt;  // Opaque bytes for CommitPipeline::visit_receipts(), or empty.
   // The pipeline calls this with the commit's sequence, in sequence order, before the commit can be
   // published. It never suspends.
   absl::FunctionRef<void(Sequence)> on_sequenced;
@@ -84,6 +86,8 @@ class CommitPipeline {
   // with kNotFound if retention has removed any.
   virtual Result<void> visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
                                      absl::FunctionRef<void(std::string_view)> visit_drop) = 0;
+  // As visit_history(), for the commits' receipts.
+  virtual Result<void> visit_receipts(Sequence after, Sequence through, ReceiptVisitor visitor) = 0;
   // A read of the engine's files has failed. May close the manager, and suspend.
   virtual void report_read_error(const Error& error) = 0;
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -67,10 +68,35 @@ struct TransactionOptions {
   SessionId session_id{};
 };
 
+// The `count` values of a space's counter that follow `previous_value`.
+struct CounterRange {
+  Space space;
+  std::uint64_t previous_value = 0;
+  std::uint64_t count = 0;
+};
+
+// What a statement got from its server, and must get again when another server repeats it.
+struct StatementInputs {
+  struct Snapshot {
+    Sequence sequence{};
+    Sequence catalog_version{};
+  };
+
+  // If true, the statement uses the members below instead of replacing them.
+  bool is_repeated = false;
+  std::optional<Snapshot> snapshot;
+  std::vector<CounterRange> counter_ranges;  // Of a transaction with several statements.
+  std::size_t used_range_count = 0;
+  // Set if `snapshot` was restored while the transaction held locks. It then shows the locked rows'
+  // newest versions only if nobody has had those locks meanwhile; see SessionHistory.
+  bool needs_unbroken_locks = false;
+};
+
 struct StatementOptions {
   Duration lock_timeout = std::chrono::seconds(50);
   // Lock waits fail with kCancelled while this is true; they notice it within 20 ms.
   const std::atomic<bool>* cancelled = nullptr;
+  StatementInputs* inputs = nullptr;  // Must stay valid until the statement ends.
 };
 
 // The account's limits, which the caller passes with each commit. 0 means no limit.
@@ -147,7 +173,8 @@ class Transaction {
   virtual Result<void> rollback_statement() = 0;
   // These two end the transaction, and work inside or outside a statement. After an error from
   // commit() other than kNotOwner and kOutcomeUnknown, the transaction is rolled back.
-  virtual Result<void> commit(const CommitLimits& limits = {}) = 0;
+  // A commit that changes anything stores `outcome` for TransactionManager::find_session_history().
+  virtual Result<void> commit(const CommitLimits& limits = {}, OptionalValue outcome = {}) = 0;
   virtual Result<void> rollback() = 0;
 
   // Names are compared bytewise. An unknown name is kNotFound. Locks survive a partial rollback.
@@ -164,8 +191,6 @@ class Transaction {
   // Takes the snapshot now unless there is one, and returns its catalog version (see
   // TransactionManager::get_catalog_version).
   virtual Result<Sequence> acquire_snapshot() = 0;
-  // Makes the next plain read take a new snapshot. Requires: no cursor is open.
-  virtual Result<void> release_snapshot() = 0;
   // The value is valid until `buffer` changes, the snapshot is released or the statement ends. A
   // locking read locks the key even if it is absent: use it for uniqueness checks.
   virtual Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,
@@ -212,9 +237,13 @@ class Transaction {
   // Each space has a counter that starts at 0, never decreases and is not rolled back. It becomes
   // durable with the commit of a transaction that has changed it.
 
-  virtual std::uint64_t get_counter(Space space) = 0;
+  virtual Result<std::uint64_t> get_counter(Space space) = 0;
   // Adds `count`, saturating, and returns the previous value.
   virtual Result<std::uint64_t> advance_counter(Space space, std::uint64_t count) = 0;
+  // As advance_counter(), for values that the client may see before the commit: once the statement
+  // has ended, no rollback or crash issues them again. `max_value` is the highest usable one.
+  virtual Result<std::uint64_t> issue_counter_values(Space space, std::uint64_t count,
+                                                     std::uint64_t max_value) = 0;
   virtual Result<void> raise_counter(Space space, std::uint64_t minimum) = 0;
 
   // Locks. A transaction that changes a catalog keeps its locks until its commit is visible.

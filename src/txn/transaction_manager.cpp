@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "txn/replay_barrier.h"
 #include "txn/transaction/local_transaction.h"
 #include "txn/transaction/parked_transactions.h"
 #include "txn/transaction/transaction_transfer.h"
@@ -19,15 +20,16 @@ class LocalTransactionManager final : public TransactionManager,
       : shared_(dependencies),
         runtime_(dependencies.runtime),
         keep_alive_(dependencies.keep_alive),
-        last_id_(runtime_.generate_random()),
+        receipts_(dependencies.pipeline),
+        replay_barrier_(runtime_),
         parked_(runtime_),
         transfer_(shared_, parked_) {}
 
   ~LocalTransactionManager() override { close(); }
 
   std::unique_ptr<Transaction> begin(const TransactionOptions& options) override {
-    const TransactionId id{last_id_.fetch_add(1, std::memory_order_relaxed) + 1};
-    return hand_to_session(std::make_unique<LocalTransaction>(shared_, id, options));
+    return hand_to_session(
+        std::make_unique<LocalTransaction>(shared_, shared_.allocate_transaction_id(), options));
   }
 
   Result<std::unique_ptr<Transaction>> resume(SessionId session_id, TransactionId id) override {
@@ -50,6 +52,22 @@ class LocalTransactionManager final : public TransactionManager,
   }
 
   void roll_back_unresumed(SessionId session_id) override { parked_.roll_back_session(session_id); }
+
+  Sequence get_visible_sequence() const override { return shared_.engine.get_published_sequence(); }
+
+  Result<SessionHistory> find_session_history(SessionId session_id, TransactionId id,
+                                              Sequence after) override {
+    const Sequence through = shared_.engine.get_latest().get_sequence();
+    if (after > through) {
+      return make_error(ErrorCode::kNotFound,
+                        "the account lacks a commit that the session has seen: sequence={} "
+                        "last_sequence={}",
+                        to_number(after), to_number(through));
+    }
+    return receipts_.find_session_history(session_id, id, after, through);
+  }
+
+  ReplayBarrier& get_replay_barrier() override { return replay_barrier_; }
 
   Sequence get_catalog_version() const override {
     return shared_.catalog_versions.get_version(shared_.engine.get_published_sequence());
@@ -78,13 +96,22 @@ class LocalTransactionManager final : public TransactionManager,
   }
 
   Result<void> import_transactions(std::string_view exported, Duration age) override {
-    return transfer_.import_transactions(exported, age);
+    TDB_TRY(transfer_.import_transactions(exported, age));
+    replay_barrier_.note_hand_over();
+    return {};
   }
 
   void close() override {
     shared_.gate.close();
     shared_.locks.close();
     parked_.close();
+  }
+
+  // After an error the reservations stay, which only leaves gaps.
+  bool release_counter_reservations() override {
+    const Gate::Entry entry = shared_.gate.try_enter();
+    const Result<bool> has_committed = entry ? shared_.counters.release_reservations() : false;
+    return has_committed && *has_committed;
   }
 
   bool has_open_transactions() override { return get_open_count() > 0; }
@@ -106,8 +133,8 @@ class LocalTransactionManager final : public TransactionManager,
   const std::weak_ptr<void> keep_alive_;
   std::once_flag attachment_flag_;
   std::unique_ptr<Attachment> attachment_;
-  // Starts at a random value, so that periods of ownership almost surely use disjoint ranges.
-  alignas(64) std::atomic<std::uint64_t> last_id_;
+  ReceiptIndex receipts_;
+  ReplayBarrier replay_barrier_;
   alignas(64) ParkedTransactions parked_;
   TransactionTransfer transfer_;
 };

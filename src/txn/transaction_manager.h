@@ -22,6 +22,7 @@ class Engine;
 namespace tenantdb::txn {
 
 class CommitPipeline;
+class ReplayBarrier;
 
 struct TransactionLimits {
   std::size_t write_set_memory_bytes = std::size_t{8} << 20;  // Beyond this, writes spill to disk.
@@ -50,6 +51,13 @@ struct TransactionStatistics {
 struct AdvanceExport {
   std::string bytes;
   bool is_complete = true;  // Otherwise it has reached its size limit.
+};
+
+// See TransactionManager::find_session_history().
+struct SessionHistory {
+  std::optional<std::string> last_outcome;  // Of the session's last commit, if it made one.
+  // Whether another transaction may have committed after this one had lost its locks.
+  bool has_lost_locks = false;
 };
 
 // State that a higher layer keeps per account, such as SQL's catalog and plan caches.
@@ -89,6 +97,15 @@ class TransactionManager {
   virtual void extend_resume_timeout(std::span<const SessionId> session_ids) = 0;
   // Rolls back the carried transactions that the session has not resumed.
   virtual void roll_back_unresumed(SessionId session_id) = 0;
+
+  // The newest commit that a new snapshot would see. It is final. Lock-free.
+  virtual Sequence get_visible_sequence() const = 0;
+  // Tells what has become of a session, and of its transaction `id`, in the commits after `after`.
+  // It first waits until all sequenced commits are final. kNotFound if the change logs lack them.
+  // Requires: no earlier instance of the session runs here.
+  virtual Result<SessionHistory> find_session_history(SessionId session_id, TransactionId id,
+                                                      Sequence after) = 0;
+  virtual ReplayBarrier& get_replay_barrier() = 0;
 
   // Rises with each visible commit that changes a catalog (Space::is_catalog). Views with equal
   // versions have equal catalogs, so key caches by it. A statement that has locked its tables and
@@ -130,6 +147,9 @@ class TransactionManager {
   // imported transactions are dropped. Commits that are sequenced still report their outcome.
   virtual void close() = 0;
 
+  // Call it before closing an idle account, so that its counters reopen without gaps. Returns
+  // whether it has sequenced a commit, which it does not wait for.
+  virtual bool release_counter_reservations() = 0;
   // Whether any transaction is open or waits to be resumed.
   virtual bool has_open_transactions() = 0;
   virtual TransactionStatistics get_statistics() const = 0;

@@ -173,7 +173,8 @@ class TableAlteration {
   }
 
   std::uint64_t get_old_counter() const {
-    return change_.get_transaction(*old_table_).get_counter(old_table_->get_row_space());
+    return get_or_throw(
+        change_.get_transaction(*old_table_).get_counter(old_table_->get_row_space()));
   }
 
   bool keeps_auto_increment_column() const {

@@ -28,6 +28,11 @@ unsigned __int128 AutoIncrement::get_successor(unsigned __int128 value) const {
   return value + increment_ - (value + increment_ - offset_) % increment_;
 }
 
+std::uint64_t AutoIncrement::get_maximum() const {
+  return static_cast<std::uint64_t>(
+      column_.type.is_integer() ? get_integer_range(column_.type).maximum : kMaxSigned);
+}
+
 std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
   ++row_number_;
   Value& value = editor_.row()[column_index_];
@@ -37,13 +42,11 @@ std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
     if (number != 0 || execution_.sql_mode.has(SqlMode::kNoAutoValueOnZero)) return std::nullopt;
   }
   if (next_ > reserved_end_) reserve_values();
-  const __int128 maximum =
-      column_.type.is_integer() ? get_integer_range(column_.type).maximum : kMaxSigned;
   if (next_ >= kMaxUnsigned) {
     throw_error(ErrorNumber::kAutoIncrementReadFailed,
                 "Failed to read auto-increment value from storage engine");
   }
-  if (next_ > static_cast<unsigned __int128>(maximum)) {
+  if (next_ > get_maximum()) {
     throw_error(ErrorNumber::kAutoIncrementOutOfRange,
                 "Out of range value for column '{}' at row {}", column_.name, row_number_);
   }
@@ -61,8 +64,8 @@ void AutoIncrement::reserve_values() {
                                  kMaxBatchSize);
   ++reservation_count_;
   TableWriter& writer = editor_.writer();
-  const std::uint64_t previous = get_or_throw(writer.transaction().advance_counter(
-      writer.table().get_row_space(), value_count * increment_));
+  const std::uint64_t previous = get_or_throw(writer.transaction().issue_counter_values(
+      writer.table().get_row_space(), value_count * increment_, get_maximum()));
   next_ = get_successor(previous);
   reserved_end_ = next_ + static_cast<unsigned __int128>(value_count - 1) * increment_;
 }

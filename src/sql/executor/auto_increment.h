@@ -25,6 +25,7 @@ class AutoIncrement {
  private:
   // The first value above `value` that the session's increment and offset allow.
   unsigned __int128 get_successor(unsigned __int128 value) const;
+  std::uint64_t get_maximum() const;
   void reserve_values();
 
   RowEditor& editor_;

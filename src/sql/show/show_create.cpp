@@ -10,6 +10,7 @@
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/session/session_context.h"
+#include "sql/storage_error.h"
 #include "sql/types/format.h"
 
 namespace tenantdb::sql {
@@ -233,7 +234,7 @@ std::optional<std::uint64_t> find_next_auto_increment(SessionContext& context, c
   txn::Transaction& transaction = table.is_temporary()
                                       ? context.get_transactions().get_session_transaction()
                                       : context.get_catalog_transaction();
-  return std::min(transaction.get_counter(table.get_row_space()), UINT64_MAX - 1) + 1;
+  return std::min(get_or_throw(transaction.get_counter(table.get_row_space())), UINT64_MAX - 1) + 1;
 }
 
 }  // namespace tenantdb::sql

@@ -3,6 +3,7 @@
 #include "base/coding.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "txn/replay_barrier.h"
 #include "txn/store/cache_warmer.h"
 #include "txn/store/quarantine_file.h"
 
@@ -80,10 +81,12 @@ bool AccountCopy::try_close_sequencer() {
   if (sequencer == nullptr) {
     return true;
   }
-  if (sequencer->get_transactions().has_open_transactions() && publish_sequencer(term, sequencer)) {
+  TransactionManager& transactions = sequencer->get_transactions();
+  if ((transactions.has_open_transactions() || transactions.release_counter_reservations()) &&
+      publish_sequencer(term, sequencer)) {
     return false;
   }
-  sequencer->get_transactions().close();
+  transactions.close();
   return true;
 }
 
@@ -185,6 +188,7 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::start_sequencer(
   }
   TDB_TRY(redone);
   sequencer->begin_term(term);
+  sequencer->get_transactions().get_replay_barrier().set_ownership_start(ownership_start_time_);
   return sequencer;
 }
 
@@ -216,6 +220,7 @@ Result<void> AccountCopy::become_owner(const OwnerOptions& options) {
   TDB_ASSIGN(const std::shared_ptr<const Term> term,
              log_.begin_term(options.requires_acknowledgement));
   order_lock.unlock();
+  ownership_start_time_ = context_.runtime.now();
   policy_.set_epoch(options.epoch);
   policy_.set_confirmer(options.confirmer);
   policy_.set_write_rate_limit(0);

@@ -122,6 +122,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   StorageManager storage_manager_;
   CopyCheckpointer checkpointer_;
   OwnerPolicy policy_;
+  std::atomic<TimePoint> ownership_start_time_;
   Mutex order_mutex_;      // Held by whoever changes the end of `log_`.
   Mutex sequencer_mutex_;  // Held while a sequencer is prepared, or opened or closed within a term.
   TimePoint last_use_time_;  // Used by close_if_idle() only.

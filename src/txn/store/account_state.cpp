@@ -125,6 +125,7 @@ void AccountState::apply_mutation(DatabaseState& database, const Mutation& mutat
       break;
     }
     case Mutation::Kind::kAnnotation:
+    case Mutation::Kind::kReceipt:
       break;
   }
 }

@@ -24,6 +24,9 @@ class PartBuilder {
 
   Result<void> run() {
     begin_database();
+    if (!request_.receipt.empty()) {
+      add_mutation({.kind = Mutation::Kind::kReceipt, .annotation = request_.receipt});
+    }
     TDB_TRY(request_.visit_changes([this](const KeyChange& change) { return add_change(change); }));
     TDB_TRY(advance_to(databases_.back()));
     part_.is_last = true;
@@ -115,7 +118,7 @@ class PartBuilder {
 }  // namespace
 
 Result<CommitSummary> summarize_commit(const CommitRequest& request) {
-  CommitSummary summary;
+  CommitSummary summary{.record_bytes = request.receipt.size()};
   const auto add_mutation = [&summary](DatabaseId database, std::size_t byte_count) {
     const auto next = std::ranges::lower_bound(summary.databases, database);
     if (next == summary.databases.end() || *next != database) {

@@ -305,4 +305,16 @@ Result<void> Sequencer::visit_history(Sequence after, Sequence through, ChangeVi
       });
 }
 
+Result<void> Sequencer::visit_receipts(Sequence after, Sequence through, ReceiptVisitor visitor) {
+  TDB_TRY(log_.wait_for_progress(&Progress::applied, through, kNoDeadline, term_.get()));
+  return changelog::visit_merged(
+      storage_->share_logs(), after, through, [&](const changelog::Record& record) {
+        return record.visit_mutations([&](const Mutation& mutation) {
+          return mutation.kind == Mutation::Kind::kReceipt
+                     ? visitor(record.header.sequence, mutation.annotation)
+                     : Result<void>();
+        });
+      });
+}
+
 }  // namespace tenantdb::txn

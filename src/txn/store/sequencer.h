@@ -50,6 +50,7 @@ class Sequencer final : public CommitPipeline {
   std::uint64_t get_stored_counter(Space space) override;
   Result<void> visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
                              absl::FunctionRef<void(std::string_view)> visit_drop) override;
+  Result<void> visit_receipts(Sequence after, Sequence through, ReceiptVisitor visitor) override;
   void report_read_error(const Error& error) override;
 
  private:

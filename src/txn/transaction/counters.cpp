@@ -3,42 +3,193 @@
 #include <algorithm>
 #include <limits>
 #include <mutex>
+#include <vector>
+
+#include "base/probe.h"
+#include "txn/transaction/shared_state.h"
+#include "txn/transaction/transfer.pb.h"
 
 namespace tenantdb::txn {
+namespace {
 
-std::uint64_t Counters::advance(Space space, std::uint64_t minimum, std::uint64_t count) {
-  std::unique_lock lock(lock_);
-  auto entry = values_.find(space);
-  if (entry == values_.end()) {
-    lock.unlock();
-    const std::uint64_t stored = pipeline_ == nullptr ? 0 : pipeline_->get_stored_counter(space);
-    lock.lock();
-    entry = values_.try_emplace(space, stored).first;
+// A counter's first reservation is exact. Later ones grow while they are used up within
+// kReservationInterval, so a crash skips a few values of a quiet table, and a busy table rarely
+// waits for a reservation.
+constexpr std::uint64_t kMinReservationSize = 8;
+constexpr std::uint64_t kMaxReservationSize = 65'536;
+constexpr std::uint64_t kReservationGrowthFactor = 8;
+constexpr Duration kReservationInterval = 10s;
+constexpr std::uint64_t kMinReservationsPerColumnRange = 64;
+
+std::uint64_t add_saturating(std::uint64_t value, std::uint64_t count) {
+  return value + std::min(count, std::numeric_limits<std::uint64_t>::max() - value);
+}
+
+std::string make_reservation_key(Space space) {
+  std::string key;
+  append_engine_key(key, {kSystemDatabase, kReservationSpace});
+  append_engine_key(key, space);
+  return key;
+}
+
+// Returns 0 if there is none.
+Result<std::uint64_t> read_reservation(engine::Engine& engine, Space space) {
+  const engine::Snapshot latest = engine.get_latest();
+  std::string buffer;
+  TDB_ASSIGN(const auto lookup, latest.get(make_reservation_key(space), buffer));
+  return ByteReader(lookup.value.value_or("")).read_fixed<std::uint64_t>();
+}
+
+std::optional<std::string> encode_reservation(std::uint64_t value) {
+  std::optional<std::string> bytes;
+  if (value != 0) {
+    append_fixed(bytes.emplace(), value);
   }
-  const std::uint64_t value = std::max(entry->second, minimum);
-  entry->second = value + std::min(count, std::numeric_limits<std::uint64_t>::max() - value);
+  return bytes;
+}
+
+}  // namespace
+
+Result<Counters::Counter> Counters::load_counter(Space space) {
+  if (shared_ == nullptr) {
+    return Counter();
+  }
+  TDB_ASSIGN(const std::uint64_t reserved_value, read_reservation(shared_->engine, space));
+  return Counter{std::max(shared_->pipeline.get_stored_counter(space), reserved_value),
+                 reserved_value};
+}
+
+Counters::Counter Counters::get_counter(Space space) {
+  const std::lock_guard guard(lock_);
+  return counters_[space];
+}
+
+Result<std::uint64_t> Counters::advance(Space space, std::uint64_t minimum, std::uint64_t count) {
+  std::unique_lock lock(lock_);
+  auto entry = counters_.find(space);
+  if (entry == counters_.end()) {
+    lock.unlock();
+    TDB_ASSIGN(const Counter loaded, load_counter(space));
+    lock.lock();
+    entry = counters_.try_emplace(space, loaded).first;
+  }
+  const std::uint64_t value = std::max(entry->second.value, minimum);
+  entry->second.value = add_saturating(value, count);
   return value;
 }
 
 void Counters::forget(Space space) {
   const std::lock_guard guard(lock_);
-  values_.erase(space);
+  if (Counter& counter = counters_[space]; counter.reserved_value != 0) {
+    counter.value = 0;  // Makes release_reservations() remove the row.
+  } else {
+    counters_.erase(space);
+  }
 }
 
-void Counters::export_values(std::string& output) {
+Result<Sequence> Counters::reserve_values(const CounterRange& values, std::uint64_t max_value) {
+  const std::uint64_t last_value = add_saturating(values.previous_value, values.count);
+  if (const Counter counter = get_counter(values.space); counter.reserved_value >= last_value) {
+    return counter.reservation_sequence;
+  }
+  const std::lock_guard reservation_guard(reservation_mutex_);
+  const Counter previous = get_counter(values.space);
+  if (previous.reserved_value >= last_value) {
+    return previous.reservation_sequence;
+  }
+  TDB_PROBE("txn.counter_reserved");
+  const TimePoint now = shared_->write_sets.runtime.now();
+  const std::uint64_t size =
+      std::min(previous.reservation_size, max_value / kMinReservationsPerColumnRange);
+  const CounterValue reservation{values.space, add_saturating(previous.value, size)};
+  TDB_ASSIGN(const std::optional<Sequence> stored, store_reservations({&reservation, 1}));
+  const Sequence sequence = stored.value_or(shared_->engine.get_latest().get_sequence());
+  const bool is_busy = now - previous.reservation_time < kReservationInterval;
+
   const std::lock_guard guard(lock_);
-  append_varint(output, values_.size());
-  for (const auto& [space, value] : values_) {
-    append_fixed(output, space);
-    append_varint(output, value);
+  Counter& counter = counters_[values.space];
+  counter = {counter.value, reservation.value, sequence,
+             std::clamp(size * (is_busy ? kReservationGrowthFactor : 1), kMinReservationSize,
+                        kMaxReservationSize),
+             now};
+  return sequence;
+}
+
+Result<bool> Counters::release_reservations() {
+  const std::lock_guard reservation_guard(reservation_mutex_);
+  std::vector<CounterValue> reservations;
+  {
+    const std::lock_guard guard(lock_);
+    for (const auto& [space, counter] : counters_) {
+      if (counter.reserved_value != 0) {
+        reservations.push_back({space});
+      }
+    }
+  }
+  for (auto& [space, reserved_value] : reservations) {
+    const std::uint64_t stored_value = shared_->pipeline.get_stored_counter(space);
+    const std::lock_guard guard(lock_);
+    Counter& counter = counters_[space];
+    counter.reserved_value = std::min(counter.reserved_value, counter.value);
+    if (counter.reserved_value <= stored_value) {
+      counter.reserved_value = 0;
+    }
+    reserved_value = counter.reserved_value;
+  }
+  TDB_ASSIGN(const std::optional<Sequence> stored, store_reservations(reservations));
+  return stored.has_value();
+}
+
+Result<std::optional<Sequence>> Counters::store_reservations(
+    std::span<const CounterValue> reservations) {
+  struct Row {
+    std::string key;
+    std::optional<std::string> before;
+    std::optional<std::string> after;
+  };
+  std::vector<Row> rows;
+  for (const auto& [space, value] : reservations) {
+    TDB_ASSIGN(const std::uint64_t old_value, read_reservation(shared_->engine, space));
+    if (value != old_value) {
+      rows.push_back(
+          {make_reservation_key(space), encode_reservation(old_value), encode_reservation(value)});
+    }
+  }
+  if (rows.empty()) {
+    return std::nullopt;
+  }
+  const auto visit_changes = [&](ChangeVisitor visitor) -> Result<void> {
+    for (const Row& row : rows) {
+      TDB_TRY(visitor({row.key, row.before, row.after}));
+    }
+    return {};
+  };
+  const std::size_t row_bytes = rows.front().key.size() + 2 * sizeof(std::uint64_t);
+  TDB_ASSIGN(const Sequence sequence,
+             shared_->pipeline.sequence_commit({.id = shared_->allocate_transaction_id(),
+                                                .visit_changes = visit_changes,
+                                                .byte_count = rows.size() * row_bytes,
+                                                .on_sequenced = [](Sequence) {}}));
+  return std::optional(sequence);
+}
+
+void Counters::export_values(absl::FunctionRef<carried::Counter*()> add_counter) {
+  const std::lock_guard guard(lock_);
+  for (const auto& [space, counter] : counters_) {
+    carried::Counter& output = *add_counter();
+    output.set_space(pack_space(space));
+    output.set_value(counter.value);
+    output.set_reserved_value(counter.reserved_value);
+    output.set_reservation_sequence(to_number(counter.reservation_sequence));
+    output.set_reservation_size(counter.reservation_size);
   }
 }
 
-void Counters::import_values(ByteReader& input) {
-  for (std::uint64_t count = input.read_varint(); count > 0 && input.ok(); --count) {
-    const auto space = input.read_fixed<Space>();
-    advance(space, input.read_varint(), 0);
-  }
+void Counters::import_value(const carried::Counter& counter) {
+  const std::lock_guard guard(lock_);
+  counters_[unpack_space(counter.space())] = {counter.value(), counter.reserved_value(),
+                                              Sequence{counter.reservation_sequence()},
+                                              counter.reservation_size()};
 }
 
 }  // namespace tenantdb::txn

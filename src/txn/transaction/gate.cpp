@@ -17,13 +17,17 @@ Result<void> Gate::wait_until_open() {
   return is_closed() ? make_not_owner_error() : Result<void>();
 }
 
+Gate::Entry Gate::try_enter() {
+  ++entry_count_;
+  Entry entry(this);
+  return state_ == State::kOpen ? std::move(entry) : nullptr;
+}
+
 Result<Gate::Entry> Gate::enter() {
   while (true) {
-    ++entry_count_;
-    if (state_ == State::kOpen) [[likely]] {
-      return Entry(this);
+    if (Entry entry = try_enter()) [[likely]] {
+      return entry;
     }
-    leave();
     TDB_TRY(wait_until_open());
   }
 }

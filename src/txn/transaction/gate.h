@@ -24,6 +24,8 @@ class Gate {
   // Both suspend while the gate is fenced, and fail with kNotOwner once it is closed.
   Result<void> pass() { return state_ == State::kOpen ? Result<void>() : wait_until_open(); }
   Result<Entry> enter();
+  // Returns null unless the gate is open.
+  Entry try_enter();
 
   // Fails with kTimeout, and reopens, if an Entry outlasts `deadline`.
   Result<void> fence(TimePoint deadline);

@@ -34,6 +34,9 @@ LocalTransaction::LocalTransaction(SharedState& shared, TransactionId id,
 }
 
 LocalTransaction::~LocalTransaction() {
+  if (is_registered_ && !locks_.spaces.empty()) {
+    shared_.lock_losses.add_transaction(id_, shared_.allocate_transaction_id());
+  }
   release_resources();
   --shared_.open_count;
 }
@@ -203,22 +206,35 @@ Result<Sequence> LocalTransaction::acquire_snapshot() {
   // Rows may be sent from here on, and they may show what earlier statements read and wrote.
   TDB_TRY(confirm_reads());
   if (!read_view_) {
-    Gate::Entry entry;
-    if (carries_snapshot()) {
-      TDB_ASSIGN(entry, begin_change());
-    }
-    engine::Snapshot snapshot = shared_.engine.get_snapshot();
-    const Sequence sequence = snapshot.get_sequence();
-    read_view_.emplace(std::move(snapshot), sequence,
-                       shared_.catalog_versions.get_version(sequence));
+    TDB_TRY(create_read_view());
+  }
+  if (statement_.inputs != nullptr) {
+    statement_.inputs->snapshot = {read_view_->get_sequence(), read_view_->get_catalog_version()};
   }
   return read_view_->get_catalog_version();
 }
 
-Result<void> LocalTransaction::release_snapshot() {
-  set_view_in_use(true);
-  TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  read_view_.reset();
+Result<void> LocalTransaction::create_read_view() {
+  Gate::Entry entry;
+  if (carries_snapshot()) {
+    TDB_ASSIGN(entry, begin_change());
+  }
+  engine::Snapshot snapshot = shared_.engine.get_snapshot();
+  const Sequence sequence = snapshot.get_sequence();
+  StatementInputs* const inputs = statement_.inputs;
+  if (inputs == nullptr || !inputs->is_repeated || !inputs->snapshot) [[likely]] {
+    read_view_.emplace(std::move(snapshot), sequence,
+                       shared_.catalog_versions.get_version(sequence));
+    return {};
+  }
+  if (inputs->snapshot->sequence > sequence) {
+    return make_error(ErrorCode::kAborted,
+                      "a repeated statement's snapshot is in the future: sequence={}",
+                      to_number(inputs->snapshot->sequence));
+  }
+  inputs->needs_unbroken_locks = !locks_.spaces.empty();
+  read_view_.emplace(std::move(snapshot), inputs->snapshot->sequence,
+                     inputs->snapshot->catalog_version);
   return {};
 }
 
@@ -379,12 +395,42 @@ Result<std::uint64_t> LocalTransaction::change_counter(Space space, std::uint64_
   return get_counters(space).advance(space, minimum, count);
 }
 
-std::uint64_t LocalTransaction::get_counter(Space space) {
+Result<std::uint64_t> LocalTransaction::get_counter(Space space) {
   return get_counters(space).get_value(space);
 }
 
 Result<std::uint64_t> LocalTransaction::advance_counter(Space space, std::uint64_t count) {
   return change_counter(space, 0, count);
+}
+
+// A single statement needs no reservation, because its commit stores the counter before it replies.
+Result<std::uint64_t> LocalTransaction::issue_counter_values(Space space, std::uint64_t count,
+                                                             std::uint64_t max_value) {
+  if (!is_carried() || is_temporary(space)) {
+    return advance_counter(space, count);
+  }
+  StatementInputs* const inputs = statement_.inputs;
+  if (inputs != nullptr && inputs->used_range_count < inputs->counter_ranges.size()) {
+    const CounterRange& values = inputs->counter_ranges[inputs->used_range_count++];
+    if (values.space != space || values.count != count) {
+      return make_error(ErrorCode::kAborted,
+                        "a repeated statement needs other counter values: count={} "
+                        "original_count={}",
+                        count, values.count);
+    }
+    TDB_TRY(raise_counter(space, values.previous_value + count));
+    return values.previous_value;
+  }
+  TDB_ASSIGN(const std::uint64_t previous_value, advance_counter(space, count));
+  const CounterRange values{space, previous_value, count};
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  TDB_ASSIGN(const Sequence reservation, shared_.counters.reserve_values(values, max_value));
+  add_dependency(reservation);
+  if (inputs != nullptr) {
+    inputs->counter_ranges.push_back(values);
+    ++inputs->used_range_count;
+  }
+  return previous_value;
 }
 
 Result<void> LocalTransaction::raise_counter(Space space, std::uint64_t minimum) {

@@ -15,6 +15,9 @@
 
 namespace tenantdb::txn {
 
+namespace carried {
+class Transaction;
+}
 struct Effects;
 
 // Implements Transaction on the account's owner.
@@ -31,14 +34,15 @@ class LocalTransaction final : public Transaction {
   // Keeps the manager and its account alive for as long as this transaction.
   void set_references(std::shared_ptr<void> manager, std::shared_ptr<void> account);
   // Returns false if the transaction has spilled. Requires: the Gate is fenced.
-  bool export_state(std::string& output);
+  bool export_state(carried::Transaction& output);
   // As export_state(), for any task and without a fence. Returns false during a statement, or if
   // the writes and locks are larger than about `max_bytes`.
-  bool export_if_idle(std::uint64_t stamp, std::size_t max_bytes, std::string& output);
+  bool export_if_idle(std::uint64_t stamp, std::size_t max_bytes, carried::Transaction& output);
   // Of the last export_if_idle(); 0 if the transaction may have changed since.
   std::uint64_t get_export_stamp() const { return export_stamp_; }
-  // Marks `input` as failed if it is malformed.
-  static std::unique_ptr<LocalTransaction> import_state(SharedState& shared, ByteReader& input);
+  // Returns null if `input` is malformed.
+  static std::unique_ptr<LocalTransaction> import_state(SharedState& shared,
+                                                        const carried::Transaction& input);
   // Calls `visitor` unless there is no view or a statement is using it. For any task.
   void visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor);
 
@@ -53,14 +57,13 @@ class LocalTransaction final : public Transaction {
   Result<void> end_statement() override;
   Result<void> confirm_reads() override;
   Result<void> rollback_statement() override;
-  Result<void> commit(const CommitLimits& limits) override;
+  Result<void> commit(const CommitLimits& limits, OptionalValue outcome) override;
   Result<void> rollback() override;
   Result<void> set_savepoint(std::string_view name) override;
   Result<void> rollback_to_savepoint(std::string_view name) override;
   Result<void> release_savepoint(std::string_view name) override;
 
   Result<Sequence> acquire_snapshot() override;
-  Result<void> release_snapshot() override;
   Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,
                             ReadOptions options) override;
   std::unique_ptr<Cursor> open_cursor(Space space, KeyRange range, Direction direction,
@@ -80,8 +83,10 @@ class LocalTransaction final : public Transaction {
   Result<void> drop_database(DatabaseId database) override;
   Result<void> set_annotation(DatabaseId database, std::string_view annotation) override;
 
-  std::uint64_t get_counter(Space space) override;
+  Result<std::uint64_t> get_counter(Space space) override;
   Result<std::uint64_t> advance_counter(Space space, std::uint64_t count) override;
+  Result<std::uint64_t> issue_counter_values(Space space, std::uint64_t count,
+                                             std::uint64_t max_value) override;
   Result<void> raise_counter(Space space, std::uint64_t minimum) override;
 
   Result<void> lock_space(Space space, SpaceLockMode mode, LockWait wait) override;
@@ -129,6 +134,7 @@ class LocalTransaction final : public Transaction {
   Counters& get_counters(Space space);
   Result<std::uint64_t> change_counter(Space space, std::uint64_t minimum, std::uint64_t count);
   Result<std::uint32_t> allocate_identifier(DatabaseId database, std::uint64_t minimum);
+  Result<void> create_read_view();
   void set_view_in_use(bool is_in_use);
   void set_idle(bool is_idle);
   // Notes that the current statement depends on state that a newer owner could have changed.
@@ -136,13 +142,14 @@ class LocalTransaction final : public Transaction {
   Result<void> finish_statement(bool keeps_writes = false);
   Result<void> compact_writes();
 
-  void import_members(ByteReader& input);
+  bool import_members(const carried::Transaction& input);
 
   Result<Effects> load_effects() const;
   Result<void> visit_changes(const Effects& effects, ChangeVisitor visitor) const;
   Result<bool> has_changes(const Effects& effects) const;
-  Result<void> commit_changes(const CommitLimits& limits);
-  Result<Sequence> sequence_commit(const Effects& effects, std::uint64_t max_data_bytes);
+  Result<void> commit_changes(const CommitLimits& limits, OptionalValue outcome);
+  Result<Sequence> sequence_commit(const Effects& effects, std::uint64_t max_data_bytes,
+                                   OptionalValue outcome);
   void notify_watchers(const Effects& effects);
   void stop_being_carried();
   void release_resources();

@@ -7,8 +7,8 @@
 
 namespace tenantdb::txn {
 
-Result<void> LocalTransaction::commit(const CommitLimits& limits) {
-  Result<void> status = commit_changes(limits);
+Result<void> LocalTransaction::commit(const CommitLimits& limits, OptionalValue outcome) {
+  Result<void> status = commit_changes(limits, outcome);
   release_resources();
   return status;
 }
@@ -59,7 +59,7 @@ Result<bool> LocalTransaction::has_changes(const Effects& effects) const {
   }
 }
 
-Result<void> LocalTransaction::commit_changes(const CommitLimits& limits) {
+Result<void> LocalTransaction::commit_changes(const CommitLimits& limits, OptionalValue outcome) {
   if (!has_writes()) {
     return rollback();
   }
@@ -71,7 +71,7 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits) {
   }
   TDB_TRY(shared_.pipeline.admit_commit(writes_.get_mark(), limits.max_commits_per_second));
   count_request_writes(writes_.get_mark());
-  TDB_ASSIGN(const Sequence sequence, sequence_commit(effects, limits.max_data_bytes));
+  TDB_ASSIGN(const Sequence sequence, sequence_commit(effects, limits.max_data_bytes, outcome));
   notify_watchers(effects);
   // Locking reads see a staged commit, so the next writer of a hot row need not wait for the sync.
   if (!writes_.is_spilled() && !changes_catalog_) {
@@ -86,11 +86,13 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits) {
 }
 
 Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
-                                                   std::uint64_t max_data_bytes) {
+                                                   std::uint64_t max_data_bytes,
+                                                   OptionalValue outcome) {
   absl::InlinedVector<CounterValue, 4> counters;
   for (const Space space : changed_counters_) {
     if (!effects.is_dropped(space)) {
-      counters.push_back({space, shared_.counters.get_value(space)});
+      TDB_ASSIGN(const std::uint64_t value, shared_.counters.get_value(space));
+      counters.push_back({space, value});
     }
   }
   const auto visit = [&](ChangeVisitor visitor) { return visit_changes(effects, visitor); };
@@ -101,16 +103,22 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
   };
   TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
   stop_being_carried();
-  return shared_.pipeline.sequence_commit({.id = id_,
-                                           .visit_changes = visit,
-                                           .is_spilled = writes_.is_spilled(),
-                                           .byte_count = writes_.get_mark(),
-                                           .dropped_spaces = effects.dropped_spaces,
-                                           .dropped_databases = effects.dropped_databases,
-                                           .counters = counters,
-                                           .annotations = effects.annotations,
-                                           .on_sequenced = on_sequenced,
-                                           .max_data_bytes = max_data_bytes});
+  const LockLosses lock_losses = shared_.lock_losses.get_losses();
+  const std::string receipt = encode_receipt(options_.session_id, outcome, lock_losses);
+  TDB_ASSIGN(const Sequence sequence,
+             shared_.pipeline.sequence_commit({.id = id_,
+                                               .visit_changes = visit,
+                                               .is_spilled = writes_.is_spilled(),
+                                               .byte_count = writes_.get_mark(),
+                                               .dropped_spaces = effects.dropped_spaces,
+                                               .dropped_databases = effects.dropped_databases,
+                                               .counters = counters,
+                                               .annotations = effects.annotations,
+                                               .receipt = receipt,
+                                               .on_sequenced = on_sequenced,
+                                               .max_data_bytes = max_data_bytes}));
+  shared_.lock_losses.remove_losses(lock_losses);
+  return sequence;
 }
 
 void LocalTransaction::notify_watchers(const Effects& effects) {

@@ -4,71 +4,59 @@
 #include <mutex>
 
 #include "txn/transaction/local_transaction.h"
+#include "txn/transaction/transfer.pb.h"
 
 namespace tenantdb::txn {
 namespace {
 
 constexpr std::size_t kBytesPerLockWeight = 64;
 
-bool read_flag(ByteReader& input) {
-  return input.read_fixed<std::uint8_t>() != 0;
-}
-
-// Reads a count, then calls `read_element` that many times unless the input ends.
-template <typename Function>
-void read_list(ByteReader& input, Function read_element) {
-  for (std::uint64_t count = input.read_varint(); count > 0 && input.ok(); --count) {
-    read_element();
-  }
+void export_named_lock(const std::string& name, std::uint64_t count,
+                       carried::Transaction::NamedLock& output) {
+  output.set_name(name);
+  output.set_count(count);
 }
 
 }  // namespace
 
-bool LocalTransaction::export_state(std::string& output) {
-  append_fixed(output, id_);
-  append_fixed(output, locks_.group);
-  append_fixed(output, options_.session_id);
-  append_fixed(output, options_.isolation == Isolation::kRepeatableRead);
-  const bool has_snapshot = carries_snapshot() && read_view_;
-  append_fixed(output, has_snapshot);
-  if (has_snapshot) {
-    append_fixed(output, read_view_->get_sequence());
-    append_fixed(output, read_view_->get_catalog_version());
-  }
-  if (!writes_.export_writes(statement_start_, output)) {
+bool LocalTransaction::export_state(carried::Transaction& output) {
+  if (!writes_.export_writes(statement_start_, *output.mutable_writes())) {
     return false;
   }
-  append_fixed(output, has_effects_);
-  append_fixed(output, changes_catalog_);
-  append_varint(output, savepoints_.size());
+  output.set_id(to_number(id_));
+  output.set_lock_group(to_number(locks_.group));
+  output.set_session_id(to_number(options_.session_id));
+  output.set_is_repeatable_read(options_.isolation == Isolation::kRepeatableRead);
+  if (carries_snapshot() && read_view_) {
+    output.mutable_snapshot()->set_sequence(to_number(read_view_->get_sequence()));
+    output.mutable_snapshot()->set_catalog_version(to_number(read_view_->get_catalog_version()));
+  }
+  output.set_has_effects(has_effects_);
+  output.set_changes_catalog(changes_catalog_);
   for (const auto& [name, mark] : savepoints_) {
-    append_length_prefixed(output, name);
-    append_varint(output, mark);
+    carried::Transaction::Savepoint& savepoint = *output.add_savepoints();
+    savepoint.set_name(name);
+    savepoint.set_write_mark(mark);
   }
-  append_varint(output, changed_counters_.size());
   for (const Space space : changed_counters_) {
-    append_fixed(output, space);
+    output.add_changed_counters(pack_space(space));
   }
-  temporary_counters_.export_values(output);
-  append_varint(output, named_lock_counts_.size());
+  temporary_counters_.export_values([&] { return output.add_temporary_counters(); });
   for (const auto& [name, count] : named_lock_counts_) {
-    append_length_prefixed(output, name);
-    const std::uint64_t statement_count = std::ranges::count(statement_named_locks_, name);
-    append_varint(output, count - statement_count);
+    export_named_lock(name, count - std::ranges::count(statement_named_locks_, name),
+                      *output.add_named_locks());
   }
-  append_varint(output, statement_releases_.size() + replayed_releases_.size());
   for (const auto* releases : {&statement_releases_, &replayed_releases_}) {
     for (const auto& [name, count] : *releases) {
-      append_length_prefixed(output, name);
-      append_varint(output, count);
+      export_named_lock(name, count, *output.add_released_named_locks());
     }
   }
-  shared_.locks.export_locks(locks_, output);
+  shared_.locks.export_locks(locks_, *output.mutable_locks());
   return true;
 }
 
 bool LocalTransaction::export_if_idle(std::uint64_t stamp, std::size_t max_bytes,
-                                      std::string& output) {
+                                      carried::Transaction& output) {
   const std::lock_guard guard(view_lock_);
   if (!is_idle_ || writes_.get_mark() + locks_.weight * kBytesPerLockWeight > max_bytes ||
       !export_state(output)) {
@@ -78,41 +66,47 @@ bool LocalTransaction::export_if_idle(std::uint64_t stamp, std::size_t max_bytes
   return true;
 }
 
-std::unique_ptr<LocalTransaction> LocalTransaction::import_state(SharedState& shared,
-                                                                 ByteReader& input) {
-  const auto id = input.read_fixed<TransactionId>();
-  TransactionOptions options{.lock_group = input.read_fixed<TransactionId>(),
-                             .session_id = input.read_fixed<SessionId>()};
-  options.isolation = read_flag(input) ? Isolation::kRepeatableRead : Isolation::kReadCommitted;
-  auto transaction = std::make_unique<LocalTransaction>(shared, id, options);
-  transaction->import_members(input);
+std::unique_ptr<LocalTransaction> LocalTransaction::import_state(
+    SharedState& shared, const carried::Transaction& input) {
+  auto transaction = std::make_unique<LocalTransaction>(
+      shared, TransactionId{input.id()},
+      TransactionOptions{.isolation = input.is_repeatable_read() ? Isolation::kRepeatableRead
+                                                                 : Isolation::kReadCommitted,
+                         .lock_group = TransactionId{input.lock_group()},
+                         .session_id = SessionId{input.session_id()}});
+  if (!transaction->import_members(input)) {
+    return nullptr;
+  }
   transaction->set_idle(true);
   return transaction;
 }
 
-void LocalTransaction::import_members(ByteReader& input) {
-  if (read_flag(input)) {
-    const auto sequence = input.read_fixed<Sequence>();
-    read_view_.emplace(shared_.engine.get_snapshot(), sequence, input.read_fixed<Sequence>());
+bool LocalTransaction::import_members(const carried::Transaction& input) {
+  if (input.has_snapshot()) {
+    read_view_.emplace(shared_.engine.get_snapshot(), Sequence{input.snapshot().sequence()},
+                       Sequence{input.snapshot().catalog_version()});
   }
-  writes_.import_writes(input);
+  ByteReader writes(input.writes());
+  writes_.import_writes(writes);
   statement_start_ = writes_.get_mark();
-  has_effects_ = read_flag(input);
-  changes_catalog_ = read_flag(input);
-  read_list(input, [&] {
-    savepoints_.push_back({std::string(input.read_length_prefixed()), input.read_varint()});
-  });
-  read_list(input, [&] { changed_counters_.insert(input.read_fixed<Space>()); });
-  temporary_counters_.import_values(input);
-  read_list(input, [&] {
-    const std::string name(input.read_length_prefixed());
-    named_lock_counts_[name] = input.read_varint();
-  });
-  read_list(input, [&] {
-    const std::string name(input.read_length_prefixed());
-    replayed_releases_[name] += input.read_varint();
-  });
-  shared_.locks.import_locks(locks_, input);
+  has_effects_ = input.has_effects();
+  changes_catalog_ = input.changes_catalog();
+  for (const auto& savepoint : input.savepoints()) {
+    savepoints_.push_back({savepoint.name(), savepoint.write_mark()});
+  }
+  for (const std::uint64_t space : input.changed_counters()) {
+    changed_counters_.insert(unpack_space(space));
+  }
+  for (const carried::Counter& counter : input.temporary_counters()) {
+    temporary_counters_.import_value(counter);
+  }
+  for (const auto& lock : input.named_locks()) {
+    named_lock_counts_[lock.name()] = lock.count();
+  }
+  for (const auto& lock : input.released_named_locks()) {
+    replayed_releases_[lock.name()] += lock.count();
+  }
+  return writes.ok() && shared_.locks.import_locks(locks_, input.locks());
 }
 
 }  // namespace tenantdb::txn

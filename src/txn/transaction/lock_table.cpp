@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "base/wake_batch.h"
 #include "txn/transaction/gate.h"
+#include "txn/transaction/transfer.pb.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -280,7 +281,8 @@ Result<LockOutcome> LockTable::acquire(Guard& guard, LockQueue& queue, LockOwner
 
 Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
                                        const LockWaitOptions& options) {
-  const auto [timeout, cancelled] = options.statement;
+  const Duration timeout = options.statement.lock_timeout;
+  const std::atomic<bool>* const cancelled = options.statement.cancelled;
   if (options.wait == LockWait::kNoWait || timeout <= Duration::zero()) {
     return Error{ErrorCode::kLockTimeout, "another transaction holds the lock"};
   }
@@ -440,33 +442,34 @@ std::optional<std::uint64_t> LockTable::find_holder_tag(Space space, std::string
   return std::nullopt;
 }
 
-void LockTable::export_locks(const LockOwner& owner, std::string& output) {
+void LockTable::export_locks(const LockOwner& owner, carried::Locks& output) {
+  const auto add_space = [&output](Space space, ModeSet modes) {
+    carried::Locks::SpaceLock* const lock = output.add_spaces();
+    lock->set_space(pack_space(space));
+    lock->set_modes(modes);
+    return lock;
+  };
   const Guard guard(lock_);
-  append_varint(output, owner.tag);
-  const MetadataLocks::Spaces metadata_spaces = metadata_locks_.list_spaces(owner);
-  append_varint(output, metadata_spaces.size() + owner.spaces.size());
-  for (const Space space : metadata_spaces) {
-    append_fixed(output, space);
-    append_fixed(output, to_mode_set(SpaceLockMode::kMetadata));
-    append_varint(output, 0);
+  output.set_holder_tag(owner.tag);
+  for (const Space space : metadata_locks_.list_spaces(owner)) {
+    add_space(space, to_mode_set(SpaceLockMode::kMetadata));
   }
   for (const HeldSpace& held : owner.spaces) {
-    append_fixed(output, held.locks->space);
-    append_fixed(output, held.modes);
-    const auto set = std::ranges::find(held.locks->gaps, &owner, &GapSet::owner);
-    append_varint(output, set == held.locks->gaps.end() ? 0 : set->ranges.size());
-    if (set != held.locks->gaps.end()) {
+    carried::Locks::SpaceLock& lock = *add_space(held.locks->space, held.modes);
+    if (const auto set = std::ranges::find(held.locks->gaps, &owner, &GapSet::owner);
+        set != held.locks->gaps.end()) {
       for (const auto& [lower, upper] : set->ranges) {
-        append_length_prefixed(output, lower);
-        append_length_prefixed(output, upper);
+        carried::Locks::Gap& gap = *lock.add_gaps();
+        gap.set_lower(lower);
+        gap.set_upper(upper);
       }
     }
   }
-  append_varint(output, owner.keys.size());
   for (const LockOwner::HeldKey& held : owner.keys) {
-    append_fixed(output, held.locks->space);
-    append_fixed(output, held.entry->second.get_modes(owner));
-    append_length_prefixed(output, held.entry->first);
+    carried::Locks::KeyLock& lock = *output.add_keys();
+    lock.set_space(pack_space(held.locks->space));
+    lock.set_modes(held.entry->second.get_modes(owner));
+    lock.set_key(held.entry->first);
   }
 }
 
@@ -483,29 +486,30 @@ HeldSpace& LockTable::import_space(LockOwner& owner, Space space, ModeSet modes)
   return *held;
 }
 
-void LockTable::import_locks(LockOwner& owner, ByteReader& input) {
+bool LockTable::import_locks(LockOwner& owner, const carried::Locks& input) {
   const Guard guard(lock_);
-  owner.tag = input.read_varint();
-  for (std::uint64_t count = input.read_varint(); count > 0 && input.ok(); --count) {
-    const auto space = input.read_fixed<Space>();
-    HeldSpace& held = import_space(owner, space, input.read_fixed<ModeSet>());
-    for (std::uint64_t gap_count = input.read_varint(); gap_count > 0 && input.ok(); --gap_count) {
-      add_gap(owner, held, {input.read_length_prefixed(), input.read_length_prefixed()});
+  owner.tag = input.holder_tag();
+  for (const carried::Locks::SpaceLock& lock : input.spaces()) {
+    HeldSpace& held =
+        import_space(owner, unpack_space(lock.space()), static_cast<ModeSet>(lock.modes()));
+    for (const carried::Locks::Gap& gap : lock.gaps()) {
+      add_gap(owner, held, {gap.lower(), gap.upper()});
     }
   }
-  for (std::uint64_t count = input.read_varint(); count > 0 && input.ok(); --count) {
-    HeldSpace* held = find_held_space(owner, input.read_fixed<Space>());
-    const auto modes = input.read_fixed<ModeSet>();
+  for (const carried::Locks::KeyLock& lock : input.keys()) {
+    HeldSpace* held = find_held_space(owner, unpack_space(lock.space()));
+    const auto modes = static_cast<ModeSet>(lock.modes());
     if (held == nullptr || modes == 0) {
-      return input.mark_failed();
+      return false;
     }
-    const auto entry = find_or_add_key(*held->locks, input.read_length_prefixed());
+    const auto entry = find_or_add_key(*held->locks, lock.key());
     if (entry->second.get_modes(owner) == 0) {
       owner.keys.push_back({held->locks, entry, false});
       add_weight(owner, *held, entry->first.size());
     }
     entry->second.grant(owner, modes);
   }
+  return true;
 }
 
 void LockTable::close() {

@@ -25,6 +25,10 @@
 
 namespace tenantdb::txn {
 
+namespace carried {
+class Locks;
+}
+
 // The locks in one space. It exists while its own queue is in use, which every holder of a key or
 // gap lock ensures with an intention lock.
 struct SpaceLocks {
@@ -105,9 +109,9 @@ class LockTable {
   // The tag of an owner that holds `key`.
   std::optional<std::uint64_t> find_holder_tag(Space space, std::string_view key);
 
-  void export_locks(const LockOwner& owner, std::string& output);
-  // Grants the exported locks without checking for conflicts.
-  void import_locks(LockOwner& owner, ByteReader& input);
+  void export_locks(const LockOwner& owner, carried::Locks& output);
+  // Grants the exported locks without checking for conflicts. Returns false if they are malformed.
+  bool import_locks(LockOwner& owner, const carried::Locks& input);
   // Makes current and later waits fail with kNotOwner.
   void close();
 

@@ -12,6 +12,7 @@
 #include "txn/transaction/counters.h"
 #include "txn/transaction/gate.h"
 #include "txn/transaction/lock_table.h"
+#include "txn/transaction/receipts.h"
 #include "txn/transaction/watcher_list.h"
 #include "txn/transaction/write_set.h"
 
@@ -32,8 +33,14 @@ struct SharedState {
                    memory_budget,
                    dependencies.runtime.generate_random()},
         locks(dependencies.runtime, dependencies.limits.lock_escalation_count, memory_budget),
-        counters(&pipeline) {
+        counters(this),
+        last_transaction_number(dependencies.runtime.generate_random()) {
     catalog_versions.reset(engine.get_published_sequence());
+    lock_losses.replace_losses({.last_lost_id = allocate_transaction_id()});
+  }
+
+  TransactionId allocate_transaction_id() {
+    return TransactionId{last_transaction_number.fetch_add(1, std::memory_order_relaxed) + 1};
   }
 
   engine::Engine& engine;
@@ -47,6 +54,9 @@ struct SharedState {
   alignas(64) std::atomic<std::uint64_t> open_count = 0;
   alignas(64) LockTable locks;
   alignas(64) Counters counters;
+  // Starts at a random value, so that periods of ownership almost surely use disjoint ranges.
+  alignas(64) std::atomic<std::uint64_t> last_transaction_number;
+  alignas(64) PendingLockLosses lock_losses;
 
   // The open transactions that a move carries. A transaction leaves before it releases its locks,
   // so that an export, which holds `carried_lock`, never shows two conflicting holders.

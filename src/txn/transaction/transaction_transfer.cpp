@@ -7,27 +7,44 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/task.h"
+#include "txn/transaction/transfer.pb.h"
 
 namespace tenantdb::txn {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 4;
+// Added fields do not change it.
+constexpr std::uint32_t kFormatVersion = 5;
 // However late a new owner starts to serve, gateways get this long to reach it.
 constexpr Duration kMinResumeTimeout = 400ms;
 // An export ahead shares a link with other accounts' commits.
 constexpr std::size_t kMaxAdvanceBytes = std::size_t{256} << 10;
 
-void append_entry_header(std::string& output, std::uint64_t stamp, Duration resume_timeout) {
-  append_fixed(output, stamp);
-  append_varint(output, resume_timeout.count());
+carried::Entry& fill_entry(carried::Entry& entry, std::uint64_t stamp, Duration resume_timeout) {
+  entry.set_stamp(stamp);
+  entry.set_resume_timeout_nanoseconds(resume_timeout / 1ns);
+  return entry;
 }
 
-Result<void> check_version(ByteReader& input) {
-  if (const auto version = input.read_fixed<std::uint8_t>(); version != kFormatVersion) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "unsupported format of carried transactions: version={}", version);
+std::string serialize_export(carried::Export& output) {
+  output.set_format_version(kFormatVersion);
+  return output.SerializeAsString();
+}
+
+Error make_malformed_error() {
+  return {ErrorCode::kCorruption, "carried transactions are malformed"};
+}
+
+Result<carried::Export> parse_export(std::string_view bytes) {
+  carried::Export input;
+  if (!input.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_malformed_error();
   }
-  return {};
+  if (input.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unsupported format of carried transactions: version={}",
+                      input.format_version());
+  }
+  return input;
 }
 
 }  // namespace
@@ -41,12 +58,12 @@ TransactionTransfer::TransactionTransfer(SharedState& shared, ParkedTransactions
       first_valid_stamp_(next_stamp_) {}
 
 bool TransactionTransfer::append_reference(const LocalTransaction& transaction,
-                                           Duration resume_timeout, Sections& sections) const {
+                                           Duration resume_timeout, carried::Export& output) const {
   const std::uint64_t stamp = transaction.get_export_stamp();
   if (stamp < first_valid_stamp_) {
     return false;
   }
-  append_entry_header(sections.references, stamp, resume_timeout);
+  fill_entry(*output.add_references(), stamp, resume_timeout);
   return true;
 }
 
@@ -55,7 +72,8 @@ AdvanceExport TransactionTransfer::export_ahead(bool is_first) {
     first_valid_stamp_ = next_stamp_;
   }
   AdvanceExport result;
-  Sections sections;
+  carried::Export output;
+  std::size_t state_bytes = 0;
   // Sessions need the lock to begin and to commit, so it is held for one transaction at a time.
   std::unique_lock lock(shared_.carried_lock);
   const TransactionId last_id =
@@ -63,15 +81,17 @@ AdvanceExport TransactionTransfer::export_ahead(bool is_first) {
   for (auto entry = shared_.carried.begin();
        entry != shared_.carried.end() && entry->first <= last_id;) {
     const auto [id, transaction] = *entry;
-    const std::size_t previous_size = sections.states.size();
-    if (append_reference(*transaction, {}, sections)) {
+    if (append_reference(*transaction, {}, output)) {
       TDB_PROBE("txn.unchanged_since_export");
-    } else if (previous_size >= kMaxAdvanceBytes) {
+    } else if (state_bytes >= kMaxAdvanceBytes) {
       result.is_complete = false;
     } else {
-      append_entry_header(sections.states, next_stamp_, {});
-      if (!transaction->export_if_idle(next_stamp_++, kMaxAdvanceBytes, sections.states)) {
-        sections.states.resize(previous_size);
+      carried::Entry& state = fill_entry(*output.add_states(), next_stamp_++, {});
+      if (transaction->export_if_idle(state.stamp(), kMaxAdvanceBytes,
+                                      *state.mutable_transaction())) {
+        state_bytes += state.ByteSizeLong();
+      } else {
+        output.mutable_states()->RemoveLast();
       }
     }
     lock.unlock();
@@ -80,30 +100,32 @@ AdvanceExport TransactionTransfer::export_ahead(bool is_first) {
     entry = shared_.carried.upper_bound(id);
   }
   lock.unlock();
-  append_fixed(result.bytes, kFormatVersion);
-  append_length_prefixed(result.bytes, sections.references);
-  result.bytes.append(sections.states);
+  result.bytes = serialize_export(output);
   return result;
 }
 
 Result<std::string> TransactionTransfer::export_transactions(Sequence catalog_version, bool force) {
-  Sections sections;
+  carried::Export output;
   Result<void> result;
   parked_.visit_deadlines([&](ParkedTransactions::DeadlineLookup find_deadline) {
-    result = export_fenced(find_deadline, force, sections);
+    result = export_fenced(find_deadline, force, output);
   });
   TDB_TRY(result);
-  std::string output;
-  append_fixed(output, kFormatVersion);
-  append_fixed(output, catalog_version);
-  shared_.counters.export_values(output);
-  append_length_prefixed(output, sections.references);
-  output.append(sections.states);
-  return output;
+  output.set_catalog_version(to_number(catalog_version));
+  shared_.counters.export_values([&] { return output.add_counters(); });
+  const LockLosses losses = shared_.lock_losses.get_losses();
+  for (const TransactionId id : losses.transaction_ids) {
+    output.add_lost_transaction_ids(to_number(id));
+  }
+  if (losses.last_lost_id) {
+    output.set_last_lost_transaction_id(to_number(*losses.last_lost_id));
+  }
+  return serialize_export(output);
 }
 
 Result<void> TransactionTransfer::export_fenced(ParkedTransactions::DeadlineLookup find_deadline,
-                                                bool force, Sections& sections) {
+                                                bool force, carried::Export& output) {
+  std::size_t state_bytes = 0;
   const TimePoint now = runtime_.now();
   const std::lock_guard guard(shared_.carried_lock);
   for (const auto& [id, transaction] : shared_.carried) {
@@ -111,13 +133,13 @@ Result<void> TransactionTransfer::export_fenced(ParkedTransactions::DeadlineLook
     const std::optional<TimePoint> deadline = find_deadline(transaction->get_session_id());
     const Duration resume_timeout =
         deadline ? std::max(*deadline - now, Duration::zero()) : limits_.resume_timeout;
-    if (append_reference(*transaction, resume_timeout, sections)) {
+    if (append_reference(*transaction, resume_timeout, output)) {
       continue;
     }
-    std::string& output = sections.states;
-    const std::size_t previous_size = output.size();
-    append_entry_header(output, 0, resume_timeout);
-    if (transaction->export_state(output) && output.size() <= limits_.max_export_bytes) {
+    carried::Entry& state = fill_entry(*output.add_states(), 0, resume_timeout);
+    if (transaction->export_state(*state.mutable_transaction()) &&
+        state_bytes + state.ByteSizeLong() <= limits_.max_export_bytes) {
+      state_bytes += state.GetCachedSize();
       continue;
     }
     TDB_PROBE("txn.too_large_to_export");
@@ -125,21 +147,21 @@ Result<void> TransactionTransfer::export_fenced(ParkedTransactions::DeadlineLook
       return make_error(ErrorCode::kResourceExhausted,
                         "an open transaction is too large to carry: id={:016x}", to_number(id));
     }
-    output.resize(previous_size);
+    output.mutable_states()->RemoveLast();
+    output.add_lost_transaction_ids(to_number(id));
   }
   return {};
 }
 
-Result<std::vector<TransactionTransfer::Imported>> TransactionTransfer::import_sections(
-    ByteReader& input, std::size_t& missing_count) {
-  const auto read_entry_header = [](ByteReader& reader) {
-    return Imported{reader.read_fixed<std::uint64_t>(), Duration(reader.read_varint())};
+Result<std::vector<TransactionTransfer::Imported>> TransactionTransfer::import_entries(
+    const carried::Export& input, std::size_t& missing_count) {
+  const auto read_entry_header = [](const carried::Entry& entry) {
+    return Imported{entry.stamp(), std::chrono::nanoseconds(entry.resume_timeout_nanoseconds())};
   };
   std::vector<Imported> entries;
   entries.reserve(imported_ahead_.size());
-  ByteReader references(input.read_length_prefixed());
-  while (!references.empty()) {
-    Imported entry = read_entry_header(references);
+  for (const carried::Entry& reference : input.references()) {
+    Imported entry = read_entry_header(reference);
     if (const auto held = imported_ahead_.find(entry.stamp);
         held != imported_ahead_.end() && held->second != nullptr) {
       entry.transaction = std::move(held->second);
@@ -150,24 +172,23 @@ Result<std::vector<TransactionTransfer::Imported>> TransactionTransfer::import_s
   }
   // The others have ended, or their newer states follow.
   imported_ahead_.clear();
-  while (!input.empty()) {
-    entries.push_back(read_entry_header(input));
-    entries.back().transaction = LocalTransaction::import_state(shared_, input);
+  for (const carried::Entry& state : input.states()) {
+    entries.push_back(read_entry_header(state));
+    entries.back().transaction = LocalTransaction::import_state(shared_, state.transaction());
+    if (entries.back().transaction == nullptr) {
+      return make_malformed_error();
+    }
     if (entries.back().stamp != 0) {
       yield_if_due();  // Ahead of the fence, this loop's clients come first.
     }
-  }
-  if (!input.ok() || !references.ok()) {
-    return Error{ErrorCode::kCorruption, "carried transactions are malformed"};
   }
   return entries;
 }
 
 Result<void> TransactionTransfer::import_ahead(std::string_view exported) {
-  ByteReader input(exported);
-  TDB_TRY(check_version(input));
+  TDB_ASSIGN(const carried::Export input, parse_export(exported));
   std::size_t missing_count = 0;
-  TDB_ASSIGN(std::vector<Imported> entries, import_sections(input, missing_count));
+  TDB_ASSIGN(std::vector<Imported> entries, import_entries(input, missing_count));
   for (Imported& entry : entries) {
     imported_ahead_.emplace(entry.stamp, std::move(entry.transaction));
   }
@@ -179,16 +200,25 @@ Result<void> TransactionTransfer::import_ahead(std::string_view exported) {
 }
 
 Result<void> TransactionTransfer::import_transactions(std::string_view exported, Duration age) {
-  ByteReader input(exported);
-  TDB_TRY(check_version(input));
-  const auto catalog_version = input.read_fixed<Sequence>();
-  shared_.counters.import_values(input);
+  TDB_ASSIGN(const carried::Export input, parse_export(exported));
+  for (const carried::Counter& counter : input.counters()) {
+    shared_.counters.import_value(counter);
+  }
   std::size_t missing_count = 0;
-  TDB_ASSIGN(std::vector<Imported> entries, import_sections(input, missing_count));
+  TDB_ASSIGN(std::vector<Imported> entries, import_entries(input, missing_count));
+  LockLosses losses;
+  for (const std::uint64_t id : input.lost_transaction_ids()) {
+    losses.transaction_ids.push_back(TransactionId{id});
+  }
+  if (input.has_last_lost_transaction_id()) {
+    losses.last_lost_id = TransactionId{input.last_lost_transaction_id()};
+  }
   if (missing_count > 0) {
     log_warning("transactions that were sent ahead are gone: count={}", missing_count);
+    losses.last_lost_id = shared_.allocate_transaction_id();
   }
-  shared_.catalog_versions.reset(catalog_version);
+  shared_.lock_losses.replace_losses(std::move(losses));
+  shared_.catalog_versions.reset(Sequence{input.catalog_version()});
   const Duration max_age = std::max(limits_.resume_timeout - kMinResumeTimeout, Duration::zero());
   const TimePoint start_time = runtime_.now() - std::min(age, max_age);
   std::vector<ParkedTransactions::Entry> parked_entries;

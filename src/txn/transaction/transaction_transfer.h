@@ -8,11 +8,14 @@
 #include <string_view>
 #include <vector>
 
-#include "base/coding.h"
 #include "txn/transaction/parked_transactions.h"
 #include "txn/transaction/shared_state.h"
 
 namespace tenantdb::txn {
+
+namespace carried {
+class Export;
+}
 
 // Implements the export and import functions of TransactionManager. One task at a time may use it.
 //
@@ -29,11 +32,6 @@ class TransactionTransfer {
   Result<void> import_transactions(std::string_view exported, Duration age);
 
  private:
-  // Each reference and each state starts with a stamp and the remaining resume timeout.
-  struct Sections {
-    std::string references;
-    std::string states;
-  };
   struct Imported {
     std::uint64_t stamp;
     Duration resume_timeout;
@@ -42,11 +40,12 @@ class TransactionTransfer {
 
   // Returns false unless the destination holds the transaction as it is now.
   bool append_reference(const LocalTransaction& transaction, Duration resume_timeout,
-                        Sections& sections) const;
+                        carried::Export& output) const;
   Result<void> export_fenced(ParkedTransactions::DeadlineLookup find_deadline, bool force,
-                             Sections& sections);
+                             carried::Export& output);
   // Empties `imported_ahead_`. Adds the references that it lacks to `missing_count`.
-  Result<std::vector<Imported>> import_sections(ByteReader& input, std::size_t& missing_count);
+  Result<std::vector<Imported>> import_entries(const carried::Export& input,
+                                               std::size_t& missing_count);
 
   SharedState& shared_;
   ParkedTransactions& parked_;

@@ -83,7 +83,7 @@ TEST_F(RecoveryTest, KeepsMetadataAndCounters) {
 
   Account& recovered = server_.restart_as_owner();
   EXPECT_EQ(recovered.get_metadata(), "second");
-  EXPECT_EQ(recovered.get_transactions().value()->begin()->get_counter(kShop), 7);
+  EXPECT_EQ(recovered.get_transactions().value()->begin()->get_counter(kShop).value(), 7);
 }
 
 TEST_F(RecoveryTest, IgnoresAnEarlierStayOfTheAccount) {

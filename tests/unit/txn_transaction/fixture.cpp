@@ -25,6 +25,9 @@ Result<Sequence> EnginePipeline::sequence_commit(const CommitRequest& request) {
   for (const CounterValue& counter : request.counters) {
     counters_[counter.space] = counter.value;
   }
+  if (!request.receipt.empty()) {
+    receipts_[sequence] = request.receipt;
+  }
   request.on_sequenced(sequence);
   engine_.stage(sequence, [&](engine::Writer& writer) {
     for (const Change& change : std::span(history_).subspan(first_index)) {
@@ -53,6 +56,17 @@ Result<void> EnginePipeline::visit_history(Sequence after, Sequence through,
   for (const Change& change : history_) {
     if (change.sequence > after && change.sequence <= through) {
       TDB_TRY(visit_change({change.key, change.before, change.after}));
+    }
+  }
+  return {};
+}
+
+Result<void> EnginePipeline::visit_receipts(Sequence after, Sequence through,
+                                            ReceiptVisitor visitor) {
+  const std::lock_guard guard(mutex_);
+  for (const auto& [sequence, receipt] : receipts_) {
+    if (sequence > after && sequence <= through) {
+      TDB_TRY(visitor(sequence, receipt));
     }
   }
   return {};

@@ -40,6 +40,7 @@ class EnginePipeline final : public CommitPipeline {
   std::uint64_t get_stored_counter(Space space) override;
   Result<void> visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
                              absl::FunctionRef<void(std::string_view)> visit_drop) override;
+  Result<void> visit_receipts(Sequence after, Sequence through, ReceiptVisitor visitor) override;
   void report_read_error(const Error& error) override { ADD_FAILURE() << error.message; }
 
   // While it is reset, sequenced commits stay unpublished.
@@ -56,6 +57,7 @@ class EnginePipeline final : public CommitPipeline {
   engine::Engine& engine_;
   Mutex mutex_;
   std::vector<Change> history_;
+  std::map<Sequence, std::string> receipts_;
   std::map<Space, std::uint64_t> counters_;
 };
 

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "unit/txn_transaction/fixture.h"
 
 namespace tenantdb::txn {
@@ -20,7 +21,7 @@ TEST_F(TransferTest, CarriesWritesSavepointsLocksAndCounters) {
   other->begin_statement({.lock_timeout = 0s}).value();
   EXPECT_TRUE(write(*other, "a", "").has_error(ErrorCode::kLockTimeout));
   EXPECT_TRUE(write(*other, "x1", "").has_error(ErrorCode::kLockTimeout));
-  EXPECT_EQ(other->get_counter(kTable), 3);
+  EXPECT_EQ(other->get_counter(kTable).value(), 3);
   EXPECT_EQ(other->get_named_lock_holder("job"), 7);
 
   move_account();
@@ -53,11 +54,20 @@ TEST_F(TransferTest, FenceHoldsACommitUntilItIsLifted) {
   const auto transaction = begin({.is_single_statement = true});
   write(*transaction, "a", "1").value();
   manager_->fence(kNoDeadline).value();
+  const std::atomic<std::uint64_t>& held_count = register_probe("txn.held_at_gate");
+  const std::uint64_t initial_held_count = held_count;
+  Event has_committed;
   TaskGroup tasks(runtime_);
-  tasks.spawn("committer", [&] { transaction->commit().value(); });
-  runtime_.sleep_for(50ms);
+  tasks.spawn("committer", [&] {
+    transaction->commit().value();
+    has_committed.set();
+  });
+  while (held_count == initial_held_count && !has_committed.wait_until(runtime_.now() + 1ms)) {
+  }
   EXPECT_EQ(engine_->get_staged_sequence(), Sequence{});
   manager_->unfence();
+  has_committed.wait();
+  EXPECT_EQ(scan(*begin()), (Contents{{"a", "1"}}));
 }
 
 TEST_F(TransferTest, OldSnapshotIsReconstructedFromHistory) {

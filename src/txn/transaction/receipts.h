@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/sync.h"
+#include "txn/commit_pipeline.h"
+#include "txn/transaction_manager.h"
+
+// A commit's receipt tells a later owner which session made the commit, what its reply was, and
+// which open transactions had lost their locks before it. docs/storage.md has the layout.
+namespace tenantdb::txn {
+
+// Transactions that ended although their sessions had not asked for it.
+struct LockLosses {
+  bool is_empty() const { return transaction_ids.empty() && !last_lost_id; }
+
+  std::vector<TransactionId> transaction_ids;
+  // If set, every transaction but those that the same manager began after this one.
+  std::optional<TransactionId> last_lost_id;
+};
+
+// Returns an empty string if there is nothing to record.
+std::string encode_receipt(SessionId session_id, std::optional<std::string_view> outcome,
+                           const LockLosses& losses);
+
+// The losses that no receipt records yet. Thread-safe.
+class PendingLockLosses {
+ public:
+  // Both must precede the release of the locks. `last_id` is the newest transaction's.
+  void add_transaction(TransactionId id, TransactionId last_id);
+  void replace_losses(LockLosses losses);
+
+  // One atomic load if there are none.
+  LockLosses get_losses() const;
+  // Call it once a commit with `losses` in its receipt has been sequenced.
+  void remove_losses(const LockLosses& losses);
+
+ private:
+  std::atomic<bool> is_empty_ = true;
+  mutable SpinLock lock_;
+  LockLosses losses_;  // Guarded by `lock_`.
+};
+
+// Implements TransactionManager::find_session_history(). Sessions that recover together share one
+// pass over the change logs. Thread-safe.
+class ReceiptIndex {
+ public:
+  explicit ReceiptIndex(CommitPipeline& pipeline) : pipeline_(pipeline) {}
+
+  // Covers at least the commits in (`after`, `through`].
+  Result<SessionHistory> find_session_history(SessionId session_id, TransactionId transaction_id,
+                                              Sequence after, Sequence through);
+
+ private:
+  struct Outcome {
+    Sequence sequence{};
+    std::string bytes;
+  };
+  struct Contents {
+    Sequence after{};
+    Sequence through{};
+    absl::flat_hash_map<SessionId, Outcome> last_outcomes;
+    absl::flat_hash_set<TransactionId> lost_transaction_ids;
+    std::vector<std::pair<Sequence, TransactionId>> last_lost_ids;
+  };
+
+  // Both require `mutex_`.
+  Result<void> extend_range(Sequence after, Sequence through);
+  Result<void> add_receipt(Sequence sequence, std::string_view receipt);
+
+  CommitPipeline& pipeline_;
+  std::atomic<std::size_t> caller_count_ = 0;
+  Mutex mutex_;
+  Contents contents_;  // Guarded by `mutex_`.
+};
+
+}  // namespace tenantdb::txn
