@@ -31,6 +31,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has less than 15% of its disk left"}
+      - alert: TenantdbHistoryRemovedEarly
+        expr: increase(tenantdb_change_log_removed_early_bytes_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} removed recent history that a restore may need"}
       - alert: TenantdbSlowWalSyncs
         expr: rate(tenantdb_wal_sync_seconds_total[5m]) / rate(tenantdb_wal_syncs_total[5m]) > 0.02
         for: 10m

@@ -1,5 +1,7 @@
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -105,6 +107,12 @@ class PosixFile final : public File, public PageCacheReader {
   }
 
   Result<void> allocate(std::uint64_t size) override {
+    // With copy-on-write, as on btrfs, an overwrite needs new blocks despite the reservation. File
+    // systems that overwrite in place refuse the flag.
+    if (int flags = 0; ioctl(descriptor_.get(), FS_IOC_GETFLAGS, &flags) == 0) {
+      flags |= FS_NOCOW_FL;
+      ioctl(descriptor_.get(), FS_IOC_SETFLAGS, &flags);
+    }
     if (const int error_number = posix_fallocate(descriptor_.get(), 0, size); error_number != 0) {
       return make_io_error("fallocate", path_, error_number);
     }

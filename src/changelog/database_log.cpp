@@ -37,7 +37,7 @@ void DatabaseLog::append(const Record& record, const SegmentLimits& limits) {
   Segment& segment = segments_.back();
   segment.size += record.bytes.size();
   segment.last_sequence = header.sequence;
-  segment.last_time = header.time;
+  segment.last_time = std::max(segment.last_time, header.time);
   end_ = segment.get_end();
   last_index_ = header.get_index();
   last_position_ = header.position;

@@ -55,9 +55,10 @@ class Cursor {
 
     std::string_view input = get_unread_bytes();
     const Result<Record> record = parse_record(input);
-    if (!record.ok()) {
+    if (record.has_error(ErrorCode::kCorruption)) {
       return make_damage_error(record.error().message);
     }
+    TDB_TRY(record);
     if (!follows_previous(header)) {
       return make_damage_error(fmt::format("unexpected record: database_id={} position={}",
                                            to_number(header.database), to_number(header.position)));

@@ -136,23 +136,27 @@ Sequence LogSet::get_removed_sequence() const {
   return removed_sequence_;
 }
 
-bool LogSet::apply_retention(const RetentionPolicy& policy) {
+RemovedHistory LogSet::apply_retention(const RetentionPolicy& policy) {
   const Sequence last_removable = std::min(policy.pinned_after, get_published_sequence());
   const auto is_removable = [&](const Segment& segment) {
     return segment.last_sequence <= last_removable;
   };
+  const auto exceeds_limit = [&](const DatabaseLog& log) {
+    const std::uint64_t byte_count = log.get_end() - log.get_start();
+    const Segment& first = log.get_segments().front();
+    return byte_count > policy.max_database_bytes ||
+           (first.last_sequence <= policy.recent_after &&
+            (byte_count > policy.target_database_bytes || first.last_time < policy.oldest_time));
+  };
   const std::lock_guard guard(mutex_);
 
   std::uint64_t total_bytes = 0;
-  bool has_expired = false;
+  RemovedHistory removed;
   std::vector<std::pair<Sequence, DatabaseId>> candidates;
   for (auto& [database, log] : logs_) {
     const std::vector<Segment>& segments = log.get_segments();
-    while (!segments.empty() && is_removable(segments.front()) &&
-           (log.get_end() - log.get_start() > policy.max_database_bytes ||
-            segments.front().last_time < policy.oldest_time)) {
-      expire_first_segment(log);
-      has_expired = true;
+    while (!segments.empty() && is_removable(segments.front()) && exceeds_limit(log)) {
+      expire_first_segment(log, policy.recent_after, removed);
     }
     total_bytes += log.get_end() - log.get_start();
     for (std::size_t index = 0; index < segments.size() && is_removable(segments[index]); ++index) {
@@ -164,17 +168,19 @@ bool LogSet::apply_retention(const RetentionPolicy& policy) {
        candidate != candidates.end() && total_bytes > policy.max_total_bytes; ++candidate) {
     DatabaseLog& log = logs_[candidate->second];
     total_bytes -= log.get_segments().front().size;
-    expire_first_segment(log);
-    has_expired = true;
+    expire_first_segment(log, policy.recent_after, removed);
   }
   count_unsynced_bytes();
-  return has_expired;
+  return removed;
 }
 
-void LogSet::expire_first_segment(DatabaseLog& log) {
+void LogSet::expire_first_segment(DatabaseLog& log, Sequence recent_after,
+                                  RemovedHistory& removed) {
   TDB_PROBE("changelog.segment_expired");
   const Segment& segment = log.get_segments().front();
   removed_sequence_ = std::max(removed_sequence_, segment.last_sequence);
+  removed.byte_count += segment.size;
+  removed.recent_byte_count += segment.last_sequence > recent_after ? segment.size : 0;
   may_have_unlisted_files_ = true;
   log.remove_first_segment();
 }

@@ -21,11 +21,20 @@ namespace tenantdb::changelog {
 
 // Whole segments are removed, oldest first, while any limit is exceeded.
 struct RetentionPolicy {
+  // These limits remove commits of any age.
   std::uint64_t max_database_bytes = std::numeric_limits<std::uint64_t>::max();
   std::uint64_t max_total_bytes = std::numeric_limits<std::uint64_t>::max();
+  // These limits spare the commits after `recent_after`.
+  std::uint64_t target_database_bytes = std::numeric_limits<std::uint64_t>::max();
   WallTime oldest_time = WallTime::min();
+  Sequence recent_after{std::numeric_limits<std::uint64_t>::max()};
   // The commits after this one stay, whatever the limits.
   Sequence pinned_after{};
+};
+
+struct RemovedHistory {
+  std::uint64_t byte_count = 0;
+  std::uint64_t recent_byte_count = 0;  // In segments that end after RetentionPolicy::recent_after.
 };
 
 struct LogExtent {
@@ -86,8 +95,8 @@ class LogSet {
   // Every commit after this one is retained in full.
   Sequence get_removed_sequence() const;
 
-  // Returns whether it has removed a segment. The files stay until remove_unlisted_files().
-  bool apply_retention(const RetentionPolicy& policy);
+  // The files stay until remove_unlisted_files().
+  RemovedHistory apply_retention(const RetentionPolicy& policy);
   LogFlush begin_flush();
   // Suspends. After an error, the next flush writes the same records again.
   Result<void> write_flush(const LogFlush& flush);
@@ -109,7 +118,7 @@ class LogSet {
   std::string get_path(DatabaseId database, const Segment& segment) const;
   Result<void> decode_manifest(std::string_view manifest);
   Result<void> write_segments(const LogFlush& flush);
-  void expire_first_segment(DatabaseLog& log);
+  void expire_first_segment(DatabaseLog& log, Sequence recent_after, RemovedHistory& removed);
   void count_unsynced_bytes();
   Error make_removed_error(DatabaseId database, const DatabaseLog& log) const;
 

@@ -96,11 +96,17 @@ Result<Record> parse_record(std::string_view& input) {
     return make_error(ErrorCode::kCorruption, "change record hash mismatch: sequence={} size={}",
                       to_number(header.sequence), header.size);
   }
-  if (header.version != kRecordVersion) {
-    return make_error(ErrorCode::kCorruption, "unknown change record version: version={}",
-                      header.version);
-  }
+  TDB_TRY(check_record_version(header));
   return take_record(input);
+}
+
+Result<void> check_record_version(const RecordHeader& header) {
+  if (header.version != kRecordVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "unknown change record format: sequence={} version={} expected_version={}",
+                      to_number(header.sequence), header.version, kRecordVersion);
+  }
+  return {};
 }
 
 Record take_record(std::string_view& input) {

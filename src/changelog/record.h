@@ -61,7 +61,7 @@ struct RecordHeader {
   DatabaseId database{};
   LogPosition position{};  // The same in all of a commit's parts for one database.
   Epoch epoch{};
-  WallTime time;  // Never decreases within an account.
+  WallTime time;  // The owner's wall clock, so it can decrease.
   TransactionId transaction_id{};
   Checksum checksum;  // The database's, after this record.
 
@@ -112,6 +112,8 @@ using RecordVisitor = absl::FunctionRef<Result<void>(const Record&)>;
 
 // Removes the first record from untrusted `input`, checking its size, version and hash.
 Result<Record> parse_record(std::string_view& input);
+// An unknown version is kFailedPrecondition. It is not damage, so nothing may repair or remove it.
+Result<void> check_record_version(const RecordHeader& header);
 // As parse_record(), for bytes that have been checked before.
 Record take_record(std::string_view& input);
 

@@ -30,4 +30,19 @@ Result<SnapshotFile> open_snapshot_file(const std::string& path) {
   return SnapshotFile{std::move(file), std::move(*manifest)};
 }
 
+Result<bool> continues_snapshot(const ClusterClient& cluster, const cluster::AccountRecord& account,
+                                const server::SnapshotManifest& manifest) {
+  if (account.id == manifest.account_id) {
+    return true;
+  }
+  const std::uint64_t sequence = to_number(manifest.head.sequence);
+  TDB_ASSIGN(const OwnerResponse status, cluster.call_owner(account.name, {"account/show"}));
+  if (server::get_number(status.body, "sequence") < sequence) {
+    return false;
+  }
+  TDB_ASSIGN(const OwnerResponse head,
+             cluster.call_owner(account.name, {"history/hash", {{"sequence", sequence}}}));
+  return server::get_text(head.body, "hash") == fmt::format("{:016x}", manifest.head.hash);
+}
+
 }  // namespace tenantdb::cli

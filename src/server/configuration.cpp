@@ -145,8 +145,13 @@ void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {
 
   settings.add_duration("change_log.retention_age", options.log_retention_age, 0s,
                         "How long commits stay in the change logs.");
+  settings.add_byte_count("change_log.target_size", options.log_target_bytes, 0,
+                          "A database's change log beyond this size loses its oldest commits.");
+  settings.add_duration("change_log.min_age", options.log_min_age, 0s,
+                        "While the disk has headroom, target_size and clock steps spare younger "
+                        "commits.");
   settings.add_byte_count("change_log.retention_size", options.log_retention_bytes, 0,
-                          "The most change log bytes of one database.");
+                          "The most change log bytes of one database, whatever their age.");
   settings.add_byte_count("change_log.budget", options.log_budget_bytes, 0,
                           "The most change log bytes in all; 0 selects a quarter of the file "
                           "system.");

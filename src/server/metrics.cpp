@@ -140,6 +140,9 @@ std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
                     statistics.quarantined_count);
   metrics.add_gauge("tenantdb_change_log_bytes", "The size of all change logs.",
                     statistics.log_bytes);
+  metrics.add_counter("tenantdb_change_log_removed_early_bytes_total",
+                      "History that was removed before change_log.min_age.",
+                      statistics.log_bytes_removed_early);
   metrics.add_gauge("tenantdb_pinned_bytes", "Change log bytes that retention may not remove.",
                     statistics.pinned_bytes);
   metrics.add_gauge("tenantdb_disk_total_bytes", "The size of the file system.",

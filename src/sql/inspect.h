@@ -25,7 +25,7 @@ using PasswordHash = std::optional<std::array<unsigned char, 20>>;
 
 PasswordHash hash_password(std::string_view password);
 
-// Commits the main login, which has every privilege. In a restored account it replaces all logins.
+// Commits the main login, which has every privilege.
 Result<void> initialize_account(txn::TransactionManager& transactions, std::string_view login_name,
                                 const PasswordHash& password_hash);
 

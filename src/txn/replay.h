@@ -20,6 +20,12 @@ class Replay {
   // against the replayed data; a mismatch is kCorruption. An insert over an existing key shows only
   // when its space is dropped, or in verify_contents().
   virtual Result<void> apply_records(std::string_view records) = 0;
+  // Checks that the records of `reader`, which may start anywhere in the database's change log,
+  // lead to the replay's current state: each before image and checksum must follow from the earlier
+  // records, and the last ones must equal the data. A mismatch is kCorruption. Calls `on_record`
+  // for each checked record. Requires: `reader` starts at or before the database's position.
+  virtual Result<void> check_earlier_log(DatabaseId database, changelog::Reader& reader,
+                                         changelog::RecordVisitor on_record) = 0;
   // As Account::verify_contents().
   virtual Result<AccountContents> verify_contents() = 0;
 };

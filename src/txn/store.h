@@ -40,8 +40,11 @@ struct StoreOptions {
   Duration confirmation_timeout = std::chrono::milliseconds(1500);
 
   std::uint64_t log_segment_bytes = std::uint64_t{8} << 20;
-  std::uint64_t log_retention_bytes = std::uint64_t{1} << 30;  // For each database.
   Duration log_retention_age = std::chrono::hours(7 * 24);
+  std::uint64_t log_target_bytes = std::uint64_t{1} << 30;  // For each database.
+  // The two limits above remove no commit that is younger than this, while the disk has headroom.
+  Duration log_min_age = std::chrono::hours(24);
+  std::uint64_t log_retention_bytes = std::uint64_t{1} << 40;  // For each database, at any age.
   // For all change logs together; 0 selects a quarter of the file system.
   std::uint64_t log_budget_bytes = 0;
   // Writes are refused when they would leave less than this free, or less than a tenth of the file
@@ -86,6 +89,7 @@ struct StoreStatistics {
   std::uint64_t wal_bytes_since_checkpoint = 0;
   std::uint64_t checkpoint_count = 0;
   std::uint64_t log_bytes = 0;
+  std::uint64_t log_bytes_removed_early = 0;  // Before StoreOptions::log_min_age.
   std::uint64_t pinned_bytes = 0;
   std::uint64_t disk_total_bytes = 0;
   std::uint64_t disk_reserved_bytes = 0;

@@ -30,7 +30,7 @@ std::optional<Group> parse_group(std::string_view input, Lsn lsn, std::uint64_t 
   ByteReader reader(input);
   const auto header = reader.read_fixed<GroupHeader>();
   const std::string_view payload = reader.read_bytes(header.payload_bytes);
-  if (!reader.ok() || header.lsn != lsn || header.version != GroupHeader::kVersion ||
+  if (!reader.ok() || header.lsn != lsn ||
       header.checksum != compute_checksum(input.data(), payload.size(), checksum_seed)) {
     return std::nullopt;
   }

@@ -41,7 +41,8 @@ struct Group {
 // `checksum_seed`, so their data never parses as a group.
 std::string_view encode_group(GroupHeader header, std::string_view payload,
                               std::uint64_t checksum_seed, std::span<char> output);
-// Returns nullopt unless `input` starts with an intact group that was written at `lsn`.
+// Returns nullopt unless `input` starts with an intact group that was written at `lsn`. Its
+// version may be unknown: every version keeps the header and its checksum.
 std::optional<Group> parse_group(std::string_view input, Lsn lsn, std::uint64_t checksum_seed);
 
 // Uninitialized memory for direct I/O.

@@ -113,6 +113,12 @@ class Scanner {
 
   Result<void> visit_groups(std::string_view segment) {
     while (const std::optional<Group> group = parse_group_at(segment, offset_)) {
+      if (group->header.version != GroupHeader::kVersion) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "unknown WAL format: path={} offset={} version={} expected_version={}",
+                          get_segment_path(options_, index_), offset_, group->header.version,
+                          GroupHeader::kVersion);
+      }
       if (group->header.incarnation >= options_.incarnation) {
         return make_damage_error("the group is newer than the checkpoint file");
       }

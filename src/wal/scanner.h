@@ -16,7 +16,8 @@ using EntryVisitor = absl::FunctionRef<Result<void>(std::string_view entry)>;
 
 // Syncs the WAL, visits its complete entries from `start` on, and returns the LSN at which writing
 // continues. An invalid last group is a torn write and ends the log. An invalid group before a
-// valid one had been durable: that is kCorruption, with the file and offset. Blocks.
+// valid one had been durable: that is kCorruption, with the file and offset. An intact group of an
+// unknown version is kFailedPrecondition. Blocks.
 Result<Lsn> scan_entries(Runtime& runtime, FileSystem& file_system, const WalOptions& options,
                          Lsn start, EntryVisitor visitor);
 

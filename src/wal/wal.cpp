@@ -4,12 +4,14 @@
 #include <utility>
 
 #include "base/coding.h"
+#include "base/log.h"
 #include "base/wake_batch.h"
 
 namespace tenantdb::wal {
 namespace {
 
 constexpr std::size_t kMaxGroupBytes = std::size_t{4} << 20;
+constexpr Duration kSpaceRetryInterval = 100ms;
 constexpr Duration kBufferIdleTimeout = 5s;
 // A writer behind a hung disk must get to learn that its account has failed over.
 constexpr Duration kMaxShareWait = 5s;
@@ -189,8 +191,7 @@ Result<void> Wal::write_group(std::string_view payload, bool is_continuation) {
       encode_group(header, payload, options_.checksum_seed, buffer_->get_span());
 
   const TimePoint start_time = runtime_.now();
-  TDB_TRY(segment_->write_at(segment_offset, group));
-  TDB_TRY(segment_->sync());
+  TDB_TRY(write_blocks_when_space_allows(segment_offset, group));
   const Duration elapsed = runtime_.now() - start_time;
   end_offset_ += group.size();
 
@@ -198,6 +199,30 @@ Result<void> Wal::write_group(std::string_view payload, bool is_continuation) {
   ++statistics_.sync_count;
   statistics_.written_bytes += group.size();
   statistics_.sync_time += elapsed;
+  return {};
+}
+
+// A file system that copies on write can refuse an overwrite while it is full. Each attempt writes
+// all of the blocks again, so a successful sync does not depend on what a failed one has lost.
+Result<void> Wal::write_blocks_when_space_allows(std::uint64_t segment_offset,
+                                                 std::string_view blocks) {
+  Result<void> result = write_blocks(segment_offset, blocks);
+  if (result.has_error(ErrorCode::kNoSpace)) {
+    log_error("the WAL waits for disk space: {}", result.error().message);
+  }
+  while (result.has_error(ErrorCode::kNoSpace)) {
+    runtime_.sleep_for(kSpaceRetryInterval);
+    if (const std::lock_guard guard(lock_); is_stopping_) {
+      return Error{ErrorCode::kCancelled, result.error().message};
+    }
+    result = write_blocks(segment_offset, blocks);
+  }
+  return result;
+}
+
+Result<void> Wal::write_blocks(std::uint64_t segment_offset, std::string_view group) {
+  TDB_TRY(segment_->write_at(segment_offset, group));
+  TDB_TRY(segment_->sync());
   return {};
 }
 

@@ -48,7 +48,8 @@ struct WalStatistics {
 };
 
 // A server's shared log of opaque entries, with group commit. Entries become durable in the order
-// of their appends. A failed write or sync ends the process. Thread-safe.
+// of their appends. A write waits while the disk is full; any other failed write or sync ends the
+// process. Thread-safe.
 class Wal {
  public:
   // Visits the entries from `start` on (see scan_entries), then starts the writer. Blocks.
@@ -94,6 +95,9 @@ class Wal {
   void notify_durable(std::uint64_t batch_number);
   Result<void> write_entries(std::string_view entries);
   Result<void> write_group(std::string_view payload, bool is_continuation);
+  Result<void> write_blocks_when_space_allows(std::uint64_t segment_offset,
+                                              std::string_view blocks);
+  Result<void> write_blocks(std::uint64_t segment_offset, std::string_view group);
 
   Runtime& runtime_;
   const WalOptions options_;

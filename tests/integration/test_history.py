@@ -3,9 +3,11 @@
 import json
 import shutil
 import threading
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any, Callable, ContextManager
 
+import pymysql
 import pytest
 
 from harness import Account, Cluster, query_rows, wait_until
@@ -169,7 +171,11 @@ def test_history_that_retention_has_removed(make_cluster: MakeCluster, tmp_path:
     result = cluster.run("log", "show", f"{shop.name}/shop", "--from", 1, check=False)
     oldest = shop.read_change_log("shop")[0]["position"]
     assert result.returncode == 1 and "oldest" in result.stderr and oldest > 170
-    assert shop.verify()["copies"][0]["origin"] == "fresh_snapshot"
+    (copy,) = shop.verify()["copies"]
+    first_verified = copy["databases"][1]["first_verified_position"]
+    assert copy["origin"] == "fresh_snapshot" and oldest <= first_verified <= 202
+    assert copy["replayed_commits"] > 202 - first_verified
+    assert " to 202" in cluster.run("verify", shop.name).stdout
     assert cluster.run("restore", "r", "--snapshot", tmp_path / "old", check=False).returncode == 1
     cluster.run("restore", "r", "--snapshot", tmp_path / "old", "--no-replay")
 
@@ -323,3 +329,137 @@ def test_damaged_snapshot_is_refused(shop: Account, tmp_path: Path) -> None:
         for command in (["restore", "refused"], ["verify", shop.name]):
             result = shop.cluster.run(*command, "--snapshot", tmp_path / name, check=False)
             assert result.returncode == 1 and "invalid snapshot file" in result.stderr
+
+
+def test_snapshot_of_an_unknown_version_is_refused(shop: Account, tmp_path: Path) -> None:
+    (tmp_path / "newer").write_text("tenantdb snapshot 99\n{}\n")
+    result = shop.cluster.run("restore", "refused", "--snapshot", tmp_path / "newer", check=False)
+    assert result.returncode == 1 and "version=99" in result.stderr
+
+
+def format_now(offset: timedelta = timedelta()) -> str:
+    return (datetime.now(timezone.utc) + offset).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+class Login(Account):
+    """A further login of an account. Any server routes it to that account's owner."""
+
+    def get_owner(self) -> str:
+        return "s0"
+
+
+def assert_login_is_refused(login: Account) -> None:
+    with pytest.raises(pymysql.OperationalError, match="1045"):
+        login.execute("SELECT 1")
+
+
+def create_login_with_view(shop: Account, suffix: str) -> Account:
+    login = Login(shop.cluster, f"{shop.name}_{suffix}", "first")
+    shop.execute(f"CREATE USER '{login.name}' IDENTIFIED BY 'first'",
+                 f"GRANT ALL ON shop.* TO '{login.name}'")
+    login.execute(f"CREATE VIEW shop.{suffix} AS SELECT id FROM shop.orders")
+    return login
+
+
+def test_restore_refuses_a_future_time(shop: Account) -> None:
+    insert_orders(shop, range(2))
+    arguments = ["restore", f"{shop.name}-r", "--from-account", shop.name, "--to-time"]
+    result = shop.cluster.run(*arguments, format_now(timedelta(minutes=30)), check=False)
+    assert result.returncode == 1 and "the history ends now" in result.stderr
+    restored = shop.cluster.run_json(*arguments, format_now())
+    assert get_positions(restored) == get_positions(shop.get_status())
+
+
+def test_restore_returns_free_logins_and_keeps_views(shop: Account) -> None:
+    cluster = shop.cluster
+    insert_orders(shop, range(2))
+    web = create_login_with_view(shop, "web")
+    copy = Account(cluster, f"{shop.name}-r", shop.password)
+    result = cluster.run_json("restore", copy.name, "--from-account", shop.name)
+    assert result["logins"] == [{"name": web.name, "state": "name_in_use"}]
+    insert_orders(shop, range(2, 3))
+    assert len(copy.execute("SELECT * FROM shop.web")) == 2
+    assert len(web.execute("SELECT * FROM shop.web")) == 3
+
+    cluster.run("account", "drop", shop.name)
+    result = cluster.run_json("restore", shop.name, "--from-account", copy.name)
+    assert result["logins"] == [{"name": web.name, "state": "restored"}]
+    assert len(web.execute("SELECT * FROM shop.web")) == 2
+    with pytest.raises(pymysql.OperationalError, match="1142"):
+        web.execute("SELECT * FROM ledger.entries")
+
+
+@pytest.mark.parametrize("replays", [True, False])
+def test_restore_brings_back_no_changed_password(shop: Account, tmp_path: Path,
+                                                 replays: bool) -> None:
+    cluster, path = shop.cluster, tmp_path / "snapshot"
+    web = create_login_with_view(shop, "web")
+    sequence = cluster.run_json("snapshot", "create", shop.name, "--output", path)["sequence"]
+    shop.execute(f"ALTER USER '{web.name}' IDENTIFIED BY 'second'", f"DROP USER '{web.name}'",
+                 "SET PASSWORD = PASSWORD('changed')")
+    name = f"{shop.name}-r"
+    cluster.run("restore", name, "--snapshot", path,
+                *(["--to-sequence", sequence] if replays else ["--no-replay"]))
+    assert_login_is_refused(Account(cluster, name, shop.password))
+    assert_login_is_refused(web)
+    for login in (Account(cluster, name, "changed"), Login(cluster, web.name, "second")):
+        assert list_orders(login) == []
+
+
+def test_second_restore_continues_through_the_first(shop: Account, tmp_path: Path) -> None:
+    cluster, path = shop.cluster, tmp_path / "snapshot"
+    insert_orders(shop, range(1))
+    cluster.run("snapshot", "create", shop.name, "--output", path)
+    insert_orders(shop, range(1, 2))
+    lost_time = format_now()
+    cluster.run("account", "drop", shop.name)
+    cluster.run("restore", shop.name, "--snapshot", path)
+    insert_orders(shop, range(2, 3))
+
+    second = Account(cluster, f"{shop.name}-r", shop.password)
+    result = cluster.run("restore", second.name, "--snapshot", path, "--to-time", lost_time,
+                         check=False)
+    assert result.returncode == 1 and "lacks the history" in result.stderr
+    assert cluster.run("restore", second.name, "--snapshot", path).stderr == ""
+    assert list_orders(second) == [0, 2]
+    cluster.run("verify", shop.name, "--snapshot", path)
+
+    # An unrelated account of the same name supplies neither commits nor passwords.
+    cluster.run("account", "drop", shop.name)
+    cluster.run("account", "create", shop.name, "--password", "unrelated")
+    insert_orders(create_shop(Account(cluster, shop.name, "unrelated")), range(5, 10))
+    third = Account(cluster, f"{shop.name}-s", shop.password)
+    assert "no change log" in cluster.run("restore", third.name, "--snapshot", path).stderr
+    assert list_orders(third) == [0]
+
+
+@pytest.mark.parametrize("arguments", [[], ["--from", 90, "--to", 102, "--follow"]])
+def test_log_show_reads_past_damage_on_the_other_copy(make_cluster: MakeCluster,
+                                                      arguments: list[Any]) -> None:
+    cluster = make_cluster(server_count=2)
+    shop = create_shop(cluster.create_account(server="s0"))
+    insert_orders(shop, range(100))
+    expected = shop.read_change_log("shop", *arguments)
+    cluster.stop()
+    cluster.start()
+    wait_until(lambda: not cluster.run_json("status")["degraded_accounts"])
+    (path,) = cluster.get_server(shop.get_owner()).data_directory.glob("accounts/*/log/1-*.log")
+    invert_byte(path)
+    assert shop.read_change_log("shop", *arguments) == expected
+
+
+def test_failed_schema_change_logs_neither_its_statement_nor_rows(shop: Account) -> None:
+    rows = ",".join(f"({number}, 'new', SPACE(5000))" for number in range(10, 2000))
+    shop.execute(f"INSERT INTO shop.orders VALUES {rows}")
+    definition = shop.execute("SHOW CREATE TABLE shop.orders")
+    position = shop.read_change_log("shop")[-1]["position"]
+    with pytest.raises(pymysql.IntegrityError):
+        shop.execute("CREATE UNIQUE INDEX once ON shop.orders (state(8))")
+    steps = shop.read_change_log("shop", "--from", position + 1)
+    assert steps and all(not step["changes"] and "ddl" not in step for step in steps)
+    for step in steps:
+        restored = Account(shop.cluster, f"{shop.name}-{step['position']}", shop.password)
+        shop.cluster.run("restore", restored.name, "--from-account", shop.name,
+                         "--to-sequence", step["sequence"])
+        assert restored.execute("SHOW CREATE TABLE shop.orders") == definition
+        insert_orders(restored, range(3, 4))

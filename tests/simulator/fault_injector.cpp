@@ -44,6 +44,9 @@ void FaultInjector::run_overlapping_faults(TimePoint end) {
     if (scenario.has_fault(Fault::kDiskReplacement) && random_.draw_chance(0.5)) {
       old_images_[machine.get_name()] = machine.get_disk().take_image();
     }
+    if (scenario.has_clock_steps) {
+      step_wall_clock(machine);
+    }
     if (random_.draw_chance(0.4)) {
       clients_.start_burst();
       world_.root.sleep_for(random_.draw_duration(2ms, 30ms));
@@ -101,6 +104,22 @@ void FaultInjector::disturb_move(Machine& machine) {
       inject_fault(fault, machine);
     }
   }
+}
+
+// The step exceeds the default retention age.
+void FaultInjector::step_wall_clock(Machine& machine) {
+  TDB_PROBE("fault.wall_clock_step");
+  const auto set_error = [&machine](Duration error) {
+    machine.call("step_wall_clock", [&](Server& server) {
+      log_info("wall clock step: error_seconds={:.0f}", to_seconds(error));
+      server.process.set_wall_clock_error(error);
+    });
+  };
+  tasks_.spawn("step_wall_clock", [this, set_error] {
+    set_error((random_.draw_chance(0.5) ? 10 : -10) * 24h);
+    world_.root.sleep_for(draw_outage());
+    set_error(Duration::zero());
+  });
 }
 
 void FaultInjector::drain_machine(Machine& machine) {

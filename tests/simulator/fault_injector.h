@@ -27,6 +27,7 @@ class FaultInjector {
   Machine* start_move();
   void cancel_move(Machine& source, const SimulatedAccount& account);
   void disturb_move(Machine& machine);
+  void step_wall_clock(Machine& machine);
   void drain_machine(Machine& machine);
   void inject_fault(Fault fault, Machine& machine);
   // Runs `fault` now, or at one of the machine's next actions.

@@ -106,6 +106,8 @@ Scenario Scenario::draw(Random& random) {
   scenario.store = draw_store_options(random);
   if (!scenario.faults.empty() && !scenario.has_isolated_faults) {
     draw_resource_limits(random, scenario);
+    // Derived from an earlier draw, so that it changes no other scenario.
+    scenario.has_clock_steps = scenario.cluster.max_transfer_count == 1;
   }
   return scenario;
 }
@@ -122,7 +124,7 @@ std::string Scenario::describe() const {
     description.append(kFaultNames.at(to_number(fault))).append(fault == faults.back() ? "" : ",");
   }
   return description + (has_isolated_faults ? " isolated" : "") +
-         (has_retention ? " retention" : "");
+         (has_retention ? " retention" : "") + (has_clock_steps ? " clock_steps" : "");
 }
 
 }  // namespace tenantdb::simulator

@@ -86,32 +86,35 @@ Result<void> run_snapshot(Context& context, const SnapshotOptions& options) {
   return {};
 }
 
-// Returns the account whose change logs continue the snapshot, or nullopt if none is replayed.
+// Returns the account that continues the snapshot, or nullopt if there is none. It supplies the
+// change logs and the current passwords.
 Result<std::optional<cluster::AccountRecord>> find_source(const ClusterClient& cluster,
                                                           const RestoreOptions& options,
                                                           const SnapshotFile& snapshot) {
-  if (options.no_replay) {
-    return std::nullopt;
-  }
   if (!snapshot.file) {
     TDB_ASSIGN(cluster::AccountRecord record, cluster.get_account(options.source_name));
     return record;
   }
   const server::SnapshotManifest& manifest = snapshot.manifest;
   const Result<cluster::AccountRecord> record = cluster.get_account(manifest.account_name);
-  if (record && record->id == manifest.account_id) {
-    return *record;
+  if (!record.has_error(ErrorCode::kNotFound)) {
+    TDB_TRY(record);
+    Result<bool> is_source = continues_snapshot(cluster, *record, manifest);
+    if (options.no_replay && is_source && !cluster.call_owner(record->name, {"account/show"})) {
+      is_source = false;  // A snapshot alone must be restorable while its account is down.
+    }
+    if (is_source && *is_source) {
+      return *record;
+    }
+    if (!is_source && !options.no_replay) {
+      return make_error(is_source.error().code, "{}; --no-replay restores the snapshot alone",
+                        is_source.error().message);
+    }
   }
-  if (!record && !record.has_error(ErrorCode::kNotFound)) {
-    return record.error();
-  }
-  if (options.time) {
-    return make_error(ErrorCode::kNotFound,
-                      "--to-time needs the change logs of account={}, which is not in this cluster",
-                      manifest.account_name);
-  }
-  print_diagnostic(fmt::format("Account {} is not in this cluster, so no change log is replayed.",
-                               manifest.account_name));
+  print_diagnostic(fmt::format(
+      "Account {} {}, so no change log is replayed, and passwords are those of the snapshot.",
+      manifest.account_name,
+      record ? "does not serve the snapshot's history" : "is not in this cluster"));
   return std::nullopt;
 }
 
@@ -147,7 +150,8 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
       {"account", options.name},
       {"source", snapshot.file ? snapshot.manifest.account_name : options.source_name},
       {"has_snapshot", snapshot.file != nullptr},
-      {"replays", source.has_value()},
+      {"has_source", source.has_value()},
+      {"replays", !options.no_replay},
       {"to_sequence", encode_optional(options.sequence)},
       {"to_time", encode_optional(options.time)},
       {"password", encode_optional(options.password)}};
@@ -156,6 +160,10 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
   result["name"] = options.name;
   print_contents(context, result,
                  fmt::format("Restored {} on {}", options.name, get_text(result, "server")));
+  if (const json::array& logins = result.at("logins").as_array();
+      !context.prints_json && !logins.empty()) {
+    print_table({{"LOGIN", "name"}, {"STATE", "state"}}, logins);
+  }
   return {};
 }
 
@@ -188,7 +196,7 @@ void add_backup_commands(Command root) {
       .exclude_option("--from-account")
       .exclude_option("--to-time");
   restore.add_parameter("--password", options.password,
-                        "By default that of the original main login");
+                        "By default the current one of the original main login");
 }
 
 }  // namespace tenantdb::cli

@@ -5,8 +5,8 @@ namespace tenantdb::cli {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
-// Without --follow: how long the account may stay unreachable.
-constexpr Duration kSilenceTimeout = 10s;
+// How long all copies may stay unreadable and, without --follow, unreachable.
+constexpr Duration kRetryTimeout = 10s;
 
 struct LogOptions {
   std::string path;
@@ -20,19 +20,45 @@ struct DiscardOptions {
   bool accepts_loss = false;
 };
 
-Result<void> read_from_owner(const ClusterClient& cluster, const cluster::AccountRecord& account,
-                             json::object parameters, LogPrinter& printer) {
+template <typename T>
+bool is_unreadable_copy(const Result<T>& result) {
+  return result.has_error(ErrorCode::kCorruption) || result.has_error(ErrorCode::kIoError);
+}
+
+// The standby supplies the commits that the owner cannot read.
+Result<void> read_from_copies(const ClusterClient& cluster, const cluster::AccountRecord& account,
+                              json::object parameters, LogPrinter& printer) {
   TDB_ASSIGN(const cluster::AccountRecord record, cluster.get_account(account.name));
   if (record.id != account.id) {
     return make_error(ErrorCode::kNotFound, "account={} has been dropped", account.name);
   }
-  printer.restart_stream();
-  parameters["from"] = printer.get_next_position();
-  TDB_TRY(cluster.call_server(record.owner.server,
-                              {.operation = "log/read",
-                               .parameters = std::move(parameters),
-                               .on_output = [&](auto part) { return printer.add_output(part); }}));
-  return {};
+  const auto read_from_server = [&](const std::string& server) -> Result<void> {
+    printer.restart_stream();
+    parameters["from"] = printer.get_next_position();
+    TDB_TRY(cluster.call_server(
+        server, {.operation = "log/read", .parameters = parameters, .on_output = [&](auto part) {
+                   return printer.add_output(part);
+                 }}));
+    return {};
+  };
+  Result<void> result = read_from_server(record.owner.server);
+  if (is_unreadable_copy(result) && record.standby) {
+    return read_from_server(record.standby->server);
+  }
+  return result;
+}
+
+// An owner whose data is damaged hands the account to its standby.
+Result<OwnerResponse> find_database(const ClusterClient& cluster, const std::string& account_name,
+                                    const std::string& database_name) {
+  Runtime& runtime = cluster.get_runtime();
+  for (const TimePoint deadline = runtime.now() + kRetryTimeout;;
+       runtime.sleep_for(kRetryInterval)) {
+    auto response = cluster.call_owner(account_name, {"log/find", {{"database", database_name}}});
+    if (!is_unreadable_copy(response) || runtime.now() > deadline) {
+      return response;
+    }
+  }
 }
 
 Result<void> run_show(Context& context, const LogOptions& options) {
@@ -44,8 +70,7 @@ Result<void> run_show(Context& context, const LogOptions& options) {
   const std::string account_name = options.path.substr(0, separator);
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(const OwnerResponse account,
-             cluster->call_owner(account_name,
-                                 {"log/find", {{"database", options.path.substr(separator + 1)}}}));
+             find_database(*cluster, account_name, options.path.substr(separator + 1)));
   const json::object& database = account.body;
   const std::uint64_t last =
       std::min(options.last.value_or(UINT64_MAX),
@@ -58,15 +83,18 @@ Result<void> run_show(Context& context, const LogOptions& options) {
       std::max<std::uint64_t>(1, options.first.value_or(get_number(database, "oldest_position"))),
       print_document);
   Runtime& runtime = cluster->get_runtime();
-  TimePoint progress_time = runtime.now();
+  TimePoint deadline = kNoDeadline;
   while (printer.get_next_position() <= last) {
     const std::uint64_t first = printer.get_next_position();
-    const Result<void> result = read_from_owner(*cluster, account.record, parameters, printer);
-    if (printer.get_next_position() > first) {
-      progress_time = runtime.now();
+    Result<void> result = read_from_copies(*cluster, account.record, parameters, printer);
+    if (result || !(is_transient(result.error()) || is_unreadable_copy(result))) {
+      return result;
     }
-    const bool has_timed_out = !options.follows && runtime.now() > progress_time + kSilenceTimeout;
-    if (result || !is_transient(result.error()) || has_timed_out) {
+    if (options.follows && !is_unreadable_copy(result)) {
+      deadline = kNoDeadline;
+    } else if (printer.get_next_position() > first || deadline == kNoDeadline) {
+      deadline = runtime.now() + kRetryTimeout;
+    } else if (runtime.now() > deadline) {
       return result;
     }
     runtime.sleep_for(kRetryInterval);

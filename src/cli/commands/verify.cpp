@@ -63,7 +63,9 @@ struct Report {
 Result<Report> verify_copies(const ClusterClient& cluster, const std::string& account_name,
                              const SnapshotFile& snapshot) {
   TDB_ASSIGN(const cluster::AccountRecord record, cluster.get_account(account_name));
-  if (snapshot.file && snapshot.manifest.account_id != record.id) {
+  TDB_ASSIGN(const bool is_same_history,
+             snapshot.file ? continues_snapshot(cluster, record, snapshot.manifest) : true);
+  if (!is_same_history) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the snapshot is of another account than the current account={}: "
                       "snapshot_account={}",
@@ -104,6 +106,25 @@ Result<Report> verify_with_retries(const ClusterClient& cluster, const std::stri
   }
 }
 
+void print_coverage(const Report& report) {
+  json::array rows;
+  for (const json::value& copy : report.copies) {
+    const json::value* databases = copy.as_object().if_contains("databases");
+    for (const json::value& database : databases ? databases->as_array() : json::array()) {
+      const std::uint64_t first = get_number(database.as_object(), "first_verified_position");
+      const std::uint64_t last = get_number(database.as_object(), "position");
+      rows.push_back({{"server", copy.at("server")},
+                      {"name", database.at("name")},
+                      {"positions",
+                       first <= last ? fmt::format("{} to {}", first, last) : "none is retained"}});
+    }
+  }
+  if (!rows.empty()) {
+    print_table({{"SERVER", "server"}, {"DATABASE", "name"}, {"VERIFIED POSITIONS", "positions"}},
+                rows);
+  }
+}
+
 Result<void> run_verify(Context& context, const VerifyOptions& options) {
   SnapshotFile snapshot;
   if (!options.snapshot_path.empty()) {
@@ -123,6 +144,7 @@ Result<void> run_verify(Context& context, const VerifyOptions& options) {
                  {"SEQUENCE", "sequence", CellFormat::kNumber},
                  {"RESULT", "result"}},
                 report.copies);
+    print_coverage(report);
   }
   if (report.error) {
     return make_error(report.error->code, "verification of account={} failed: {}",
@@ -139,8 +161,7 @@ void add_verify_command(Command root) {
   VerifyOptions& options = command.set_action(run_verify);
   command.add_parameter("ACCOUNT", options.account_name, "The account").set_required();
   command.add_parameter("--snapshot", options.snapshot_path,
-                        "Start from this file; by default from the empty account if its whole "
-                        "history is retained, and otherwise from a fresh snapshot");
+                        "Replay onto this file, which proves that it can be restored");
 }
 
 }  // namespace tenantdb::cli

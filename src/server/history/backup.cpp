@@ -1,8 +1,9 @@
 #include "server/history/commit_feed.h"
 #include "server/history/operations.h"
+#include "server/history/restore_point.h"
 #include "server/history/snapshot_archive.h"
 #include "server/units.h"
-#include "sql/inspect.h"
+#include "sql/inspect/restored_logins.h"
 
 namespace tenantdb::server {
 namespace {
@@ -25,10 +26,17 @@ class Restore {
     if (manifest_) {
       seed.snapshot_head = manifest_->head;
     }
-    TDB_TRY(server_.node.create_account(
-        get_text(parameters_, "account"),
-        [this](const auto& account) { return replace_logins(*account); },
-        server_.runtime.now() + kRestoreTimeout, seed));
+    TDB_ASSIGN(const cluster::AccountRecord record,
+               server_.node.create_account(
+                   get_text(parameters_, "account"),
+                   [this](const auto& account) { return replace_logins(*account); },
+                   server_.runtime.now() + kRestoreTimeout, seed));
+    if (const Result<void> result = activate_logins(record); !result) {
+      return make_error(ErrorCode::kInternal,
+                        "account={} has its data but not all of its logins; drop it and repeat the "
+                        "restore: {}",
+                        record.name, result.error().message);
+    }
     return std::move(result_);
   }
 
@@ -44,26 +52,63 @@ class Restore {
   Result<void> open_history() {
     const Sequence start = manifest_ ? manifest_->head.sequence : Sequence{0};
     Sequence end = start;
-    if (get_flag(parameters_, "replays")) {
+    // Every commit up to this time has been sequenced.
+    const WallTime now = server_.runtime.get_wall_time();
+    if (get_flag(parameters_, "has_source")) {
       TDB_ASSIGN(source_, get_owned_copy(server_, get_text(parameters_, "source")));
-      TDB_ASSIGN(feed_, CommitFeed::open(*source_.account, start));
-      end = source_.account->get_progress().applied;
     }
-    target_.sequence = Sequence{find_number(parameters_, "to_sequence").value_or(to_number(end))};
-    if (target_.sequence < start || target_.sequence > end) {
+    if (source_.account && get_flag(parameters_, "replays")) {
+      TDB_ASSIGN(feed_, CommitFeed::open(*source_.account, start));
+      end = source_.account->get_progress().sequenced.sequence;
+      TDB_TRY(source_.account->wait_until_applied(end, server_.runtime.now() + kOperationTimeout));
+    }
+    target_ = Sequence{find_number(parameters_, "to_sequence").value_or(to_number(end))};
+    if (target_ < start || target_ > end) {
       return make_error(ErrorCode::kInvalidArgument,
                         "cannot restore to sequence={}: sequences {} to {} are available",
-                        to_number(target_.sequence), to_number(start), to_number(end));
+                        to_number(target_), to_number(start), to_number(end));
     }
-    if (const auto time = find_text(parameters_, "to_time")) {
-      TDB_ASSIGN(target_.time, parse_time(*time));
-      if (manifest_ && target_.time < manifest_->time) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "cannot restore to time={}: the snapshot includes a commit of {}",
-                          format_time(target_.time), format_time(manifest_->time));
-      }
+    if (const auto text = find_text(parameters_, "to_time")) {
+      TDB_ASSIGN(const WallTime time, parse_time(*text));
+      TDB_ASSIGN(target_, find_sequence_at(time, now, end));
     }
     return {};
+  }
+
+  Result<Sequence> find_sequence_at(WallTime time, WallTime now, Sequence end) const {
+    RestorePointSearch::Commit start;
+    if (manifest_) {
+      start = {manifest_->head.sequence, manifest_->time};
+    }
+    if (time < start.time) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cannot restore to time={}: the snapshot includes a commit of {}",
+                        format_time(time), format_time(start.time));
+    }
+    if (!feed_) {
+      return make_error(ErrorCode::kNotFound,
+                        "cannot restore to time={}: no change log continues the snapshot",
+                        format_time(time));
+    }
+    if (time > now) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cannot restore to time={}: the history ends now, at {}; check the UTC "
+                        "offset",
+                        format_time(time), format_time(now));
+    }
+    RestorePointSearch search(time, start);
+    TDB_ASSIGN(CommitFeed feed, CommitFeed::open(*source_.account, start.sequence));
+    TDB_TRY(feed.feed_commits(end, [&](std::string_view records) -> Result<void> {
+      while (!records.empty()) {
+        const changelog::Record record = changelog::take_record(records);
+        if (record.header.is_last_part()) {
+          TDB_ASSIGN(const bool is_restore, sql::is_restore_record(record));
+          TDB_TRY(search.add_commit({record.header.sequence, record.header.time}, is_restore));
+        }
+      }
+      return request_.check_connected();
+    }));
+    return search.finish_search(server_.runtime.get_wall_time());
   }
 
   Result<void> fill_copy(txn::Account& account) {
@@ -98,19 +143,45 @@ class Restore {
     return {};
   }
 
-  // Login names are unique in the cluster, so the original account keeps its own.
-  Result<void> replace_logins(txn::Account& account) const {
-    TDB_ASSIGN(const auto transactions, account.get_transactions());
-    sql::PasswordHash password_hash;
-    if (const auto password = find_text(parameters_, "password")) {
-      password_hash = sql::hash_password(*password);
-    } else {
-      TDB_ASSIGN(
-          const sql::Credentials credentials,
-          sql::find_credentials(*transactions, get_text(parameters_, "source"), "localhost"));
-      password_hash = credentials.password_hash;
+  // The passwords are read last, so that a change during a long restore counts too.
+  Result<void> replace_logins(txn::Account& account) {
+    std::optional<sql::LatestCredentials> latest;
+    if (source_.account) {
+      TDB_ASSIGN(latest, sql::read_latest_credentials(*source_.account));
     }
-    return sql::initialize_account(*transactions, get_text(parameters_, "account"), password_hash);
+    TDB_ASSIGN(const auto transactions, account.get_transactions());
+    TDB_ASSIGN(logins_, sql::begin_restored_account(*transactions, get_text(parameters_, "account"),
+                                                    find_text(parameters_, "password"), latest));
+    return {};
+  }
+
+  // Only an account that exists can claim a login name.
+  Result<void> activate_logins(const cluster::AccountRecord& record) {
+    json::array states;
+    for (const sql::RestoredLogin& login : logins_) {
+      TDB_ASSIGN(const bool is_active, try_activate_login(record, login.name));
+      const char* active_state = login.has_password ? "restored" : "needs_password";
+      states.push_back({{"name", login.name}, {"state", is_active ? active_state : "name_in_use"}});
+    }
+    result_["logins"] = std::move(states);
+    return {};
+  }
+
+  // Returns false if the name is not free.
+  Result<bool> try_activate_login(const cluster::AccountRecord& record, const std::string& name) {
+    if (name == record.name) {
+      return false;
+    }
+    const Result<void> claim =
+        server_.node.claim_login(record.id, name, server_.runtime.now() + kOperationTimeout);
+    if (claim.has_error(ErrorCode::kAlreadyExists)) {
+      return false;
+    }
+    TDB_TRY(claim);
+    TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server_, record.name));
+    TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
+    TDB_TRY(sql::activate_restored_login(*transactions, name));
+    return true;
   }
 
   const ServerParts& server_;
@@ -121,7 +192,8 @@ class Restore {
   std::unique_ptr<txn::DiskReservation> reservation_;
   LocalCopy source_;
   std::optional<CommitFeed> feed_;
-  ReplayTarget target_;
+  Sequence target_{};
+  std::vector<sql::RestoredLogin> logins_;
   json::object result_;
 };
 

@@ -184,7 +184,8 @@ class CommitFormatter {
   std::string statement_;
 };
 
-// Sends the commits that `reader` has now. Returns whether position `last` has been sent.
+// Sends the commits that `reader` has now, except for a remainder that stays in `output`. Returns
+// whether they include position `last`.
 Result<bool> send_available_commits(changelog::Reader& reader, CommitFormatter& formatter,
                                     LogPosition last, std::string& output, Request& request) {
   bool has_reached_last = false;
@@ -193,7 +194,6 @@ Result<bool> send_available_commits(changelog::Reader& reader, CommitFormatter& 
     has_reached_last |= record && record->header.position >= last;
     if (!record || record->header.position > last) {
       formatter.finish_commit();
-      TDB_TRY(request.write_output(std::exchange(output, {})));
       return has_reached_last;
     }
     TDB_TRY(formatter.add_record(*record));
@@ -232,13 +232,17 @@ OperationResult discard_change_logs(const ServerParts& server, Request& request)
   return json::object{{"retained_bytes", copy.account->get_statistics().log_bytes}};
 }
 
-// Waits for commits up to position "to". Ends with kNotOwner when the account moves away.
+// Waits for commits up to position "to". A copy that does not own the account, or no longer does,
+// sends what it has applied and ends with kNotOwner.
 OperationResult export_change_log(const ServerParts& server, Request& request) {
   const json::object& parameters = request.get_parameters();
-  TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, get_text(parameters, "account")));
+  TDB_ASSIGN(const LocalCopy copy, get_local_copy(server, get_text(parameters, "account")));
   txn::Account& account = *copy.account;
   const auto database = static_cast<DatabaseId>(get_number(parameters, "database_id"));
   const LogPosition last{find_number(parameters, "to").value_or(UINT64_MAX)};
+  if (account.is_awaiting_snapshot()) {
+    return make_error(ErrorCode::kNotOwner, "the copy is being rebuilt: server={}", server.name);
+  }
   TDB_ASSIGN(const auto reader,
              account.open_log(database, LogPosition{get_number(parameters, "from")}));
 
@@ -246,9 +250,11 @@ OperationResult export_change_log(const ServerParts& server, Request& request) {
   CommitFormatter formatter(account, database, output);
   while (true) {
     const Sequence applied = account.get_progress().applied;
-    TDB_ASSIGN(const bool is_done,
-               send_available_commits(*reader, formatter, last, output, request));
-    if (is_done) {
+    const Result<bool> is_done = send_available_commits(*reader, formatter, last, output, request);
+    // What precedes a damaged record is sent too, since the other copy may be damaged there.
+    TDB_TRY(request.write_output(std::exchange(output, {})));
+    TDB_TRY(is_done);
+    if (*is_done) {
       return json::object();
     }
     TDB_TRY(request.check_connected());

@@ -15,20 +15,17 @@ Result<CommitFeed> CommitFeed::open(txn::Account& account, Sequence after) {
 }
 
 Result<void> CommitFeed::feed_commits(
-    const ReplayTarget& target, absl::FunctionRef<Result<void>(std::string_view records)> sink) {
-  while (sequence_ < target.sequence) {
+    Sequence target, absl::FunctionRef<Result<void>(std::string_view records)> sink) {
+  while (sequence_ < target) {
     if (pending_.empty()) {
       TDB_TRY(stream_->read_records(pending_, kBatchBytes));
     }
     if (pending_.empty()) {
       return make_error(ErrorCode::kCorruption,
                         "the change logs end early: last_sequence={} expected_sequence={}",
-                        to_number(sequence_), to_number(target.sequence));
+                        to_number(sequence_), to_number(target));
     }
     const std::size_t byte_count = take_records(target);
-    if (byte_count == 0) {
-      break;
-    }
     TDB_TRY(sink(std::string_view(pending_).substr(0, byte_count)));
     pending_.erase(0, byte_count);
     yield_if_due();
@@ -36,11 +33,11 @@ Result<void> CommitFeed::feed_commits(
   return {};
 }
 
-std::size_t CommitFeed::take_records(const ReplayTarget& target) {
+std::size_t CommitFeed::take_records(Sequence target) {
   std::size_t byte_count = 0;
   for (std::string_view rest = pending_; !rest.empty();) {
     const changelog::RecordHeader header = changelog::take_record(rest).header;
-    if (header.sequence > target.sequence || header.time > target.time) {
+    if (header.sequence > target) {
       break;
     }
     byte_count += header.size;

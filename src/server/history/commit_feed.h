@@ -10,12 +10,6 @@
 
 namespace tenantdb::server {
 
-// A replay includes the commits that are within both bounds.
-struct ReplayTarget {
-  Sequence sequence{};
-  WallTime time = WallTime::max();
-};
-
 // An account's applied commits in order, up to successive targets. It pins those that it has not
 // read yet.
 class CommitFeed {
@@ -26,8 +20,8 @@ class CommitFeed {
   // The last commit that has been fed completely.
   Sequence get_sequence() const { return sequence_; }
   // Passes the records up to `target` to `sink`, in batches. Requires: the account has applied
-  // `target.sequence`.
-  Result<void> feed_commits(const ReplayTarget& target,
+  // `target`.
+  Result<void> feed_commits(Sequence target,
                             absl::FunctionRef<Result<void>(std::string_view records)> sink);
 
  private:
@@ -35,7 +29,7 @@ class CommitFeed {
       : stream_(std::move(stream)), sequence_(sequence) {}
 
   // Advances `sequence_` over the pending records within `target`, and returns their size.
-  std::size_t take_records(const ReplayTarget& target);
+  std::size_t take_records(Sequence target);
 
   std::unique_ptr<txn::CommitStream> stream_;
   Sequence sequence_;

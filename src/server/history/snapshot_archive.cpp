@@ -1,6 +1,7 @@
 #include "server/history/snapshot_archive.h"
 
 #define XXH_STATIC_LINKING_ONLY
+#include <absl/strings/numbers.h>
 #include <xxhash.h>
 
 #include <boost/json/serialize.hpp>
@@ -31,7 +32,10 @@ class ArchiveHash {
 
 namespace {
 
-constexpr std::string_view kFormatLine = "tenantdb snapshot 1\n";
+constexpr std::string_view kFormatName = "tenantdb snapshot ";
+// Version 2 has the layout of version 1, and its files may hold newer kinds of records.
+constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::size_t kMaxFormatLineBytes = 32;
 constexpr std::size_t kMaxManifestBytes = 256 << 20;
 constexpr std::size_t kPartBytes = 1 << 20;
 // Limits the dirty pages that one sync, or a WAL sync on the same disk, has to wait for.
@@ -116,7 +120,8 @@ Result<void> write_snapshot_archive(Runtime& runtime, FileSystem& file_system,
     hash.add_bytes(part);
     return sink(part);
   };
-  TDB_TRY(hashing_sink(fmt::format("{}{}\n", kFormatLine, encode_manifest(manifest))));
+  TDB_TRY(hashing_sink(
+      fmt::format("{}{}\n{}\n", kFormatName, kFormatVersion, encode_manifest(manifest))));
   for (const txn::SnapshotFile& file : manifest.files) {
     TDB_TRY(copy_file_prefix(runtime, file_system, directory + "/" + file.name, file.size,
                              hashing_sink));
@@ -130,9 +135,15 @@ SnapshotArchiveReader::SnapshotArchiveReader(ByteSource source)
 SnapshotArchiveReader::~SnapshotArchiveReader() = default;
 
 Result<SnapshotManifest> SnapshotArchiveReader::read_manifest() {
-  TDB_ASSIGN(const std::string format_line, read_line(kFormatLine.size()));
-  if (format_line != kFormatLine) {
-    return make_damage_error("it was not written by `snapshot create` of this version");
+  TDB_ASSIGN(const std::string format_line, read_line(kMaxFormatLineBytes));
+  std::uint32_t version = 0;
+  if (!format_line.starts_with(kFormatName) ||
+      !absl::SimpleAtoi(format_line.substr(kFormatName.size()), &version)) {
+    return make_damage_error("it was not written by `snapshot create`");
+  }
+  if (version == 0 || version > kFormatVersion) {
+    return make_damage_error(
+        fmt::format("unknown format: version={} max_version={}", version, kFormatVersion));
   }
   TDB_ASSIGN(const std::string manifest_line, read_line(kMaxManifestBytes));
   TDB_ASSIGN(manifest_, decode_manifest(manifest_line));

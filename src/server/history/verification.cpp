@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 
 #include "base/task_group.h"
 #include "server/history/commit_feed.h"
@@ -56,22 +57,51 @@ class Verification {
 
   // The feed is open before the scan fixes the sequence to compare at, and pins the history.
   OperationResult run(bool has_snapshot) {
+    history_pin_ = copy_.account->pin_history(Sequence{0});
     TDB_ASSIGN(const char* origin, start_replay(has_snapshot));
-    const Sequence first_sequence = feed_->get_sequence();
+    TDB_TRY(check_earlier_history());
     TDB_ASSIGN(const txn::AccountContents stored, scan_and_replay());
     TDB_TRY(compare_contents(stored, replay_->get_contents()));
     const engine::Snapshot snapshot = replay_->get_snapshot();
     TDB_TRY(check_replayed_data(snapshot));
     TDB_ASSIGN(json::array databases, describe_databases(stored, snapshot));
-    return json::object{
-        {"origin", origin},
-        {"replayed_commits", to_number(stored.head.sequence) - to_number(first_sequence)},
-        {"sequence", to_number(stored.head.sequence)},
-        {"hash", fmt::format("{:016x}", stored.head.hash)},
-        {"databases", std::move(databases)}};
+    for (json::value& database : databases) {
+      json::object& fields = database.as_object();
+      const auto first = first_positions_.find(static_cast<DatabaseId>(get_number(fields, "id")));
+      fields["first_verified_position"] =
+          first == first_positions_.end() ? 1 : to_number(first->second);
+    }
+    return json::object{{"origin", origin},
+                        {"replayed_commits", commit_count_},
+                        {"sequence", to_number(stored.head.sequence)},
+                        {"hash", fmt::format("{:016x}", stored.head.hash)},
+                        {"databases", std::move(databases)}};
   }
 
  private:
+  // Checks the retained commits that the replay's starting point already reflects.
+  Result<void> check_earlier_history() {
+    TDB_ASSIGN(const txn::AccountContents retained, copy_.account->get_contents());
+    for (const txn::DatabaseStatus& database : retained.databases) {
+      first_positions_[database.id] = database.oldest_position;
+    }
+    for (const txn::DatabaseStatus& database : replay_->get_contents().databases) {
+      if (const LogPosition first = first_positions_[database.id]; first <= database.position) {
+        TDB_ASSIGN(const auto reader, copy_.account->open_log(database.id, first));
+        TDB_TRY(replay_->check_earlier_log(database.id, *reader, [this](const auto& record) {
+          count_commit(record.header);
+          return request_.check_connected();
+        }));
+      }
+    }
+    history_pin_.reset();
+    return {};
+  }
+
+  void count_commit(const changelog::RecordHeader& header) {
+    commit_count_ += header.is_last_part() ? 1 : 0;
+  }
+
   // Returns the copy's contents, which a full scan has confirmed, with the replay at that sequence.
   // The replay starts during the scan, whose sequence cannot be below the one applied now.
   Result<txn::AccountContents> scan_and_replay() {
@@ -92,8 +122,11 @@ class Verification {
   }
 
   Result<void> replay_through(Sequence sequence) {
-    return feed_->feed_commits({sequence}, [this](std::string_view records) -> Result<void> {
+    return feed_->feed_commits(sequence, [this](std::string_view records) -> Result<void> {
       TDB_TRY(request_.check_connected());
+      for (std::string_view rest = records; !rest.empty();) {
+        count_commit(changelog::take_record(rest).header);
+      }
       return replay_->apply_records(records);
     });
   }
@@ -161,6 +194,9 @@ class Verification {
   std::unique_ptr<txn::FileSnapshot> snapshot_;
   std::optional<CommitFeed> feed_;
   std::unique_ptr<txn::Replay> replay_;
+  std::unique_ptr<txn::RetentionPin> history_pin_;
+  std::map<DatabaseId, LogPosition> first_positions_;
+  std::uint64_t commit_count_ = 0;
 };
 
 }  // namespace

@@ -22,8 +22,8 @@ constexpr char kCombinedLoginKeyPrefix = '+';  // Only in the catalog cache.
 constexpr int kSessionKeyBytes = 32;
 constexpr std::size_t kHashBytes = SHA_DIGEST_LENGTH;
 
-std::string make_login_key(std::string_view name) {
-  return std::string(kLoginKeyPrefix).append(name);
+std::string make_login_key(std::string_view key_prefix, std::string_view name) {
+  return std::string(key_prefix).append(name);
 }
 
 template <typename Message>
@@ -49,25 +49,6 @@ PasswordHash to_password_hash(std::string_view bytes) {
 
 std::string to_bytes(const PasswordHash& hash) {
   return hash ? std::string(hash->begin(), hash->end()) : std::string();
-}
-
-void decode_logins(std::string_view name, std::string_view bytes, std::vector<Login>& logins) {
-  const auto message = decode_message<stored::Logins>(bytes);
-  for (const stored::Login& stored : message.logins()) {
-    const Credentials credentials{
-        .password_hash = to_password_hash(stored.password_hash()),
-        .requires_tls = stored.requires_tls(),
-        .is_locked = stored.is_locked(),
-        .is_password_expired = stored.is_password_expired(),
-        .password_lifetime = std::chrono::days(stored.password_lifetime_days()),
-        .password_change_time = WallTime(WallTime::duration(stored.password_change_time()))};
-    Login login{std::string(name), stored.host(), credentials, stored.is_main(),
-                stored.account_privileges()};
-    for (const stored::DatabaseGrant& grant : stored.grants()) {
-      login.database_privileges.emplace(grant.pattern(), grant.privileges());
-    }
-    logins.push_back(std::move(login));
-  }
 }
 
 std::string encode_logins(const std::vector<Login>& logins) {
@@ -105,11 +86,12 @@ void write_entry(txn::Transaction& transaction, std::string_view key,
 }
 
 // The most specific host comes first.
-std::span<const Login> find_cached_logins(CatalogCache& catalog, std::string_view name) {
+std::span<const Login> find_cached_logins(CatalogCache& catalog, std::string_view name,
+                                          std::string_view key_prefix = kLoginKeyPrefix) {
   using Logins = std::vector<Login>;
-  const Logins* logins =
-      catalog.find_entry<Logins>(make_login_key(name), [name](txn::Transaction& transaction) {
-        Logins found = LoginStore(transaction, txn::LockMode::kNone).find_logins(name);
+  const Logins* logins = catalog.find_entry<Logins>(
+      make_login_key(key_prefix, name), [&](txn::Transaction& transaction) {
+        Logins found = LoginStore(transaction, txn::LockMode::kNone, key_prefix).find_logins(name);
         std::ranges::stable_sort(found, std::less<>(),
                                  [](const Login& login) { return compute_generality(login.host); });
         return found.empty() ? nullptr : std::make_shared<const Logins>(std::move(found));
@@ -162,6 +144,25 @@ std::optional<Privileges> find_most_specific_grant(const DatabaseGrants& grants,
 
 }  // namespace
 
+void decode_logins(std::string_view name, std::string_view bytes, std::vector<Login>& logins) {
+  const auto message = decode_message<stored::Logins>(bytes);
+  for (const stored::Login& stored : message.logins()) {
+    const Credentials credentials{
+        .password_hash = to_password_hash(stored.password_hash()),
+        .requires_tls = stored.requires_tls(),
+        .is_locked = stored.is_locked(),
+        .is_password_expired = stored.is_password_expired(),
+        .password_lifetime = std::chrono::days(stored.password_lifetime_days()),
+        .password_change_time = WallTime(WallTime::duration(stored.password_change_time()))};
+    Login login{std::string(name), stored.host(), credentials, stored.is_main(),
+                stored.account_privileges()};
+    for (const stored::DatabaseGrant& grant : stored.grants()) {
+      login.database_privileges.emplace(grant.pattern(), grant.privileges());
+    }
+    logins.push_back(std::move(login));
+  }
+}
+
 Privileges Login::get_privileges(std::string_view database) const {
   std::optional<Privileges> granted = find_most_specific_grant(database_privileges, database);
   for (const DatabaseGrants* grants : fallback_grants) {
@@ -173,8 +174,8 @@ Privileges Login::get_privileges(std::string_view database) const {
 std::vector<Login> LoginStore::find_logins(std::string_view name) {
   std::vector<Login> logins;
   std::string buffer;
-  if (const auto value = get_or_throw(
-          transaction_.get(kSystemSpace, make_login_key(name), buffer, read_options_))) {
+  if (const auto value = get_or_throw(transaction_.get(
+          kSystemSpace, make_login_key(key_prefix_, name), buffer, read_options_))) {
     decode_logins(name, *value, logins);
   }
   return logins;
@@ -182,18 +183,19 @@ std::vector<Login> LoginStore::find_logins(std::string_view name) {
 
 std::vector<Login> LoginStore::list_logins() {
   std::vector<Login> logins;
-  const std::string end = txn::get_prefix_end(kLoginKeyPrefix);
-  const auto cursor = transaction_.open_cursor(kSystemSpace, {kLoginKeyPrefix, end},
+  const std::string end = txn::get_prefix_end(key_prefix_);
+  const auto cursor = transaction_.open_cursor(kSystemSpace, {key_prefix_, end},
                                                txn::Direction::kForward, read_options_);
   while (get_or_throw(cursor->next())) {
-    decode_logins(cursor->key().substr(kLoginKeyPrefix.size()), cursor->value(), logins);
+    decode_logins(cursor->key().substr(key_prefix_.size()), cursor->value(), logins);
   }
   return logins;
 }
 
 void LoginStore::put_logins(std::string_view name, const std::vector<Login>& logins) {
   const std::string bytes = encode_logins(logins);
-  write_entry(transaction_, make_login_key(name),
+  write_entry(transaction_, make_login_key(kDefinerOnlyKeyPrefix, name), std::nullopt);
+  write_entry(transaction_, make_login_key(key_prefix_, name),
               logins.empty() ? std::nullopt : txn::Transaction::OptionalValue(bytes));
 }
 
@@ -278,7 +280,11 @@ const Login* find_cached_definer(CatalogCache& catalog, std::string_view definer
     });
   }
   const std::size_t separator = definer.rfind('@');
-  const std::span<const Login> logins = find_cached_logins(catalog, definer.substr(0, separator));
+  const std::string_view name = definer.substr(0, separator);
+  std::span<const Login> logins = find_cached_logins(catalog, name);
+  if (logins.empty()) {
+    logins = find_cached_logins(catalog, name, kDefinerOnlyKeyPrefix);
+  }
   const auto match = std::ranges::find(logins, definer.substr(separator + 1), &Login::host);
   return match != logins.end() ? add_fallback_grants(catalog, logins, *match, match->host)
                                : nullptr;

@@ -15,6 +15,9 @@ namespace tenantdb::sql {
 // In the system database's catalog space: the login's name follows.
 inline constexpr std::string_view kLoginKeyPrefix = "u";
 
+// A restored login whose name another account holds. It only lends its rights to its views.
+inline constexpr std::string_view kDefinerOnlyKeyPrefix = "w";
+
 // Stands for the main login as a view's definer, because a restored account has another name.
 inline constexpr std::string_view kMainDefiner = "@";
 
@@ -41,12 +44,13 @@ struct Login {
 // Reads and writes logins through a transaction. `lock` is as for CatalogStore.
 class LoginStore {
  public:
-  LoginStore(txn::Transaction& transaction, txn::LockMode lock)
-      : transaction_(transaction), read_options_{.lock = lock} {}
+  LoginStore(txn::Transaction& transaction, txn::LockMode lock,
+             std::string_view key_prefix = kLoginKeyPrefix)
+      : transaction_(transaction), read_options_{.lock = lock}, key_prefix_(key_prefix) {}
 
   std::vector<Login> find_logins(std::string_view name);
   std::vector<Login> list_logins();
-  // Replaces all logins of that name.
+  // Replaces all logins of that name, definer-only ones too.
   void put_logins(std::string_view name, const std::vector<Login>& logins);
 
   AccountLimits get_limits();
@@ -58,7 +62,11 @@ class LoginStore {
  private:
   txn::Transaction& transaction_;
   txn::ReadOptions read_options_;
+  std::string_view key_prefix_;
 };
+
+// Appends the logins of `name` that the stored value `bytes` holds.
+void decode_logins(std::string_view name, std::string_view bytes, std::vector<Login>& logins);
 
 // Returns the login of that name whose host matches `client_host` most specifically, or null.
 // These results live as long as `catalog`.

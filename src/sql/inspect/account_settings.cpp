@@ -3,6 +3,7 @@
 #include "sql/access/logins.h"
 #include "sql/inspect.h"
 #include "sql/inspect/catch_errors.h"
+#include "sql/inspect/system_transaction.h"
 #include "sql/parser/printer.h"
 
 namespace tenantdb::sql {
@@ -11,14 +12,10 @@ namespace {
 Result<void> change_system_database(txn::TransactionManager& transactions,
                                     std::string_view annotation,
                                     absl::FunctionRef<void(LoginStore&)> change) {
-  const std::unique_ptr<txn::Transaction> transaction =
-      transactions.begin({.is_single_statement = true});
-  TDB_TRY(transaction->begin_statement({}));
-  LoginStore store(*transaction, txn::LockMode::kExclusive);
-  TDB_TRY(catch_errors([&] { change(store); }));
-  TDB_TRY(
-      transaction->set_annotation(kSystemDatabase, encode_annotation({std::string(annotation)})));
-  return transaction->commit();
+  return run_system_transaction(transactions, annotation, [&](txn::Transaction& transaction) {
+    LoginStore store(transaction, txn::LockMode::kExclusive);
+    change(store);
+  });
 }
 
 }  // namespace
@@ -31,9 +28,6 @@ Result<void> initialize_account(txn::TransactionManager& transactions, std::stri
                          .account_privileges = kAccountPrivileges | kGrantPrivilege};
   return change_system_database(transactions, "CREATE USER " + quote_identifier(login_name),
                                 [&main_login](LoginStore& store) {
-                                  for (const Login& login : store.list_logins()) {
-                                    store.put_logins(login.name, {});
-                                  }
                                   store.put_logins(main_login.name, {main_login});
                                   store.replace_session_key();
                                 });

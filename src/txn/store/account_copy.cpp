@@ -26,10 +26,9 @@ Result<void> check_records(std::string_view records) {
 
 }  // namespace
 
-std::shared_ptr<AccountCopy> AccountCopy::create(StoreContext& context, CopyImage image,
+std::shared_ptr<AccountCopy> AccountCopy::create(StoreContext& context, const CopyImage& image,
                                                  const Result<void>& damage) {
-  const StorageSummary summary = image.storage;
-  auto copy = std::make_shared<AccountCopy>(context, std::move(image), summary);
+  auto copy = std::make_shared<AccountCopy>(context, image);
   copy->applier_.set_owner(copy);
   if (!damage.ok()) {
     copy->quarantine(damage.error());
@@ -38,13 +37,12 @@ std::shared_ptr<AccountCopy> AccountCopy::create(StoreContext& context, CopyImag
   return copy;
 }
 
-AccountCopy::AccountCopy(StoreContext& context, CopyImage image, const StorageSummary& summary)
+AccountCopy::AccountCopy(StoreContext& context, const CopyImage& image)
     : context_(context),
       key_(image.key),
       applier_(context, log_, storage_manager_),
-      log_(context, std::move(image), applier_),
-      storage_manager_(context, log_, key_, summary,
-                       [this](const Error& error) { quarantine(error); }),
+      log_(context, image, applier_),
+      storage_manager_(context, log_, image, [this](const Error& error) { quarantine(error); }),
       checkpointer_(context, log_, storage_manager_),
       policy_(context) {}
 

@@ -20,9 +20,9 @@ namespace tenantdb::txn {
 class AccountCopy final : public Account, public std::enable_shared_from_this<AccountCopy> {
  public:
   // Starts redo. With `damage`, the copy starts in quarantine instead.
-  static std::shared_ptr<AccountCopy> create(StoreContext& context, CopyImage image,
+  static std::shared_ptr<AccountCopy> create(StoreContext& context, const CopyImage& image,
                                              const Result<void>& damage = {});
-  AccountCopy(StoreContext& context, CopyImage image, const StorageSummary& summary);
+  AccountCopy(StoreContext& context, const CopyImage& image);
 
   // For the store.
 

@@ -220,8 +220,9 @@ Result<AccountState> AccountState::decode_metadata(std::string_view metadata,
   }
   ByteReader reader(metadata);
   if (const std::uint64_t version = reader.read_varint(); version != kMetadataVersion) {
-    return make_error(ErrorCode::kCorruption, "unknown account metadata version: version={}",
-                      version);
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "unknown account metadata format: version={} expected_version={}", version,
+                      kMetadataVersion);
   }
   state.end_.rewind_to(reader.read_fixed<Head>());
   state.end_.time = reader.read_fixed<WallTime>();

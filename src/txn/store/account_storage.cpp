@@ -76,8 +76,9 @@ Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& conte
                       flushed.hash);
   }
   const changelog::SegmentLimits limits{
-      .max_bytes = std::min(context.options.log_segment_bytes,
-                            context.options.log_retention_bytes / kSegmentsPerRetentionAge),
+      .max_bytes = std::min({context.options.log_segment_bytes,
+                             context.options.log_target_bytes / kSegmentsPerRetentionAge,
+                             context.options.log_retention_bytes / kSegmentsPerRetentionAge}),
       .max_age = context.options.log_retention_age / kSegmentsPerRetentionAge};
   TDB_ASSIGN(auto logs, changelog::LogSet::open(context.runtime, context.file_system,
                                                 fmt::format("{}/{}", directory, kLogDirectory),
@@ -231,7 +232,16 @@ Result<void> AccountStorage::flush(changelog::RetentionPolicy retention) {
   const std::lock_guard flush_guard(flush_mutex_);
   // If this flush fails, the change logs are where a checkpoint finds the unflushed commits.
   retention.pinned_after = std::min(retention.pinned_after, flushed_sequence_.load());
-  has_unflushed_retention_ |= logs_->apply_retention(retention);
+  const changelog::RemovedHistory removed = logs_->apply_retention(retention);
+  if (removed.recent_byte_count > 0) {
+    context_.log_bytes_removed_early += removed.recent_byte_count;
+    log_warning(
+        "removed history early: directory={} removed_bytes={} oldest_sequence={} "
+        "max_database_bytes={} max_account_bytes={}",
+        directory_, removed.recent_byte_count, to_number(logs_->get_removed_sequence()) + 1,
+        retention.max_database_bytes, retention.max_total_bytes);
+  }
+  has_unflushed_retention_ |= removed.byte_count > 0;
   return has_unflushed_retention_ || !is_flushed() ? flush_locked() : Result<void>();
 }
 

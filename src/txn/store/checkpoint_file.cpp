@@ -8,7 +8,9 @@
 namespace tenantdb::txn {
 namespace {
 
-constexpr std::uint32_t kCheckpointVersion = 1;
+// It also stands for the formats of all other files, so that an older program refuses the whole
+// directory before it reads or changes any of them. Version 1 has no age marks.
+constexpr std::uint32_t kCheckpointVersion = 2;
 
 std::string get_checkpoint_path(const std::string& directory) {
   return directory + "/checkpoint";
@@ -34,6 +36,10 @@ void append_copy(std::string& output, const CopyImage& copy) {
   append_fixed(output, copy.end.time);
   append_fixed(output, copy.decided);
   append_fixed(output, copy.storage);
+  append_varint(output, copy.age_marks.size());
+  for (const HistoryAge::Mark& mark : copy.age_marks) {
+    append_fixed(output, mark);
+  }
   append_varint(output, copy.chunks.size());
   for (const Chunk& chunk : copy.chunks) {
     append_index(output, chunk.first);
@@ -44,7 +50,7 @@ void append_copy(std::string& output, const CopyImage& copy) {
   }
 }
 
-CopyImage read_copy(ByteReader& reader, ScratchSpace& scratch) {
+CopyImage read_copy(ByteReader& reader, std::uint32_t version, ScratchSpace& scratch) {
   CopyImage copy{.key = reader.read_fixed<CopyKey>(),
                  .entry_number = reader.read_fixed<std::uint64_t>(),
                  .metadata = std::string(reader.read_length_prefixed()),
@@ -53,6 +59,10 @@ CopyImage read_copy(ByteReader& reader, ScratchSpace& scratch) {
                          reader.read_fixed<std::uint64_t>(), reader.read_fixed<WallTime>()},
                  .decided = reader.read_fixed<Sequence>(),
                  .storage = reader.read_fixed<StorageSummary>()};
+  for (std::uint64_t count = version > 1 ? reader.read_varint() : 0; count > 0 && reader.ok();
+       --count) {
+    copy.age_marks.push_back(reader.read_fixed<HistoryAge::Mark>());
+  }
   std::map<std::string_view, ScratchSpace::Path> paths;
   for (std::uint64_t count = reader.read_varint(); count > 0 && reader.ok(); --count) {
     Chunk chunk{.first = read_index(reader), .end = read_index(reader)};
@@ -85,16 +95,17 @@ Result<std::optional<Checkpoint>> read_checkpoint(FileSystem& file_system,
   if (checksum != compute_hash64(reader.get_remaining())) {
     return make_error(ErrorCode::kCorruption, "the checkpoint file is damaged: path={}", path);
   }
-  if (const auto version = reader.read_fixed<std::uint32_t>(); version != kCheckpointVersion) {
+  const auto version = reader.read_fixed<std::uint32_t>();
+  if (version == 0 || version > kCheckpointVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "unknown storage format: path={} version={} expected_version={}", path,
-                      version, kCheckpointVersion);
+                      "unknown storage format: path={} version={} max_version={}", path, version,
+                      kCheckpointVersion);
   }
   Checkpoint checkpoint{reader.read_fixed<std::uint64_t>(), reader.read_fixed<std::uint64_t>(),
                         reader.read_fixed<std::uint64_t>(), reader.read_fixed<std::uint64_t>(),
                         reader.read_fixed<Lsn>()};
   while (!reader.empty()) {
-    checkpoint.copies.push_back(read_copy(reader, scratch));
+    checkpoint.copies.push_back(read_copy(reader, version, scratch));
   }
   if (!reader.ok()) {
     return make_error(ErrorCode::kCorruption, "the checkpoint file is malformed: path={}", path);

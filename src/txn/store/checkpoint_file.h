@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "txn/account.h"
 #include "txn/store/account_state.h"
+#include "txn/store/history_age.h"
 #include "txn/store/record_queue.h"
 #include "txn/store/scratch_space.h"
 
@@ -35,6 +36,7 @@ struct CopyImage {
   LogEnd end;
   Sequence decided{};  // Commits through this one are final if they are durable.
   StorageSummary storage;
+  std::vector<HistoryAge::Mark> age_marks;
   std::vector<Chunk> chunks;  // The records from `storage.flushed` to `end`.
 };
 

@@ -47,6 +47,7 @@ Result<CopyImage> CopyCheckpointer::run() {
     log_warning("cannot flush an account: {}", flushed.error().message);
   }
   image.storage = storage_manager_.get_summary();
+  image.age_marks = storage_manager_.get_retention().get_age_marks();
 
   const Sequence flushed = image.storage.flushed.sequence;
   std::vector<Chunk> unapplied = std::move(image.chunks);

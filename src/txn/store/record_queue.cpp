@@ -68,7 +68,7 @@ Result<std::shared_ptr<const std::string>> read_backlog_chunk(FileSystem& file_s
   TDB_TRY((*file)->read_at(chunk.file_offset, bytes));
   for (std::string_view rest = bytes; !rest.empty();) {
     if (const auto record = changelog::parse_record(rest); !record.ok()) {
-      return make_error(ErrorCode::kCorruption, "a backlog file is damaged: path={} offset={}: {}",
+      return make_error(record.error().code, "a backlog file is unreadable: path={} offset={}: {}",
                         *chunk.path, chunk.file_offset + bytes.size() - rest.size(),
                         record.error().message);
     }

@@ -27,7 +27,11 @@ Result<void> Recovery::apply_entry(std::string_view entry) {
   if (header.type == EntryType::kCreation && !copies_.contains(key)) {
     create_copy(key, body);
   }
-  if (!body.ok() || header.type < EntryType::kRecords || header.type > EntryType::kDeletion) {
+  if (header.type > EntryType::kDeletion) {
+    return make_error(ErrorCode::kFailedPrecondition, "unknown WAL entry format: type={}",
+                      to_number(header.type));
+  }
+  if (!body.ok() || header.type < EntryType::kRecords) {
     return make_error(ErrorCode::kCorruption, "malformed WAL entry: type={} size={}",
                       to_number(header.type), entry.size());
   }
@@ -57,6 +61,9 @@ Result<void> Recovery::apply_entry(std::string_view entry) {
     copy.truncate_to(body.read_fixed<Head>());
   } else if (header.type == EntryType::kRecords && copy.damage.ok()) {
     copy.damage = copy.append_records(body.get_remaining());
+    if (!copy.damage.has_error(ErrorCode::kCorruption)) {
+      return copy.damage;
+    }
   }
   return {};
 }
@@ -102,6 +109,7 @@ std::vector<RecoveredCopy> Recovery::finish() {
 Result<void> Recovery::State::append_records(std::string_view new_records) {
   while (!new_records.empty()) {
     const changelog::Record record = changelog::take_record(new_records);
+    TDB_TRY(changelog::check_record_version(record.header));
     if (record.header.part == 0 && image.end.part_count > 0) {
       truncate_to(image.end.head);
     }

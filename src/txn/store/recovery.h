@@ -24,7 +24,7 @@ class Recovery {
  public:
   explicit Recovery(const std::vector<CopyImage>& images);
 
-  // Fails only for an entry that is malformed in spite of the WAL's checksum.
+  // Fails only for an entry of an unknown format, or one that is malformed despite its checksum.
   Result<void> apply_entry(std::string_view entry);
   // Returns the copies, those with the most to redo first.
   std::vector<RecoveredCopy> finish();

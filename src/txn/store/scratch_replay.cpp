@@ -5,6 +5,7 @@
 #include "base/task.h"
 #include "txn/store/account_state.h"
 #include "txn/store/account_storage.h"
+#include "txn/store/retained_log_check.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -62,16 +63,19 @@ class ScratchReplay final : public Replay {
       TDB_ASSIGN(const changelog::Record record, changelog::parse_record(records));
       TDB_TRY(check_before_images(record));
       TDB_TRY(state_.apply_record(record));
-      const Sequence sequence = get_successor(engine_->get_staged_sequence());
-      engine_->stage(sequence,
-                     [&](engine::Writer& writer) { write_to_engine(record, writer).value(); });
-      engine_->publish(sequence);
-      if (engine_->get_unflushed_bytes() >= context_.options.account_flush_bytes) {
-        TDB_TRY(engine_->flush(sequence, {}));
-      }
-      yield_if_due();
+      TDB_TRY(commit_to_scratch_engine(context_, *engine_, [&](engine::Writer& writer) {
+        write_to_engine(record, writer).value();
+      }));
     }
     return {};
+  }
+
+  Result<void> check_earlier_log(DatabaseId database, changelog::Reader& reader,
+                                 RecordVisitor on_record) override {
+    const DatabaseState& state = state_.get_database(database);
+    return check_retained_log(
+        context_, reader, get_snapshot(),
+        {.id = database, .position = state.position, .checksum = state.checksum}, on_record);
   }
 
   Result<AccountContents> verify_contents() override {

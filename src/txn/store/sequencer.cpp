@@ -198,7 +198,7 @@ Result<void> Sequencer::begin_commits(bool needs_applied_state) {
   if (!term_->is_active) {
     return check_ownership();
   }
-  end_.time = std::max(end_.time, context_.runtime.get_wall_time());
+  end_.time = context_.runtime.get_wall_time();
   epoch_ = policy_.get_epoch();
   return {};
 }

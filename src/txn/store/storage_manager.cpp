@@ -32,15 +32,15 @@ bool is_snapshot_file_name(std::string_view name) {
 
 }  // namespace
 
-StorageManager::StorageManager(StoreContext& context, AccountLog& log, CopyKey key,
-                               const StorageSummary& summary,
+StorageManager::StorageManager(StoreContext& context, AccountLog& log, const CopyImage& image,
                                std::function<void(const Error&)> on_corruption)
     : context_(context),
       log_(log),
-      key_(key),
-      directory_(get_copy_directory(context.options, key)),
+      key_(image.key),
+      directory_(get_copy_directory(context.options, key_)),
       on_corruption_(std::move(on_corruption)),
-      closed_summary_(summary) {}
+      retention_(context, log, image.age_marks),
+      closed_summary_(image.storage) {}
 
 StorageSummary StorageManager::get_summary() const {
   std::unique_lock lock(lock_);
@@ -200,25 +200,22 @@ void StorageManager::record_verification(const Result<void>& log_result) {
   std::ignore = report_log_damage(log_result);
 }
 
-changelog::RetentionPolicy StorageManager::get_retention_policy() const {
-  const auto age =
-      std::chrono::duration_cast<WallTime::duration>(context_.options.log_retention_age);
-  return {.max_database_bytes = context_.options.log_retention_bytes,
-          .max_total_bytes = context_.max_account_log_bytes,
-          .oldest_time = context_.runtime.get_wall_time() - age,
-          .pinned_after = log_.get_pinned_sequence().value_or(log_.get_applied_head().sequence)};
-}
-
 Result<void> StorageManager::flush() {
   const std::shared_ptr<AccountStorage> storage = get_if_open();
-  return storage == nullptr ? Result<void>()
-                            : report_corruption(storage->flush(get_retention_policy()));
+  if (storage == nullptr) {
+    return {};
+  }
+  const changelog::RetentionPolicy policy = retention_.compute_policy();
+  const Sequence flushed = storage->get_summary().flushed.sequence;
+  TDB_TRY(report_corruption(storage->flush(policy)));
+  retention_.mark_applied(policy, flushed, storage->get_summary());
+  return {};
 }
 
 Result<void> StorageManager::discard_history() {
   TDB_ASSIGN(const auto storage, open());
   TDB_TRY(flush());  // Retention removes only flushed commits.
-  changelog::RetentionPolicy policy = get_retention_policy();
+  changelog::RetentionPolicy policy = retention_.compute_policy();
   policy.max_total_bytes = 0;
   TDB_TRY(report_corruption(storage->flush(policy)));
   // The next read finds any damage in what remains.
@@ -229,13 +226,8 @@ Result<void> StorageManager::discard_history() {
   return {};
 }
 
-bool StorageManager::is_retention_due() const {
-  const changelog::RetentionPolicy policy = get_retention_policy();
-  const StorageSummary summary = get_summary();
-  return (summary.log_bytes > policy.max_total_bytes ||
-          summary.largest_log_bytes > policy.max_database_bytes ||
-          summary.oldest_log_time < policy.oldest_time) &&
-         log_.check_health().ok();
+bool StorageManager::is_retention_due() {
+  return retention_.is_due(get_summary()) && log_.check_health().ok();
 }
 
 Result<std::unique_ptr<File>> StorageManager::open_snapshot_file(std::string_view name) {

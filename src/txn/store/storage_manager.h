@@ -11,6 +11,7 @@
 #include "txn/store/account_log.h"
 #include "txn/store/account_storage.h"
 #include "txn/store/checkpoint_file.h"
+#include "txn/store/retention.h"
 #include "txn/store/store_context.h"
 
 namespace tenantdb::txn {
@@ -19,7 +20,7 @@ namespace tenantdb::txn {
 class StorageManager {
  public:
   // `on_corruption` is called, outside all locks, when the files turn out to be damaged.
-  StorageManager(StoreContext& context, AccountLog& log, CopyKey key, const StorageSummary& summary,
+  StorageManager(StoreContext& context, AccountLog& log, const CopyImage& image,
                  std::function<void(const Error&)> on_corruption);
 
   const std::string& get_directory() const { return directory_; }
@@ -37,7 +38,8 @@ class StorageManager {
 
   // Applies retention too. Does nothing if the storage is closed.
   Result<void> flush();
-  bool is_retention_due() const;
+  bool is_retention_due();
+  const Retention& get_retention() const { return retention_; }
   Result<void> discard_history();
 
   Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name);
@@ -83,7 +85,6 @@ class StorageManager {
   void record_damage(const ToleratedDamage& damage);
   // Notes that the tables are intact. `log_result` is that of the change logs' check.
   void record_verification(const Result<void>& log_result);
-  changelog::RetentionPolicy get_retention_policy() const;
   Result<std::shared_ptr<AccountStorage>> open_files();
   Result<void> adopt_head(Head head);
   void set_storage(std::shared_ptr<AccountStorage> storage);
@@ -93,6 +94,7 @@ class StorageManager {
   const CopyKey key_;
   const std::string directory_;
   const std::function<void(const Error&)> on_corruption_;
+  Retention retention_;
   std::atomic<bool> is_used_ = false;
   Mutex open_mutex_;  // Held while the storage opens or closes.
   // The awaited snapshot's files that have passed their check. Guarded by `open_mutex_`.

@@ -65,8 +65,7 @@ class LocalStore final : public Store {
     checkpointer_.emplace(*context_, copies_, std::move(checkpoint));
 
     for (RecoveredCopy& copy : recovered) {
-      TDB_TRY(copies_.insert(AccountCopy::create(*context_, std::move(copy.image), copy.damage),
-                             false));
+      TDB_TRY(copies_.insert(AccountCopy::create(*context_, copy.image, copy.damage), false));
     }
     start_maintenance();
     return {};
@@ -110,6 +109,7 @@ class LocalStore final : public Store {
         .wal_write_delay = get_wal_write_delay(),
         .wal_bytes_since_checkpoint = disk_budget_->get_wal_bytes_since_checkpoint(),
         .checkpoint_count = checkpointer_->get_checkpoint_count(),
+        .log_bytes_removed_early = context_->log_bytes_removed_early,
         .disk_total_bytes = disk_budget_->get_total_bytes(),
         .disk_reserved_bytes = disk_budget_->get_reserved_bytes(),
         .disk_usable_bytes =
@@ -134,7 +134,7 @@ class LocalStore final : public Store {
                     .is_awaiting_snapshot = options.snapshot_head.has_value(),
                     .storage = {.flushed = options.snapshot_head.value_or(Head{})}};
     image.end.rewind_to(image.storage.flushed);
-    const std::shared_ptr<AccountCopy> copy = AccountCopy::create(*context_, std::move(image));
+    const std::shared_ptr<AccountCopy> copy = AccountCopy::create(*context_, image);
     TDB_TRY(copies_.insert(copy, true));
     TDB_TRY(wal_->sync());
     return copy;

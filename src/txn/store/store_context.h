@@ -31,6 +31,7 @@ struct StoreContext {
   std::atomic<bool> is_stopping = false;
   // What each account may retain so that all of them stay within the change log budget.
   std::atomic<std::uint64_t> max_account_log_bytes = std::numeric_limits<std::uint64_t>::max();
+  std::atomic<std::uint64_t> log_bytes_removed_early = 0;
   // The last commit of an account that has made no large one recently.
   std::atomic<TimePoint> small_commit_time{};
 

@@ -161,7 +161,8 @@ Process::~Process() = default;
 WallTime Process::get_wall_time() const {
   constexpr auto kStart = std::chrono::seconds(1'800'000'000);
   return WallTime(std::chrono::duration_cast<WallTime::duration>(
-      kStart + scheduler_.now().time_since_epoch() - stopped_duration_ + clock_offset_ % 1s));
+      kStart + scheduler_.now().time_since_epoch() - stopped_duration_ + clock_offset_ % 1s +
+      wall_clock_error_));
 }
 
 TimePoint Process::to_local_time(TimePoint global_time) const {

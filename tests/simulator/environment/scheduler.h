@@ -86,6 +86,7 @@ class Process final : public Runtime {
   // With `stops_clocks`, its clocks miss the pause, as those of a suspended virtual machine.
   void pause(bool stops_clocks);
   void resume();
+  void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
 
   const std::string& get_name() const { return name_; }
   bool is_alive() const { return is_alive_; }
@@ -105,6 +106,7 @@ class Process final : public Runtime {
   Scheduler& scheduler_;
   const std::string name_;
   const Duration clock_offset_;
+  Duration wall_clock_error_{};
   const std::size_t loop_count_;
   bool is_alive_ = true;
   bool is_paused_ = false;

@@ -233,8 +233,11 @@ TEST_F(LogSetTest, NamesTheFileAndOffsetOfDamage) {
 TEST_F(LogSetTest, RetentionRespectsPinsAndNamesTheOldestPosition) {
   append_commits(200);
   flush_logs().value();
-  EXPECT_FALSE(logs_->apply_retention({.max_database_bytes = 0, .pinned_after = Sequence{0}}));
-  EXPECT_TRUE(logs_->apply_retention({.max_database_bytes = 0, .pinned_after = Sequence{100}}));
+  EXPECT_EQ(
+      logs_->apply_retention({.max_database_bytes = 0, .pinned_after = Sequence{0}}).byte_count, 0);
+  EXPECT_GT(
+      logs_->apply_retention({.max_database_bytes = 0, .pinned_after = Sequence{100}}).byte_count,
+      0);
   flush_logs().value();
   reopen_logs().value();
 

@@ -133,6 +133,37 @@ TEST_F(WalTest, RefusesDamageAtTheEndOfAnEarlierSegment) {
   EXPECT_TRUE(reopen_wal().has_error(ErrorCode::kCorruption));
 }
 
+TEST_F(WalTest, RefusesALastGroupOfAnUnknownVersion) {
+  write_entry("a");
+  wal_.reset();
+  BlockBuffer buffer(kBlockBytes);
+  const std::string_view group = encode_group(
+      {.lsn = Lsn{kBlockBytes}, .incarnation = 1, .version = GroupHeader::kVersion + 1}, "payload",
+      options_.checksum_seed, buffer.get_span());
+  const std::string path = get_segment_path(options_, 0);
+  file_system_.open_file(path, {OpenMode::kWrite}).value()->write_at(kBlockBytes, group).value();
+  const Result<void> result = reopen_wal();
+  ASSERT_TRUE(result.has_error(ErrorCode::kFailedPrecondition));
+  EXPECT_THAT(result.error().message, HasSubstr("offset=4096 version=2"));
+  EXPECT_THAT(read_file(file_system_, path).value(), HasSubstr("payload"));
+}
+
+TEST_F(WalTest, WaitsWhileAFullDiskRefusesAnOverwrite) {
+  write_entry("a");
+  const Lsn durable = wal_->get_durable_lsn();
+  const std::uint64_t sync_count = file_system_.get_sync_count();
+  file_system_.fail_syncs(".wal", ErrorCode::kNoSpace);
+  wal_->append({}, "b");
+  while (file_system_.get_sync_count() < sync_count + 3) {
+    runtime_.sleep_for(1ms);
+  }
+  EXPECT_EQ(wal_->get_durable_lsn(), durable);
+  file_system_.fail_syncs("");
+  wal_->sync().value();
+  reopen_wal().value();
+  EXPECT_THAT(entries_, ElementsAre("a", "b"));
+}
+
 TEST_F(WalTest, RefusesAMissingSegment) {
   write_entry(std::string(3 * kSegmentBytes, 'x'));
   wal_.reset();

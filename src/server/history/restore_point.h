@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "base/result.h"
+#include "changelog/record.h"
+
+namespace tenantdb::server {
+
+// Finds the last commit that an account had made at a given time, or refuses to. Commit times come
+// from the owners' wall clocks, so they can contradict the commit order.
+class RestorePointSearch {
+ public:
+  struct Commit {
+    Sequence sequence{};
+    WallTime time = WallTime::min();
+  };
+
+  // The history begins after `start`. Requires: `start.time` is not after `target_time`.
+  RestorePointSearch(WallTime target_time, Commit start)
+      : target_time_(target_time), last_included_(start), latest_included_(start) {}
+
+  // Call it for each later commit, in order, to the end of the history. `is_restore` marks the
+  // first commit of a restored account: the original may have had others before that time.
+  Result<void> add_commit(Commit commit, bool is_restore);
+  Result<Sequence> finish_search(WallTime now) const;
+
+ private:
+  Error make_clock_error(Commit earlier, Commit later) const;
+
+  const WallTime target_time_;
+  Commit last_included_;
+  Commit latest_included_;  // By time.
+  std::optional<Commit> first_excluded_;
+};
+
+}  // namespace tenantdb::server

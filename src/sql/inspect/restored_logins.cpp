@@ -1,0 +1,147 @@
+#include "sql/inspect/restored_logins.h"
+
+#include "sql/access/logins.h"
+#include "sql/inspect/system_transaction.h"
+#include "sql/parser/printer.h"
+
+namespace tenantdb::sql {
+namespace {
+
+using changelog::Mutation;
+
+constexpr std::string_view kRestoreAnnotation = "RESTORE ACCOUNT";
+// No password is known whose hash is all zeros.
+constexpr PasswordHash kUnusablePassword(std::in_place);
+
+Result<void> read_logged_logins(txn::Account& account, std::vector<Login>& logins) {
+  const auto pin = account.pin_history(Sequence{0});
+  TDB_ASSIGN(const txn::AccountContents contents, account.get_contents());
+  const auto system =
+      std::ranges::find(contents.databases, kSystemDatabase, &txn::DatabaseStatus::id);
+  TDB_CHECK(system != contents.databases.end(), "the account has no system database");
+  TDB_ASSIGN(const auto reader, account.open_log(kSystemDatabase, system->oldest_position));
+  while (true) {
+    TDB_ASSIGN(const auto record, reader->read_next());
+    if (!record) {
+      return {};
+    }
+    TDB_TRY(record->visit_mutations([&](const Mutation& mutation) -> Result<void> {
+      if (mutation.kind != Mutation::Kind::kWrite || mutation.space != txn::kCatalogSpace ||
+          !mutation.key.starts_with(kLoginKeyPrefix)) {
+        return {};
+      }
+      return catch_errors([&] {
+        decode_logins(mutation.key.substr(kLoginKeyPrefix.size()),
+                      mutation.after ? *mutation.after : *mutation.before, logins);
+      });
+    }));
+  }
+}
+
+// Returns whether the login's password is known.
+bool apply_latest_credentials(const LatestCredentials& latest, Login& login) {
+  const auto entry = latest.by_name_and_host.find({login.name, login.host});
+  const bool is_known = entry != latest.by_name_and_host.end();
+  login.credentials = is_known ? entry->second : Credentials{kUnusablePassword};
+  return is_known;
+}
+
+// Definer-only logins are included.
+std::vector<Login> list_all_logins(txn::Transaction& transaction, txn::LockMode lock) {
+  std::vector<Login> logins = LoginStore(transaction, lock).list_logins();
+  std::ranges::move(LoginStore(transaction, lock, kDefinerOnlyKeyPrefix).list_logins(),
+                    std::back_inserter(logins));
+  return logins;
+}
+
+}  // namespace
+
+Result<LatestCredentials> read_latest_credentials(txn::Account& account) {
+  std::vector<Login> logins;
+  if (const Result<void> result = read_logged_logins(account, logins);
+      result.has_error(ErrorCode::kCorruption)) {
+    logins.clear();  // The unreadable part may have changed any of their passwords.
+  } else {
+    TDB_TRY(result);
+  }
+  TDB_ASSIGN(const auto transactions, account.get_transactions());
+  const auto transaction = transactions->begin({.is_single_statement = true});
+  TDB_TRY(transaction->begin_statement({}));
+  TDB_TRY(catch_errors([&] {
+    std::ranges::move(list_all_logins(*transaction, txn::LockMode::kNone),
+                      std::back_inserter(logins));
+  }));
+  LatestCredentials latest;
+  for (const Login& login : logins) {
+    (login.is_main ? latest.main_login : latest.by_name_and_host[{login.name, login.host}]) =
+        login.credentials;
+  }
+  return latest;
+}
+
+Result<std::vector<RestoredLogin>> begin_restored_account(
+    txn::TransactionManager& transactions, const std::string& account_name,
+    const std::optional<std::string>& main_password,
+    const std::optional<LatestCredentials>& latest) {
+  std::vector<RestoredLogin> restored;
+  const auto replace_logins = [&](txn::Transaction& transaction) {
+    LoginStore store(transaction, txn::LockMode::kExclusive);
+    Login main_login;
+    std::map<std::string, std::vector<Login>> other_logins;
+    for (Login& login : list_all_logins(transaction, txn::LockMode::kExclusive)) {
+      store.put_logins(login.name, {});
+      Login& target = login.is_main ? main_login : other_logins[login.name].emplace_back();
+      target = std::move(login);
+    }
+    main_login.name = account_name;
+    if (main_password) {
+      main_login.credentials = {hash_password(*main_password)};
+    } else if (latest) {
+      main_login.credentials = latest->main_login;
+    }
+    store.put_logins(account_name, {main_login});
+    store.replace_session_key();
+
+    LoginStore definers(transaction, txn::LockMode::kExclusive, kDefinerOnlyKeyPrefix);
+    for (auto& [name, logins] : other_logins) {
+      restored.push_back({name});
+      for (Login& login : logins) {
+        restored.back().has_password &= !latest || apply_latest_credentials(*latest, login);
+      }
+      definers.put_logins(name, logins);
+    }
+  };
+  TDB_TRY(run_system_transaction(transactions, kRestoreAnnotation, replace_logins));
+  return restored;
+}
+
+Result<void> activate_restored_login(txn::TransactionManager& transactions,
+                                     std::string_view login_name) {
+  return run_system_transaction(
+      transactions, "CREATE USER " + quote_identifier(login_name),
+      [&](txn::Transaction& transaction) {
+        const std::vector<Login> logins =
+            LoginStore(transaction, txn::LockMode::kExclusive, kDefinerOnlyKeyPrefix)
+                .find_logins(login_name);
+        // The customer may have created the login in the meantime.
+        if (!logins.empty()) {
+          LoginStore(transaction, txn::LockMode::kExclusive).put_logins(login_name, logins);
+        }
+      });
+}
+
+Result<bool> is_restore_record(const changelog::Record& record) {
+  bool is_restore = false;
+  if (record.header.database == kSystemDatabase) {
+    TDB_TRY(record.visit_mutations([&](const Mutation& mutation) -> Result<void> {
+      if (mutation.kind == Mutation::Kind::kAnnotation) {
+        TDB_ASSIGN(const CommitAnnotation annotation, decode_annotation(mutation.annotation));
+        is_restore = annotation.statement == kRestoreAnnotation;
+      }
+      return {};
+    }));
+  }
+  return is_restore;
+}
+
+}  // namespace tenantdb::sql

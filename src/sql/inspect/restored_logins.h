@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "changelog/record.h"
+#include "sql/inspect.h"
+#include "txn/account.h"
+
+// Gives a restored account its logins. No function throws.
+namespace tenantdb::sql {
+
+// The last credentials of each login that an account has, or has dropped within its retained
+// history.
+struct LatestCredentials {
+  Credentials main_login;
+  std::map<std::pair<std::string, std::string>, Credentials> by_name_and_host;
+};
+
+// Requires: this server owns `account`.
+Result<LatestCredentials> read_latest_credentials(txn::Account& account);
+
+struct RestoredLogin {
+  std::string name;
+  bool has_password = true;  // Otherwise its last password is unknown, and none matches.
+};
+
+// Commits the first change of a restored account. The main login becomes `account_name`, with
+// `main_password` if that is set. All other logins become definer-only, and are returned. If the
+// original account exists, `latest` replaces the restored passwords.
+Result<std::vector<RestoredLogin>> begin_restored_account(
+    txn::TransactionManager& transactions, const std::string& account_name,
+    const std::optional<std::string>& main_password,
+    const std::optional<LatestCredentials>& latest);
+// Lets a definer-only login connect. Requires: the account holds `login_name` in the directory.
+Result<void> activate_restored_login(txn::TransactionManager& transactions,
+                                     std::string_view login_name);
+// Whether begin_restored_account() has committed `record`.
+Result<bool> is_restore_record(const changelog::Record& record);
+
+}  // namespace tenantdb::sql
