@@ -26,6 +26,20 @@ groups:
         expr: tenantdb_copies_quarantined > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} found damaged files"}
+      - alert: TenantdbDirectoryUnavailable
+        expr: tenantdb_directory_available == 0 or rate(tenantdb_directory_requests_failed_total[1m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot use etcd, so failovers and moves wait"}
+      - alert: TenantdbDirectoryNeedsRebuild
+        expr: tenantdb_directory_needs_rebuild > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "etcd has lost data: run tenantdb directory rebuild"}
+      - alert: TenantdbCopySetAside
+        expr: tenantdb_copies_set_aside > 0
+        labels: {severity: warning}
+        annotations: {summary: "The directory does not explain {{ $value }} copies on {{ $labels.instance }}"}
       - alert: TenantdbDiskLow
         expr: tenantdb_disk_usable_bytes / tenantdb_disk_total_bytes < 0.15
         for: 5m

@@ -39,12 +39,15 @@ Result<json::object> AdminClient::call(const AdminRequest& request) {
   return server::parse_object(is_streamed ? "{}" : body);
 }
 
-bool AdminClient::probe_target(const std::string& target) {
+std::string AdminClient::read_state() {
   const TimePoint deadline = runtime_.now() + kResponseTimeout;
   const auto connection = net::HttpConnection::open(network_, address_, deadline);
   const Result<net::HttpResponse> response =
-      connection ? (*connection)->fetch_response({"GET", target}, deadline) : connection.error();
-  return response && response->status == net::kHttpOk;
+      connection ? (*connection)->fetch_response({"GET", "/healthz"}, deadline)
+                 : connection.error();
+  return response && response->status == net::kHttpOk
+             ? response->body.substr(0, response->body.find('\n'))
+             : "";
 }
 
 Result<void> AdminClient::send_request(const AdminRequest& request) {
@@ -77,7 +80,7 @@ Result<T> AdminClient::read_while_alive(Result<T> (net::HttpConnection::*read)(T
     if (result) {
       return result;
     }
-    if (!result.has_error(ErrorCode::kTimeout) || !probe_target("/healthz")) {
+    if (!result.has_error(ErrorCode::kTimeout) || read_state().empty()) {
       return describe_failure(result.error());
     }
   }

@@ -44,11 +44,11 @@ class AdminClient {
         address_(std::move(address)) {}
 
   Result<json::object> call(const AdminRequest& request);
-  bool is_ready() { return probe_target("/readyz"); }
+  // The first line of /healthz, read over a connection of its own; "" without an answer.
+  std::string read_state();
+  bool is_ready() { return read_state() == "ready"; }
 
  private:
-  // Whether a GET request succeeds, over a connection of its own.
-  bool probe_target(const std::string& target);
   Result<void> send_request(const AdminRequest& request);
   // Repeats `read` after each timeout, as long as the server is alive.
   template <typename T>

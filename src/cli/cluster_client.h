@@ -30,6 +30,7 @@ class ClusterClient {
       : runtime_(runtime), access_(std::move(access)) {}
 
   Runtime& get_runtime() const { return runtime_; }
+  server::ClusterAccess& get_access() const { return *access_; }
   cluster::Registry get_registry() const { return access_->get_registry(); }
   // For one request to the directory.
   TimePoint make_deadline() const;

@@ -1,12 +1,12 @@
 #include "cluster/node.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
-#include <map>
-#include <set>
 
 #include "base/log.h"
+#include "cluster/directory/membership.h"
 #include "cluster/directory/name_claims.h"
-#include "cluster/directory/registration.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/replica_service.h"
 #include "cluster/roles/controller_table.h"
@@ -14,7 +14,6 @@
 namespace tenantdb::cluster {
 namespace {
 
-constexpr Duration kListTimeout = 10s;
 constexpr Duration kHintTimeout = 1s;
 // A new account is returned without its standby after this long.
 constexpr Duration kStandbyWaitTimeout = 10s;
@@ -28,10 +27,11 @@ bool is_retryable(ErrorCode code) {
 
 }  // namespace
 
-class Node::Implementation {
+class Node::Implementation final : public Membership::Host {
  public:
-  Implementation(Runtime& runtime, FileSystem& file_system, Directory& directory, net::RpcNode& rpc,
-                 txn::Store& store, ServerIdentity identity, ClusterOptions options);
+  Implementation(Runtime& runtime, FileSystem& file_system, CheckedDirectory& directory,
+                 net::RpcNode& rpc, txn::Store& store, ServerIdentity identity,
+                 ClusterOptions options);
 
   Result<void> start(TimePoint deadline);
   void stop();
@@ -60,8 +60,9 @@ class Node::Implementation {
   const ServerIdentity identity;
   const ClusterOptions options;
   const Registry registry;
-  DirectoryWriter writer;
-  Registration registration;
+  Membership membership;
+  DirectoryWriter& writer;
+  Registration& registration;
   PeerSelector peers;
   RouteTable routes;
   RoutePublisher route_publisher;
@@ -76,8 +77,10 @@ class Node::Implementation {
   ReplicaService replica_service;
 
  private:
-  // Starts a controller for each copy on the disk and each record that names this server.
-  Result<void> load_controllers(bool is_disk_rolled_back);
+  void assign_copies(std::vector<CopyInventory::Assignment> assignments,
+                     const ServerRecord& server) override;
+  bool has_role(const std::string& name, AccountId id) const override;
+  std::vector<AccountRecord> list_confirmed_records() const override;
   Result<void> fill_account(const std::shared_ptr<txn::Account>& account,
                             const AccountInitializer& initialize, const AccountSeed& seed);
   void handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
@@ -87,14 +90,16 @@ class Node::Implementation {
 };
 
 Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
-                                     Directory& directory, net::RpcNode& rpc, txn::Store& store,
-                                     ServerIdentity identity, ClusterOptions options)
+                                     CheckedDirectory& directory, net::RpcNode& rpc,
+                                     txn::Store& store, ServerIdentity identity,
+                                     ClusterOptions options)
     : runtime(runtime),
       identity(identity),
       options(options),
       registry(directory),
-      writer(runtime, directory, identity.name, options.directory_timeout),
-      registration(runtime, file_system, writer, store, identity),
+      membership(runtime, file_system, directory, rpc, store, identity, options, *this),
+      writer(membership.get_writer()),
+      registration(membership.get_registration()),
       peers(runtime, directory, identity, options),
       routes(runtime, directory, rpc, identity.name),
       route_publisher(runtime, rpc, routes.get_addresses()),
@@ -128,17 +133,19 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
 
 Result<void> Node::Implementation::start(TimePoint deadline) {
   TDB_TRY(validate_name("server", identity.name));
-  TDB_ASSIGN(const ServerRecord record,
-             retry_until(deadline, [&] { return registration.register_server(); }));
-  replication.is_draining = record.draining;
   replication.store.set_damage_handler([this](txn::CopyKey key) {
     if (const auto controller = controllers.find_controller(key.account)) {
       controller->handle_damage();
     }
   });
-  TDB_TRY(retry_until(deadline, [&] { return load_controllers(record.disk_rolled_back); }));
+  TDB_TRY(retry_until(deadline, [&] { return membership.join_cluster(); }));
   replica_service.start();
   tasks.spawn("cluster housekeeping", [this] { run_housekeeping(); });
+  tasks.spawn("cluster membership", [this] {
+    while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
+      membership.run_maintenance();
+    }
+  });
   for (const auto& controller : controllers.list_controllers()) {
     const State state =
         controller->wait_for_state([](const State& state) { return state.is_confirmed; }, deadline);
@@ -150,43 +157,38 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
   return retry_until(deadline, [&] { return registration.clear_rollback(); });
 }
 
-Result<void> Node::Implementation::load_controllers(bool is_disk_rolled_back) {
-  const TimePoint deadline = std::max(runtime.now() + kListTimeout, writer.make_deadline());
-  TDB_ASSIGN(auto records, registry.list_accounts_on_server(identity.name, deadline));
-  std::map<AccountId, std::vector<std::shared_ptr<txn::Account>>> copies;
-  std::set<AccountId> listed_ids;
-  for (const AccountRecord& record : records) {
-    listed_ids.insert(record.id);
-  }
-  std::vector<std::shared_ptr<txn::Account>> unlisted_copies;
-  std::vector<std::string> unlisted_names;
-  for (const auto& copy : replication.store.list_copies()) {
-    copies[copy->get_key().account].push_back(copy);
-    if (!listed_ids.contains(copy->get_key().account)) {
-      unlisted_copies.push_back(copy);
-      unlisted_names.push_back(copy->get_metadata());
-    }
-  }
-  TDB_ASSIGN(const auto unlisted_records, registry.get_accounts(unlisted_names, deadline));
-  for (std::size_t index = 0; index < unlisted_copies.size(); ++index) {
-    const txn::CopyKey key = unlisted_copies[index]->get_key();
-    if (const auto& record = unlisted_records[index]; record && record->id == key.account) {
-      records.push_back(*record);
-    } else {
-      log_info("deleting the copy of a dropped account: account={}", unlisted_names[index]);
-      TDB_TRY(replication.store.delete_copy(key));
-    }
-  }
+void Node::Implementation::assign_copies(std::vector<CopyInventory::Assignment> assignments,
+                                         const ServerRecord& server) {
+  replication.is_draining = server.draining;
   // One conflict fails a whole transaction of confirmations. In this order, servers that start
   // together begin with disjoint records, and those shared with one peer are adjacent.
-  std::ranges::stable_sort(records, {}, [&](const AccountRecord& record) {
+  std::ranges::stable_sort(assignments, {}, [&](const CopyInventory::Assignment& assignment) {
+    const AccountRecord& record = assignment.record;
     return std::pair(record.owner.server != identity.name, get_copy_servers(record));
   });
-  const CopyHealth health = is_disk_rolled_back ? CopyHealth::kOutdated : CopyHealth::kIntact;
-  for (const AccountRecord& record : records) {
-    controllers.open_controller(record, copies[record.id], health);
+  const CopyHealth health =
+      server.disk.is_rolled_back ? CopyHealth::kOutdated : CopyHealth::kIntact;
+  for (auto& [record, copies] : assignments) {
+    if (!context.stopped.is_set()) {
+      controllers.open_controller(record, std::move(copies), health)->observe_record(record);
+    }
   }
-  return {};
+}
+
+bool Node::Implementation::has_role(const std::string& name, AccountId id) const {
+  const auto controller = controllers.find_controller(name, id);
+  return controller && !controller->is_finished();
+}
+
+std::vector<AccountRecord> Node::Implementation::list_confirmed_records() const {
+  std::vector<AccountRecord> records;
+  for (const auto& controller : controllers.list_controllers()) {
+    if (State state = controller->get_state(); state.is_confirmed) {
+      records.push_back(std::move(state.status.record));
+    }
+    yield_if_due();
+  }
+  return records;
 }
 
 void Node::Implementation::stop() {
@@ -236,6 +238,14 @@ void Node::Implementation::handle_attach(const std::shared_ptr<IncomingLink>& li
     link->get_link().fail({ErrorCode::kInvalidArgument, "invalid record in an attach message"});
     return;
   }
+  if (membership.get_inventory().is_unexplained(record->id) &&
+      !has_role(record->name, record->id)) {
+    wire::FeedMessage message;
+    *message.mutable_failure() =
+        to_wire(make_error(ErrorCode::kAborted, "the copy is set aside: server={}", identity.name));
+    link->get_link().send_message(feed_id, std::move(message));
+    return;
+  }
   const auto controller = controllers.open_controller(*record);
   controller->handle_attach(link, feed_id, std::move(*record), std::move(attach));
 }
@@ -258,25 +268,32 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
   TDB_TRY(replication.check_admission());
   TDB_TRY(retry_until(deadline, [&] { return check_account_name(writer, name); }));
   const txn::CopyKey key{context.generate_id<AccountId>(), context.generate_id<CopyId>()};
-  TDB_ASSIGN(const auto account, replication.store.create_copy(
-                                     key, {.metadata = name, .snapshot_head = seed.snapshot_head}));
+  const AccountRecord draft{
+      .name = name, .id = key.account, .epoch = Epoch{1}, .owner = {identity.name, key.copy}};
+  membership.begin_creation(key.account);
+  const absl::Cleanup end_creation = [&] { membership.end_creation(key.account); };
+  TDB_ASSIGN(const auto account,
+             replication.store.create_copy(key, {.metadata = encode_label({name, draft}),
+                                                 .snapshot_head = seed.snapshot_head}));
   if (const Result<void> result = fill_account(account, initialize, seed); !result.ok()) {
     std::ignore = replication.store.delete_copy(key);  // Otherwise the next start deletes it.
     return result.error();
   }
   // No deadline applies: the copy can be neither used nor deleted until the outcome is known.
-  const AccountRecord draft{
-      .name = name, .id = key.account, .epoch = Epoch{1}, .owner = {identity.name, key.copy}};
   const Result<AccountRecord> record =
       retry_until(kNoDeadline, [&] { return claim_account(writer, draft); });
   if (record.has_error(ErrorCode::kAlreadyExists)) {
     std::ignore = replication.store.delete_copy(key);
   }
   TDB_TRY(record);
+  // With the draft's label, a rebuild of the directory would take the copy for a failed creation.
+  membership.get_local_records().observe_record(*record);
+  const Result<void> label_result = membership.get_local_records().save_label(*account);
   const State state =
       controllers.open_controller(*record, {account})
           ->wait_for_state([](const State& state) { return state.is_placement_settled; },
                            std::min(deadline, runtime.now() + kStandbyWaitTimeout));
+  TDB_TRY(label_result);
   return state.status.record;
 }
 
@@ -310,8 +327,8 @@ Result<void> Node::Implementation::hand_over_accounts(TimePoint deadline) {
   return {};
 }
 
-Node::Node(Runtime& runtime, FileSystem& file_system, Directory& directory, net::RpcNode& rpc,
-           txn::Store& store, ServerIdentity identity, ClusterOptions options)
+Node::Node(Runtime& runtime, FileSystem& file_system, CheckedDirectory& directory,
+           net::RpcNode& rpc, txn::Store& store, ServerIdentity identity, ClusterOptions options)
     : implementation_(std::make_unique<Implementation>(runtime, file_system, directory, rpc, store,
                                                        std::move(identity), options)) {}
 
@@ -325,6 +342,10 @@ Result<void> Node::start(TimePoint deadline) {
 
 void Node::stop() {
   implementation_->stop();
+}
+
+Membership& Node::get_membership() {
+  return implementation_->membership;
 }
 
 Router& Node::get_router() {
@@ -436,8 +457,15 @@ Result<void> Node::hand_over_accounts(TimePoint deadline) {
 
 Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint deadline) {
   Implementation& node = *implementation_;
+  const Result<void> adoption =
+      node.retry_until(deadline, [&] { return node.membership.adopt_copy(name); });
+  if (!adoption.has_error(ErrorCode::kNotFound)) {
+    TDB_TRY(adoption);
+  }
   TDB_ASSIGN(const auto controller, node.controllers.find_controller(name, ErrorCode::kNotFound));
-  TDB_TRY(node.retry_until(deadline, [&] { return controller->recover_account(); }));
+  if (!adoption.ok()) {
+    TDB_TRY(node.retry_until(deadline, [&] { return controller->recover_account(); }));
+  }
   return controller
       ->wait_for_state([](const State& state) { return state.status.serving; }, deadline)
       .status.record;

@@ -10,7 +10,7 @@
 #include "base/result.h"
 #include "base/runtime.h"
 #include "changelog/record.h"
-#include "cluster/directory/directory.h"
+#include "cluster/directory/checked_directory.h"
 #include "cluster/directory/records.h"
 #include "cluster/options.h"
 #include "cluster/router.h"
@@ -23,6 +23,8 @@ class Store;
 }  // namespace tenantdb::txn
 
 namespace tenantdb::cluster {
+
+class Membership;
 
 // The history with which a new account begins. The default is the empty one.
 struct AccountSeed {
@@ -42,18 +44,20 @@ struct AccountSeed {
 class Node {
  public:
   // Registers the RPC handlers. The references must outlive the node.
-  Node(Runtime& runtime, FileSystem& file_system, Directory& directory, net::RpcNode& rpc,
+  Node(Runtime& runtime, FileSystem& file_system, CheckedDirectory& directory, net::RpcNode& rpc,
        txn::Store& store, ServerIdentity identity, ClusterOptions options);
   ~Node();
 
   // Registers the server and confirms the records that name it. Retries while the directory is
-  // unavailable, until `deadline` or stop(). An account with a standby starts serving slightly
-  // later, once the two logs have been compared.
+  // unavailable or outdated, until `deadline` or stop(). An account with a standby starts serving
+  // slightly later, once the two logs have been compared.
   Result<void> start(TimePoint deadline);
   // Stops serving and joins all tasks. Idempotent.
   void stop();
 
   Router& get_router();
+  // Usable while start() waits for a rebuild of the directory.
+  Membership& get_membership();
 
   // Fills a new account before it becomes visible, by committing transactions to it.
   using AccountInitializer = std::function<Result<void>(const std::shared_ptr<txn::Account>&)>;
@@ -91,7 +95,8 @@ class Node {
   Result<void> hand_over_accounts(TimePoint deadline);
 
   // Makes this server's copy the only one and its server the owner, whatever its role. For an
-  // account whose other copy is gone for good: commits that this copy lacks are lost.
+  // account whose other copy is gone for good: commits that this copy lacks are lost. It also
+  // accepts a copy that is set aside.
   Result<AccountRecord> recover_account(const std::string& name, TimePoint deadline);
 
   // In account name order.

@@ -71,6 +71,13 @@ struct CopyStatus {
   std::uint64_t commits_per_second = 0;  // Over the last few seconds.
 };
 
+// A copy that the directory does not explain. It is kept, and is given no role.
+struct UnexplainedCopy {
+  std::string account_name;
+  std::string reason;
+  bool is_undecided = false;  // As in AccountRecord. Otherwise the account has no record.
+};
+
 struct MoveTotals {
   std::uint64_t completed_count = 0;
   std::uint64_t cancelled_count = 0;

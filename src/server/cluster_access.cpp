@@ -37,8 +37,9 @@ Result<std::unique_ptr<ClusterAccess>> ClusterAccess::open(SystemRuntime& runtim
   auto access = std::make_unique<ClusterAccess>();
   access->plain_network_ = net::make_socket_network(runtime);
   access->tls_network_ = net::make_tls_network(*access->plain_network_, std::move(tls_context));
-  access->directory_ = cluster::etcd::make_directory(runtime, *access->tls_network_,
-                                                     {options.directory_endpoints, keep_warm});
+  access->store_ = cluster::etcd::make_directory(runtime, *access->tls_network_,
+                                                 {options.directory_endpoints, keep_warm});
+  access->directory_ = std::make_unique<cluster::CheckedDirectory>(runtime, *access->store_);
   return access;
 }
 

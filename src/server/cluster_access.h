@@ -5,8 +5,9 @@
 #include <vector>
 
 #include "base/system_runtime.h"
-#include "cluster/directory/directory.h"
+#include "cluster/directory/checked_directory.h"
 #include "cluster/directory/registry.h"
+#include "cluster/etcd/directory.h"
 #include "net/network.h"
 #include "net/tls.h"
 #include "server/settings.h"
@@ -30,13 +31,18 @@ class ClusterAccess {
 
   net::Network& get_plain_network() { return *plain_network_; }
   net::Network& get_tls_network() { return *tls_network_; }
-  cluster::Directory& get_directory() { return *directory_; }
+  // See cluster/etcd/access_control.h. It needs a server's or an operator's certificate.
+  Result<void> enable_access_control(TimePoint deadline) {
+    return store_->enable_access_control(deadline);
+  }
+  cluster::CheckedDirectory& get_directory() { return *directory_; }
   cluster::Registry get_registry() { return cluster::Registry(*directory_); }
 
  private:
   std::unique_ptr<net::Network> plain_network_;
   std::unique_ptr<net::Network> tls_network_;
-  std::unique_ptr<cluster::Directory> directory_;
+  std::unique_ptr<cluster::etcd::Store> store_;
+  std::unique_ptr<cluster::CheckedDirectory> directory_;
 };
 
 }  // namespace tenantdb::server

@@ -121,6 +121,20 @@ std::string format_sql_metrics(const mysql::ServerStatistics& statistics) {
   return metrics.format();
 }
 
+std::string format_directory_metrics(const cluster::DirectoryHealth& health, bool is_available,
+                                     std::size_t unexplained_copy_count) {
+  MetricList metrics;
+  metrics.add_gauge("tenantdb_directory_available", "Whether this process can use etcd.",
+                    is_available);
+  metrics.add_gauge("tenantdb_directory_needs_rebuild", "Whether etcd has lost data.",
+                    health.needs_rebuild);
+  metrics.add_counter("tenantdb_directory_requests_failed_total", "Failed requests to etcd.",
+                      health.failure_count);
+  metrics.add_gauge("tenantdb_copies_set_aside",
+                    "Account copies that the directory does not explain.", unexplained_copy_count);
+  return metrics.format();
+}
+
 std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
   MetricList metrics;
   metrics.add_counter("tenantdb_commits_total", "Commits.", statistics.commit_count);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/resources/resource_governor.h"
+#include "cluster/directory/checked_directory.h"
 #include "cluster/status.h"
 #include "mysql/statistics.h"
 #include "server/health.h"
@@ -16,6 +17,8 @@ namespace tenantdb::server {
 std::string format_process_metrics(bool is_ready);
 std::string format_isolation_metrics(const ResourceStatistics& statistics);
 std::string format_sql_metrics(const mysql::ServerStatistics& statistics);
+std::string format_directory_metrics(const cluster::DirectoryHealth& health, bool is_available,
+                                     std::size_t unexplained_copy_count);
 std::string format_storage_metrics(const txn::StoreStatistics& statistics);
 std::string format_cluster_metrics(const CopySummary& copies,
                                    const std::vector<cluster::MoveStatus>& moves,

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/log.h"
+#include "cluster/directory/membership.h"
 #include "server/admin/api.h"
 #include "server/metrics.h"
 #include "server/version.h"
@@ -30,6 +31,9 @@ Service::Service(SystemRuntime& runtime, ProcessKind kind, Configuration configu
 
 Service::~Service() {
   const bool has_served = state_.exchange(State::kStopping) != State::kStarting;
+  if (directory_monitor_) {
+    directory_monitor_->stop();
+  }
   if (mysql_server_) {
     mysql_server_->stop();
   }
@@ -52,6 +56,8 @@ Service::~Service() {
 
 Result<void> Service::open() {
   TDB_ASSIGN(access_, ClusterAccess::open(runtime_, configuration_.access, /*keep_warm=*/true));
+  directory_monitor_ = std::make_unique<DirectoryMonitor>(
+      runtime_, *access_, /*enables_access_control=*/kind_ == ProcessKind::kServer);
   rpc_ = std::make_unique<net::RpcNode>(runtime_, access_->get_tls_network());
   if (kind_ == ProcessKind::kServer) {
     TDB_TRY(open_storage());
@@ -67,6 +73,7 @@ Result<void> Service::open() {
 
 Result<void> Service::start() {
   if (node_) {
+    directory_monitor_->wait_for_access_control();
     TDB_TRY(node_->start(kNoDeadline));
   }
   TDB_TRY(mysql_server_->start());
@@ -77,6 +84,7 @@ Result<void> Service::start() {
 void Service::interrupt_start() {
   if (node_ && state_ == State::kStarting) {
     node_->stop();
+    directory_monitor_->stop();
   }
 }
 
@@ -162,8 +170,12 @@ bool Service::serve_monitoring_request(net::HttpExchange& exchange) const {
     (void)exchange.send_response(net::kHttpOk, "text/plain; version=0.0.4", format_metrics());
   } else if (target == "/healthz" || target == "/readyz") {
     const bool passes = target == "/healthz" || state_ == State::kReady;
-    (void)exchange.send_response(passes ? net::kHttpOk : kHttpServiceUnavailable, "text/plain",
-                                 fmt::format("{}\n", get_state_name()));
+    // Commits need no directory, so its outage must not take the process out of a load balancer.
+    const std::string problem = target == "/readyz" ? describe_directory_problem() : "";
+    (void)exchange.send_response(
+        passes ? net::kHttpOk : kHttpServiceUnavailable, "text/plain",
+        fmt::format("{}\n{}", get_state_name(),
+                    problem.empty() ? "" : "directory (etcd) unavailable: " + problem + "\n"));
   } else {
     return false;
   }
@@ -177,7 +189,7 @@ OperationResult Service::run_admin_request(std::string_view target, Request& req
   if (!parts_) {
     return make_error(ErrorCode::kInvalidArgument, "a gateway has no operation {}", target);
   }
-  if (state_ == State::kStarting) {
+  if (state_ == State::kStarting && !target.starts_with("/v1/directory/")) {
     return make_error(ErrorCode::kUnavailable, "server={} is starting", configuration_.name);
   }
   return run_operation(*parts_, target, request);
@@ -190,6 +202,9 @@ json::object Service::describe_status() const {
       {"state", get_state_name()},
       {"version", get_version()},
       {"connection_count", mysql_server_->get_statistics().open_connection_count}};
+  if (const std::string problem = describe_directory_problem(); !problem.empty()) {
+    status["directory_error"] = problem;
+  }
   if (!node_ || state_ == State::kStarting) {
     return status;
   }
@@ -202,7 +217,16 @@ json::object Service::describe_status() const {
                                  {"problem", account.problem},
                                  {"detail", account.detail}});
   }
-  status.insert({{"owner_count", copies.owner_count},
+  json::array unexplained_copies;
+  for (const cluster::UnexplainedCopy& copy :
+       node_->get_membership().get_inventory().list_unexplained_copies()) {
+    unexplained_copies.push_back({{"name", copy.account_name},
+                                  {"server", configuration_.name},
+                                  {"reason", copy.reason},
+                                  {"is_undecided", copy.is_undecided}});
+  }
+  status.insert({{"unexplained_copies", std::move(unexplained_copies)},
+                 {"owner_count", copies.owner_count},
                  {"standby_count", copies.standby_count},
                  {"move_count", node_->list_moves().size()},
                  {"commits_per_second", copies.commits_per_second},
@@ -215,6 +239,9 @@ std::string Service::format_metrics() const {
   std::string text = format_process_metrics(state_ == State::kReady) +
                      format_isolation_metrics(mysql_server_->get_governor().get_statistics()) +
                      format_sql_metrics(mysql_server_->get_statistics());
+  text += format_directory_metrics(
+      access_->get_directory().get_health(), describe_directory_problem().empty(),
+      node_ ? node_->get_membership().get_inventory().list_unexplained_copies().size() : 0);
   if (node_) {
     text += format_storage_metrics(store_->get_statistics());
     text += format_cluster_metrics(
@@ -224,8 +251,18 @@ std::string Service::format_metrics() const {
   return text;
 }
 
+std::string Service::describe_directory_problem() const {
+  const std::optional<std::string> reason =
+      node_ ? node_->get_membership().get_registration().get_rebuild_reason() : std::nullopt;
+  return reason ? *reason : directory_monitor_->describe_outage();
+}
+
 const char* Service::get_state_name() const {
   const State state = state_;
+  if (state == State::kStarting && node_ &&
+      node_->get_membership().get_registration().get_rebuild_reason()) {
+    return "awaiting_rebuild";
+  }
   return state == State::kStarting ? "starting" : state == State::kReady ? "ready" : "stopping";
 }
 

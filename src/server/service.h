@@ -8,6 +8,7 @@
 #include "mysql/server.h"
 #include "server/admin/operations.h"
 #include "server/configuration.h"
+#include "server/directory_monitor.h"
 
 namespace tenantdb::server {
 
@@ -38,6 +39,8 @@ class Service {
   OperationResult run_admin_request(std::string_view target, Request& request) const;
   json::object describe_status() const;
   std::string format_metrics() const;
+  // Why this process cannot use the directory, or "".
+  std::string describe_directory_problem() const;
   const char* get_state_name() const;
 
   SystemRuntime& runtime_;
@@ -46,6 +49,7 @@ class Service {
   std::atomic<State> state_ = State::kStarting;
 
   std::unique_ptr<ClusterAccess> access_;
+  std::unique_ptr<DirectoryMonitor> directory_monitor_;
   std::unique_ptr<txn::Store> store_;  // Null in a gateway.
   std::unique_ptr<net::RpcNode> rpc_;
   std::unique_ptr<cluster::Node> node_;              // Null in a gateway.

@@ -1,7 +1,9 @@
 """Certificates: who may use each port, roles, and revocation."""
 
 import http.client
+import json
 import re
+import shutil
 import socket
 import ssl
 import subprocess
@@ -11,7 +13,7 @@ from typing import Callable
 import pytest
 import toml
 
-from harness import Cluster, query_rows, run_tenantdb
+from harness import Cluster, query_rows, run_tenantdb, wait_until
 from harness.admin_port import make_tls_context, send_request
 
 MakeCluster = Callable[..., Cluster]
@@ -42,20 +44,36 @@ def foreign_certificates(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return directory
 
 
+def run_etcd_client(
+    cluster: Cluster, holder: str, *command: object
+) -> "subprocess.CompletedProcess[str]":
+    certificates = cluster.directory / "certificates"
+    environment = {
+        "PATH": "/usr/bin:/bin",
+        "ETCDCTL_ENDPOINTS": "https://" + cluster.servers[0].get_setting("directory.endpoints")[0],
+        "ETCDCTL_CACERT": f"{certificates}/authority.pem",
+        "ETCDCTL_CERT": f"{certificates}/{holder}.pem",
+        "ETCDCTL_KEY": f"{certificates}/{holder}.key",
+    }
+    return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+
 def test_admin_api_and_etcd_require_the_clusters_credentials(
     cluster: Cluster, foreign_certificates: Path
 ) -> None:
-    server = cluster.servers[0]
-    etcd_port = int(server.get_setting("directory.endpoints")[0].rpartition(":")[2])
-    for port, target, body in (
-        (server.get_port("admin.listen"), "/v1/copies/list", "{}"),
-        (etcd_port, "/v3/kv/range", '{"key": "YQ=="}'),
-    ):
-        own_context = make_tls_context(cluster.directory / "certificates")
-        assert send_request(port, own_context, target, body)[0] == 200
-        for context in (None, make_tls_context(None), make_tls_context(foreign_certificates)):
-            with pytest.raises((OSError, http.client.HTTPException)):
-                send_request(port, context, target, body)
+    port = cluster.servers[0].get_port("admin.listen")
+    own_context = make_tls_context(cluster.directory / "certificates")
+    assert send_request(port, own_context, "/v1/copies/list", "{}")[0] == 200
+    for context in (None, make_tls_context(None), make_tls_context(foreign_certificates)):
+        with pytest.raises((OSError, http.client.HTTPException)):
+            send_request(port, context, "/v1/copies/list", "{}")
+
+    assert run_etcd_client(cluster, "operator", "etcdctl", "get", "key").returncode == 0
+    etcd_port = int(cluster.servers[0].get_setting("directory.endpoints")[0].rpartition(":")[2])
+    assert send_request(etcd_port, own_context, "/version")[0] == 200
+    for context in (None, make_tls_context(None), make_tls_context(foreign_certificates)):
+        with pytest.raises((OSError, http.client.HTTPException)):
+            send_request(etcd_port, context, "/version")
 
 
 def test_gateway_and_etcd_peer_ports_require_the_clusters_credentials(
@@ -104,18 +122,17 @@ def test_certificates_are_never_replaced(foreign_certificates: Path) -> None:
 
 
 @pytest.mark.parametrize("role", ["server", "gateway", "monitor", "etcd"])
-def test_only_operators_use_the_admin_api(cluster: Cluster, role: str, tmp_path: Path) -> None:
+def test_only_operators_use_the_admin_api(cluster: Cluster, role: str) -> None:
     account = cluster.create_account(server="s0")
-    directory = issue_certificate(cluster, f"other-{role}", role)
-    for command in (
-        ["snapshot", "create", account.name, "--output", tmp_path / "snapshot"],
-        ["move", account.name, "--to", "s1"],
-    ):
-        result = run_tenantdb("--cluster", directory, *command, check=False)
-        assert result.returncode == 1 and f"role={role} expected=operator" in result.stderr
-    assert account.get_owner() == "s0"
+    issue_certificate(cluster, f"other-{role}", role)
     context = make_tls_context(cluster.directory / "certificates", f"other-{role}")
-    assert send_request(cluster.servers[0].get_port("admin.listen"), context, "/metrics")[0] == 200
+    port = cluster.servers[0].get_port("admin.listen")
+    parameters = json.dumps({"account": account.name, "destination": "s1"})
+    for operation in ("snapshot/create", "move/start", "directory/survey"):
+        status, body = send_request(port, context, f"/v1/{operation}", parameters)
+        assert status == 403 and f"role={role} expected=operator" in body
+    assert account.get_owner() == "s0"
+    assert send_request(port, context, "/metrics")[0] == 200
 
 
 def test_process_refuses_a_certificate_of_another_role(make_cluster: MakeCluster) -> None:
@@ -151,26 +168,37 @@ def test_revoked_certificate_is_refused(make_cluster: MakeCluster) -> None:
     cluster.create_account().execute("CREATE DATABASE d")
 
 
+def is_write_denied(cluster: Cluster, holder: str) -> bool:
+    result = run_etcd_client(cluster, holder, "etcdctl", "put", "key", "value")
+    return "permission denied" in result.stderr
+
+
+def test_server_restricts_an_etcd_that_has_lost_its_data(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=1, gateway_count=1)
+    etcd = cluster.etcd_members[0]
+    command = Path(f"/proc/{etcd.pid}/cmdline").read_text().split("\0")[:-1]
+    etcd.kill()
+    shutil.rmtree(etcd.directory / "data")
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:  # Without the launcher.
+        try:
+            wait_until(lambda: is_write_denied(cluster, "g0"), "the gateway cannot write")
+        finally:
+            process.kill()
+
+
 def test_etcd_permissions_leave_gateways_read_only(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(server_count=2, gateway_count=1)
-    certificates = cluster.directory / "certificates"
-    endpoint = cluster.servers[0].get_setting("directory.endpoints")[0]
-
-    def run_as(holder: str, *command: object) -> "subprocess.CompletedProcess[str]":
-        environment = {
-            "PATH": "/usr/bin:/bin", "ETCDCTL_ENDPOINTS": f"https://{endpoint}",
-            "ETCDCTL_CACERT": f"{certificates}/authority.pem",
-            "ETCDCTL_CERT": f"{certificates}/{holder}.pem",
-            "ETCDCTL_KEY": f"{certificates}/{holder}.key",
-        }
-        return subprocess.run(command, env=environment, capture_output=True, text=True)
-
-    result = run_as("operator", REPOSITORY / "packaging/restrict-etcd")
-    assert result.returncode == 0, result.stderr
     issue_certificate(cluster, "prometheus", "monitor")
-    assert run_as("s0", "etcdctl", "put", "key", "value").returncode == 0
-    assert "permission denied" in run_as("g0", "etcdctl", "put", "key", "value").stderr
-    assert run_as("prometheus", "etcdctl", "get", "key").returncode != 0
+    assert run_etcd_client(cluster, "s0", "etcdctl", "put", "key", "value").returncode == 0
+    assert is_write_denied(cluster, "g0") and is_write_denied(cluster, "prometheus")
+    assert run_etcd_client(cluster, "prometheus", "etcdctl", "get", "key").returncode != 0
+
+    for disables_access_control in (False, True):
+        if disables_access_control:
+            run_etcd_client(cluster, "operator", "etcdctl", "auth", "disable").check_returncode()
+        result = run_etcd_client(cluster, "operator", REPOSITORY / "packaging/restrict-etcd")
+        assert result.returncode == 0, result.stderr
+        assert is_write_denied(cluster, "g0")
 
     cluster.stop()
     cluster.start()

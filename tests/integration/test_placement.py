@@ -166,8 +166,9 @@ def test_directory_restored_from_a_backup_deletes_nothing(make_cluster: MakeClus
     (etcd.directory / "backup").rename(etcd.directory / "data")
     etcd.start()
     server.kill()
-    with pytest.raises(CommandError, match="restored from a backup"):
-        server.start()
+    server.start()
+    assert "restored from a backup" in server.read_log()
+    assert server.read_metrics()["tenantdb_ready"] == 0
     wait_until(lambda: "restored from a backup" in cluster.get_server("s1").read_log())
 
     cluster.stop(force=True)

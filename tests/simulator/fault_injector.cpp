@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "simulator/directory_rebuild.h"
 
 namespace tenantdb::simulator {
 namespace {
@@ -100,7 +101,8 @@ void FaultInjector::cancel_move(Machine& source, const SimulatedAccount& account
 void FaultInjector::disturb_move(Machine& machine) {
   const std::vector<Fault>& faults = world_.scenario.faults;
   if (!faults.empty() && random_.draw_chance(0.3)) {
-    if (const Fault fault = random_.pick(faults); fault != Fault::kDiskReplacement) {
+    if (const Fault fault = random_.pick(faults);
+        fault != Fault::kDiskReplacement && fault != Fault::kEmptyStart) {
       inject_fault(fault, machine);
     }
   }
@@ -215,6 +217,10 @@ void FaultInjector::inject_fault(Fault fault, Machine& machine) {
       return drain_machine(machine);
     case Fault::kDiskReplacement:
       return replace_disk(machine);
+    case Fault::kDirectoryLoss:
+      return schedule_fault(machine, [this] { lose_directory(); });
+    case Fault::kEmptyStart:
+      return start_on_empty_disks();
     case Fault::kBitFlip:
       return damage_file(machine);
   }
@@ -277,6 +283,53 @@ void FaultInjector::replace_disk(Machine& machine) {
   }
   machine.cut_power(draw_outage());
   machine.replace_disk(std::move(disk));
+}
+
+// The other servers stay down meanwhile, or an account could move to a disk that is then removed.
+void FaultInjector::start_on_empty_disks() {
+  if (!world_.wait_until_converged(3s).empty()) {
+    return;
+  }
+  TDB_PROBE("fault.empty_start");
+  std::map<std::string, std::unique_ptr<Disk>> real_disks;
+  for (Machine& machine : world_.machines) {
+    machine.clear_trigger();
+    machine.cut_power(std::nullopt);
+    if (random_.draw_chance(0.7)) {
+      log_info("empty start: machine={}", machine.get_name());
+      real_disks[machine.get_name()] =
+          machine.replace_disk(std::make_unique<Disk>(world_.scheduler, world_.scenario.disk));
+      machine.start();
+    }
+  }
+  world_.root.sleep_for(draw_outage());
+  for (Machine& machine : world_.machines) {
+    machine.cut_power(draw_outage() / 4);
+    if (std::unique_ptr<Disk>& disk = real_disks[machine.get_name()]) {
+      machine.replace_disk(std::move(disk));
+    }
+  }
+}
+
+void FaultInjector::lose_directory() {
+  if (world_.directory.has_lost_data()) {
+    return;
+  }
+  TDB_PROBE("fault.directory_loss");
+  log_info("directory emptied");
+  cluster::MemoryDirectory empty_directory;
+  world_.directory.begin_data_loss(empty_directory);
+  tasks_.spawn("rebuild", [this] {
+    if (random_.draw_chance(0.4)) {
+      world_.root.sleep_for(draw_outage() / 4);
+      cut_all_power();
+    }
+    while (world_.directory.has_lost_data()) {
+      world_.root.sleep_for(draw_outage());
+      std::ignore =
+          rebuild_directory(world_.root, world_.fabric, world_.directory, world_.machines);
+    }
+  });
 }
 
 void FaultInjector::damage_file(Machine& machine) {

@@ -39,6 +39,8 @@ class FaultInjector {
   void cut_all_power();
   void partition_machine(Machine& machine);
   void replace_disk(Machine& machine);
+  void start_on_empty_disks();
+  void lose_directory();
   void damage_file(Machine& machine);
   void verify_all_copies();
   void undo_faults();

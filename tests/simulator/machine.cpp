@@ -15,14 +15,19 @@ Machine::Machine(std::string name, const Scenario& scenario, Scheduler& schedule
   replace_disk(std::make_unique<Disk>(scheduler, scenario.disk));
 }
 
-void Machine::replace_disk(std::unique_ptr<Disk> disk) {
+std::unique_ptr<Disk> Machine::replace_disk(std::unique_ptr<Disk> disk) {
   TDB_CHECK(!is_running(), "machine={}", name_);
-  disk_ = std::move(disk);
+  disk_.swap(disk);
   disk_->on_change = [this] { count_action(Action::kDiskChange); };
+  return disk;
 }
 
 bool Machine::call(const char* name, const std::function<void(Server&)>& function) {
-  if (!is_ready_) {
+  return is_ready_ && call_while_listening(name, function);
+}
+
+bool Machine::call_while_listening(const char* name, const std::function<void(Server&)>& function) {
+  if (!is_listening_) {
     return false;
   }
   Server& server = *server_;
@@ -61,10 +66,13 @@ Result<void> Machine::open_server(Server& server) {
   const cluster::ServerIdentity identity{
       .name = name_, .peer_address = name_ + ":1", .data_directory = scenario_.store.directory};
   server.rpc = std::make_unique<net::RpcNode>(server.process, *server.network);
-  server.node =
-      std::make_unique<cluster::Node>(server.process, *server.file_system, *server.directory,
-                                      *server.rpc, *server.store, identity, scenario_.cluster);
+  server.checked_directory =
+      std::make_unique<cluster::CheckedDirectory>(server.process, *server.directory);
+  server.node = std::make_unique<cluster::Node>(server.process, *server.file_system,
+                                                *server.checked_directory, *server.rpc,
+                                                *server.store, identity, scenario_.cluster);
   TDB_TRY(server.rpc->listen(identity.peer_address));
+  is_listening_ = true;
   return server.node->start(kNoDeadline);
 }
 
@@ -89,6 +97,7 @@ void Machine::stop(bool hands_over_accounts) {
       return;  // A concurrent call is stopping it.
     }
     is_stopper = true;
+    is_listening_ = false;
     log_info("stopping");
     server.node->stop();
     server.rpc->stop();
@@ -129,7 +138,7 @@ void Machine::end_process(bool loses_power, std::optional<Duration> downtime) {
     TDB_PROBE("fault.crash_with_1000_transactions");
   }
   Server* const server = std::exchange(server_, nullptr);
-  is_ready_ = false;
+  is_ready_ = is_listening_ = false;
   loses_power ? disk_->lose_power() : disk_->close_all_files();
   fabric_.disconnect_host(name_, /*is_silent=*/loses_power);
   if (downtime) {

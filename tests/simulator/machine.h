@@ -21,6 +21,7 @@ struct Server {
   std::unique_ptr<FileSystem> file_system;
   std::unique_ptr<net::Network> network;
   std::unique_ptr<cluster::Directory> directory;
+  std::unique_ptr<cluster::CheckedDirectory> checked_directory;
   std::unique_ptr<txn::Store> store;
   std::unique_ptr<net::RpcNode> rpc;
   std::unique_ptr<cluster::Node> node;
@@ -43,6 +44,8 @@ class Machine {
 
   // Runs `function` as a task of the server. Returns false if the server is not ready or dies.
   bool call(const char* name, const std::function<void(Server&)>& function);
+  // The same, but also while the server waits for the directory.
+  bool call_while_listening(const char* name, const std::function<void(Server&)>& function);
 
   // Starts a process unless one is running, and returns at once.
   void start();
@@ -53,8 +56,8 @@ class Machine {
   void kill(std::optional<Duration> downtime);
   void cut_power(std::optional<Duration> downtime);
   void pause(Duration duration, bool stops_clocks = false);
-  // Requires: no process is running.
-  void replace_disk(std::unique_ptr<Disk> disk);
+  // Returns the previous disk. Requires: no process is running.
+  std::unique_ptr<Disk> replace_disk(std::unique_ptr<Disk> disk);
 
   // Runs `fault` at the `count`-th next `action` of this or a later process. Replaces the last one.
   void set_trigger(Action action, std::uint64_t count, std::function<void()> fault);
@@ -79,6 +82,7 @@ class Machine {
   DirectoryService& directory_;
   std::unique_ptr<Disk> disk_;
   Server* server_ = nullptr;  // Leaked when its process is killed.
+  bool is_listening_ = false;
   bool is_ready_ = false;
   int start_count_ = 0;
   std::size_t call_count_ = 0;  // Of the current server.

@@ -19,7 +19,9 @@ constexpr std::array kFaultNames = {"crash",
                                     "directory_faults",
                                     "drain",
                                     "disk_replacement",
-                                    "bit_flip"};
+                                    "bit_flip",
+                                    "directory_loss",
+                                    "empty_start"};
 
 std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
   if (scenario.server_count > 1 && !scenario.has_isolated_faults && random.draw_chance(0.1)) {
@@ -30,6 +32,16 @@ std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
   }
   if (scenario.cluster.copy_count == 2 && random.draw_chance(0.05)) {
     return {Fault::kBitFlip};
+  }
+  if (random.draw_chance(0.2)) {
+    std::vector<Fault> faults{random.draw_chance(0.7) ? Fault::kDirectoryLoss : Fault::kEmptyStart};
+    for (const Fault fault :
+         {Fault::kCrash, Fault::kPause, Fault::kPartition, Fault::kDirectoryFaults}) {
+      if (random.draw_chance(0.5)) {
+        faults.push_back(fault);
+      }
+    }
+    return faults;
   }
   const Fault last = scenario.server_count == 1         ? Fault::kSlowDisk
                      : scenario.cluster.copy_count == 1 ? Fault::kDrain

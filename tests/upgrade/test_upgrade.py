@@ -1,6 +1,7 @@
 """Opens the crashed data directories, etcd records and snapshot file of each release."""
 
 import json
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -20,10 +21,15 @@ def extract_archive(archive_path, directory):
     return json.loads((directory / "expected.json").read_text())
 
 
-def test_crashed_cluster_opens_whole(make_cluster, archive_path):
+@pytest.mark.parametrize("loses_etcd", [False, True])
+def test_crashed_cluster_opens_whole(make_cluster, archive_path, loses_etcd):
     cluster = make_cluster(server_count=3, start=False)
     expected = extract_archive(archive_path, cluster.directory)
+    if loses_etcd:
+        shutil.rmtree(cluster.etcd_members[0].directory / "data")
     cluster.start()
+    if loses_etcd:
+        cluster.run("directory", "rebuild")
     for name in ACCOUNT_NAMES:
         account = Account(cluster, name, PASSWORD)
         assert {"tables": read_tables(account), "history": read_history(account)} == expected[name]

@@ -144,11 +144,16 @@ Result<void> run_list(Context& context, const ListOptions& options) {
 
 Result<void> run_drop(Context& context, const AccountOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  TDB_TRY(cluster->get_account(options.name));
-  // A retry finds no account if the first attempt succeeded.
-  if (const auto result = cluster->call_owner(options.name, {"account/drop"});
-      !result.has_error(ErrorCode::kNotFound)) {
-    TDB_TRY(result);
+  TDB_ASSIGN(const cluster::AccountRecord record, cluster->get_account(options.name));
+  if (record.is_undecided) {
+    TDB_TRY(cluster->get_registry().remove_undecided_account(record, cluster->make_deadline()));
+  } else if (const auto result = cluster->call_owner(options.name, {"account/drop"}); !result) {
+    // A retry finds no account if the first attempt succeeded.
+    const Result<bool> is_dropped =
+        cluster->get_registry().has_tombstone(record.id, cluster->make_deadline());
+    if (!is_dropped.ok() || !*is_dropped) {
+      return result.error();
+    }
   }
   print_result(context, {{"name", options.name}, {"state", "dropped"}},
                fmt::format("Dropped account {}.", options.name));
@@ -166,6 +171,19 @@ Result<void> run_recover(Context& context, const AccountOptions& options) {
   TDB_TRY(cluster->call_server(options.server, {"account/recover", {{"account", options.name}}}));
   print_result(context, {{"name", options.name}, {"server", options.server}},
                fmt::format("{} now owns account {}.", options.server, options.name));
+  return {};
+}
+
+Result<void> run_discard(Context& context, const AccountOptions& options) {
+  if (!options.accepts_data_loss) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the copy on server={} may be the only one; confirm with --accept-data-loss",
+                      options.server);
+  }
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_TRY(cluster->call_server(options.server, {"account/discard", {{"account", options.name}}}));
+  print_result(context, {{"name", options.name}, {"server", options.server}},
+               fmt::format("Deleted the copy of {} on {}.", options.name, options.server));
   return {};
 }
 
@@ -210,6 +228,14 @@ void add_account_commands(Command root) {
       .set_required();
   recover.add_flag("--accept-data-loss", recover_options.accepts_data_loss,
                    "Confirm that the commits which this copy lacks are lost");
+
+  Command discard =
+      group.add_subcommand("discard", "Delete a copy that `status` lists as set aside");
+  AccountOptions& discard_options = set_account_action(discard, run_discard);
+  discard.add_parameter("--server", discard_options.server, "The server of the copy")
+      .set_required();
+  discard.add_flag("--accept-data-loss", discard_options.accepts_data_loss,
+                   "Confirm that the copy is not needed");
 }
 
 }  // namespace tenantdb::cli

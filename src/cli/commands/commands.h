@@ -15,6 +15,7 @@ void add_account_commands(Command root);
 void add_limits_command(Command group);
 void add_move_commands(Command root);
 void add_drain_commands(Command root);
+void add_directory_commands(Command root);
 void add_rebalance_command(Command root);
 void add_log_commands(Command root);
 void add_backup_commands(Command root);

@@ -12,6 +12,7 @@ constexpr Duration kSilenceTimeout = 60s;
 struct ServerOptions {
   std::string name;
   bool cancels = false;
+  bool is_forced = false;
 };
 
 Result<void> check_other_server_accepts(const ClusterClient& cluster, const std::string& name) {
@@ -111,7 +112,8 @@ Result<void> run_remove(Context& context, const ServerOptions& options) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "server={} is running: drain it and stop it first", options.name);
   }
-  TDB_TRY(cluster->get_registry().remove_server(options.name, cluster->make_deadline()));
+  TDB_TRY(cluster->get_registry().remove_server(options.name, cluster->make_deadline(),
+                                                options.is_forced));
   print_result(context, {{"server", options.name}, {"state", "removed"}},
                fmt::format("Removed {} from the directory.", options.name));
   return {};
@@ -126,7 +128,11 @@ void add_drain_commands(Command root) {
   drain.add_flag("--cancel", drain_options.cancels, "Let the server hold accounts again");
 
   Command remove = root.add_subcommand("remove-server", "Forget a drained and stopped server");
-  remove.add_parameter("SERVER", remove.set_action(run_remove).name, "The server").set_required();
+  ServerOptions& remove_options = remove.set_action(run_remove);
+  remove.add_parameter("SERVER", remove_options.name, "The server").set_required();
+  remove.add_flag(
+      "--force", remove_options.is_forced,
+      "Even if accounts still name it, so that another machine can start under its name");
 }
 
 }  // namespace tenantdb::cli

@@ -11,6 +11,10 @@ constexpr std::size_t kMaxPrintedAccounts = 20;
 // By account name.
 using DegradedAccounts = std::map<std::string, json::object>;
 
+struct StatusOptions {
+  bool checks_accounts = false;
+};
+
 struct TopOptions {
   std::string server;
   std::uint64_t limit = 20;
@@ -35,6 +39,7 @@ json::object describe_server(const cluster::ServerRecord& server,
   }
   row.insert(response->begin(), response->end());
   row.erase("kind");
+  row.erase("unexplained_copies");
   row.erase("degraded_accounts");
   if (server.draining && row.at("state") == "ready") {
     row["state"] = "draining";
@@ -85,11 +90,24 @@ void print_status_tables(const json::array& servers, json::array degraded_accoun
       degraded_accounts);
 }
 
-Result<void> run_status(Context& context) {
+void print_unexplained_copies(json::array copies) {
+  const std::size_t count = copies.size();
+  if (count == 0) {
+    return;
+  }
+  print_line("");
+  print_line(fmt::format("Copies that are set aside: {}{}", count,
+                         count > kMaxPrintedAccounts ? " (--json lists all)" : ""));
+  copies.resize(std::min(count, kMaxPrintedAccounts));
+  print_table({{"ACCOUNT", "name"}, {"SERVER", "server"}, {"REASON", "reason"}}, copies);
+}
+
+Result<void> run_status(Context& context, const StatusOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(const auto servers, cluster->list_servers());
   const auto responses = cluster->call_servers(servers, {"server/status"});
   json::array rows;
+  json::array unexplained_copies;
   DegradedAccounts accounts;
   for (std::size_t index = 0; index < servers.size(); ++index) {
     const Result<json::object>& response = responses[index];
@@ -97,6 +115,15 @@ Result<void> run_status(Context& context) {
     if (!response || !response->contains("degraded_accounts")) {
       TDB_TRY(add_accounts_of_silent_server(*cluster, servers[index].identity.name, accounts));
       continue;
+    }
+    for (const json::value& copy : response->at("unexplained_copies").as_array()) {
+      unexplained_copies.push_back(copy);
+      if (get_flag(copy.as_object(), "is_undecided")) {
+        accounts[get_text(copy.as_object(), "name")] = {{"name", copy.at("name")},
+                                                        {"server", nullptr},
+                                                        {"problem", "undecided"},
+                                                        {"detail", copy.at("reason")}};
+      }
     }
     for (const json::value& account : response->at("degraded_accounts").as_array()) {
       if (servers.size() > 1 || account.at("problem") != "no_standby") {
@@ -109,9 +136,18 @@ Result<void> run_status(Context& context) {
     degraded_accounts.push_back(std::move(entry.second));
   }
   if (context.prints_json) {
-    print_json({{"servers", rows}, {"degraded_accounts", degraded_accounts}});
+    print_json({{"servers", rows},
+                {"degraded_accounts", degraded_accounts},
+                {"unexplained_copies", unexplained_copies}});
   } else {
-    print_status_tables(rows, std::move(degraded_accounts));
+    print_status_tables(rows, degraded_accounts);
+    print_unexplained_copies(std::move(unexplained_copies));
+  }
+  const auto failed_count = std::ranges::count_if(
+      degraded_accounts,
+      [](const json::value& account) { return account.at("problem") != "no_standby"; });
+  if (options.checks_accounts && failed_count > 0) {
+    return make_error(ErrorCode::kUnavailable, "accounts do not serve: count={}", failed_count);
   }
   return {};
 }
@@ -151,8 +187,10 @@ Result<void> run_top(Context& context, const TopOptions& options) {
 }  // namespace
 
 void add_status_commands(Command root) {
-  root.add_subcommand("status", "Show every server, and the accounts that lack a copy")
-      .set_action(run_status);
+  Command status =
+      root.add_subcommand("status", "Show every server, and the accounts that lack a copy");
+  status.add_flag("--check", status.set_action(run_status).checks_accounts,
+                  "Exit with status 1 if an account does not serve");
 
   Command top = root.add_subcommand("top", "Show the busiest accounts");
   TopOptions& options = top.set_action(run_top);

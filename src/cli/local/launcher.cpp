@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "cli/local/process.h"
+#include "cli/output.h"
 #include "server/configuration.h"
 
 namespace tenantdb::cli {
@@ -80,11 +81,21 @@ class Starter {
       const std::vector<Member> etcd_members = select_members(layout_.list_members(), true);
       const std::size_t running_count = std::ranges::count_if(etcd_members, is_running);
       return (is_running(member) && 2 * running_count <= etcd_members.size()) ||
-             cluster_.can_read_from(layout_.get_etcd_client_address(member.index));
+             (cluster_.can_read_from(layout_.get_etcd_client_address(member.index)) &&
+              cluster_.get_access().enable_access_control(cluster_.make_deadline()).ok());
     }
     server::Configuration configuration;
     TDB_TRY(server::bind_settings(configuration).load_file(member.get_configuration_path()));
-    return cluster_.make_client(member.name, configuration.admin_endpoint.listen).is_ready();
+    const std::string state =
+        cluster_.make_client(member.name, configuration.admin_endpoint.listen).read_state();
+    if (state == "awaiting_rebuild") {
+      print_diagnostic(
+          fmt::format("tenantdb: warning: etcd is empty or was restored from a backup, and {} "
+                      "waits for `tenantdb directory rebuild`",
+                      member.name));
+      return true;
+    }
+    return state == "ready";
   }
 
   const Layout& layout_;

@@ -242,6 +242,7 @@ std::vector<std::string> Layout::make_etcd_command(const Member& member) const {
                                       "--heartbeat-interval=30",
                                       "--election-timeout=300",
                                       "--pre-vote",
+                                      "--enable-grpc-gateway=false",
                                       "--auto-compaction-mode=periodic",
                                       "--auto-compaction-retention=5m",
                                       "--quota-backend-bytes=8589934592",

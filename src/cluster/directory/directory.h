@@ -6,18 +6,38 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
 
 namespace tenantdb::cluster {
 
-// The directory-wide counter value at which a key was last written (etcd's mod_revision).
+// Rises with each rebuild of the directory, from 0.
+enum class Generation : std::uint32_t {};
+
+// The directory-wide counter value at which a key was last written. Its low bits are the store's
+// revision (etcd's mod_revision), and CheckedDirectory puts the generation above them.
 enum class Revision : std::int64_t {};
 // The revision of a key that does not exist.
 inline constexpr Revision kAbsent{0};
+inline constexpr int kStoreRevisionBits = 47;
 
-// The most keys in one get_entries() call, and the most conditions or writes in one transaction.
-inline constexpr std::size_t kMaxDirectoryOperations = 128;
+constexpr Revision make_revision(Generation generation, Revision store_revision) {
+  return Revision{std::int64_t{to_number(generation)} << kStoreRevisionBits |
+                  to_number(store_revision)};
+}
+constexpr Generation get_generation(Revision revision) {
+  return static_cast<Generation>(to_number(revision) >> kStoreRevisionBits);
+}
+constexpr Revision get_store_revision(Revision revision) {
+  return Revision{to_number(revision) & ((std::int64_t{1} << kStoreRevisionBits) - 1)};
+}
+
+// The most keys in one get_entries() call of a store, and the most conditions or writes in one
+// transaction.
+inline constexpr std::size_t kMaxStoreOperations = 128;
+// The same for the callers of CheckedDirectory, which adds one key to each request.
+inline constexpr std::size_t kMaxDirectoryOperations = kMaxStoreOperations - 1;
 
 enum class Priority : std::uint8_t {
   kNormal,  // Waits while the directory is slow.
@@ -28,11 +48,13 @@ struct DirectoryEntry {
   std::string key;
   std::string value;
   Revision revision = kAbsent;
+  Revision read_revision = kAbsent;  // Of the whole directory, when the entry was read.
 };
 
 struct DirectoryPage {
   std::vector<DirectoryEntry> entries;  // In key order.
   bool has_more = false;
+  Revision read_revision = kAbsent;  // Of the whole directory, when the page was read.
 };
 
 // Applies all writes if each condition's key is at its revision, and otherwise none.

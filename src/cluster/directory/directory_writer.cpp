@@ -8,7 +8,7 @@
 namespace tenantdb::cluster {
 namespace {
 
-// Each request also names one of the server's own keys.
+// Each transaction also names the incarnation key.
 constexpr std::size_t kMaxBatchSize = kMaxDirectoryOperations - 1;
 constexpr std::size_t kMaxRunningBatches = 2;
 
@@ -24,11 +24,12 @@ Priority choose_priority(const AccountRecord& before, const AccountRecord* after
 }  // namespace
 
 DirectoryWriter::DirectoryWriter(Runtime& runtime, Directory& directory, std::string server,
-                                 Duration timeout)
+                                 Duration timeout, RecordObserver* observer)
     : runtime_(runtime),
       directory_(directory),
       server_(std::move(server)),
       timeout_(timeout),
+      observer_(observer),
       reads_(kMaxBatchSize, kMaxRunningBatches,
              [this](const auto& entries) { return read_entries(entries); }),
       normal_writes_(kMaxBatchSize, kMaxRunningBatches,
@@ -44,22 +45,35 @@ Result<void> DirectoryWriter::begin_incarnation() {
   if (!outcome.applied) {
     return make_error(ErrorCode::kAborted, "concurrent registration: server={}", server_);
   }
+  const std::lock_guard guard(incarnation_mutex_);
   incarnation_ = outcome.revision;
   return {};
 }
 
+void DirectoryWriter::end_incarnation() {
+  const std::lock_guard guard(incarnation_mutex_);
+  incarnation_ = kAbsent;
+}
+
+Error DirectoryWriter::make_unregistered_error(ErrorCode code) const {
+  return make_error(code, "the server is not registered in the directory: server={}", server_);
+}
+
 Result<DirectoryOutcome> DirectoryWriter::commit(DirectoryTransaction transaction) {
-  transaction.conditions.push_back({make_incarnation_key(server_), incarnation_});
+  const Revision incarnation = incarnation_;
+  if (incarnation == kAbsent) {
+    return make_unregistered_error(ErrorCode::kUnavailable);
+  }
+  transaction.conditions.push_back({make_incarnation_key(server_), incarnation});
   TDB_ASSIGN(DirectoryOutcome outcome, directory_.commit(transaction, make_deadline()));
   if (outcome.applied) {
     return outcome;
   }
-  if (outcome.current_entries.back().revision != incarnation_) {
-    const Error error = make_error(
-        ErrorCode::kUnavailable,
-        "the server was removed, or another process registered under its name: server={}", server_);
-    runtime_.fail_process(error.message);
-    return error;
+  if (outcome.current_entries.back().revision != incarnation) {
+    if (const std::lock_guard guard(incarnation_mutex_); incarnation_ == incarnation) {
+      incarnation_ = kAbsent;
+    }
+    return make_unregistered_error(ErrorCode::kOutcomeUnknown);
   }
   outcome.current_entries.pop_back();
   return outcome;
@@ -71,22 +85,64 @@ Result<DirectoryEntry> DirectoryWriter::read_entry(const std::string& key) {
   return entry;
 }
 
-Result<std::optional<AccountRecord>> DirectoryWriter::read_account(const std::string& name) {
+Result<bool> DirectoryWriter::read_tombstone(AccountId id) {
+  TDB_ASSIGN(const DirectoryEntry entry, read_entry(make_tombstone_key(id)));
+  if (entry.revision != kAbsent && observer_ != nullptr) {
+    observer_->observe_drop(id, get_generation(entry.revision));
+  }
+  return entry.revision != kAbsent;
+}
+
+Result<std::optional<AccountRecord>> DirectoryWriter::read_account(const std::string& name,
+                                                                   AccountId id) {
+  const Revision incarnation = incarnation_;
   TDB_ASSIGN(const DirectoryEntry entry, read_entry(make_account_key(name)));
-  return decode_optional_account(entry);
+  TDB_ASSIGN(std::optional<AccountRecord> record, decode_optional_account(entry));
+  return accept_record(std::move(record), id, incarnation);
+}
+
+Result<std::optional<AccountRecord>> DirectoryWriter::accept_record(
+    std::optional<AccountRecord> record, AccountId id, Revision incarnation) {
+  if (!record || record->id != id || record->is_undecided) {
+    TDB_ASSIGN(const bool is_dropped, read_tombstone(id));
+    if (is_dropped) {
+      return std::nullopt;
+    }
+    return make_error(ErrorCode::kUnavailable,
+                      "the account awaits `tenantdb directory rebuild`: account_id={:016x}",
+                      to_number(id));
+  }
+  // A rebuild relies on the server acting on no record that its survey has not reported.
+  const std::lock_guard guard(incarnation_mutex_);
+  if (incarnation == kAbsent || incarnation != incarnation_) {
+    return make_unregistered_error(ErrorCode::kUnavailable);
+  }
+  if (observer_ != nullptr) {
+    observer_->observe_record(*record);
+  }
+  return record;
 }
 
 Result<DirectoryWriter::AccountOutcome> DirectoryWriter::write_account(const AccountRecord& before,
                                                                        const AccountRecord* after) {
+  if (after != nullptr && observer_ != nullptr) {
+    TDB_TRY(observer_->prepare_write(before, *after));
+  }
+  const Revision incarnation = incarnation_;
   AccountWrite write{
       .before = before, .after = after, .key_writes = make_account_writes(&before, after)};
   auto& writes =
       choose_priority(before, after) == Priority::kUrgent ? urgent_writes_ : normal_writes_;
   const Result<void> result = writes.execute(write, write.key_writes.size());
-  if (write.outcome) {
-    return std::move(*write.outcome);
+  if (!write.outcome) {
+    return result.error();
   }
-  return result.error();
+  TDB_ASSIGN(AccountOutcome outcome, std::move(*write.outcome));
+  auto record = accept_record(std::move(outcome.record), before.id, incarnation);
+  if (!record.ok()) {
+    return Error{ErrorCode::kOutcomeUnknown, record.error().message};
+  }
+  return AccountOutcome{outcome.applied, std::move(*record)};
 }
 
 Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& entries) {
@@ -94,16 +150,7 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
   for (const DirectoryEntry* entry : entries) {
     keys.push_back(entry->key);
   }
-  keys.push_back(make_server_key(server_));
-  const Revision expected_revision = registration_revision_;
   TDB_ASSIGN(auto current_entries, directory_.get_entries(keys, make_deadline()));
-  if (current_entries.back().revision < expected_revision) {
-    TDB_PROBE("cluster.directory_rolled_back");
-    return make_error(ErrorCode::kUnavailable,
-                      "the directory is older than this server: server={} revision={} expected={}",
-                      server_, to_number(current_entries.back().revision),
-                      to_number(expected_revision));
-  }
   for (std::size_t index = 0; index < entries.size(); ++index) {
     *entries[index] = std::move(current_entries[index]);
   }
@@ -148,12 +195,6 @@ Result<void> DirectoryWriter::attempt_writes(Priority priority,
       write.outcome = std::move(result);
     } else if (outcome.current_entries[index].revision != write.before.revision) {
       TDB_PROBE("cluster.record_conflict");
-      if (outcome.current_entries[index].revision < write.before.revision) {
-        // The account was dropped, or the directory was restored, which fails this read.
-        if (const auto check = read_entry(make_server_key(server_)); !check.ok()) {
-          return Error{ErrorCode::kOutcomeUnknown, check.error().message};
-        }
-      }
       if (auto record = decode_optional_account(outcome.current_entries[index]); record.ok()) {
         write.outcome = AccountOutcome{.record = std::move(*record)};
       } else {

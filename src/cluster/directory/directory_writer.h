@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,6 +14,19 @@
 
 namespace tenantdb::cluster {
 
+// Sees each version of an account's record before the server can act on it.
+class RecordObserver {
+ public:
+  // Never suspends.
+  virtual void observe_record(const AccountRecord& record) = 0;
+  // Runs before the write is sent. An error prevents the write.
+  virtual Result<void> prepare_write(const AccountRecord& before, const AccountRecord& after) = 0;
+  virtual void observe_drop(AccountId id, Generation generation) = 0;
+
+ protected:
+  ~RecordObserver() = default;
+};
+
 // A server's access to the directory. Every write is conditional on the server's incarnation key,
 // so no request of an earlier process applies after a later one has registered. Concurrent requests
 // for account records share transactions. Thread-safe.
@@ -23,24 +37,28 @@ class DirectoryWriter {
     std::optional<AccountRecord> record;  // As the directory now holds it.
   };
 
-  DirectoryWriter(Runtime& runtime, Directory& directory, std::string server, Duration timeout);
+  DirectoryWriter(Runtime& runtime, Directory& directory, std::string server, Duration timeout,
+                  RecordObserver* observer = nullptr);
 
   // Replaces the incarnation key. Call it before any write.
   Result<void> begin_incarnation();
-
-  // Call it with the revision of each write of the server's registration. Only this server writes
-  // that key, so finding it at a lower revision means that the directory was restored from a
-  // backup. Reads then fail with kUnavailable, since a record that is missing or old would delete a
-  // copy.
-  void set_registration_revision(Revision revision) { registration_revision_ = revision; }
+  // Until the next incarnation, no write is sent and no account's record is returned, not even by
+  // a request that is already running. It also happens when the incarnation key has been replaced.
+  void end_incarnation();
+  bool has_incarnation() const { return incarnation_ != kAbsent; }
 
   // For one request that starts now.
   TimePoint make_deadline() const { return runtime_.now() + directory_.get_timeout(timeout_); }
 
-  // The errors of these are those of Directory. The process fails if a later one has registered.
+  // The errors of these are those of Directory.
   Result<DirectoryOutcome> commit(DirectoryTransaction transaction);
   Result<DirectoryEntry> read_entry(const std::string& key);
-  Result<std::optional<AccountRecord>> read_account(const std::string& name);
+  // Returns whether the account was dropped.
+  Result<bool> read_tombstone(AccountId id);
+
+  // In the results of these, no record means that the account was dropped. An account that is
+  // undecided, or is missing without a tombstone, fails as if the directory were down.
+  Result<std::optional<AccountRecord>> read_account(const std::string& name, AccountId id);
   // Replaces `before` if it is still at its revision. `after` == nullptr deletes it.
   Result<AccountOutcome> write_account(const AccountRecord& before, const AccountRecord* after);
 
@@ -52,6 +70,10 @@ class DirectoryWriter {
     std::optional<Result<AccountOutcome>> outcome;
   };
 
+  // `record` is what the directory holds under the account's name, read during `incarnation`.
+  Result<std::optional<AccountRecord>> accept_record(std::optional<AccountRecord> record,
+                                                     AccountId id, Revision incarnation);
+  Error make_unregistered_error(ErrorCode code) const;
   Result<void> read_entries(const std::vector<DirectoryEntry*>& entries);
   Result<void> write_accounts(Priority priority, const std::vector<AccountWrite*>& writes);
   // Sets the outcome of at least one of `writes`, unless it fails.
@@ -61,8 +83,10 @@ class DirectoryWriter {
   Directory& directory_;
   const std::string server_;
   const Duration timeout_;
+  RecordObserver* const observer_;
+  std::mutex
+      incarnation_mutex_;  // Held to change `incarnation_`, and to show `observer_` a record.
   std::atomic<Revision> incarnation_ = kAbsent;
-  std::atomic<Revision> registration_revision_ = kAbsent;
   Batcher<DirectoryEntry> reads_;
   Batcher<AccountWrite> normal_writes_;
   Batcher<AccountWrite> urgent_writes_;

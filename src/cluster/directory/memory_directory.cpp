@@ -9,9 +9,9 @@ namespace tenantdb::cluster {
 namespace {
 
 Result<void> check_operation_count(std::size_t operation_count) {
-  if (operation_count > kMaxDirectoryOperations) {
+  if (operation_count > kMaxStoreOperations) {
     return make_error(ErrorCode::kInvalidArgument, "too many operations: count={} limit={}",
-                      operation_count, kMaxDirectoryOperations);
+                      operation_count, kMaxStoreOperations);
   }
   return {};
 }
@@ -45,7 +45,7 @@ Result<DirectoryPage> MemoryDirectory::get_range(const std::string& begin_key,
                                                  const std::string& end_key, std::size_t limit,
                                                  TimePoint /*deadline*/) {
   std::lock_guard lock(mutex_);
-  DirectoryPage page;
+  DirectoryPage page{.read_revision = revision_};
   for (auto entry = entries_.lower_bound(begin_key);
        entry != entries_.end() && entry->first < end_key; ++entry) {
     if (page.entries.size() == limit) {
@@ -84,7 +84,15 @@ Result<DirectoryOutcome> MemoryDirectory::commit(const DirectoryTransaction& tra
 
 DirectoryEntry MemoryDirectory::find_entry(const std::string& key) const {
   const auto entry = entries_.find(key);
-  return entry == entries_.end() ? DirectoryEntry{.key = key} : entry->second;
+  DirectoryEntry result = entry == entries_.end() ? DirectoryEntry{.key = key} : entry->second;
+  result.read_revision = revision_;
+  return result;
+}
+
+void MemoryDirectory::copy_from(MemoryDirectory& source) {
+  const std::scoped_lock lock(mutex_, source.mutex_);
+  entries_ = source.entries_;
+  revision_ = source.revision_;
 }
 
 }  // namespace tenantdb::cluster

@@ -17,6 +17,8 @@ class MemoryDirectory final : public Directory {
                                   std::size_t limit, TimePoint deadline) override;
   Result<DirectoryOutcome> commit(const DirectoryTransaction& transaction,
                                   TimePoint deadline) override;
+  // Replaces the contents and the revision, as the restore of a backup does.
+  void copy_from(MemoryDirectory& source);
 
  private:
   // Requires: `mutex_` is held.

@@ -5,21 +5,20 @@
 namespace tenantdb::cluster {
 namespace {
 
-// Returns the condition under which `account_id` may write the key of `login`.
-Result<DirectoryTransaction::Condition> find_free_login(DirectoryWriter& directory,
-                                                        AccountId account_id,
-                                                        const std::string& login) {
+// Returns the entry of `login`, if `account_id` may replace it.
+Result<DirectoryEntry> find_free_login(DirectoryWriter& directory, AccountId account_id,
+                                       const std::string& login) {
   TDB_ASSIGN(const DirectoryEntry entry, directory.read_entry(make_login_key(login)));
   if (entry.revision != kAbsent) {
     TDB_ASSIGN(const LoginRecord holder, decode_login(entry));
     if (holder.account_id != account_id) {
-      TDB_ASSIGN(const auto account, directory.read_account(holder.account_name));
+      TDB_ASSIGN(const auto account, find_account(directory, holder.account_name));
       if (account && account->id == holder.account_id) {
         return make_error(ErrorCode::kAlreadyExists, "the login exists: login={}", login);
       }
     }
   }
-  return DirectoryTransaction::Condition{entry.key, entry.revision};
+  return entry;
 }
 
 // Returns the revision of the writes.
@@ -39,8 +38,22 @@ Error make_account_exists_error(const std::string& name) {
 
 }  // namespace
 
+Result<std::optional<AccountRecord>> find_account(DirectoryWriter& directory,
+                                                  const std::string& name) {
+  TDB_ASSIGN(const DirectoryEntry entry, directory.read_entry(make_account_key(name)));
+  return decode_optional_account(entry);
+}
+
+Result<void> replace_account(DirectoryWriter& directory, const AccountRecord& before,
+                             const AccountRecord& after) {
+  TDB_TRY(
+      commit_or_abort(directory, {.conditions = {{make_account_key(before.name), before.revision}},
+                                  .writes = make_account_writes(&before, &after)}));
+  return {};
+}
+
 Result<void> check_account_name(DirectoryWriter& directory, const std::string& name) {
-  TDB_ASSIGN(const auto existing, directory.read_account(name));
+  TDB_ASSIGN(const auto existing, find_account(directory, name));
   if (existing) {
     return make_account_exists_error(name);
   }
@@ -50,7 +63,7 @@ Result<void> check_account_name(DirectoryWriter& directory, const std::string& n
 
 Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord record) {
   TDB_ASSIGN(const DirectoryEntry creation, directory.read_entry(make_creation_key(record.name)));
-  TDB_ASSIGN(auto existing, directory.read_account(record.name));
+  TDB_ASSIGN(auto existing, find_account(directory, record.name));
   if (existing && existing->id == record.id) {
     return std::move(*existing);
   }
@@ -58,7 +71,7 @@ Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord re
   const auto login = existing ? make_account_exists_error(record.name)
                               : find_free_login(directory, record.id, record.name);
   if (login.ok()) {
-    transaction.conditions.push_back(*login);
+    transaction.conditions.push_back({login->key, login->revision});
     transaction.writes = make_account_writes(nullptr, &record);
     transaction.writes.push_back({login->key, encode_record(LoginRecord{record.name, record.id})});
   } else if (!login.has_error(ErrorCode::kAlreadyExists)) {
@@ -73,10 +86,13 @@ Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord re
 
 Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
                          const std::string& login) {
-  TDB_ASSIGN(const auto condition, find_free_login(directory, holder.account_id, login));
+  TDB_ASSIGN(const DirectoryEntry entry, find_free_login(directory, holder.account_id, login));
+  const Result<LoginRecord> current = decode_login(entry);
+  const bool is_unchanged = current.ok() && current->account_id == holder.account_id;
   // Written even if it is unchanged, which voids a release whose outcome is unknown.
   TDB_TRY(commit_or_abort(
-      directory, {.conditions = {condition}, .writes = {{condition.key, encode_record(holder)}}}));
+      directory, {.conditions = {{entry.key, entry.revision}},
+                  .writes = {{entry.key, is_unchanged ? entry.value : encode_record(holder)}}}));
   return {};
 }
 

@@ -10,6 +10,13 @@
 // function makes one attempt, and may be repeated after any directory error or kAborted.
 namespace tenantdb::cluster {
 
+// Whichever account has the name, also an undecided one.
+Result<std::optional<AccountRecord>> find_account(DirectoryWriter& directory,
+                                                  const std::string& name);
+// Gives the name of the undecided account `before` to `after`.
+Result<void> replace_account(DirectoryWriter& directory, const AccountRecord& before,
+                             const AccountRecord& after);
+
 // kAlreadyExists if the account `name` or the login `name` exists.
 Result<void> check_account_name(DirectoryWriter& directory, const std::string& name);
 // Creates `record` and claims the login of the same name. Returns the account's current record,

@@ -15,6 +15,8 @@ namespace tenantdb::cluster {
 
 // A running server rewrites its registration at least this often.
 inline constexpr Duration kMaxRegistrationInterval = 20s;
+// It reads it at this interval, and so notices a directory that has lost data.
+inline constexpr Duration kRegistrationCheckInterval = 2s;
 
 // Whether `server` is running, is not draining and has disk space for further copies.
 bool accepts_copies(const ServerRecord& server, WallTime now);

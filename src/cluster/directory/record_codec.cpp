@@ -1,5 +1,6 @@
 #include "cluster/directory/record_codec.h"
 
+#include <absl/strings/numbers.h>
 #include <xxhash.h>
 
 #include <set>
@@ -10,6 +11,20 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
+
+std::string get_unknown_fields(const google::protobuf::Message& message) {
+  std::string bytes;
+  message.GetReflection()->GetUnknownFields(message).SerializeToString(&bytes);
+  return bytes;
+}
+
+template <typename Message>
+Message make_message(const std::string& unknown_fields) {
+  Message message;
+  message.set_format_version(kFormatVersion);
+  message.MergeFromString(unknown_fields);
+  return message;
+}
 
 template <typename Message>
 Result<Message> parse_entry(const DirectoryEntry& entry) {
@@ -23,15 +38,6 @@ Result<Message> parse_entry(const DirectoryEntry& entry) {
                       entry.key, message.format_version(), kFormatVersion);
   }
   return message;
-}
-
-void encode_location(const CopyLocation& location, wire::CopyLocation& message) {
-  message.set_server(location.server);
-  message.set_copy_id(to_number(location.copy_id));
-}
-
-CopyLocation decode_location(const wire::CopyLocation& message) {
-  return {message.server(), CopyId{message.copy_id()}};
 }
 
 std::set<std::string> get_index_keys(const AccountRecord* record) {
@@ -51,7 +57,7 @@ std::string make_account_key(std::string_view name) {
 }
 
 std::string make_login_key(std::string_view login) {
-  return fmt::format("logins/{}", login);
+  return fmt::format("{}{}", kLoginPrefix, login);
 }
 
 std::string make_server_key(std::string_view name) {
@@ -67,7 +73,23 @@ std::string make_creation_key(std::string_view name) {
 }
 
 std::string make_copy_index_prefix(std::string_view server) {
-  return fmt::format("copies/{}/", server);
+  return fmt::format("{}{}/", kCopyIndexPrefix, server);
+}
+
+std::string make_tombstone_key(AccountId id) {
+  return fmt::format("{}{:016x}", kTombstonePrefix, to_number(id));
+}
+
+Result<AccountId> decode_tombstone(const DirectoryEntry& entry) {
+  std::uint64_t id = 0;
+  if (!absl::SimpleHexAtoi(entry.key.substr(kTombstonePrefix.size()), &id)) {
+    return make_error(ErrorCode::kCorruption, "unreadable directory key: key={}", entry.key);
+  }
+  return AccountId{id};
+}
+
+std::string make_rebuild_request_key(std::string_view server, std::uint64_t store_id) {
+  return fmt::format("{}{}/{:016x}", kRebuildRequestPrefix, server, store_id);
 }
 
 std::string get_prefix_end(std::string_view prefix) {
@@ -76,9 +98,18 @@ std::string get_prefix_end(std::string_view prefix) {
   return end;
 }
 
+void encode_location(const CopyLocation& location, wire::CopyLocation& message) {
+  message.set_server(location.server);
+  message.set_copy_id(to_number(location.copy_id));
+  message.MergeFromString(location.unknown_fields);
+}
+
+CopyLocation decode_location(const wire::CopyLocation& message) {
+  return {message.server(), CopyId{message.copy_id()}, get_unknown_fields(message)};
+}
+
 std::string encode_record(const AccountRecord& record) {
-  wire::Account message;
-  message.set_format_version(kFormatVersion);
+  auto message = make_message<wire::Account>(record.unknown_fields);
   message.set_name(record.name);
   message.set_id(to_number(record.id));
   message.set_epoch(to_number(record.epoch));
@@ -94,6 +125,7 @@ std::string encode_record(const AccountRecord& record) {
     message.set_move_destination(record.move->destination);
   }
   message.set_needs_recovery(record.needs_recovery);
+  message.set_is_undecided(record.is_undecided);
   return message.SerializeAsString();
 }
 
@@ -104,6 +136,8 @@ Result<AccountRecord> decode_account(const DirectoryEntry& entry) {
                        .epoch = Epoch{message.epoch()},
                        .owner = decode_location(message.owner()),
                        .needs_recovery = message.needs_recovery(),
+                       .is_undecided = message.is_undecided(),
+                       .unknown_fields = get_unknown_fields(message),
                        .revision = entry.revision};
   if (message.has_standby()) {
     record.standby = decode_location(message.standby());
@@ -126,8 +160,7 @@ Result<std::optional<AccountRecord>> decode_optional_account(const DirectoryEntr
 }
 
 std::string encode_record(const LoginRecord& record) {
-  wire::Login message;
-  message.set_format_version(kFormatVersion);
+  auto message = make_message<wire::Login>(record.unknown_fields);
   message.set_account_name(record.account_name);
   message.set_account_id(to_number(record.account_id));
   return message.SerializeAsString();
@@ -135,12 +168,12 @@ std::string encode_record(const LoginRecord& record) {
 
 Result<LoginRecord> decode_login(const DirectoryEntry& entry) {
   TDB_ASSIGN(const auto message, parse_entry<wire::Login>(entry));
-  return LoginRecord{message.account_name(), AccountId{message.account_id()}};
+  return LoginRecord{message.account_name(), AccountId{message.account_id()},
+                     get_unknown_fields(message)};
 }
 
 std::string encode_record(const ServerRecord& record) {
-  wire::Server message;
-  message.set_format_version(kFormatVersion);
+  auto message = make_message<wire::Server>(record.unknown_fields);
   message.set_name(record.identity.name);
   message.set_zone(record.identity.zone);
   message.set_sql_address(record.identity.sql_address);
@@ -155,31 +188,61 @@ std::string encode_record(const ServerRecord& record) {
   message.set_commits_per_second(record.load.commits_per_second);
   message.set_draining(record.draining);
   message.set_update_time_us(record.update_time.time_since_epoch().count());
-  message.set_store_id(record.store_id);
-  message.set_wal_watermark(to_number(record.wal_watermark));
-  message.set_disk_rolled_back(record.disk_rolled_back);
+  message.set_store_id(record.disk.store_id);
+  message.set_wal_watermark(to_number(record.disk.wal_watermark));
+  message.set_disk_rolled_back(record.disk.is_rolled_back);
+  for (const DiskRecord& disk : record.former_disks) {
+    wire::Disk& element = *message.add_former_disks();
+    element.set_store_id(disk.store_id);
+    element.set_wal_watermark(to_number(disk.wal_watermark));
+    element.set_is_rolled_back(disk.is_rolled_back);
+    element.MergeFromString(disk.unknown_fields);
+  }
   return message.SerializeAsString();
 }
 
 Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
   TDB_ASSIGN(const auto message, parse_entry<wire::Server>(entry));
-  return ServerRecord{.identity = {.name = message.name(),
-                                   .zone = message.zone(),
-                                   .sql_address = message.sql_address(),
-                                   .peer_address = message.peer_address(),
-                                   .admin_address = message.admin_address(),
-                                   .data_directory = message.data_directory(),
-                                   .pid = message.pid()},
-                      .load = {.total_disk_bytes = message.total_disk_bytes(),
-                               .available_disk_bytes = message.available_disk_bytes(),
-                               .owner_count = message.owner_count(),
-                               .standby_count = message.standby_count(),
-                               .commits_per_second = message.commits_per_second()},
-                      .draining = message.draining(),
-                      .update_time = WallTime(std::chrono::microseconds(message.update_time_us())),
-                      .store_id = message.store_id(),
-                      .wal_watermark = Lsn{message.wal_watermark()},
-                      .disk_rolled_back = message.disk_rolled_back()};
+  std::vector<DiskRecord> former_disks;
+  for (const wire::Disk& disk : message.former_disks()) {
+    former_disks.push_back({disk.store_id(), Lsn{disk.wal_watermark()}, disk.is_rolled_back(),
+                            get_unknown_fields(disk)});
+  }
+  return ServerRecord{
+      .identity = {.name = message.name(),
+                   .zone = message.zone(),
+                   .sql_address = message.sql_address(),
+                   .peer_address = message.peer_address(),
+                   .admin_address = message.admin_address(),
+                   .data_directory = message.data_directory(),
+                   .pid = message.pid()},
+      .load = {.total_disk_bytes = message.total_disk_bytes(),
+               .available_disk_bytes = message.available_disk_bytes(),
+               .owner_count = message.owner_count(),
+               .standby_count = message.standby_count(),
+               .commits_per_second = message.commits_per_second()},
+      .draining = message.draining(),
+      .update_time = WallTime(std::chrono::microseconds(message.update_time_us())),
+      .disk = {message.store_id(), Lsn{message.wal_watermark()}, message.disk_rolled_back()},
+      .former_disks = std::move(former_disks),
+      .unknown_fields = get_unknown_fields(message)};
+}
+
+std::string encode_record(const GenerationRecord& record) {
+  auto message = make_message<wire::Generation>(record.unknown_fields);
+  message.set_generation(to_number(record.generation));
+  message.set_needs_rebuild(record.needs_rebuild);
+  message.set_rebuild_id(record.rebuild_id);
+  return message.SerializeAsString();
+}
+
+Result<GenerationRecord> decode_generation(const DirectoryEntry& entry) {
+  if (entry.revision == kAbsent) {
+    return GenerationRecord{};
+  }
+  TDB_ASSIGN(const auto message, parse_entry<wire::Generation>(entry));
+  return GenerationRecord{Generation{message.generation()}, message.needs_rebuild(),
+                          message.rebuild_id(), get_unknown_fields(message)};
 }
 
 std::vector<DirectoryTransaction::Write> make_account_writes(const AccountRecord* before,
@@ -189,6 +252,7 @@ std::vector<DirectoryTransaction::Write> make_account_writes(const AccountRecord
     writes.push_back({make_account_key(after->name), encode_record(*after)});
   } else {
     writes.push_back({make_account_key(before->name), std::nullopt});
+    writes.push_back({make_tombstone_key(before->id), std::string()});
   }
   std::set<std::string> obsolete_keys = get_index_keys(before);
   for (const std::string& key : get_index_keys(after)) {

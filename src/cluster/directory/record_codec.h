@@ -12,8 +12,17 @@
 // The directory's keys, and the encoding of its values.
 namespace tenantdb::cluster {
 
+namespace wire {
+class CopyLocation;
+}
+
+inline constexpr std::string_view kGenerationKey = "generation";
 inline constexpr std::string_view kAccountPrefix = "accounts/";
 inline constexpr std::string_view kServerPrefix = "servers/";
+inline constexpr std::string_view kLoginPrefix = "logins/";
+inline constexpr std::string_view kCopyIndexPrefix = "copies/";
+inline constexpr std::string_view kTombstonePrefix = "dropped/";
+inline constexpr std::string_view kRebuildRequestPrefix = "rebuild_requests/";
 
 std::string make_account_key(std::string_view name);
 std::string make_login_key(std::string_view login);
@@ -26,22 +35,32 @@ std::string make_incarnation_key(std::string_view server);
 std::string make_creation_key(std::string_view name);
 // Followed by an account's name, it is a key with an empty value for each copy on `server`.
 std::string make_copy_index_prefix(std::string_view server);
+// Has an empty value. It is the proof of a drop, which a missing record is not.
+std::string make_tombstone_key(AccountId id);
+// Holds the ServerRecord of a server that waits for a rebuild.
+std::string make_rebuild_request_key(std::string_view server, std::uint64_t store_id);
 // The first key after all those with `prefix`, which ends in '/'.
 std::string get_prefix_end(std::string_view prefix);
 
 std::string encode_record(const AccountRecord& record);
 std::string encode_record(const LoginRecord& record);
 std::string encode_record(const ServerRecord& record);
+std::string encode_record(const GenerationRecord& record);
+void encode_location(const CopyLocation& location, wire::CopyLocation& message);
+CopyLocation decode_location(const wire::CopyLocation& message);
 
 // These fail with kNotFound for an absent entry, and with kCorruption for an unknown format.
 Result<AccountRecord> decode_account(const DirectoryEntry& entry);
 Result<LoginRecord> decode_login(const DirectoryEntry& entry);
 Result<ServerRecord> decode_server(const DirectoryEntry& entry);
+Result<AccountId> decode_tombstone(const DirectoryEntry& entry);
+// An absent entry is generation 0.
+Result<GenerationRecord> decode_generation(const DirectoryEntry& entry);
 // Returns nullopt for an absent entry.
 Result<std::optional<AccountRecord>> decode_optional_account(const DirectoryEntry& entry);
 
-// The writes that replace the record `before` by `after` and maintain the copy index. nullptr
-// stands for no record.
+// The writes that replace the record `before` by `after` and maintain the copy index and the
+// tombstone. nullptr stands for no record.
 std::vector<DirectoryTransaction::Write> make_account_writes(const AccountRecord* before,
                                                              const AccountRecord* after);
 

@@ -28,6 +28,11 @@ std::vector<std::string> get_copy_servers(const AccountRecord& record) {
   return servers;
 }
 
+bool is_dropped(const AccountRecord& record, const DroppedAccounts& dropped_accounts) {
+  const auto drop = dropped_accounts.find(record.id);
+  return drop != dropped_accounts.end() && drop->second >= get_generation(record.revision);
+}
+
 Result<void> validate_name(std::string_view kind, std::string_view name) {
   const auto is_allowed = [](unsigned char character) {
     return absl::ascii_isalnum(character) || character == '_' || character == '-' ||

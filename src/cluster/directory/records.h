@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -11,7 +12,8 @@
 #include "base/time.h"
 #include "cluster/directory/directory.h"
 
-// The typed contents of the directory. docs/replication.md lists the keys.
+// The typed contents of the directory. docs/directory.md lists the keys. Each `unknown_fields`
+// holds the encoded fields of a later version, which a rewrite of the record keeps.
 namespace tenantdb::cluster {
 
 // Random; identifies one request to move an account.
@@ -22,8 +24,11 @@ inline constexpr std::size_t kMaxNameBytes = 64;
 struct CopyLocation {
   std::string server;
   CopyId copy_id{};
+  std::string unknown_fields;
 
-  bool operator==(const CopyLocation&) const = default;
+  bool operator==(const CopyLocation& other) const {
+    return server == other.server && copy_id == other.copy_id;
+  }
 };
 
 struct MoveRequest {
@@ -46,6 +51,9 @@ struct AccountRecord {
   std::optional<MoveRequest> move;
   // The only copy may lack acknowledged commits. It does not serve until an operator accepts it.
   bool needs_recovery = false;
+  // A rebuild could not tell which copy is the newest. The record only reserves the name.
+  bool is_undecided = false;
+  std::string unknown_fields;
   // Of the directory entry; not part of its value.
   Revision revision = kAbsent;
   // False after a hand-over that only servers know of: the entry at `revision` names the source.
@@ -61,10 +69,24 @@ bool allows_handover(const AccountRecord& record);
 // The servers on which `record` places a copy, the owner first.
 std::vector<std::string> get_copy_servers(const AccountRecord& record);
 
+// The dropped accounts that a server has held, with the generation in which it learned of each.
+using DroppedAccounts = std::map<AccountId, Generation>;
+
+// False for a record from a later generation than the drop: an operator has recovered that account.
+bool is_dropped(const AccountRecord& record, const DroppedAccounts& dropped_accounts);
+
+struct GenerationRecord {
+  Generation generation{};
+  bool needs_rebuild = false;
+  std::uint64_t rebuild_id = 0;  // Random; identifies the latest rebuild.
+  std::string unknown_fields;
+};
+
 // Valid only while the account called `account_name` exists and has `account_id`.
 struct LoginRecord {
   std::string account_name;
   AccountId account_id{};
+  std::string unknown_fields;
 
   bool operator==(const LoginRecord&) const = default;
 };
@@ -88,17 +110,25 @@ struct ServerLoad {
   std::uint64_t commits_per_second = 0;
 };
 
+struct DiskRecord {
+  std::uint64_t store_id = 0;  // Identifies the contents of a data directory.
+  // The WAL was durable up to here, so a shorter one comes from an old image of the disk.
+  Lsn wal_watermark{};
+  // Such an image was found, and not all account records reflect it yet.
+  bool is_rolled_back = false;
+  std::string unknown_fields;
+};
+
 // A server's registration. Only that server writes it, every few seconds while it changes.
 struct ServerRecord {
   ServerIdentity identity;
   ServerLoad load;
   bool draining = false;
   WallTime update_time{};
-  std::uint64_t store_id = 0;  // Identifies the contents of its data directory.
-  // The server's WAL was durable up to here, so a shorter one comes from an old or empty disk.
-  Lsn wal_watermark{};
-  // Such a disk was found, and not all account records reflect it yet.
-  bool disk_rolled_back = false;
+  DiskRecord disk;
+  // The other disks that have run under this name and may return, the latest first.
+  std::vector<DiskRecord> former_disks;
+  std::string unknown_fields;
 };
 
 // Account and server names have 1 to kMaxNameBytes ASCII letters, digits, '_', '-' or '.', and

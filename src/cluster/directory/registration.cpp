@@ -2,65 +2,275 @@
 
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/directory/placement.h"
 #include "cluster/directory/record_codec.h"
+#include "cluster/directory/registry.h"
 
 namespace tenantdb::cluster {
 namespace {
 
+// The request is a server's name. The answer is the process identifier, or empty for another name.
+constexpr char kIdentifyMethod[] = "cluster.v1.identify";
+constexpr Duration kIdentifyTimeout = 2s;
 // While the WAL grows. An older image of the disk than this is detected.
 constexpr Duration kWatermarkInterval = 5s;
+constexpr std::size_t kMaxFormerDiskCount = 16;
+
+const DiskRecord* find_disk(const ServerRecord& server, std::uint64_t store_id) {
+  if (server.disk.store_id == store_id) {
+    return &server.disk;
+  }
+  const auto disk = std::ranges::find(server.former_disks, store_id, &DiskRecord::store_id);
+  return disk == server.former_disks.end() ? nullptr : &*disk;
+}
 
 }  // namespace
 
-Registration::Registration(Runtime& runtime, FileSystem& file_system, DirectoryWriter& directory,
-                           txn::Store& store, ServerIdentity identity)
+Registration::Registration(Runtime& runtime, FileSystem& file_system, CheckedDirectory& directory,
+                           DirectoryWriter& writer, net::RpcNode& rpc, txn::Store& store,
+                           ServerIdentity identity)
     : runtime_(runtime),
       file_system_(file_system),
       directory_(directory),
+      writer_(writer),
+      rpc_(rpc),
       store_(store),
-      key_(make_server_key(identity.name)),
-      revision_path_(identity.data_directory + "/directory_revision"),
-      record_{.identity = std::move(identity)} {}
+      identity_(std::move(identity)),
+      process_id_(std::to_string(runtime.generate_random())),
+      key_(make_server_key(identity_.name)),
+      revision_path_(identity_.data_directory + "/directory_revision"),
+      record_{.identity = identity_, .disk = {.store_id = store.get_identity().store_id}} {
+  rpc.register_call_handler(kIdentifyMethod, [this](std::string_view name) -> Result<std::string> {
+    return name == identity_.name ? process_id_ : "";
+  });
+}
 
 Result<ServerRecord> Registration::register_server() {
   const std::lock_guard guard(mutex_);
-  const txn::StoreIdentity disk = store_.get_identity();
-  TDB_ASSIGN(const DirectoryEntry entry, directory_.read_entry(key_));
+  TDB_TRY(load_saved_revision());
+  const auto entries =
+      directory_.get_entries({key_, make_incarnation_key(identity_.name)}, writer_.make_deadline());
+  if (!entries.ok()) {
+    return directory_.get_health().needs_rebuild
+               ? await_rebuild(DataLoss::kSuspected, entries.error().message)
+               : entries.error();
+  }
+  const DirectoryEntry& entry = entries->front();
   ServerRecord previous;
   if (entry.revision != kAbsent) {
     TDB_ASSIGN(previous, decode_server(entry));
+    TDB_TRY(check_name_is_free(previous));
   }
-  const bool is_same_disk = entry.revision != kAbsent && previous.store_id == disk.store_id;
-  if (const std::size_t copy_count = store_.list_copies().size(); copy_count > 0 && !is_same_disk) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the data directory belongs to another server name or cluster: "
-                      "data_directory={} copy_count={} server={} is_registered={}",
-                      record_.identity.data_directory, copy_count, record_.identity.name,
-                      entry.revision != kAbsent);
-  }
-  if (is_same_disk) {
-    TDB_TRY(check_directory_age(entry.revision));
-  }
-  TDB_TRY(directory_.begin_incarnation());
-  ServerRecord record = record_;
-  record.draining = previous.draining;
-  record.store_id = disk.store_id;
-  record.disk_rolled_back =
-      is_same_disk && (previous.disk_rolled_back || disk.recovered_lsn < previous.wal_watermark);
-  if (record.disk_rolled_back) {
-    TDB_PROBE("cluster.disk_rolled_back");
-    log_warning("the disk is older than the last registration: recovered_lsn={} wal_watermark={}",
-                to_number(disk.recovered_lsn), to_number(previous.wal_watermark));
-  }
+  TDB_TRY(check_directory_age(entry, previous, entries->back().revision));
+  TDB_TRY(writer_.begin_incarnation());
   revision_ = entry.revision;
-  TDB_TRY(write_record(std::move(record)));
+  if (const Result<void> result = write_record(make_successor(previous)); !result.ok()) {
+    writer_.end_incarnation();
+    return result.error();
+  }
+  has_registered_ = true;
+  {
+    const std::lock_guard reason_guard(reason_lock_);
+    rebuild_reason_.reset();
+  }
   return record_;
 }
 
-Result<void> Registration::check_directory_age(Revision current_revision) {
+// A silent server may be paused or cut off, so silence frees its name only for a disk that has had
+// the name before, or for a process at the same address.
+Result<void> Registration::check_name_is_free(const ServerRecord& previous) {
+  const std::string& address = previous.identity.peer_address;
+  const bool is_same_address = address == identity_.peer_address;
+  if (is_same_address && previous.disk.store_id == record_.disk.store_id) {
+    return {};
+  }
+  const Result<std::string> holder = rpc_.call(address, net::Lane::kControl, kIdentifyMethod,
+                                               identity_.name, runtime_.now() + kIdentifyTimeout);
+  if (holder.ok() && !holder->empty() && *holder != process_id_) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "another server is running under this name: server={} rpc_address={}",
+                      identity_.name, address);
+  }
+  if (!is_same_address && find_disk(previous, record_.disk.store_id) == nullptr) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the name is registered with another disk and address; if that server is "
+                      "gone for good, run `tenantdb remove-server` first: server={} rpc_address={}",
+                      identity_.name, address);
+  }
+  return {};
+}
+
+Result<void> Registration::check_directory_age(const DirectoryEntry& entry,
+                                               const ServerRecord& previous, Revision incarnation) {
+  const Revision expected_revision = std::max(saved_revision_, revision_);
+  if (find_disk(previous, record_.disk.store_id) != nullptr) {
+    if (entry.revision >= expected_revision) {
+      return {};
+    }
+    return request_rebuild(fmt::format("the registration is outdated: revision={} expected={}",
+                                       to_number(entry.revision), to_number(expected_revision)));
+  }
+  const bool has_missed_rebuild =
+      get_generation(entry.read_revision) > get_generation(expected_revision);
+  // `remove-server` rewrites the incarnation key.
+  const bool was_removed = incarnation > expected_revision && !has_missed_rebuild;
+  if (was_removed && revision_ != kAbsent && entry.revision == kAbsent) {
+    return make_error(ErrorCode::kFailedPrecondition, "the server was removed: server={}",
+                      identity_.name);
+  }
+  const std::size_t copy_count = store_.list_copies().size();
+  if (copy_count == 0) {
+    return save_revision(kAbsent);
+  }
+  const Registry registry(directory_);
+  TDB_ASSIGN(const auto servers, registry.list_servers(writer_.make_deadline()));
+  for (const ServerRecord& server : servers) {
+    if (find_disk(server, record_.disk.store_id) != nullptr) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the data directory belongs to another server name: data_directory={} "
+                        "server={} expected={}",
+                        identity_.data_directory, identity_.name, server.identity.name);
+    }
+  }
+  if (has_missed_rebuild || was_removed) {
+    return {};
+  }
+  // A disk from another cluster must not stop a directory that is in use.
+  TDB_ASSIGN(const AccountPage page, registry.list_accounts("", 1, writer_.make_deadline()));
+  return await_rebuild(
+      page.accounts.empty() ? DataLoss::kProven : DataLoss::kSuspected,
+      fmt::format("the data directory is not registered, or belongs to another cluster: "
+                  "data_directory={} copy_count={}",
+                  identity_.data_directory, copy_count));
+}
+
+ServerRecord Registration::make_successor(const ServerRecord& previous) const {
+  ServerRecord record = record_;
+  record.draining = previous.draining;
+  record.unknown_fields = previous.unknown_fields;
+  record.former_disks = previous.former_disks;
+  if (!previous.identity.name.empty()) {
+    record.former_disks.insert(record.former_disks.begin(), previous.disk);
+  }
+  std::erase_if(record.former_disks,
+                [&](const DiskRecord& disk) { return disk.store_id == record.disk.store_id; });
+  record.former_disks.resize(std::min(record.former_disks.size(), kMaxFormerDiskCount));
+  if (has_registered_) {
+    return record;
+  }
+  const Lsn recovered_lsn = store_.get_identity().recovered_lsn;
+  const DiskRecord* disk = find_disk(previous, record.disk.store_id);
+  // Without a watermark, nothing shows that the disk is the latest image of itself.
+  record.disk.is_rolled_back = disk == nullptr
+                                   ? !store_.list_copies().empty()
+                                   : disk->is_rolled_back || recovered_lsn < disk->wal_watermark;
+  if (record.disk.is_rolled_back && disk != nullptr) {
+    TDB_PROBE("cluster.disk_rolled_back");
+    log_warning("the disk is older than the last registration: recovered_lsn={} wal_watermark={}",
+                to_number(recovered_lsn), to_number(disk->wal_watermark));
+  }
+  return record;
+}
+
+bool Registration::has_expired() {
+  const std::lock_guard guard(mutex_);
+  if (!writer_.has_incarnation() || get_rebuild_reason()) {
+    return true;
+  }
+  if (runtime_.now() - check_time_ >= kRegistrationCheckInterval) {
+    check_time_ = runtime_.now();
+    if (const auto entry = writer_.read_entry(key_); entry.ok() && entry->revision < revision_) {
+      return true;
+    }
+  }
+  return directory_.get_health().needs_rebuild ||
+         get_generation(directory_.get_known_revision()) != get_generation(revision_);
+}
+
+Result<ServerRecord> Registration::suspend_registration() {
+  const std::lock_guard guard(mutex_);
+  TDB_TRY(load_saved_revision());
+  TDB_ASSIGN(const auto entries, directory_.get_store().get_entries({std::string(kGenerationKey)},
+                                                                    writer_.make_deadline()));
+  TDB_ASSIGN(const GenerationRecord generation, decode_generation(entries.front()));
+  if (!generation.needs_rebuild) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the server's directory is not being rebuilt: server={}", identity_.name);
+  }
+  writer_.end_incarnation();
+  return record_;
+}
+
+Error Registration::request_rebuild(const std::string& reason) {
+  return await_rebuild(DataLoss::kProven, reason);
+}
+
+Error Registration::await_rebuild(DataLoss data_loss, const std::string& reason) {
+  const Result<void> result = write_rebuild_request(data_loss);
+  std::unique_lock lock(reason_lock_);
+  const bool is_first = !std::exchange(rebuild_reason_, reason);
+  lock.unlock();
+  if (is_first) {
+    log_error(
+        "the directory is empty or was restored from a backup; waiting for `tenantdb directory "
+        "rebuild`: {}",
+        reason);
+  }
+  return {ErrorCode::kUnavailable, result.ok() ? reason : result.error().message};
+}
+
+Result<void> Registration::write_rebuild_request(DataLoss data_loss) {
+  Directory& store = directory_.get_store();
+  const Revision known_revision = directory_.get_known_revision();
+  const std::uint64_t store_id = store_.get_identity().store_id;
+  const std::string key = make_rebuild_request_key(identity_.name, store_id);
+  const std::string value =
+      encode_record(ServerRecord{.identity = identity_, .disk = {.store_id = store_id}});
+  TDB_ASSIGN(const auto entries,
+             store.get_entries({std::string(kGenerationKey), key}, writer_.make_deadline()));
+  TDB_ASSIGN(GenerationRecord generation, decode_generation(entries.front()));
+  const auto is_outdated = [&](Revision store_revision) {
+    return make_revision(generation.generation, store_revision) < known_revision;
+  };
+  const DirectoryTransaction::Condition condition{entries.front().key, entries.front().revision};
+  if (entries.back().value != value ||
+      (!generation.needs_rebuild && is_outdated(entries.front().read_revision))) {
+    TDB_ASSIGN(const DirectoryOutcome outcome,
+               store.commit({.conditions = {condition}, .writes = {{key, value}}},
+                            writer_.make_deadline()));
+    // Unlike a read, a write is never answered from an old state.
+    if (outcome.applied && is_outdated(outcome.revision)) {
+      data_loss = DataLoss::kProven;
+    }
+  }
+  if (data_loss == DataLoss::kProven && !std::exchange(generation.needs_rebuild, true)) {
+    TDB_TRY(store.commit(
+        {.conditions = {condition}, .writes = {{condition.key, encode_record(generation)}}},
+        writer_.make_deadline()));
+  }
+  return {};
+}
+
+std::optional<std::string> Registration::get_rebuild_reason() const {
+  const std::lock_guard guard(reason_lock_);
+  return rebuild_reason_;
+}
+
+ServerRecord Registration::get_record() {
+  const std::lock_guard guard(mutex_);
+  return record_;
+}
+
+Generation Registration::get_known_generation() {
+  const std::lock_guard guard(mutex_);
+  return get_generation(std::max(saved_revision_, directory_.get_known_revision()));
+}
+
+Result<void> Registration::load_saved_revision() {
   const Result<std::string> text =
       runtime_.run_blocking([&] { return read_file(file_system_, revision_path_); });
   if (text.has_error(ErrorCode::kNotFound)) {
@@ -71,28 +281,26 @@ Result<void> Registration::check_directory_age(Revision current_revision) {
   if (!absl::SimpleAtoi(*text, &saved_revision)) {
     return make_error(ErrorCode::kCorruption, "expected a number: path={}", revision_path_);
   }
-  if (current_revision < Revision{saved_revision}) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the directory was restored from a backup, and starting would delete the "
-                      "copies placed here since: revision={} expected={} path={}",
-                      to_number(current_revision), saved_revision, revision_path_);
-  }
+  saved_revision_ = Revision{saved_revision};
   return {};
 }
 
-Result<void> Registration::save_revision() {
+Result<void> Registration::save_revision(Revision revision) {
+  if (revision == saved_revision_) {
+    return {};
+  }
   TDB_TRY(runtime_.run_blocking([&] {
-    return replace_file(file_system_, revision_path_, fmt::format("{}\n", to_number(revision_)));
+    return replace_file(file_system_, revision_path_, fmt::format("{}\n", to_number(revision)));
   }));
-  saved_revision_ = revision_;
+  saved_revision_ = revision;
   return {};
 }
 
 Result<void> Registration::clear_rollback() {
   const std::lock_guard guard(mutex_);
   ServerRecord record = record_;
-  return std::exchange(record.disk_rolled_back, false) ? write_record(std::move(record))
-                                                       : Result<void>();
+  return std::exchange(record.disk.is_rolled_back, false) ? write_record(std::move(record))
+                                                          : Result<void>();
 }
 
 Result<void> Registration::set_draining(bool draining) {
@@ -107,7 +315,8 @@ Result<void> Registration::set_draining(bool draining) {
 Result<void> Registration::report_load(const ServerLoad& load, Revision placement_revision) {
   const std::lock_guard guard(mutex_);
   const bool has_new_placement = placement_revision > saved_revision_;
-  const bool has_changed = has_new_placement || store_.get_durable_lsn() != record_.wal_watermark ||
+  const bool has_changed = has_new_placement ||
+                           store_.get_durable_lsn() != record_.disk.wal_watermark ||
                            load.commits_per_second != record_.load.commits_per_second;
   if (runtime_.now() - write_time_ <
       (has_changed ? kWatermarkInterval : kMaxRegistrationInterval)) {
@@ -117,28 +326,30 @@ Result<void> Registration::report_load(const ServerLoad& load, Revision placemen
   record.load = load;
   TDB_TRY(write_record(std::move(record)));
   // Only a backup from before a change of placement can do harm, so a steady server syncs nothing.
-  return has_new_placement ? save_revision() : Result<void>();
+  return has_new_placement ? save_revision(revision_) : Result<void>();
 }
 
 Result<void> Registration::write_record(ServerRecord record) {
   const txn::StoreStatistics statistics = store_.get_statistics();
   record.load.total_disk_bytes = statistics.disk_total_bytes;
   record.load.available_disk_bytes = statistics.disk_usable_bytes;
-  record.wal_watermark = store_.get_durable_lsn();
+  record.disk.wal_watermark = store_.get_durable_lsn();
   record.update_time = runtime_.get_wall_time();
-  TDB_ASSIGN(const DirectoryOutcome outcome,
-             directory_.commit(
-                 {.conditions = {{key_, revision_}}, .writes = {{key_, encode_record(record)}}}));
+  DirectoryTransaction transaction{.conditions = {{key_, revision_}},
+                                   .writes = {{key_, encode_record(record)}}};
+  if (get_rebuild_reason()) {
+    transaction.writes.push_back(
+        {make_rebuild_request_key(identity_.name, record.disk.store_id), std::nullopt});
+  }
+  TDB_ASSIGN(const DirectoryOutcome outcome, writer_.commit(std::move(transaction)));
   if (!outcome.applied) {
     if (outcome.current_entries.front().revision < revision_) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the directory was restored from a backup: key={}", key_);
+      return request_rebuild("the registration is outdated");
     }
     revision_ = outcome.current_entries.front().revision;
     return make_error(ErrorCode::kAborted, "the registration changed concurrently: key={}", key_);
   }
   revision_ = outcome.revision;
-  directory_.set_registration_revision(revision_);
   record_ = std::move(record);
   write_time_ = runtime_.now();
   return {};

@@ -1,12 +1,15 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "base/result.h"
 #include "base/runtime.h"
 #include "base/sync.h"
+#include "cluster/directory/checked_directory.h"
 #include "cluster/directory/directory_writer.h"
 #include "cluster/directory/records.h"
+#include "net/rpc.h"
 #include "txn/store.h"
 
 namespace tenantdb::cluster {
@@ -14,14 +17,30 @@ namespace tenantdb::cluster {
 // This server's record in the directory. Thread-safe.
 class Registration {
  public:
-  Registration(Runtime& runtime, FileSystem& file_system, DirectoryWriter& directory,
-               txn::Store& store, ServerIdentity identity);
+  // Registers an RPC handler.
+  Registration(Runtime& runtime, FileSystem& file_system, CheckedDirectory& directory,
+               DirectoryWriter& writer, net::RpcNode& rpc, txn::Store& store,
+               ServerIdentity identity);
 
-  // Begins this process's incarnation and compares the disk with the previous registration. Fails
-  // with kFailedPrecondition if the disk holds copies that this directory and name did not create,
-  // or if the directory is older than the disk: such copies would look retired and be deleted.
-  // Other errors may be retried.
+  // Compares the disk with the previous registration, and begins an incarnation. Fails with
+  // kFailedPrecondition if the name belongs to another server, or the disk to another name. Other
+  // errors may be retried; if the directory is older than the disk, they last until its rebuild.
   Result<ServerRecord> register_server();
+  // Returns whether register_server() is due again, because the directory has lost data or has been
+  // rebuilt, or because another process has used the name. Reads the directory every few seconds.
+  bool has_expired();
+  // Ends the incarnation for a rebuild, and returns the registration that the rebuild is to write.
+  // Fails unless this server's directory awaits one.
+  Result<ServerRecord> suspend_registration();
+  // Call it with proof that the directory has lost data. Makes every process refuse the directory,
+  // and returns a kUnavailable error.
+  Error request_rebuild(const std::string& reason);
+  // Why this server waits for a rebuild, if it does. Never suspends.
+  std::optional<std::string> get_rebuild_reason() const;
+  ServerRecord get_record();
+  // The highest generation that this process or its disk has seen.
+  Generation get_known_generation();
+
   // Call it once every record that names this server reflects a rolled-back disk.
   Result<void> clear_rollback();
   Result<void> set_draining(bool draining);
@@ -30,22 +49,43 @@ class Registration {
   Result<void> report_load(const ServerLoad& load, Revision placement_revision);
 
  private:
-  // These require: `mutex_` is held.
-  Result<void> check_directory_age(Revision current_revision);
+  enum class DataLoss : std::uint8_t {
+    kProven,
+    kSuspected,  // The disk may come from another cluster, or etcd may have given a stale read.
+  };
+
+  // Leaves this server's addresses for `directory rebuild`, and returns a kUnavailable error.
+  Error await_rebuild(DataLoss data_loss, const std::string& reason);
+  Result<void> write_rebuild_request(DataLoss data_loss);
+
+  // These require: `mutex_` is held. `previous` is the registration that `entry` holds.
+  Result<void> load_saved_revision();
+  Result<void> check_directory_age(const DirectoryEntry& entry, const ServerRecord& previous,
+                                   Revision incarnation);
+  Result<void> check_name_is_free(const ServerRecord& previous);
+  ServerRecord make_successor(const ServerRecord& previous) const;
   Result<void> write_record(ServerRecord record);
-  Result<void> save_revision();
+  Result<void> save_revision(Revision revision);
 
   Runtime& runtime_;
   FileSystem& file_system_;
-  DirectoryWriter& directory_;
+  CheckedDirectory& directory_;
+  DirectoryWriter& writer_;
+  net::RpcNode& rpc_;
   txn::Store& store_;
+  const ServerIdentity identity_;
+  const std::string process_id_;  // Random.
   const std::string key_;
   const std::string revision_path_;  // A file with a past revision of `key_`, in decimal.
-  Mutex mutex_;                      // Guards the members below. Held during a write.
+  mutable SpinLock reason_lock_;
+  std::optional<std::string> rebuild_reason_;  // Guarded by `reason_lock_`.
+  Mutex mutex_;                                // Guards the members below. Held during a write.
   ServerRecord record_;
+  bool has_registered_ = false;
   Revision revision_ = kAbsent;
   Revision saved_revision_ = kAbsent;
   TimePoint write_time_;
+  TimePoint check_time_;
 };
 
 }  // namespace tenantdb::cluster

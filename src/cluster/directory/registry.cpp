@@ -100,8 +100,7 @@ Result<AccountPage> Registry::list_accounts(const std::string& start_after, std:
 Result<std::vector<AccountRecord>> Registry::list_accounts_on_server(const std::string& server,
                                                                      TimePoint deadline) const {
   const std::string prefix = make_copy_index_prefix(server);
-  std::vector<DirectoryEntry> entries;
-  TDB_TRY(read_range(directory_, prefix, get_prefix_end(prefix), kNoLimit, deadline, entries));
+  TDB_ASSIGN(const auto entries, list_entries(prefix, deadline));
   std::vector<std::string> names;
   for (const DirectoryEntry& entry : entries) {
     names.push_back(entry.key.substr(prefix.size()));
@@ -117,9 +116,7 @@ Result<std::vector<AccountRecord>> Registry::list_accounts_on_server(const std::
 }
 
 Result<std::vector<ServerRecord>> Registry::list_servers(TimePoint deadline) const {
-  std::vector<DirectoryEntry> entries;
-  TDB_TRY(read_range(directory_, std::string(kServerPrefix), get_prefix_end(kServerPrefix),
-                     kNoLimit, deadline, entries));
+  TDB_ASSIGN(const auto entries, list_entries(kServerPrefix, deadline));
   TDB_ASSIGN(auto servers, decode_servers(entries));
   std::ranges::sort(servers, {}, [](const ServerRecord& server) { return server.identity.name; });
   return servers;
@@ -136,21 +133,48 @@ Result<std::vector<ServerRecord>> Registry::list_ring_successors(const std::stri
   return decode_servers(entries);
 }
 
-Result<void> Registry::remove_server(const std::string& name, TimePoint deadline) const {
+Result<bool> Registry::has_tombstone(AccountId id, TimePoint deadline) const {
+  TDB_ASSIGN(const auto entries, directory_.get_entries({make_tombstone_key(id)}, deadline));
+  return entries.front().revision != kAbsent;
+}
+
+Result<std::vector<DirectoryEntry>> Registry::list_entries(std::string_view prefix,
+                                                           TimePoint deadline) const {
+  std::vector<DirectoryEntry> entries;
+  TDB_TRY(read_range(directory_, std::string(prefix), get_prefix_end(prefix), kNoLimit, deadline,
+                     entries));
+  return entries;
+}
+
+Result<void> Registry::remove_undecided_account(const AccountRecord& record,
+                                                TimePoint deadline) const {
+  const DirectoryTransaction transaction{
+      .conditions = {{make_account_key(record.name), record.revision}},
+      .writes = make_account_writes(&record, nullptr)};
+  TDB_ASSIGN(const DirectoryOutcome outcome, directory_.commit(transaction, deadline));
+  if (!outcome.applied && outcome.current_entries.front().revision != kAbsent) {
+    return make_error(ErrorCode::kAborted, "the record changed concurrently: account={}",
+                      record.name);
+  }
+  return {};
+}
+
+Result<void> Registry::remove_server(const std::string& name, TimePoint deadline,
+                                     bool is_forced) const {
   TDB_ASSIGN(const auto entry,
              read_existing_entry(directory_, make_server_key(name), "server", name, deadline));
   TDB_ASSIGN(const auto accounts, list_accounts_on_server(name, deadline));
   for (const AccountRecord& account : accounts) {
-    if (std::ranges::count(account.candidates, name, &CopyLocation::server) == 0) {
+    if (!is_forced && (std::ranges::count(account.candidates, name, &CopyLocation::server) == 0)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the server still holds an account; drain it first: server={} account={}",
                         name, account.name);
     }
   }
-  // Without its incarnation key, a process that still runs under this name can write nothing.
+  // With a new incarnation key, a process that still runs under this name can write nothing.
   const DirectoryTransaction transaction{
       .conditions = {{entry.key, entry.revision}},
-      .writes = {{entry.key, std::nullopt}, {make_incarnation_key(name), std::nullopt}}};
+      .writes = {{entry.key, std::nullopt}, {make_incarnation_key(name), std::string()}}};
   TDB_ASSIGN(const DirectoryOutcome outcome, directory_.commit(transaction, deadline));
   if (!outcome.applied && outcome.current_entries.front().revision != kAbsent) {
     return make_error(ErrorCode::kFailedPrecondition, "the server is running: server={}", name);

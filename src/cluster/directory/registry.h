@@ -47,9 +47,18 @@ class Registry {
   Result<std::vector<ServerRecord>> list_ring_successors(const std::string& name, std::size_t limit,
                                                          TimePoint deadline) const;
 
-  // Deletes the registration of a stopped server. Fails with kFailedPrecondition while it is the
-  // owner or standby of an account.
-  Result<void> remove_server(const std::string& name, TimePoint deadline) const;
+  // Whether the account is known to have been dropped. A record can be missing without that.
+  Result<bool> has_tombstone(AccountId id, TimePoint deadline) const;
+  // All entries whose keys start with `prefix`, in key order.
+  Result<std::vector<DirectoryEntry>> list_entries(std::string_view prefix,
+                                                   TimePoint deadline) const;
+
+  // Drops an account that has no owner to do that.
+  Result<void> remove_undecided_account(const AccountRecord& record, TimePoint deadline) const;
+  // Deletes the registration of a stopped server. Unless `is_forced`, fails with
+  // kFailedPrecondition while it is the owner or standby of an account.
+  Result<void> remove_server(const std::string& name, TimePoint deadline,
+                             bool is_forced = false) const;
 
  private:
   Directory& directory_;

@@ -91,9 +91,11 @@ Result<std::string> Client::run_call(const Request& request, Delivery delivery,
     } else if (!is_pending) {
       break;
     }
-    const auto has_news = [&] { return call->response || call->failed_count > failed_count; };
+    const auto has_attempt_ended = [&] {
+      return call->response || call->failed_count > failed_count;
+    };
     if (!call->changed.wait_until(lock, std::min(deadline, runtime_.now() + resend_delay),
-                                  has_news)) {
+                                  has_attempt_ended)) {
       resend_delay += resend_delay / 4;
     }
   }
@@ -192,6 +194,7 @@ Result<std::unique_ptr<net::GrpcConnection>> Client::acquire_connection(Member& 
     member.is_connecting = false;
     connections_changed_.notify_all();
     TDB_ASSIGN(connection, std::move(opened));
+    ++opened_connection_count_;
   }
   if (is_stopped_) {
     return make_error(ErrorCode::kCancelled, "the etcd client has stopped");

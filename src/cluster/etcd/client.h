@@ -46,7 +46,7 @@ class Client {
   Result<std::string> send_to_member(std::size_t member_index, const Request& request,
                                      TimePoint deadline);
   void prefer_member(std::size_t member_index) { preferred_index_ = member_index; }
-  std::size_t get_member_count() const { return members_.size(); }
+  std::uint64_t get_opened_connection_count() const { return opened_connection_count_; }
   Duration get_latency() const { return admission_.get_latency(); }
   // Fails running and later requests.
   void stop();
@@ -75,6 +75,7 @@ class Client {
   std::vector<Member> members_;
   AdmissionControl admission_;
   std::atomic<std::size_t> preferred_index_;
+  std::atomic<std::uint64_t> opened_connection_count_ = 0;
   Mutex mutex_;
   ConditionVariable connections_changed_;
   std::vector<net::GrpcConnection*> busy_connections_;  // Guarded by `mutex_`.

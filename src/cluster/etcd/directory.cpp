@@ -1,9 +1,9 @@
 #include "cluster/etcd/directory.h"
 
 #include <algorithm>
-#include <atomic>
 
 #include "base/ids.h"
+#include "cluster/etcd/access_control.h"
 #include "cluster/etcd/api.pb.h"
 #include "cluster/etcd/read_coalescer.h"
 
@@ -42,6 +42,7 @@ Result<std::vector<DirectoryEntry>> collect_entries(
     const RangeResponse& range = response.responses(index).response_range();
     entries.push_back(range.kvs().empty() ? DirectoryEntry{operations[index].request_range().key()}
                                           : convert_entry(range.kvs(0)));
+    entries.back().read_revision = Revision{response.header().revision()};
   }
   return entries;
 }
@@ -67,7 +68,7 @@ TxnRequest encode_transaction(const DirectoryTransaction& transaction) {
   return request;
 }
 
-class EtcdDirectory final : public Directory {
+class EtcdDirectory final : public Store {
  public:
   EtcdDirectory(Runtime& runtime, Connector connector, const DirectoryOptions& options)
       : runtime_(runtime),
@@ -103,7 +104,8 @@ class EtcdDirectory final : public Directory {
     RangeResponse response;
     TDB_TRY(send_request({kRangeMethod, request.SerializeAsString()}, response, Delivery::kRead,
                          deadline));
-    DirectoryPage page{.has_more = response.more()};
+    DirectoryPage page{.has_more = response.more(),
+                       .read_revision = Revision{response.header().revision()}};
     for (const KeyValue& entry : response.kvs()) {
       page.entries.push_back(convert_entry(entry));
     }
@@ -131,6 +133,15 @@ class EtcdDirectory final : public Directory {
     return std::max(minimum, kTimeoutLatencyFactor * client_.get_latency());
   }
 
+  Result<void> enable_access_control(TimePoint deadline) override {
+    const std::uint64_t connection_count = client_.get_opened_connection_count();
+    if (connection_count == 0 || connection_count != protected_connection_count_) {
+      TDB_TRY(etcd::enable_access_control(client_, deadline));
+      protected_connection_count_ = connection_count;
+    }
+    return {};
+  }
+
  private:
   // Urgent, because failovers and logins wait for reads, and there is only one at a time.
   Result<std::vector<DirectoryEntry>> read_entries(const std::vector<std::string>& keys,
@@ -148,21 +159,9 @@ class EtcdDirectory final : public Directory {
   template <typename Response>
   Result<void> send_request(const Request& request, Response& response, Delivery delivery,
                             TimePoint deadline) {
-    const std::int64_t known_revision = highest_revision_;
     TDB_ASSIGN(const std::string body, client_.send_request(request, delivery, deadline));
     if (!response.ParseFromString(body)) {
       return make_malformed_error(delivery);
-    }
-    // Before 3.4.42, a member that was paused can answer a linearizable read from an old state, in
-    // which a missing record would look like a dropped account.
-    const std::int64_t revision = response.header().revision();
-    if (delivery == Delivery::kRead && revision < known_revision) {
-      return make_error(ErrorCode::kUnavailable,
-                        "the directory is older than an earlier answer: revision={} expected={}",
-                        revision, known_revision);
-    }
-    std::int64_t highest = highest_revision_;
-    while (highest < revision && !highest_revision_.compare_exchange_weak(highest, revision)) {
     }
     return {};
   }
@@ -185,7 +184,7 @@ class EtcdDirectory final : public Directory {
 
   Runtime& runtime_;
   Client client_;
-  std::atomic<std::int64_t> highest_revision_ = 0;  // Of all answers.
+  std::atomic<std::uint64_t> protected_connection_count_ = 0;
   ReadCoalescer reads_;
   Event stopped_;
   TaskGroup tasks_;
@@ -193,14 +192,14 @@ class EtcdDirectory final : public Directory {
 
 }  // namespace
 
-std::unique_ptr<Directory> make_directory(Runtime& runtime, net::Network& network,
-                                          const DirectoryOptions& options) {
+std::unique_ptr<Store> make_directory(Runtime& runtime, net::Network& network,
+                                      const DirectoryOptions& options) {
   return make_directory(runtime, std::bind_front(net::open_grpc_connection, std::ref(network)),
                         options);
 }
 
-std::unique_ptr<Directory> make_directory(Runtime& runtime, Connector connector,
-                                          const DirectoryOptions& options) {
+std::unique_ptr<Store> make_directory(Runtime& runtime, Connector connector,
+                                      const DirectoryOptions& options) {
   return std::make_unique<EtcdDirectory>(runtime, std::move(connector), options);
 }
 

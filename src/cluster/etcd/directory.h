@@ -18,11 +18,18 @@ struct DirectoryOptions {
   bool keep_warm = false;
 };
 
+class Store : public Directory {
+ public:
+  // See access_control.h. etcd loses that setting only in a restart, so a repeated call sends
+  // nothing unless a connection has been opened since.
+  virtual Result<void> enable_access_control(TimePoint deadline) = 0;
+};
+
 // A Directory in etcd 3.4 or later. `network` provides mutual TLS that offers
 // net::kHttp2Protocol, and must outlive the result.
-std::unique_ptr<Directory> make_directory(Runtime& runtime, net::Network& network,
-                                          const DirectoryOptions& options);
-std::unique_ptr<Directory> make_directory(Runtime& runtime, Connector connector,
-                                          const DirectoryOptions& options);
+std::unique_ptr<Store> make_directory(Runtime& runtime, net::Network& network,
+                                      const DirectoryOptions& options);
+std::unique_ptr<Store> make_directory(Runtime& runtime, Connector connector,
+                                      const DirectoryOptions& options);
 
 }  // namespace tenantdb::cluster::etcd

@@ -47,7 +47,7 @@ ReadCoalescer::Batch ReadCoalescer::take_batch() {
       continue;
     }
     key_count += read->keys.size();
-    if (key_count > kMaxDirectoryOperations && !batch.empty()) {
+    if (key_count > kMaxStoreOperations && !batch.empty()) {
       break;
     }
     batch.push_back(read);

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/directory/copy_label.h"
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
@@ -164,7 +165,7 @@ Result<void> CatchUp::finish_transfer() {
   TDB_TRY(result);
   log_info(
       "copied a snapshot: account={} bytes={} snapshot_ms={:.0f} send_ms={:.0f} install_ms={:.0f}",
-      account_.get_metadata(), transfer.get_total_bytes(),
+      get_account_name(account_), transfer.get_total_bytes(),
       to_milliseconds(start_time - admission_time_), to_milliseconds(sent_time - start_time),
       to_milliseconds(context_.runtime.now() - sent_time));
   progress_.transfer.reset();

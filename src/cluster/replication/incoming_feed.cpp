@@ -200,7 +200,7 @@ Result<void> IncomingFeed::run_probe(Sequence sequence, std::string_view transac
     TDB_TRY(host->open_link(link_->get_owner())
                 ->check_round_trip(context_.runtime.now() + kProbeTimeout));
   }
-  TDB_TRY(context_.directory.read_account(account_name_));
+  TDB_TRY(context_.directory.read_account(account_name_, account->get_key().account));
   TDB_TRY(account->wait_until_applied(sequence, context_.runtime.now() + kProbeTimeout));
   return account->prepare_ownership(transactions_ahead);
 }

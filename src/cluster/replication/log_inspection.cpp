@@ -1,5 +1,6 @@
 #include "cluster/replication/log_inspection.h"
 
+#include "cluster/log_epoch.h"
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
@@ -12,20 +13,6 @@ Result<bool> contains_head(txn::Account& account, const changelog::Head& head) {
   }
   TDB_TRY(own_head);
   return *own_head == head;
-}
-
-// Returns epoch 0 for sequence 0.
-Result<Epoch> read_epoch(txn::Account& account, Sequence sequence) {
-  if (sequence == Sequence{}) {
-    return Epoch{};
-  }
-  TDB_ASSIGN(const auto stream,
-             account.open_stream(Sequence{to_number(sequence) - 1}, txn::StreamEnd::kSequenced));
-  std::string bytes;
-  TDB_TRY(stream->read_records(bytes, 1));
-  std::string_view input = bytes;
-  TDB_ASSIGN(const changelog::Record record, changelog::parse_record(input));
-  return record.header.epoch;
 }
 
 Result<void> describe_records(txn::Account& account, const changelog::Head& base,

@@ -15,7 +15,7 @@ void TrackedRecord::observe(const std::optional<AccountRecord>& record) {
 }
 
 Result<void> TrackedRecord::refresh() {
-  const auto record = context_.replication.directory.read_account(record_.name);
+  const auto record = context_.replication.directory.read_account(record_.name, record_.id);
   if (!record.ok()) {
     context_.route_publisher.report_isolation();
     return record.error();

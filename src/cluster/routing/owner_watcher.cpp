@@ -130,7 +130,7 @@ void OwnerWatcher::poll_directory(const std::string& server) {
   TDB_PROBE("cluster.route_poll");
   const auto records = context_.registry.get_accounts(names, context_.get_read_deadline());
   for (std::size_t index = 0; records.ok() && index < entries.size(); ++index) {
-    entries[index]->observe_record((*records)[index]);
+    entries[index]->observe_lookup((*records)[index]);
   }
 }
 

@@ -38,7 +38,7 @@ RouteEntry::RouteEntry(RoutingContext& context, const AccountRecord& record)
     : context_(context),
       name_(record.name),
       id_(record.id),
-      record_order_(record.revision, record.epoch),
+      record_order_(record.is_undecided ? kAbsent : record.revision, record.epoch),
       owner_(record.owner.server) {}
 
 Result<std::shared_ptr<const Route>> RouteEntry::get_route(TimePoint deadline) {
@@ -95,7 +95,7 @@ void RouteEntry::refresh_route(const Route& failed_route, TimePoint deadline) {
   const TimePoint read_deadline = context_.get_read_deadline(deadline);
   bool has_new_address = false;
   if (const auto records = context_.registry.get_accounts({name_}, read_deadline); records.ok()) {
-    observe_record(records->front());
+    observe_lookup(records->front());
   }
   if (get_version() == failed_route.version && !failed_route.local_account) {
     const auto address = context_.addresses.refresh_address(failed_route.server, read_deadline);
@@ -153,6 +153,16 @@ void RouteEntry::observe_record(const std::optional<AccountRecord>& record) {
   }
 }
 
+void RouteEntry::observe_lookup(const std::optional<AccountRecord>& record) {
+  if (record && record->id == id_) {
+    observe_record(record);
+  } else if (const Result<bool> is_dropped =
+                 context_.registry.has_tombstone(id_, context_.get_read_deadline());
+             is_dropped.ok() && *is_dropped) {
+    observe_record(std::nullopt);
+  }
+}
+
 void RouteEntry::set_local_service(const AccountRecord& record, LocalService service) {
   Lock lock(lock_);
   std::swap(local_, service);
@@ -164,7 +174,7 @@ void RouteEntry::set_local_service(const AccountRecord& record, LocalService ser
 
 bool RouteEntry::apply_record(const AccountRecord& record) {
   const std::pair order(record.revision, record.epoch);
-  if (order <= record_order_) {
+  if (record.is_undecided || order <= record_order_) {
     return false;
   }
   record_order_ = order;

@@ -58,6 +58,9 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
 
   // Ignores an older record. nullopt, or another account of the same name, means a drop.
   void observe_record(const std::optional<AccountRecord>& record);
+  // Takes what the directory holds under the account's name. Reads the tombstone if that is not
+  // this account's record.
+  void observe_lookup(const std::optional<AccountRecord>& record);
   void set_local_service(const AccountRecord& record, LocalService service);
   // Makes waiting and later calls fail with `error`.
   void close(Error error);

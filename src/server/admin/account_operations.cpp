@@ -93,8 +93,9 @@ OperationResult update_account_limits(const ServerParts& server, Request& reques
 }
 
 OperationResult recover_account(const ServerParts& server, Request& request) {
-  TDB_TRY(server.node.recover_account(get_text(request.get_parameters(), "account"),
-                                      server.runtime.now() + kOperationTimeout));
+  const std::string name = get_text(request.get_parameters(), "account");
+  TDB_TRY(server.node.recover_account(name, server.runtime.now() + kOperationTimeout));
+  TDB_TRY(claim_logins(server, name, server.runtime.now() + kOperationTimeout));
   return json::object();
 }
 

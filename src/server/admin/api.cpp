@@ -17,6 +17,7 @@ struct Operation {
 
 constexpr Operation kOperations[] = {
     {"account/create", create_account, true},
+    {"account/discard", discard_copies, true},
     {"account/drop", drop_account, true},
     {"account/limits", update_account_limits, true},
     {"account/recover", recover_account, true},
@@ -24,6 +25,8 @@ constexpr Operation kOperations[] = {
     {"account/show", show_account},
     {"account/verify", verify_copy, true},
     {"copies/list", list_copies},
+    {"directory/rejoin", rejoin_cluster, true},
+    {"directory/survey", survey_disk, true},
     {"history/hash", find_history_hash},
     {"log/discard", discard_change_logs, true},
     {"log/find", find_change_log},

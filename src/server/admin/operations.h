@@ -23,6 +23,14 @@ OperationResult list_moves(const ServerParts& server, Request& request);
 OperationResult set_draining(const ServerParts& server, Request& request);
 OperationResult list_copies(const ServerParts& server, Request& request);
 
+OperationResult survey_disk(const ServerParts& server, Request& request);
+OperationResult rejoin_cluster(const ServerParts& server, Request& request);
+OperationResult discard_copies(const ServerParts& server, Request& request);
+
+// Claims every login of an account that this server serves, and returns the first error.
+Result<void> claim_logins(const ServerParts& server, const std::string& account_name,
+                          TimePoint deadline);
+
 // The named databases in `contents`, with their positions and checksums.
 Result<json::array> describe_databases(const txn::AccountContents& contents,
                                        const engine::Snapshot& snapshot);

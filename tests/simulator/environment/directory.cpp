@@ -73,6 +73,12 @@ std::unique_ptr<cluster::Directory> DirectoryService::create_client(
   return std::make_unique<DirectoryClient>(*this, std::move(host), std::move(on_commit));
 }
 
+void DirectoryService::begin_data_loss(cluster::MemoryDirectory& backup) {
+  lost_contents_.copy_from(contents_);
+  contents_.copy_from(backup);
+  has_lost_data_ = true;
+}
+
 bool DirectoryService::deliver_request(const std::string& host,
                                        const std::function<void()>& operation) {
   Process& root = scheduler_.get_root();

@@ -24,8 +24,12 @@ class DirectoryService {
   // may kill the process.
   std::unique_ptr<cluster::Directory> create_client(std::string host,
                                                     std::function<void()> on_commit);
-  // Direct access, without delays or faults.
-  cluster::Directory& get_contents() { return contents_; }
+  // Direct access, without delays or faults. During a data loss, to what has been lost.
+  cluster::MemoryDirectory& get_contents() { return has_lost_data_ ? lost_contents_ : contents_; }
+  // Makes the servers see `backup`, which may be empty.
+  void begin_data_loss(cluster::MemoryDirectory& backup);
+  void end_data_loss() { has_lost_data_ = false; }
+  bool has_lost_data() const { return has_lost_data_; }
   std::size_t get_pending_commit_count() const { return pending_commit_count_; }
 
   // The probability that a request is delayed for seconds, sent twice or lost, or its reply lost.
@@ -40,6 +44,8 @@ class DirectoryService {
   Scheduler& scheduler_;
   Fabric& fabric_;
   cluster::MemoryDirectory contents_;
+  cluster::MemoryDirectory lost_contents_;
+  bool has_lost_data_ = false;
   double fault_probability_ = 0;
   std::size_t pending_commit_count_ = 0;
 };

@@ -57,7 +57,8 @@ void ScriptedCluster::run(const Scenario& scenario,
         const auto network = cluster.fabric.create_network(kGatewayHost, [] {});
         const auto directory = cluster.directory.create_client(kGatewayHost, [] {});
         net::RpcNode rpc(cluster.root, *network);
-        cluster.gateway = cluster::make_gateway_router(cluster.root, *directory, rpc);
+        cluster::CheckedDirectory checked_directory(cluster.root, *directory);
+        cluster.gateway = cluster::make_gateway_router(cluster.root, checked_directory, rpc);
         for (Machine& machine : cluster.machines) {
           machine.start();
         }
@@ -115,6 +116,17 @@ Result<void> ScriptedCluster::insert_key(const std::string& account, const std::
   return run_transaction(account, [&](txn::Transaction& transaction) {
     return transaction.put(kSpace, key, std::nullopt, value);
   });
+}
+
+Result<void> ScriptedCluster::insert_key_locally(const std::string& server, AccountId id,
+                                                 const std::string& key) {
+  Result<void> result = Error{ErrorCode::kUnavailable, "the server is down"};
+  get_machine(server).call("session", [&](Server& process) {
+    result = run_on_owner(process, id, [&](txn::Transaction& transaction) {
+      return transaction.put(kSpace, key, std::nullopt, "value");
+    });
+  });
+  return result;
 }
 
 std::size_t ScriptedCluster::count_missing_keys(const std::string& account,

@@ -47,6 +47,8 @@ class ScriptedCluster {
   // Through the gateway.
   Result<void> insert_key(const std::string& account, const std::string& key,
                           std::size_t value_bytes = 8);
+  // On the server's own copy, without any routing.
+  Result<void> insert_key_locally(const std::string& server, AccountId id, const std::string& key);
   std::size_t count_missing_keys(const std::string& account, const std::vector<std::string>& keys);
   std::size_t count_stored_copies(const std::string& server);
 

@@ -74,10 +74,10 @@ void Clients::probe_writes(SimulatedAccount& account, TimePoint end) {
 // Outcomes may be unknown, but in the end the account must be gone, with all its copies.
 void Clients::create_and_drop_accounts(TimePoint end) {
   const std::string name = "transient";
-  const cluster::Registry registry(world_.directory.get_contents());
   while (true) {
     world_.root.sleep_for(world_.random.draw_duration(50ms, 3s));
-    const Result<cluster::AccountRecord> record = registry.get_account(name, kNoDeadline);
+    const Result<cluster::AccountRecord> record =
+        cluster::Registry(world_.directory.get_contents()).get_account(name, kNoDeadline);
     if (record.ok()) {
       world_.get_machine(record->owner.server).call("drop_account", [&](Server& server) {
         const Result<void> status = server.node->drop_account(name, server.process.now() + 1s);
@@ -88,7 +88,8 @@ void Clients::create_and_drop_accounts(TimePoint end) {
         std::ignore = server.node->create_account(
             name, [](const auto&) { return Result<void>(); }, server.process.now() + 1s);
       });
-    } else if (world_.directory.get_pending_commit_count() == 0) {
+    } else if (world_.directory.get_pending_commit_count() == 0 &&
+               !world_.directory.has_lost_data()) {
       return;
     }
   }

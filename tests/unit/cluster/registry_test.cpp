@@ -7,6 +7,7 @@
 
 #include "base/system_runtime.h"
 #include "base/task_group.h"
+#include "cluster/directory/copy_label.h"
 #include "cluster/directory/directory_writer.h"
 #include "cluster/directory/memory_directory.h"
 #include "cluster/directory/name_claims.h"
@@ -138,7 +139,43 @@ TEST(RecordsTest, RefusesNamesThatCouldEscapeAKeyOrAPath) {
   EXPECT_TRUE(validate_name("account", "_Shop-1.example").ok());
 }
 
+TEST(RecordsTest, RewriteKeepsUnknownFields) {
+  const std::string field = "\xa2\x06\x05later";  // Field 100, with 5 bytes.
+  const auto add_field = [&](const auto& record) {
+    return DirectoryEntry{"key", encode_record(record) + field, Revision{1}};
+  };
+  AccountRecord account =
+      decode_account(add_field(AccountRecord{.owner = {"a", CopyId{1}, field}})).value();
+  account.standby = std::exchange(account.owner, {"b", CopyId{2}});
+  EXPECT_TRUE(encode_record(account).ends_with(field));
+  EXPECT_EQ(decode_account({"key", encode_record(account), Revision{2}})->standby->unknown_fields,
+            field);
+  EXPECT_TRUE(encode_record(*decode_server(add_field(ServerRecord()))).ends_with(field));
+  EXPECT_TRUE(encode_record(*decode_login(add_field(LoginRecord()))).ends_with(field));
+}
+
+TEST_F(RegistryTest, RepeatedClaimOfALoginKeepsUnknownFields) {
+  const AccountRecord account = add_account("shop");
+  claim_login(writer_, {"shop", account.id, "\xa2\x06\x05later"}, "web").value();
+  claim_login(writer_, {"shop", account.id}, "web").value();
+  EXPECT_EQ(registry_.get_login("web", kNoDeadline)->unknown_fields, "\xa2\x06\x05later");
+}
+
+TEST_F(RegistryTest, OnlyATombstoneProvesADrop) {
+  const AccountRecord lost = add_account("lost");
+  directory_.commit({.writes = {{make_account_key("lost"), std::nullopt}}}, kNoDeadline).value();
+  EXPECT_TRUE(writer_.read_account("lost", lost.id).has_error(ErrorCode::kUnavailable));
+  const AccountRecord dropped = add_account("dropped");
+  writer_.write_account(dropped, nullptr).value();
+  EXPECT_EQ(writer_.read_account("dropped", dropped.id).value(), std::nullopt);
+}
+
 TEST(RecordsTest, RefusesAnUnknownFormat) {
+  const DirectoryEntry entry{"key", "\x08\x02", Revision{1}};
+  EXPECT_TRUE(decode_server(entry).has_error(ErrorCode::kCorruption));
+  EXPECT_TRUE(decode_login(entry).has_error(ErrorCode::kCorruption));
+  EXPECT_TRUE(decode_generation(entry).has_error(ErrorCode::kCorruption));
+  EXPECT_TRUE(decode_label(entry.value).has_error(ErrorCode::kCorruption));
   EXPECT_TRUE(decode_account({"key", "\x08\x02", Revision{1}}).has_error(ErrorCode::kCorruption));
 }
 

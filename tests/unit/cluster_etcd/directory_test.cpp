@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/system_runtime.h"
+#include "cluster/directory/checked_directory.h"
 #include "cluster/etcd/api.pb.h"
 
 namespace tenantdb::cluster::etcd {
@@ -13,13 +14,18 @@ class EmptyMember final : public net::GrpcConnection {
  public:
   explicit EmptyMember(const std::atomic<std::int64_t>& revision) : revision_(revision) {}
 
-  Result<net::GrpcResponse> call(std::string_view method, std::string_view, TimePoint) override {
+  Result<net::GrpcResponse> call(std::string_view method, std::string_view message,
+                                 TimePoint) override {
     if (method.ends_with("/Range")) {
       return encode_response(RangeResponse());
     }
     TxnResponse response;
     response.set_succeeded(true);
-    response.add_responses()->mutable_response_range();
+    TxnRequest request;
+    request.ParseFromString(std::string(message));
+    for (int index = 0; index < request.success_size(); ++index) {
+      response.add_responses()->mutable_response_range();
+    }
     return encode_response(response);
   }
 
@@ -43,7 +49,8 @@ TEST(EtcdDirectoryTest, RefusesAReadThatIsOlderThanAnEarlierAnswer) {
                            TimePoint) -> Result<std::unique_ptr<net::GrpcConnection>> {
     return std::make_unique<EmptyMember>(revision);
   };
-  const auto directory = make_directory(runtime, connect, {{"member"}});
+  const auto store = make_directory(runtime, connect, {{"member"}});
+  const auto directory = std::make_unique<CheckedDirectory>(runtime, *store);
   ASSERT_TRUE(directory->commit({.writes = {{"key", "value"}}}, kNoDeadline).value().applied);
 
   revision = 9;

@@ -57,7 +57,7 @@ TEST_F(ReadCoalescerTest, WaitingReadsShareTheNextRequestAndNeverASentOne) {
   received_.wait();
   start_read({"c", "a"}, 2);
   start_read({"b", "c"}, 2);
-  start_read(Keys(kMaxDirectoryOperations, "d"), 3);
+  start_read(Keys(kMaxStoreOperations, "d"), 3);
   finish_reads();
   EXPECT_EQ(requests_, (std::vector<Keys>{{"a"}, {"a", "b", "c"}, {"d"}}));
 }

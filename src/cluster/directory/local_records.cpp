@@ -1,0 +1,187 @@
+#include "cluster/directory/local_records.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/task_group.h"
+#include "cluster/directory/copy_label.h"
+#include "cluster/directory/directory.pb.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+// Labels that are written at the same time share one WAL sync.
+constexpr std::size_t kMaxParallelWrites = 64;
+
+}  // namespace
+
+LocalRecords::LocalRecords(Runtime& runtime, FileSystem& file_system, txn::Store& store,
+                           const std::string& data_directory)
+    : runtime_(runtime),
+      file_system_(file_system),
+      store_(store),
+      dropped_path_(data_directory + "/dropped_accounts") {}
+
+Result<void> LocalRecords::load_records() {
+  for (const auto& copy : store_.list_copies()) {
+    TDB_TRY(decode_label(copy->get_metadata()));
+  }
+  const Result<std::string> bytes =
+      runtime_.run_blocking([&] { return read_file(file_system_, dropped_path_); });
+  if (bytes.has_error(ErrorCode::kNotFound)) {
+    return {};
+  }
+  TDB_TRY(bytes);
+  wire::DroppedAccounts message;
+  if (!message.ParseFromString(*bytes) || message.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kCorruption,
+                      "unreadable file: path={} format_version={} expected={}", dropped_path_,
+                      message.format_version(), kFormatVersion);
+  }
+  const std::lock_guard file_guard(dropped_file_mutex_);
+  const std::lock_guard guard(mutex_);
+  for (const wire::DroppedAccount& account : message.accounts()) {
+    dropped_accounts_[AccountId{account.id()}] = Generation{account.generation()};
+  }
+  return {};
+}
+
+void LocalRecords::observe_record(const AccountRecord& record) {
+  const std::lock_guard guard(mutex_);
+  std::shared_ptr<Entry>& entry = entries_[record.id];
+  if (!entry) {
+    entry = std::make_shared<Entry>();
+  }
+  if (is_newer(record, entry->record)) {
+    entry->record = record;
+  }
+}
+
+Result<void> LocalRecords::prepare_write(const AccountRecord& before, const AccountRecord& after) {
+  // A move's destination becomes the owner without being published.
+  for (const CopyLocation& candidate : after.candidates) {
+    if (const auto copy = store_.find_copy({after.id, after.owner.copy_id});
+        copy && after.move && after.move->destination == candidate.server &&
+        (!before.move || std::ranges::count(before.candidates, candidate) == 0) &&
+        before.standby != candidate) {
+      observe_record(before);
+      TDB_TRY(write_label(*copy, &before, &candidate));
+    }
+  }
+  const bool adds_standby =
+      after.standby && after.standby != before.standby && after.standby != before.owner;
+  // The retired copy's label may be the only one that names this copy as a member.
+  const bool retires_standby =
+      before.standby && std::ranges::count(get_copy_servers(after), before.standby->server) == 0;
+  if (!adds_standby && !retires_standby) {
+    return {};
+  }
+  const std::shared_ptr<txn::Account> copy = store_.find_copy({after.id, after.owner.copy_id});
+  if (!copy) {
+    return make_error(ErrorCode::kNotFound, "the owner's copy is missing: account={}", after.name);
+  }
+  observe_record(before);
+  return write_label(*copy, &before, adds_standby ? &*after.standby : nullptr);
+}
+
+void LocalRecords::observe_drop(AccountId id, Generation generation) {
+  {
+    const std::lock_guard guard(mutex_);
+    const auto [entry, is_new] = dropped_accounts_.emplace(id, generation);
+    drop_count_ += is_new || std::exchange(entry->second, generation) != generation ? 1 : 0;
+  }
+  // A drop must succeed on a full disk. save_records() repeats the write.
+  std::ignore = save_dropped_accounts();
+}
+
+Result<void> LocalRecords::save_records() {
+  std::unique_lock lock(mutex_);
+  std::set<AccountId> unused_ids;
+  for (const auto& [id, entry] : entries_) {
+    unused_ids.insert(unused_ids.end(), id);
+  }
+  lock.unlock();
+  const std::vector<std::shared_ptr<txn::Account>> copies = store_.list_copies();
+  std::vector<txn::Account*> outdated_copies;
+  lock.lock();
+  const auto previous_revisions = std::exchange(saved_revisions_, {});
+  for (const auto& copy : copies) {
+    const txn::CopyKey key = copy->get_key();
+    unused_ids.erase(key.account);
+    const auto saved = previous_revisions.find(key);
+    const Revision revision = saved == previous_revisions.end() ? kAbsent : saved->second;
+    saved_revisions_.emplace_hint(saved_revisions_.end(), key, revision);
+    if (const auto entry = entries_.find(key.account);
+        entry != entries_.end() && entry->second->record.revision > revision) {
+      outdated_copies.push_back(copy.get());
+    }
+  }
+  for (const AccountId id : unused_ids) {
+    entries_.erase(id);
+  }
+  lock.unlock();
+  // A label that cannot be written, as that of a copy that is being deleted, stays outdated.
+  run_in_parallel(runtime_, outdated_copies.size(), kMaxParallelWrites,
+                  [&](std::size_t index) { std::ignore = save_label(*outdated_copies[index]); });
+  return save_dropped_accounts();
+}
+
+Result<void> LocalRecords::write_label(txn::Account& copy, const AccountRecord* before,
+                                       const CopyLocation* standby) {
+  std::unique_lock lock(mutex_);
+  const auto position = entries_.find(copy.get_key().account);
+  if (position == entries_.end()) {
+    return make_error(ErrorCode::kNotFound, "no record is known: account_id={:016x}",
+                      to_number(copy.get_key().account));
+  }
+  const std::shared_ptr<Entry> entry = position->second;
+  const AccountRecord record = entry->record;
+  lock.unlock();
+
+  const std::lock_guard label_guard(entry->label_mutex);
+  CopyLabel label = get_label(copy);
+  label.update_record(record);
+  if (standby != nullptr && before->revision == label.record->revision &&
+      std::ranges::count(label.pending_standbys, *standby) == 0) {
+    label.pending_standbys.push_back(*standby);
+  }
+  TDB_TRY(copy.set_metadata(encode_label(label)));
+  lock.lock();
+  saved_revisions_[copy.get_key()] = label.record->revision;
+  return {};
+}
+
+Result<void> LocalRecords::save_dropped_accounts() {
+  const std::lock_guard file_guard(dropped_file_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::size_t drop_count = drop_count_;
+  if (drop_count == saved_drop_count_) {
+    return {};
+  }
+  wire::DroppedAccounts message;
+  message.set_format_version(kFormatVersion);
+  for (const auto& [id, generation] : dropped_accounts_) {
+    wire::DroppedAccount& account = *message.add_accounts();
+    account.set_id(to_number(id));
+    account.set_generation(to_number(generation));
+  }
+  lock.unlock();
+  TDB_TRY(runtime_.run_blocking(
+      [&] { return replace_file(file_system_, dropped_path_, message.SerializeAsString()); }));
+  saved_drop_count_ = drop_count;
+  return {};
+}
+
+std::optional<AccountRecord> LocalRecords::find_record(AccountId id) const {
+  const std::lock_guard guard(mutex_);
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? std::nullopt : std::optional(entry->second->record);
+}
+
+DroppedAccounts LocalRecords::get_dropped_accounts() const {
+  const std::lock_guard guard(mutex_);
+  return dropped_accounts_;
+}
+
+}  // namespace tenantdb::cluster

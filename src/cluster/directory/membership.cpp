@@ -1,0 +1,133 @@
+#include "cluster/directory/membership.h"
+
+#include "base/log.h"
+#include "base/task_group.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr std::size_t kMaxParallelSurveys = 8;
+
+}  // namespace
+
+Membership::Membership(Runtime& runtime, FileSystem& file_system, CheckedDirectory& directory,
+                       net::RpcNode& rpc, txn::Store& store, const ServerIdentity& identity,
+                       const ClusterOptions& options, Host& host)
+    : runtime_(runtime),
+      store_(store),
+      server_(identity.name),
+      copy_count_(options.copy_count),
+      host_(host),
+      local_records_(runtime, file_system, store, identity.data_directory),
+      writer_(runtime, directory, identity.name, options.directory_timeout, &local_records_),
+      registration_(runtime, file_system, directory, writer_, rpc, store, identity),
+      inventory_(runtime, directory, writer_, registration_, local_records_, store, identity.name) {
+}
+
+Result<void> Membership::load_local_records() {
+  if (!has_local_records_) {
+    TDB_TRY(local_records_.load_records());
+    has_local_records_ = true;
+  }
+  return {};
+}
+
+Result<void> Membership::join_cluster() {
+  const std::lock_guard guard(join_mutex_);
+  TDB_TRY(load_local_records());
+  if (registration_.has_expired()) {
+    needs_assignment_ = true;
+    TDB_TRY(registration_.register_server());
+  }
+  if (!needs_assignment_) {
+    TDB_ASSIGN(needs_assignment_, inventory_.has_new_explanation());
+  }
+  if (needs_assignment_) {
+    TDB_ASSIGN(auto assignments,
+               inventory_.match_copies(std::bind_front(&Membership::is_in_use, this)));
+    host_.assign_copies(std::move(assignments), registration_.get_record());
+    needs_assignment_ = false;
+  }
+  return {};
+}
+
+void Membership::run_maintenance() {
+  const Result<void> result = join_cluster();
+  if (result.ok()) {
+    logged_join_error_.clear();
+  } else if (result.has_error(ErrorCode::kFailedPrecondition) &&
+             std::exchange(logged_join_error_, result.error().message) != result.error().message) {
+    log_error("could not renew the registration: {}", result.error().message);
+  }
+  observe_confirmed_records();
+  std::ignore = local_records_.save_records();  // The next call repeats it.
+}
+
+std::set<AccountId> Membership::observe_confirmed_records() {
+  std::set<AccountId> ids;
+  for (const AccountRecord& record : host_.list_confirmed_records()) {
+    local_records_.observe_record(record);
+    ids.insert(record.id);
+  }
+  return ids;
+}
+
+Result<ServerSurvey> Membership::survey_disk() {
+  const std::lock_guard guard(join_mutex_);
+  TDB_TRY(load_local_records());
+  TDB_ASSIGN(ServerRecord record, registration_.suspend_registration());
+  const std::set<AccountId> active_ids = observe_confirmed_records();
+  const std::vector<std::shared_ptr<txn::Account>> copies = store_.list_copies();
+  ServerSurvey survey{.server = std::move(record),
+                      .generation = registration_.get_known_generation(),
+                      .copy_count = copy_count_,
+                      .copies = std::vector<SurveyedCopy>(copies.size()),
+                      .dropped_accounts = local_records_.get_dropped_accounts()};
+  run_in_parallel(
+      runtime_, copies.size(), kMaxParallelSurveys,
+      [&](std::size_t index) {
+        SurveyedCopy& copy = survey.copies[index] = survey_copy(*copies[index], server_);
+        copy.is_active = active_ids.contains(copy.account_id);
+        if (const std::optional<AccountRecord> current =
+                local_records_.find_record(copy.account_id)) {
+          copy.label.update_record(*current);
+        }
+      },
+      Placement::kBulkLoop);
+  return survey;
+}
+
+void Membership::begin_creation(AccountId id) {
+  const std::lock_guard guard(creations_mutex_);
+  creations_.insert(id);
+}
+
+void Membership::end_creation(AccountId id) {
+  const std::lock_guard guard(creations_mutex_);
+  creations_.erase(id);
+}
+
+bool Membership::is_in_use(const std::string& name, AccountId id) const {
+  // A new account gets its role before its creation ends.
+  if (const std::lock_guard guard(creations_mutex_); creations_.contains(id)) {
+    return true;
+  }
+  return host_.has_role(name, id);
+}
+
+Result<void> Membership::adopt_copy(const std::string& name) {
+  {
+    const std::lock_guard guard(join_mutex_);
+    TDB_TRY(inventory_.adopt_copy(name));
+  }
+  log_warning("recovered by an operator: account={}", name);
+  return join_cluster();
+}
+
+Result<void> Membership::discard_copies(const std::string& name) {
+  TDB_TRY(join_cluster());
+  const std::lock_guard guard(join_mutex_);
+  return inventory_.discard_copies(name, std::bind_front(&Membership::is_in_use, this));
+}
+
+}  // namespace tenantdb::cluster

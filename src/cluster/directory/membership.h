@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/directory/copy_inventory.h"
+#include "cluster/directory/survey.h"
+#include "cluster/options.h"
+
+namespace tenantdb::cluster {
+
+// Ties one server and its disk to the directory: when it starts, and again whenever the directory
+// has been rebuilt or the server's name has been used by another process. Thread-safe.
+class Membership {
+ public:
+  // The part of the server that gives copies their roles.
+  class Host {
+   public:
+    // Gives the copies a role, or shows their record to the one that they have.
+    virtual void assign_copies(std::vector<CopyInventory::Assignment> assignments,
+                               const ServerRecord& registration) = 0;
+    virtual bool has_role(const std::string& name, AccountId id) const = 0;
+    // The current records of the copies whose role this process has confirmed.
+    virtual std::vector<AccountRecord> list_confirmed_records() const = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
+  Membership(Runtime& runtime, FileSystem& file_system, CheckedDirectory& directory,
+             net::RpcNode& rpc, txn::Store& store, const ServerIdentity& identity,
+             const ClusterOptions& options, Host& host);
+
+  DirectoryWriter& get_writer() { return writer_; }
+  Registration& get_registration() { return registration_; }
+  LocalRecords& get_local_records() { return local_records_; }
+  const CopyInventory& get_inventory() const { return inventory_; }
+
+  // Registers the server and assigns its copies, as far as either is due. The errors are those of
+  // Registration::register_server().
+  Result<void> join_cluster();
+  // Call it about once a second after the first join_cluster().
+  void run_maintenance();
+  // From here until the end of the rebuild, the server changes no record.
+  Result<ServerSurvey> survey_disk();
+
+  // Keeps the copy of an account that is being created, until end_creation().
+  void begin_creation(AccountId id);
+  void end_creation(AccountId id);
+
+  // As in CopyInventory. adopt_copy() also assigns the copy.
+  Result<void> adopt_copy(const std::string& name);
+  Result<void> discard_copies(const std::string& name);
+
+ private:
+  // Requires: `join_mutex_` is held.
+  Result<void> load_local_records();
+  bool is_in_use(const std::string& name, AccountId id) const;
+  // Returns the accounts of Host::list_confirmed_records().
+  std::set<AccountId> observe_confirmed_records();
+
+  Runtime& runtime_;
+  txn::Store& store_;
+  const std::string server_;
+  const int copy_count_;
+  Host& host_;
+  LocalRecords local_records_;
+  DirectoryWriter writer_;
+  Registration registration_;
+  CopyInventory inventory_;
+  Mutex join_mutex_;                // Held while copies are matched, adopted or discarded.
+  bool has_local_records_ = false;  // Guarded by `join_mutex_`.
+  bool needs_assignment_ = false;   // Guarded by `join_mutex_`.
+  std::string logged_join_error_;   // Used only by run_maintenance().
+  mutable std::mutex creations_mutex_;
+  std::set<AccountId> creations_;  // Guarded by `creations_mutex_`.
+};
+
+}  // namespace tenantdb::cluster

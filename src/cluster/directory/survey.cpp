@@ -1,0 +1,101 @@
+#include "cluster/directory/survey.h"
+
+#include "cluster/directory/directory.pb.h"
+#include "cluster/directory/record_codec.h"
+#include "cluster/log_epoch.h"
+#include "txn/account.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+
+void encode_copy(const SurveyedCopy& copy, wire::SurveyedCopy& message) {
+  message.set_account_id(to_number(copy.account_id));
+  message.set_copy_id(to_number(copy.location.copy_id));
+  message.set_label(encode_label(copy.label));
+  message.set_condition(to_number(copy.condition));
+  message.set_is_active(copy.is_active);
+  message.set_sequence(to_number(copy.head.sequence));
+  message.set_hash(copy.head.hash);
+  message.set_committed(to_number(copy.committed));
+  if (copy.last_epoch) {
+    message.set_last_epoch(to_number(*copy.last_epoch));
+  }
+  message.mutable_logins()->Assign(copy.logins.begin(), copy.logins.end());
+}
+
+Result<SurveyedCopy> decode_copy(const wire::SurveyedCopy& message, const std::string& server) {
+  TDB_ASSIGN(CopyLabel label, decode_label(message.label()));
+  return SurveyedCopy{.account_id = AccountId{message.account_id()},
+                      .location = {server, CopyId{message.copy_id()}},
+                      .label = std::move(label),
+                      .condition = static_cast<SurveyedCondition>(message.condition()),
+                      .is_active = message.is_active(),
+                      .head = {Sequence{message.sequence()}, message.hash()},
+                      .committed = Sequence{message.committed()},
+                      .last_epoch = message.has_last_epoch()
+                                        ? std::optional(Epoch{message.last_epoch()})
+                                        : std::nullopt,
+                      .logins = {message.logins().begin(), message.logins().end()}};
+}
+
+}  // namespace
+
+SurveyedCopy survey_copy(txn::Account& copy, const std::string& server) {
+  const txn::Progress progress = copy.get_progress();
+  SurveyedCopy survey{.account_id = copy.get_key().account,
+                      .location = {server, copy.get_key().copy},
+                      .label = get_label(copy),
+                      .head = progress.sequenced,
+                      .committed = progress.committed};
+  if (copy.is_awaiting_snapshot()) {
+    survey.condition = SurveyedCondition::kIncomplete;
+    return survey;
+  }
+  if (const Result<Epoch> epoch = read_epoch(copy, survey.head.sequence); epoch.ok()) {
+    survey.last_epoch = *epoch;
+  }
+  if (copy.get_quarantine_reason()) {
+    survey.condition = SurveyedCondition::kDamaged;
+  }
+  return survey;
+}
+
+std::string encode_survey(const ServerSurvey& survey) {
+  wire::Survey message;
+  message.set_format_version(kFormatVersion);
+  message.set_server(encode_record(survey.server));
+  message.set_generation(to_number(survey.generation));
+  message.set_copy_count(survey.copy_count);
+  for (const SurveyedCopy& copy : survey.copies) {
+    encode_copy(copy, *message.add_copies());
+  }
+  for (const auto& [id, generation] : survey.dropped_accounts) {
+    wire::DroppedAccount& account = *message.add_dropped_accounts();
+    account.set_id(to_number(id));
+    account.set_generation(to_number(generation));
+  }
+  return message.SerializeAsString();
+}
+
+Result<ServerSurvey> decode_survey(const std::string& bytes) {
+  wire::Survey message;
+  if (!message.ParseFromString(bytes) || message.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unreadable survey: format_version={} expected={}", message.format_version(),
+                      kFormatVersion);
+  }
+  ServerSurvey survey{.generation = Generation{message.generation()},
+                      .copy_count = message.copy_count()};
+  TDB_ASSIGN(survey.server, decode_server({"(a survey)", message.server(), Revision{1}}));
+  for (const wire::SurveyedCopy& copy : message.copies()) {
+    TDB_ASSIGN(survey.copies.emplace_back(), decode_copy(copy, survey.server.identity.name));
+  }
+  for (const wire::DroppedAccount& account : message.dropped_accounts()) {
+    survey.dropped_accounts[AccountId{account.id()}] = Generation{account.generation()};
+  }
+  return survey;
+}
+
+}  // namespace tenantdb::cluster

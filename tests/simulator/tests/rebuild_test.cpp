@@ -1,0 +1,99 @@
+#include <gmock/gmock.h>
+
+#include "simulator/directory_rebuild.h"
+#include "simulator/tests/scripted_cluster.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+cluster::RebuildPlan rebuild(ScriptedCluster& cluster) {
+  return rebuild_directory(cluster.root, cluster.fabric, cluster.directory, cluster.machines)
+      .value();
+}
+
+// The sole owner needs nobody for its commits, so it keeps acknowledging them in the partition. The
+// other copy has a label, and in the backup a record, that name it as the owner.
+TEST(RebuildTest, PartitionedOwnerStaysTheOnlyOne) {
+  for (const bool has_backup : {false, true}) {
+    ScriptedCluster::run(make_scripted_scenario(2, 2), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      const AccountId id = cluster.get_record("shop").id;
+      cluster::MemoryDirectory backup;
+      if (has_backup) {
+        backup.copy_from(cluster.directory.get_contents());
+      }
+      cluster.get_machine("s0").cut_power(std::nullopt);
+      cluster.insert_key("shop", "failover").value();
+      cluster.isolate_host("s1");
+      cluster.directory.begin_data_loss(backup);
+      cluster.get_machine("s0").start();
+      cluster.root.sleep_for(1s);
+
+      EXPECT_EQ(rebuild(cluster).undecided_accounts.size(), 1);
+      cluster.root.sleep_for(20s);
+      EXPECT_FALSE(cluster.insert_key_locally("s0", id, "second owner").ok());
+      EXPECT_TRUE(cluster.insert_key_locally("s1", id, "partitioned").ok());
+
+      cluster.fabric.unblock_all_links();
+      cluster.root.sleep_for(20s);
+      EXPECT_FALSE(cluster.insert_key_locally("s0", id, "second owner").ok());
+      // s0 has confirmed the backup's record, which may stop s1 until the next rebuild.
+      const bool has_committed = cluster.insert_key_locally("s1", id, "healed").ok();
+      EXPECT_TRUE(has_committed || has_backup);
+      EXPECT_TRUE(rebuild(cluster).undecided_accounts.empty());
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"failover", "partitioned", "healed"}),
+                has_committed ? 0 : 1);
+    });
+  }
+}
+
+// Both former members lose power at the moment at which the account has left them.
+TEST(RebuildTest, LabelsLeadToAnAbsentDestination) {
+  for (const int copy_count : {1, 2}) {
+    ScriptedCluster::run(make_scripted_scenario(3, copy_count), [](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      cluster.root.sleep_for(2s);
+      const auto standby = cluster.get_record("shop").standby;
+      const std::string destination = standby && standby->server == "s1" ? "s2" : "s1";
+      cluster.move_account("shop", destination).value();
+      cluster.insert_key("shop", "moved").value();
+      cluster::MemoryDirectory empty_directory;
+      cluster.directory.begin_data_loss(empty_directory);
+      for (Machine& machine : cluster.machines) {
+        machine.cut_power(machine.get_name() == destination ? 5s : 1ms);
+      }
+      cluster.root.sleep_for(1s);
+      for (const auto& [name, record] : rebuild(cluster).contents.accounts) {
+        EXPECT_TRUE(record.is_undecided);
+      }
+
+      cluster.root.sleep_for(10s);
+      EXPECT_EQ(cluster.count_stored_copies(destination), 1);
+      EXPECT_TRUE(rebuild(cluster).undecided_accounts.empty());
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"moved"}), 0);
+    });
+  }
+}
+
+TEST(RebuildTest, RunningPairCommitsThroughARebuildFromABackup) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    cluster::MemoryDirectory backup;
+    backup.copy_from(cluster.directory.get_contents());
+    cluster.create_account("shop", "s0");
+    Writer writer(cluster, "shop");
+    cluster.root.sleep_for(100ms);
+    cluster.directory.begin_data_loss(backup);
+    cluster.root.sleep_for(25s);
+    EXPECT_TRUE(rebuild(cluster).undecided_accounts.empty());
+    cluster.root.sleep_for(3s);
+    cluster.move_account("shop", "s2").value();
+    writer.stop();
+    EXPECT_EQ(writer.get_error_count(), 0);
+    EXPECT_LT(to_milliseconds(writer.get_longest_stall()), 100);
+    EXPECT_EQ(writer.count_missing_keys(), 0);
+  });
+}
+
+}  // namespace
+}  // namespace tenantdb::simulator

@@ -1,0 +1,116 @@
+#include "cluster/directory/rebuild_plan.h"
+
+#include <gmock/gmock.h>
+
+namespace tenantdb::cluster {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr AccountId kId{7};
+
+CopyLocation make_location(const std::string& server) {
+  return {server, static_cast<CopyId>(server.front())};
+}
+
+AccountRecord make_record(int revision, const std::string& owner, const std::string& standby = "") {
+  return {.name = "shop",
+          .id = kId,
+          .epoch = static_cast<Epoch>(revision),
+          .owner = make_location(owner),
+          .standby = standby.empty() ? std::nullopt : std::optional(make_location(standby)),
+          .revision = Revision{revision}};
+}
+
+class RebuildPlanTest : public testing::Test {
+ protected:
+  ServerSurvey& add_server(const std::string& name) {
+    return surveys_.emplace_back(
+        ServerSurvey{.server = {.identity = {.name = name}}, .copy_count = 2});
+  }
+
+  SurveyedCopy& add_copy(const std::string& server, std::optional<AccountRecord> record,
+                         std::uint64_t epoch, std::uint64_t sequence) {
+    return add_server(server).copies.emplace_back(SurveyedCopy{.account_id = kId,
+                                                               .location = make_location(server),
+                                                               .label = {"shop", std::move(record)},
+                                                               .head = {Sequence{sequence}, epoch},
+                                                               .last_epoch = Epoch{epoch}});
+  }
+
+  // Returns the owner, or why there is none.
+  std::string decide_owner(bool is_fleet_complete) {
+    plan_ = plan_rebuild(previous_, surveys_, is_fleet_complete);
+    if (plan_.contents.accounts.empty()) {
+      return "dropped";
+    }
+    return plan_.undecided_accounts.empty() ? plan_.contents.accounts.at("shop").owner.server
+                                            : plan_.undecided_accounts.front().reason;
+  }
+
+  DirectoryContents previous_;
+  std::vector<ServerSurvey> surveys_;
+  RebuildPlan plan_;
+};
+
+TEST_F(RebuildPlanTest, LaterEpochWinsOverALongerLogAndTheRecordsOwner) {
+  add_copy("a", make_record(2, "a", "b"), 2, 110);
+  add_copy("b", make_record(2, "a", "b"), 3, 101).logins = {"web"};
+  EXPECT_EQ(decide_owner(false), "b");
+  const AccountRecord& record = plan_.contents.accounts.at("shop");
+  EXPECT_FALSE(record.standby);
+  EXPECT_GT(record.epoch, Epoch{3});
+  EXPECT_EQ(plan_.contents.logins.at("web").account_id, kId);
+}
+
+TEST_F(RebuildPlanTest, AbsentMemberOrPendingStandbyLeavesItUndecided) {
+  add_copy("a", make_record(2, "a", "b"), 2, 100).label.pending_standbys = {make_location("c")};
+  EXPECT_THAT(decide_owner(false), HasSubstr("server=b"));
+  add_copy("b", make_record(2, "a", "b"), 2, 100);
+  EXPECT_THAT(decide_owner(false), HasSubstr("server=c"));
+  add_copy("c", std::nullopt, 4, 120);
+  EXPECT_EQ(decide_owner(false), "c");
+}
+
+TEST_F(RebuildPlanTest, MemberWithoutItsCopyRequiresTheWholeFleet) {
+  add_copy("a", make_record(2, "a", "b"), 2, 100);
+  add_server("b");
+  EXPECT_THAT(decide_owner(false), HasSubstr("--servers"));
+  EXPECT_EQ(decide_owner(true), "a");
+  EXPECT_EQ(plan_.warnings.size(), 1);
+}
+
+TEST_F(RebuildPlanTest, RetiredCopyAloneNeverServes) {
+  add_copy("a", make_record(5, "b"), 2, 100);
+  add_server("b");
+  EXPECT_THAT(decide_owner(true), HasSubstr("missing"));
+}
+
+TEST_F(RebuildPlanTest, CopiesWithoutLabelsRequireTheWholeFleetAndASecondCopy) {
+  previous_.accounts["shop"] = make_record(1, "a");
+  add_copy("a", std::nullopt, 2, 100);
+  add_server("c");
+  EXPECT_THAT(decide_owner(true), HasSubstr("dropped account"));
+  add_copy("b", std::nullopt, 2, 101);
+  EXPECT_THAT(decide_owner(false), HasSubstr("--servers"));
+  EXPECT_EQ(decide_owner(true), "b");
+}
+
+TEST_F(RebuildPlanTest, DamagedCopyWithLaterCommitsLeavesItUndecided) {
+  add_copy("a", make_record(2, "a", "b"), 2, 100);
+  add_copy("b", make_record(2, "a", "b"), 3, 150).condition = SurveyedCondition::kDamaged;
+  EXPECT_THAT(decide_owner(true), HasSubstr("conflict"));
+}
+
+TEST_F(RebuildPlanTest, DropHoldsUnlessAnOperatorHasRecoveredTheAccountSince) {
+  previous_.accounts["shop"] = make_record(2, "a");
+  add_server("b").dropped_accounts[kId] = Generation{0};
+  SurveyedCopy& copy = add_copy("a", make_record(2, "a"), 2, 100);
+  EXPECT_EQ(decide_owner(true), "dropped");
+  copy.label.record->revision = make_revision(Generation{1}, Revision{1});
+  EXPECT_EQ(decide_owner(true), "a");
+  EXPECT_EQ(plan_.contents.generation, Generation{2});
+}
+
+}  // namespace
+}  // namespace tenantdb::cluster
