@@ -1,7 +1,7 @@
 """Samples the resources of a process, and detects their growth."""
 
 import os
-import time
+import threading
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Callable, Iterator
@@ -46,9 +46,12 @@ def sample_peaks(get_pid: Callable[[], int], data_directory: Path) -> Iterator[S
         with suppress(OSError, LookupError):
             for name, value in sample_resources(get_pid(), data_directory).items():
                 peaks[PEAK_PREFIX + name] = max(value, peaks.get(PEAK_PREFIX + name, 0))
-        time.sleep(PEAK_SAMPLE_SECONDS)
 
-    with run_in_background(update_peaks):
+    def sample_until_stopped(stop_event: threading.Event) -> None:
+        while not stop_event.wait(PEAK_SAMPLE_SECONDS):
+            update_peaks()
+
+    with run_in_background(sample_until_stopped):
         yield peaks
         update_peaks()
 
