@@ -151,6 +151,8 @@ enum class ErrorNumber : std::uint16_t {
   kDivisionByZero = 1365,
   kWrongValueForColumn = 1366,
   kIllegalValueForType = 1367,
+  kCheckOptionOnReadOnlyView = 1368,
+  kCheckOptionFailed = 1369,
   kPasswordHashFormat = 1372,
   kTooManyParameters = 1390,
   kKeyPartZero = 1391,

@@ -119,6 +119,7 @@ class Session {
 
   virtual SessionStatus get_status() const = 0;
   virtual std::string_view get_database() const = 0;
+  virtual Charset get_client_charset() const = 0;
   virtual Duration get_wait_timeout() const = 0;
 
   // The state that a session needs to continue on another server comes in two parts.

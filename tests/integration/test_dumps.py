@@ -213,3 +213,18 @@ def test_change_log_has_whole_executable_comments(account: Account) -> None:
     statement = "CREATE DATABASE shop /*!40100 DEFAULT CHARACTER SET latin1 */"
     account.execute(statement, "FLUSH BINARY LOGS")
     assert account.read_change_log("shop")[0]["ddl"] == statement
+
+
+@pytest.mark.parametrize("script", ["cascades", "engines", "fulltext_myisam", "view_options"])
+def test_own_dump_loads_into_another_account(account: Account, script: str) -> None:
+    source = Tenant.create_in_account(account)
+    # The scripts have statements that must fail.
+    subprocess.run([*source.make_command("mariadb"), "--force", source.database], check=True,
+                   input=(DUMPS.parent / "queries" / f"{script}.sql").read_bytes(),
+                   capture_output=True)
+    destination = Tenant.create_in_account(account.cluster.create_account())
+    import_dump(destination, create_dump(source))
+    assert read_rows(destination) == read_rows(source) != {}
+    assert read_definitions(destination) == read_definitions(source)
+    query = "SELECT table_name, check_option, collation_connection FROM information_schema.views"
+    assert destination.execute(query) == source.execute(query)

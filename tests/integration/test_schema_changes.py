@@ -20,8 +20,7 @@ UNSUPPORTED_STATEMENTS = [
     "CREATE TABLE x (a INT) PARTITION BY HASH (a)",
     "CREATE TABLE x (a POINT)",
     "CREATE TABLE x (a INT) WITH SYSTEM VERSIONING",
-    "CREATE VIEW x AS SELECT a FROM t WITH CHECK OPTION",
-    "CREATE TABLE x (a CHAR(1) CHARSET sjis)",
+    "CREATE TABLE x (a CHAR(1) CHARSET ujis)",
     "GRANT SELECT ON t TO x",
     "FLUSH TABLES WITH READ LOCK",
     "SET sql_safe_updates = 1",
@@ -315,3 +314,14 @@ def test_index_build_includes_a_transaction_that_was_open(
             assert build.result() == expected_error
     assert tenant.execute("SELECT COUNT(*) FROM t WHERE k = -1") == [(row_count,)]
     account.verify()
+
+
+@pytest.mark.parametrize("isolation", ["READ COMMITTED", "REPEATABLE READ"])
+def test_concurrent_inserts_number_a_group_consecutively(tenant: Tenant, isolation: str) -> None:
+    tenant.execute("CREATE TABLE t (g INT, n INT AUTO_INCREMENT, PRIMARY KEY (g, n)) ENGINE=MyISAM")
+    statements = [f"SET SESSION TRANSACTION ISOLATION LEVEL {isolation}",
+                  *(f"INSERT INTO t (g) VALUES ({index // 10})" for index in range(50))]
+    with ThreadPoolExecutor(WRITER_COUNT) as pool:
+        list(pool.map(lambda _: tenant.execute(*statements), range(WRITER_COUNT)))
+    assert tenant.execute("SELECT DISTINCT COUNT(*), MAX(n) FROM t GROUP BY g") == [
+        (10 * WRITER_COUNT, 10 * WRITER_COUNT)]

@@ -260,7 +260,8 @@ void HostedSession::report_slow_query(std::string_view statement, Duration durat
   if (context_.options.slow_query_hook) {
     context_.options.slow_query_hook(
         {header_.account_name, header_.identity.login_name, session_->get_database(),
-         redact_statement(statement, session_->get_status()), duration});
+         redact_statement(statement, session_->get_status(), session_->get_client_charset()),
+         duration});
   }
 }
 

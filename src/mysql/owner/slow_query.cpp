@@ -6,10 +6,12 @@
 
 namespace tenantdb::mysql {
 
-std::string redact_statement(std::string_view text, const sql::SessionStatus& status) {
+std::string redact_statement(std::string_view text, const sql::SessionStatus& status,
+                             sql::Charset charset) {
   constexpr std::size_t kMaxBytes = 1024;
   // Double quotes are always read as strings: sql_mode may have changed within `text`.
-  sql::Lexer lexer(text, {.no_backslash_escapes = status.has_no_backslash_escapes});
+  sql::Lexer lexer(text,
+                   {.no_backslash_escapes = status.has_no_backslash_escapes, .charset = charset});
   std::string redacted;
   const char* previous_end = nullptr;
   bool is_in_credentials = false;  // A mistyped statement may have a password without quotes.

@@ -123,7 +123,8 @@ ExpressionPtr StatementBinder::bind_string_literal(const ast::Literal& literal) 
              literal.type != ast::LiteralType::kHexString &&
              literal.type != ast::LiteralType::kBit) {
     // Stored text must mean the same in every session.
-    collation = &get_default_collation(Charset::kUtf8mb4);
+    collation = text_.literal_collation;
+    text = convert_charset(text, Charset::kUtf8mb4, collation->charset, arena_).text;
   } else if (literal.type == ast::LiteralType::kString ||
              literal.type == ast::LiteralType::kKeyword) {
     collation = context_.typing.connection_collation;

@@ -3,6 +3,7 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/parser.h"
+#include "sql/planner/analyzer.h"
 
 // Views, common table expressions and subqueries in FROM.
 namespace tenantdb::sql {
@@ -123,8 +124,10 @@ NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const Join
     view_scope.definer = definition.view.definer;
     view_scope.allows_missing_definer = definition.view.allows_missing_definer;
   }
-  const ScopedValue text(
-      text_, {.is_stored = true, .database = reference.database, .view_scope = view_scope});
+  const ScopedValue text(text_, {.is_stored = true,
+                                 .database = reference.database,
+                                 .view_scope = view_scope,
+                                 .literal_collation = definition.collation});
   const auto throw_invalid_view = [&] {
     throw_error(ErrorNumber::kViewInvalid,
                 "View '{}.{}' references invalid table(s) or column(s) or function(s) or "
@@ -144,6 +147,13 @@ NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const Join
   if (table == nullptr || table->columns.size() != definition.columns.size()) throw_invalid_view();
 
   table->database = reference.database;
+  if (definition.view.check_option != CheckOption::kNone) {
+    ExpressionList conditions = table->own_conditions;
+    if (definition.view.check_option == CheckOption::kCascaded) conditions = table->all_conditions;
+    for (const ExpressionPtr& condition : conditions)
+      table->checks.push_back({reference.name, condition, true});
+    table->has_check_option = true;
+  }
   for (std::size_t index = 0; index < table->columns.size(); ++index) {
     ResultColumn& column = table->columns[index].description;
     column.original_name = column.name = definition.columns[index].name;
@@ -274,10 +284,17 @@ NamedTable& StatementBinder::merge_derived_table(const ast::Select& select, std:
   scope.relation = &relation;
   list_items(select.items, scope);
   bind_items(scope);
-  bind_where(select.where, scope, join.nest);
 
   NamedTable& table = named_tables_.emplace_back(NamedTable{.alias = std::string(alias)});
   table.sources = make_source_set(block.join.sources.size()) - make_source_set(first_source);
+  if (select.where != nullptr) {
+    table.all_conditions =
+        table.own_conditions = {bind_clause(*select.where, scope, Clause::kWhere)};
+    add_conditions(join.nest, table.own_conditions.front());
+  }
+  for (const NamedTable* inner : relation.tables) {
+    std::ranges::copy(inner->all_conditions, std::back_inserter(table.all_conditions));
+  }
   table.is_updatable = std::ranges::all_of(relation.tables, &NamedTable::is_updatable);
   for (const SelectItem& item : scope.items) {
     table.columns.push_back({describe_derived_column(item.output.description, alias),

@@ -66,6 +66,7 @@ const NamedTable& StatementBinder::bind_insert_table(const ast::InsertStatement&
                static_cast<const QueryBlock*>(nullptr));
   claim_target(table, source.table, access);
   insert.target = bind_write_target(source.table, source.first_slot);
+  std::ranges::copy(table.checks, std::back_inserter(insert.target.checks));
   return table;
 }
 

@@ -35,6 +35,11 @@ struct NamedTable {
   bool is_updatable = false;
   // Its entry in Plan::tables, unless it is a derived table.
   std::size_t reference = 0;
+  // For a merged view: its WHERE clause, without and with those of the views that it reads.
+  ExpressionList own_conditions;
+  ExpressionList all_conditions;
+  bool has_check_option = false;
+  std::vector<CheckRule> checks;  // Rows written through the view must satisfy them.
 };
 
 // A FROM clause, or an operand of a join in one.

@@ -54,6 +54,7 @@ class StatementBinder {
     bool is_stored = false;
     std::string database;  // Of unqualified names; empty for the session's.
     ViewScope view_scope;
+    const Collation* literal_collation = &get_default_collation(Charset::kUtf8mb4);  // If stored.
     const CommonTables* common_tables = nullptr;
   };
 

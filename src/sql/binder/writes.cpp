@@ -153,6 +153,10 @@ ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
     if (target == modify.targets.end()) {
       claim_target(table, origin.table, kAccessUpdate);
       target = modify.targets.insert(target, {bind_write_target(origin.table, origin.first_slot)});
+      if (table.has_check_option && !std::has_single_bit(table.sources)) {
+        throw_not_supported("UPDATE of a join view WITH CHECK OPTION");
+      }
+      std::ranges::copy(table.checks, std::back_inserter(target->target.checks));
     }
     target->assignments.push_back({origin.column, bind_assigned_value(*assignment.value, scope)});
   }

@@ -40,6 +40,20 @@ std::optional<std::uint32_t> TableDefinition::find_auto_increment_column() const
                        [](const ColumnDefinition& column) { return column.is_auto_increment; });
 }
 
+std::optional<std::uint32_t> TableDefinition::find_numbering_index() const {
+  const auto is_counter = [this](const KeyPart& part) {
+    return columns[part.column_index].is_auto_increment;
+  };
+  if ((engine != TableEngine::kMyIsam && engine != TableEngine::kAria) ||
+      std::ranges::any_of(
+          indexes, [&](const IndexDefinition& index) { return is_counter(index.parts.front()); })) {
+    return std::nullopt;
+  }
+  return find_position(indexes, [&](const IndexDefinition& index) {
+    return std::ranges::any_of(index.parts, is_counter);
+  });
+}
+
 void TableDefinition::reset_fields() {
   field_count = 0;
   for (ColumnDefinition& column : columns) {

@@ -93,6 +93,10 @@ struct CheckDefinition {
   std::string expression;
 };
 
+enum class CheckOption : std::uint8_t { kNone, kLocal, kCascaded };
+inline constexpr std::string_view kCheckOptionNames[] = {"NONE", "LOCAL", "CASCADED"};
+
+// String literals have the collation of the view's TableDefinition.
 struct ViewDefinition {
   std::string query_text;  // Unqualified names are in the view's own database.
   std::string definer;
@@ -100,6 +104,7 @@ struct ViewDefinition {
   // The definer did not exist when the view was created, as in a dump from another server. While it
   // is missing, the view serves only logins that have the privileges on its tables themselves.
   bool allows_missing_definer = false;
+  CheckOption check_option = CheckOption::kNone;
 };
 
 enum class TableKind : std::uint8_t {
@@ -131,6 +136,9 @@ struct TableDefinition {
   std::optional<std::uint32_t> find_column(std::string_view column_name) const;
   std::optional<std::uint32_t> find_index(std::string_view index_name) const;
   std::optional<std::uint32_t> find_auto_increment_column() const;
+  // If the auto-increment column starts no index, returns the first one that contains it. MyISAM
+  // and Aria then number the rows separately for each value of the preceding parts.
+  std::optional<std::uint32_t> find_numbering_index() const;
   // Numbers the fields in column order, for a new or rebuilt table.
   void reset_fields();
 };

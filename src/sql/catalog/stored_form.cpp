@@ -167,6 +167,7 @@ std::string encode_definition(const TableDefinition& definition) {
   message.set_view_definer(definition.view.definer);
   message.set_view_has_invoker_rights(definition.view.has_invoker_rights);
   message.set_view_allows_missing_definer(definition.view.allows_missing_definer);
+  message.set_view_check_option(to_number(definition.view.check_option));
   return message.SerializeAsString();
 }
 
@@ -181,7 +182,8 @@ TableDefinition decode_definition(std::string_view bytes) {
       .row_format = message.row_format(),
       .comment = message.comment(),
       .view = {message.view_query_text(), message.view_definer(), message.view_has_invoker_rights(),
-               message.view_allows_missing_definer()}};
+               message.view_allows_missing_definer(),
+               decode_enumeration(message.view_check_option(), CheckOption::kCascaded)}};
   for (const stored::Column& column : message.columns()) {
     require(definition.kind != TableKind::kBase || column.field_index() < message.field_count(),
             "field index");

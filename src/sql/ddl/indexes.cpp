@@ -132,11 +132,11 @@ int get_sort_rank(const TableDefinition& definition, const IndexDefinition& inde
   return rank;
 }
 
-// The column must start an index, as in InnoDB; MyISAM's numbering within groups is refused.
 void validate_auto_increment(const TableDefinition& definition) {
   const std::optional<std::uint32_t> column = definition.find_auto_increment_column();
   if (column &&
-      (find_index_on(definition, {&*column, 1}) == nullptr ||
+      ((find_index_on(definition, {&*column, 1}) == nullptr &&
+        !definition.find_numbering_index()) ||
        std::ranges::count(definition.columns, true, &ColumnDefinition::is_auto_increment) > 1)) {
     throw_error(ErrorNumber::kWrongAutoIncrementKey,
                 "Incorrect table definition; there can be only one auto column and it must be "

@@ -134,6 +134,18 @@ TableDefinition make_view_definition(SessionContext& context, const ast::CreateV
                              }};
   definition.view = {.query_text = print_query(*statement.query, column_names, options),
                      .has_invoker_rights = statement.has_invoker_rights};
+  if (statement.has_check_option) {
+    if (!is_view_updatable(definition.view)) {
+      throw_error(ErrorNumber::kCheckOptionOnReadOnlyView,
+                  "CHECK OPTION on non-updatable view `{}`.`{}`", name.database, name.name);
+    }
+    definition.view.check_option =
+        statement.is_check_local ? CheckOption::kLocal : CheckOption::kCascaded;
+  }
+  if (const Collation* collation = context.get_variables().connection_collation;
+      collation->charset != Charset::kBinary) {
+    definition.collation = collation;
+  }
   assign_definer(context, statement.definer, definition.view);
   return definition;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/group_numbering.h"
 #include "sql/storage_error.h"
 #include "sql/types/numeric.h"
 
@@ -41,7 +42,11 @@ std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
     if (number > 0) next_ = std::max(next_, get_successor(static_cast<unsigned __int128>(number)));
     if (number != 0 || execution_.sql_mode.has(SqlMode::kNoAutoValueOnZero)) return std::nullopt;
   }
-  if (next_ > reserved_end_) reserve_values();
+  if (const auto index = editor_.writer().table().definition->find_numbering_index()) {
+    next_ = get_successor(lock_group_maximum(editor_, *index, execution_));
+  } else if (next_ > reserved_end_) {
+    reserve_values();
+  }
   if (next_ >= kMaxUnsigned) {
     throw_error(ErrorNumber::kAutoIncrementReadFailed,
                 "Failed to read auto-increment value from storage engine");

@@ -18,8 +18,9 @@ char unescape_byte(char letter) {
 
 }  // namespace
 
-DelimitedReader::DelimitedReader(std::string_view contents, const ast::FileFormat& format)
-    : rest_(contents), format_(format) {
+DelimitedReader::DelimitedReader(std::string_view contents, const ast::FileFormat& format,
+                                 Charset charset)
+    : rest_(contents), format_(format), charset_(charset) {
   for (std::uint64_t count = 0; count < format.ignored_line_count && !rest_.empty(); ++count) {
     finish_line();
   }
@@ -53,8 +54,7 @@ std::optional<Value> DelimitedReader::read_field() {
       if (!consume_text(format_.enclosure) && consume_terminator()) break;
       field_ += format_.enclosure;
     } else {
-      field_ += rest_.front();
-      rest_.remove_prefix(1);
+      field_ += consume_character();
     }
   }
   const bool is_null = (has_escaped_null && field_.size() == 1) ||
@@ -70,9 +70,15 @@ bool DelimitedReader::finish_line() {
     if (rest_.size() % kBytesPerYield == 0) yield_if_due();
     has_text = true;
     consume_text(format_.escape);
-    if (!rest_.empty()) rest_.remove_prefix(1);
+    if (!rest_.empty()) consume_character();
   }
   return has_text;
+}
+
+std::string_view DelimitedReader::consume_character() {
+  const std::size_t length =
+      is_double_byte(charset_) && starts_with_double_byte(rest_, charset_) ? 2 : 1;
+  return std::exchange(rest_, rest_.substr(length)).substr(0, length);
 }
 
 bool DelimitedReader::consume_text(std::string_view text) {

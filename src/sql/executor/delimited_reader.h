@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "sql/parser/ast_query.h"
+#include "sql/types/charset.h"
 #include "sql/types/value.h"
 
 namespace tenantdb::sql {
@@ -13,7 +14,7 @@ namespace tenantdb::sql {
 // Splits the file of LOAD DATA into lines and fields, by MariaDB's rules.
 class DelimitedReader {
  public:
-  DelimitedReader(std::string_view contents, const ast::FileFormat& format);
+  DelimitedReader(std::string_view contents, const ast::FileFormat& format, Charset charset);
 
   // Returns false at the end of the file.
   bool start_line();
@@ -23,12 +24,15 @@ class DelimitedReader {
   bool finish_line();
 
  private:
+  // Consumes one byte, or both bytes of a double-byte character.
+  std::string_view consume_character();
   bool consume_text(std::string_view text);
   // Consumes a field's terminator, or notices the end of the file.
   bool consume_terminator();
 
   std::string_view rest_;
   const ast::FileFormat& format_;
+  const Charset charset_;
   bool is_at_line_end_ = false;
   std::string field_;
 };

@@ -133,7 +133,8 @@ class InsertRunner {
     if (is_utf8(file.field_type.get_charset()) && contents.starts_with(kByteOrderMark)) {
       contents.remove_prefix(kByteOrderMark.size());
     }
-    for (DelimitedReader reader(contents, file.format); reader.start_line();) {
+    for (DelimitedReader reader(contents, file.format, file.field_type.get_charset());
+         reader.start_line();) {
       const RowScope scope(execution_);
       begin_row();
       for (const InsertPlan::File::Field& field : file.fields) {

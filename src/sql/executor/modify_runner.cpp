@@ -73,6 +73,54 @@ class ModifyRunner {
     });
   }
 
+  // MariaDB changes a row that constants identify as soon as the join yields it, so that later
+  // assignments read its new values. Returns that row's target if an assignment depends on this.
+  const ModifyPlan::Target* find_immediate_target() {
+    const JoinStep& step = execution_.get_order(plan_.block->join).steps[1];
+    if (plan_.is_delete || step.source == nullptr ||
+        step.path.method != AccessPath::Method::kUniqueLookup)
+      return nullptr;
+    const std::vector<TableReference>& tables = execution_.plan().tables;
+    const auto immediate =
+        std::ranges::find(plan_.targets, step.source->first_slot,
+                          [](const ModifyPlan::Target& entry) { return entry.target.first_slot; });
+    if (immediate == plan_.targets.end() ||
+        std::ranges::count(tables, tables[step.source->table].name, &TableReference::name) > 1)
+      return nullptr;
+
+    SlotList assigned_slots;
+    bool reads_assigned_slot = false;
+    bool is_repeatable = true;  // The block has evaluated each assignment once already.
+    const auto inspect = [&](const ColumnAssignment& assignment) {
+      if (!assignment.value) return;
+      is_repeatable &= assignment.value->volatility() <= Volatility::kPerRow;
+      visit_slots(*assignment.value, [&](Slot slot) {
+        reads_assigned_slot |= std::ranges::count(assigned_slots, slot) != 0;
+      });
+    };
+    for (const ColumnAssignment& assignment : immediate->assignments) {
+      inspect(assignment);
+      assigned_slots.push_back(immediate->target.first_slot + assignment.column);
+    }
+    for (const ModifyPlan::Target& entry : plan_.targets) {
+      if (entry.target.first_slot > immediate->target.first_slot)
+        std::ranges::for_each(entry.assignments, inspect);
+    }
+    return reads_assigned_slot && is_repeatable ? &*immediate : nullptr;
+  }
+
+  // Returns `found` with the values that the assignments of `entry` have in the current slots.
+  std::span<const Value> reevaluate_assignments(const ModifyPlan::Target& entry,
+                                                std::span<const Value> found) {
+    const std::span<Value> row = execution_.arena->create_array<Value>(found.size());
+    row[0] = found[0];
+    std::ranges::transform(
+        entry.assignments, row.begin() + 1, [&](const ColumnAssignment& assignment) {
+          return assignment.value ? assignment.value->evaluate(execution_) : Value();
+        });
+    return row;
+  }
+
   // A row that the join yields several times changes once, with the first values.
   void modify_buffered_rows() {
     struct PendingRows {
@@ -82,15 +130,30 @@ class ModifyRunner {
     };
     std::deque<PendingRows> pending;
     while (pending.size() < plan_.targets.size()) pending.emplace_back(execution_);
+    const ModifyPlan::Target* const immediate = find_immediate_target();
+    std::optional<RowEditor> immediate_editor;
+    if (immediate != nullptr) immediate_editor.emplace(immediate->target, execution_);
     run_block(*plan_.block, execution_, [&](std::span<const Value> found) {
-      for (std::size_t target = 0; target < pending.size(); ++target) {
-        const std::span<const Value> row =
-            found.first(1 + plan_.targets[target].assignments.size());
-        found = found.subspan(row.size());
-        if (!row[0].is_null() && pending[target].row_keys.insert(row[0].as_string()).is_new) {
-          pending[target].rows.append(row);
-        }
+      std::vector<Value> joined_values;  // The join continues with the row as it has read it.
+      if (immediate != nullptr) {
+        const std::span<Value> slots = immediate_editor->row();
+        joined_values.assign(slots.data(), slots.data() + slots.size() + 1);
+        const auto stored = immediate_editor->read_row(joined_values.back().as_string());
+        if (stored) std::ranges::copy(stored->values, slots.begin());
+        if (stored && matched_count_ == 0) modify_row(*immediate, *immediate_editor, *stored, {});
       }
+      for (std::size_t target = 0; target < pending.size(); ++target) {
+        const ModifyPlan::Target& entry = plan_.targets[target];
+        const std::span<const Value> row = found.first(1 + entry.assignments.size());
+        found = found.subspan(row.size());
+        if (&entry == immediate || row[0].is_null() ||
+            !pending[target].row_keys.insert(row[0].as_string()).is_new)
+          continue;
+        const bool follows_immediate =
+            immediate != nullptr && entry.target.first_slot > immediate->target.first_slot;
+        pending[target].rows.append(follows_immediate ? reevaluate_assignments(entry, row) : row);
+      }
+      if (immediate != nullptr) std::ranges::copy(joined_values, immediate_editor->row().data());
       return true;
     });
     for (std::size_t target = 0; target < pending.size(); ++target) {

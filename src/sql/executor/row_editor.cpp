@@ -110,7 +110,8 @@ void RowEditor::compute_generated_columns() {
 const CheckRule* RowEditor::find_violated_check() {
   for (const CheckRule& check : target_.checks) {
     const Value result = check.condition->evaluate(execution_);
-    if (!result.is_null() && !to_boolean(result, check.condition->type(), execution_))
+    if (result.is_null() ? check.is_of_view
+                         : !to_boolean(result, check.condition->type(), execution_))
       return &check;
   }
   return nullptr;
@@ -120,6 +121,11 @@ bool RowEditor::complete_row() {
   compute_generated_columns();
   const CheckRule* check = find_violated_check();
   if (check == nullptr) return true;
+  if (check->is_of_view) {
+    report({ErrorNumber::kCheckOptionFailed,
+            fmt::format("CHECK OPTION failed for view `{}`", check->name)});
+    return false;
+  }
   const SqlError error(ErrorNumber::kConstraintFailed,
                        fmt::format("CONSTRAINT `{}` failed for `{}`.`{}`", check->name,
                                    table_.database_name, table_.definition->name));

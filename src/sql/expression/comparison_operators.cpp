@@ -162,9 +162,7 @@ class LikeExpression final : public Expression {
     if (count_characters(text, collation_.charset) > 1) {
       throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to ESCAPE");
     }
-    return decode_character(text,
-                            is_utf8(collation_.charset) ? collation_.charset : Charset::kBinary)
-        .code_point;
+    return read_character_code(text, collation_.charset).code_point;
   }
 
   const Collation& collation_;

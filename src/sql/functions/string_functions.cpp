@@ -115,7 +115,8 @@ ExpressionPtr build_elt(const Call& call) {
 Value map_case(const Arguments& arguments, char32_t (*map)(char32_t)) {
   std::string_view text = arguments.get_text(0);
   if (arguments.charset == Charset::kBinary) return Value::from_string(text);
-  if (is_code_page(arguments.charset) && arguments.charset != Charset::kLatin1) {
+  if (is_code_page(arguments.charset) && !is_multibyte(arguments.charset) &&
+      arguments.charset != Charset::kLatin1) {
     std::string bytes(text);
     for (char& byte : bytes)
       byte = map_code_page_case(byte, arguments.charset, map == to_upper_case);
@@ -130,8 +131,9 @@ Value map_case(const Arguments& arguments, char32_t (*map)(char32_t)) {
       mapped = mapped == 'I' ? U'İ' : U'ı';
     }
     // latin1 maps case within ISO 8859-1 only.
-    const bool is_mapped = character.is_valid && (is_utf8(arguments.charset) ||
-                                                  std::max(mapped, character.code_point) <= 0xFF);
+    const bool is_mapped =
+        character.is_valid && mapped != character.code_point &&
+        (is_multibyte(arguments.charset) || std::max(mapped, character.code_point) <= 0xFF);
     if (!is_mapped || !append_character(result, mapped, arguments.charset)) {
       result += text.substr(0, character.length);
     }
@@ -195,7 +197,10 @@ ExpressionPtr build_trim(const Call& call) {
                           arguments.size() > 1 ? arguments.get_text(1) : " ";
                       if (unit.empty()) return Value::from_string(text);
                       while (trims_left && text.starts_with(unit)) text.remove_prefix(unit.size());
+                      const std::string_view untrimmed = text;
                       while (trims_right && text.ends_with(unit)) text.remove_suffix(unit.size());
+                      if (is_inside_double_byte(untrimmed, text.size(), arguments.charset))
+                        text = untrimmed.substr(0, text.size() + unit.size());
                       return Value::from_string(text);
                     });
 }

@@ -8,11 +8,18 @@ namespace {
 
 constexpr std::size_t kNotFound = std::string_view::npos;
 
-// Unlike string_view::find, this takes linear time.
-std::size_t find_bytes(std::string_view text, std::string_view needle, std::size_t offset) {
-  const void* match =
-      memmem(text.data() + offset, text.size() - offset, needle.data(), needle.size());
-  return match != nullptr ? static_cast<const char*>(match) - text.data() : kNotFound;
+// Unlike string_view::find, memmem takes linear time. Requires: a character starts at `offset`.
+std::size_t find_bytes(std::string_view text, std::string_view needle, std::size_t offset,
+                       const Arguments& arguments) {
+  while (const void* match =
+             memmem(text.data() + offset, text.size() - offset, needle.data(), needle.size())) {
+    const std::size_t match_offset = static_cast<const char*>(match) - text.data();
+    if (!is_inside_double_byte(text.substr(offset), match_offset - offset, arguments.charset))
+      return match_offset;
+    arguments.context.session->check_interrupt();
+    offset = match_offset + 1;
+  }
+  return kNotFound;
 }
 
 using CollatedImplementation = Value (*)(const Arguments&, const Collation&);
@@ -109,14 +116,15 @@ Value replace_text(const Arguments& arguments) {
   if (needle.empty()) return Value::from_string(text);
   if (arguments.is_null(2)) {
     const bool searches_first =
-        !is_utf8(arguments.charset) || arguments.node.type().collation->weights == nullptr;
-    return searches_first && find_bytes(text, needle, 0) == kNotFound ? Value::from_string(text)
-                                                                      : Value();
+        !is_multibyte(arguments.charset) || arguments.node.type().collation->weights == nullptr;
+    return searches_first && find_bytes(text, needle, 0, arguments) == kNotFound
+               ? Value::from_string(text)
+               : Value();
   }
   const std::string_view replacement = arguments.get_text(2);
   std::string result;
   std::size_t start = 0;
-  for (std::size_t match = 0; (match = find_bytes(text, needle, start)) != kNotFound;) {
+  for (std::size_t match = 0; (match = find_bytes(text, needle, start, arguments)) != kNotFound;) {
     result.append(text.substr(start, match - start)).append(replacement);
     if (!arguments.check_result_size(result.size())) return {};
     start = match + needle.size();
@@ -137,9 +145,9 @@ Value get_substring_by_delimiter(const Arguments& arguments) {
   const std::int64_t count = arguments.get_integer(2);
   if (delimiter.empty() || count == 0) return Value::from_string("");
   const auto find_next = [&](std::size_t match) {
-    return find_bytes(text, delimiter, match + delimiter.size());
+    return find_bytes(text, delimiter, match + delimiter.size(), arguments);
   };
-  const std::size_t first_match = find_bytes(text, delimiter, 0);
+  const std::size_t first_match = find_bytes(text, delimiter, 0, arguments);
   std::int64_t skipped_count = count > 0 ? count - 1 : count;
   for (std::size_t match = first_match; count < 0 && match != kNotFound; match = find_next(match)) {
     ++skipped_count;

@@ -191,6 +191,8 @@ struct CreateView : NodeOf<Statement, StatementKind::kCreateView> {
   bool must_exist = false;
   UserName definer;
   bool has_invoker_rights = false;
+  bool has_check_option = false;
+  bool is_check_local = false;
   List<std::string_view> column_names;
   const Query* query = nullptr;
 };

@@ -106,8 +106,10 @@ ast::CreateView& parse_view(TokenStream& tokens, std::string_view verb) {
   }
   tokens.expect("AS");
   view.query = parse_query(tokens);
-  if (tokens.is_at("WITH")) {
-    throw_not_supported("WITH CHECK OPTION");
+  if (tokens.accept("WITH")) {
+    view.has_check_option = true;
+    view.is_check_local = !tokens.accept("CASCADED") && tokens.accept("LOCAL");
+    tokens.expect("CHECK", "OPTION");
   }
   return view;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <utility>
 
 namespace tenantdb::sql {
 namespace {
@@ -98,7 +99,10 @@ std::string_view decode_quoted(std::string_view text, bool has_escapes, Dialect 
   std::size_t size = 0;
   for (std::size_t index = 0; index < body.size(); ++index) {
     char byte = body[index];
-    if (byte == quote) {
+    if (is_double_byte(dialect.charset) &&
+        starts_with_double_byte(body.substr(index), dialect.charset)) [[unlikely]] {
+      output[size++] = std::exchange(byte, body[++index]);
+    } else if (byte == quote) {
       ++index;
     } else if (byte == '\\' && decodes_backslash && body[index + 1] != '%' &&
                body[index + 1] != '_') {
@@ -173,6 +177,27 @@ void Lexer::skip_bytes_of_class(std::uint8_t byte_class) {
     ++position;
   }
   position_ = position;
+}
+
+void Lexer::skip_name(std::uint8_t byte_class) {
+  if (!is_double_byte(dialect_.charset)) [[likely]] {
+    return skip_bytes_of_class(byte_class);
+  }
+  while (has_class(peek_byte(), byte_class)) {
+    position_ += read_character_code({position_, end_}, dialect_.charset).length;
+  }
+}
+
+const char* Lexer::find_character(const char* last, char byte) const {
+  if (!is_double_byte(dialect_.charset)) [[likely]] {
+    const void* match = std::memchr(position_, byte, last - position_);
+    return match != nullptr ? static_cast<const char*>(match) : last;
+  }
+  const char* position = position_;
+  while (position != last && *position != byte) {
+    position += read_character_code({position, last}, dialect_.charset).length;
+  }
+  return position;
 }
 
 bool Lexer::skip_space_and_comments() {
@@ -268,7 +293,7 @@ TokenType Lexer::scan_token(Token& token) {
 
 TokenType Lexer::scan_word() {
   const bool follows_period = position_ == period_end_;
-  skip_bytes_of_class(kWordByte);
+  skip_name(kWordByte);
   identifier_end_ = position_;
   return follows_period || (peek_byte() == '.' && has_class(peek_byte(1), kWordByte))
              ? TokenType::kQualifiedWord
@@ -313,13 +338,9 @@ TokenType Lexer::scan_number() {
 TokenType Lexer::scan_quoted(Token& token) {
   const char quote = *position_++;
   const bool decodes_backslash = has_backslash_escapes(quote, dialect_);
-  const auto find_byte = [](const char* first, const char* last, char byte) {
-    const void* match = std::memchr(first, byte, last - first);
-    return match != nullptr ? static_cast<const char*>(match) : last;
-  };
-  const char* next_quote = find_byte(position_, end_, quote);
+  const char* next_quote = find_character(end_, quote);
   while (next_quote != end_) {
-    const char* escape = decodes_backslash ? find_byte(position_, next_quote, '\\') : next_quote;
+    const char* escape = decodes_backslash ? find_character(next_quote, '\\') : next_quote;
     if (escape == next_quote && (next_quote + 1 == end_ || next_quote[1] != quote)) {
       position_ = next_quote + 1;
       if (quote == '`' || (quote == '"' && dialect_.ansi_quotes)) {
@@ -331,7 +352,7 @@ TokenType Lexer::scan_quoted(Token& token) {
     token.has_escapes = true;
     position_ = escape + 2;
     if (position_ > next_quote) {
-      next_quote = find_byte(position_, end_, quote);
+      next_quote = find_character(end_, quote);
     }
   }
   position_ = end_;
@@ -356,7 +377,7 @@ TokenType Lexer::scan_variable(Token& token) {
     return TokenType::kSymbol;
   }
   if (!is_quote(peek_byte())) {
-    skip_bytes_of_class(kVariableByte);
+    skip_name(kVariableByte);
   } else if (scan_quoted(token) == TokenType::kInvalid) {
     return TokenType::kInvalid;
   }

@@ -73,6 +73,10 @@ class Lexer {
     return offset < static_cast<std::size_t>(end_ - position_) ? position_[offset] : '\0';
   }
   void skip_bytes_of_class(std::uint8_t byte_class);
+  // As skip_bytes_of_class(), but keeps both bytes of a double-byte character together.
+  void skip_name(std::uint8_t byte_class);
+  // Returns the first `byte` from `position_` that is a character of its own, or else `last`.
+  const char* find_character(const char* last, char byte) const;
   // Both return false if a comment is not closed.
   bool skip_space_and_comments();
   bool skip_or_enter_block_comment();

@@ -50,10 +50,10 @@ ast::ReferentialAction parse_referential_action(TokenStream& tokens) {
   if (tokens.accept("NO", "ACTION")) {
     return ast::ReferentialAction::kNoAction;
   }
-  if (tokens.is_at("SET", "DEFAULT")) {
-    throw_not_supported("foreign keys with SET DEFAULT");
+  // MariaDB treats SET DEFAULT as RESTRICT.
+  if (!tokens.accept("SET", "DEFAULT")) {
+    tokens.expect("RESTRICT");
   }
-  tokens.expect("RESTRICT");
   return ast::ReferentialAction::kRestrict;
 }
 
@@ -64,8 +64,7 @@ void parse_references(TokenStream& tokens, ast::ForeignKeyDefinition& foreign_ke
     foreign_key.parent_column_names = tokens.read_identifier_list();
   }
   if (tokens.accept("MATCH")) {
-    tokens.reject_any({"FULL", "PARTIAL"}, "MATCH ");
-    tokens.expect("SIMPLE");
+    tokens.expect_any({"SIMPLE", "FULL", "PARTIAL"});  // MariaDB treats all as SIMPLE.
   }
   while (true) {
     if (tokens.accept("ON", "DELETE")) {
@@ -175,7 +174,14 @@ class ColumnParser {
   }
 
   bool try_parse_annotation() {
-    tokens_.reject_any({"COMPRESSED", "SRID"}, "column attribute ");
+    tokens_.reject_any({"SRID"}, "column attribute ");
+    if (tokens_.accept("COMPRESSED")) {
+      tokens_.accept("=", "ZLIB");
+      if (accept_character_set_keyword(tokens_)) {
+        column_.type.character_set = tokens_.read_name();
+      }
+      return true;
+    }
     if (tokens_.accept("INVISIBLE")) {
       column_.is_invisible = true;
       return true;
@@ -310,7 +316,6 @@ void parse_index_body(TokenStream& tokens, ast::IndexDefinition& index) {
   tokens.expect(")");
   while (true) {
     skip_index_algorithm(tokens);
-    tokens.reject_any({"IGNORED", "INVISIBLE"}, "index option ");
     if (tokens.is_at("WITH", "PARSER")) {
       throw_not_supported("FULLTEXT parsers");
     }
@@ -318,7 +323,8 @@ void parse_index_body(TokenStream& tokens, ast::IndexDefinition& index) {
       index.comment = tokens.read_string();
     } else if (tokens.accept("KEY_BLOCK_SIZE")) {
       skip_option_value(tokens);
-    } else if (!tokens.accept("VISIBLE") && !tokens.accept("NOT", "IGNORED")) {
+    } else if (!tokens.accept_any({"VISIBLE", "INVISIBLE", "IGNORED"}) &&
+               !tokens.accept("NOT", "IGNORED")) {
       return;
     }
   }
@@ -374,8 +380,7 @@ bool try_parse_table_option(TokenStream& tokens, ast::TableOptions& options) {
   if (tokens.is_at("WITH", "SYSTEM", "VERSIONING")) {
     throw_not_supported("WITH SYSTEM VERSIONING");
   }
-  tokens.reject_any({"PARTITION", "UNION", "CONNECTION", "DATA", "SEQUENCE", "INSERT_METHOD"},
-                    "table option ");
+  tokens.reject_any({"PARTITION", "UNION", "CONNECTION", "SEQUENCE"}, "table option ");
   const auto accept_option = [&tokens](std::string_view name) {
     return tokens.accept(name, "=") || tokens.accept(name);
   };
@@ -387,12 +392,27 @@ bool try_parse_table_option(TokenStream& tokens, ast::TableOptions& options) {
     options.comment = tokens.read_string();
   } else if (accept_option("ROW_FORMAT")) {
     options.row_format = tokens.read_name();
-  } else if (accept_option_name(
-                 tokens, {"AUTOEXTEND_SIZE", "AVG_ROW_LENGTH", "CHECKSUM", "COMPRESSION",
-                          "DELAY_KEY_WRITE", "KEY_BLOCK_SIZE", "MAX_ROWS", "MIN_ROWS", "PACK_KEYS",
-                          "PAGE_CHECKSUM", "PAGE_COMPRESSED", "PAGE_COMPRESSION_LEVEL",
-                          "STATS_AUTO_RECALC", "STATS_PERSISTENT", "STATS_SAMPLE_PAGES", "STORAGE",
-                          "TABLE_CHECKSUM", "TABLESPACE", "TRANSACTIONAL"})) {
+  } else if (tokens.accept("DATA", "DIRECTORY") || tokens.accept("INDEX", "DIRECTORY") ||
+             accept_option_name(tokens, {"AUTOEXTEND_SIZE",
+                                         "AVG_ROW_LENGTH",
+                                         "CHECKSUM",
+                                         "COMPRESSION",
+                                         "DELAY_KEY_WRITE",
+                                         "INSERT_METHOD",
+                                         "KEY_BLOCK_SIZE",
+                                         "MAX_ROWS",
+                                         "MIN_ROWS",
+                                         "PACK_KEYS",
+                                         "PAGE_CHECKSUM",
+                                         "PAGE_COMPRESSED",
+                                         "PAGE_COMPRESSION_LEVEL",
+                                         "STATS_AUTO_RECALC",
+                                         "STATS_PERSISTENT",
+                                         "STATS_SAMPLE_PAGES",
+                                         "STORAGE",
+                                         "TABLE_CHECKSUM",
+                                         "TABLESPACE",
+                                         "TRANSACTIONAL"})) {
     skip_option_value(tokens);
   } else {
     return accept_disabled_encryption(tokens) ||

@@ -56,6 +56,7 @@ inline std::uint8_t get_parameter_scale(Value value) {
 struct CheckRule {
   std::string name;
   ExpressionPtr condition;
+  bool is_of_view = false;  // WITH CHECK OPTION, which NULL violates too.
 };
 
 // A table that a statement writes. Its expressions read the new row, which starts at `first_slot`.

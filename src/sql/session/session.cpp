@@ -119,6 +119,7 @@ class LocalSession final : public Session {
   }
 
   std::string_view get_database() const override { return context_.get_settings().database; }
+  Charset get_client_charset() const override { return context_.get_variables().client_charset; }
 
   Duration get_wait_timeout() const override {
     const std::uint64_t seconds = context_.get_variables().wait_timeout_seconds;

@@ -243,6 +243,10 @@ std::vector<Definition> list_numeric_variables() {
            [](const Variables& variables, SessionContext& context) {
              return format_idle_timeout(variables.wait_timeout_seconds, context);
            }},
+      {.name = "long_query_time",
+       .kind = Kind::kSeconds,
+       .initial_value = "10.000000",
+       .maximum = kSecondsPerYear},
       {.name = "max_statement_time",
        .kind = Kind::kSeconds,
        .maximum = kSecondsPerYear,
@@ -372,12 +376,14 @@ constexpr NamedValue kFixedDefaults[] = {
 };
 
 // What clients read to learn about the server. Buffer and cache sizes are MariaDB's defaults, from
-// which installers and indexers derive their batch sizes. The server's paths are not disclosed.
+// which installers and indexers derive their batch sizes. The server's paths and addresses are not
+// disclosed.
 constexpr NamedValue kConstants[] = {
     {"basedir", ""},
     {"binlog_format", "ROW"},
     {"character_set_filesystem", "binary"},
     {"character_set_system", "utf8mb3"},
+    {"connect_timeout", "10"},
     {"datadir", ""},
     {"event_scheduler", "DISABLED"},
     {"ft_boolean_syntax", "+ -><()~*:\"\"&|"},
@@ -387,9 +393,11 @@ constexpr NamedValue kConstants[] = {
     {"general_log", "OFF"},
     {"have_compress", "NO"},
     {"have_geometry", "NO"},
+    {"have_openssl", "YES"},
     {"have_profiling", "NO"},
     {"have_query_cache", "NO"},
     {"have_rtree_keys", "NO"},
+    {"have_ssl", "YES"},
     {"have_symlink", "DISABLED"},
     {"hostname", "tenantdb"},
     {"init_connect", ""},
@@ -420,13 +428,16 @@ constexpr NamedValue kConstants[] = {
     {"open_files_limit", "32768"},
     {"performance_schema", "OFF"},
     {"plugin_dir", ""},
+    {"port", "0"},
     {"protocol_version", "10"},
     {"query_cache_limit", "1048576"},
     {"query_cache_size", "0"},
     {"read_only", "OFF"},
+    {"secure_file_priv", ""},
     {"server_id", "1"},
     {"skip_name_resolve", "ON"},
     {"skip_networking", "OFF"},
+    {"socket", ""},
     {"system_time_zone", "UTC"},
     {"table_definition_cache", "400"},
     {"table_open_cache", "2000"},

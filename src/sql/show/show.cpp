@@ -201,7 +201,8 @@ class ShowRunner {
       context_.require_table_privileges(table.database_name, name, kShowViewPrivilege);
       ResultTable result(
           parse_columns("View,Create View*,character_set_client,collation_connection"));
-      result.add_row({name, format_create_view(context_, table), "utf8mb4", "utf8mb4_general_ci"});
+      result.add_row({name, format_create_view(context_, table), "utf8mb4",
+                      table.definition->collation->name});
       return result;
     }
     if (statement_.type == Form::kCreateView) {

@@ -188,11 +188,16 @@ std::string format_create_view(SessionContext& context, const Table& view) {
   const ViewDefinition& definition = view.definition->view;
   const std::string definer = get_definer_name(context, definition);
   const std::size_t separator = definer.rfind('@');
-  return fmt::format("CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY {} VIEW {} AS {}",
+  const std::string check_clause =
+      definition.check_option == CheckOption::kNone
+          ? ""
+          : fmt::format(" WITH {} CHECK OPTION",
+                        kCheckOptionNames[static_cast<std::size_t>(definition.check_option)]);
+  return fmt::format("CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY {} VIEW {} AS {}{}",
                      quote_identifier(definer.substr(0, separator)),
                      quote_identifier(definer.substr(separator + 1)),
                      definition.has_invoker_rights ? "INVOKER" : "DEFINER",
-                     quote_identifier(view.definition->name), definition.query_text);
+                     quote_identifier(view.definition->name), definition.query_text, check_clause);
 }
 
 std::string format_create_database(const Database& database, bool if_not_exists) {
@@ -230,6 +235,9 @@ std::optional<std::uint64_t> find_next_auto_increment(SessionContext& context, c
   if (table.definition->kind != TableKind::kBase ||
       !table.definition->find_auto_increment_column()) {
     return std::nullopt;
+  }
+  if (table.definition->find_numbering_index()) {
+    return 1;
   }
   txn::Transaction& transaction = table.is_temporary()
                                       ? context.get_transactions().get_session_transaction()

@@ -240,10 +240,11 @@ void add_view_rows(const RowOutput& output, const Table& table) {
   const bool shows_text =
       (output.context.get_login().get_privileges(table.database_name) & kShowViewPrivilege) != 0;
   output.add_row({kCatalog, table.database_name, table.definition->name,
-                  shows_text ? view.query_text : "", "NONE", is_view_updatable(view) ? "YES" : "NO",
-                  get_definer_name(output.context, view),
-                  view.has_invoker_rights ? "INVOKER" : "DEFINER", "utf8mb4", "utf8mb4_general_ci",
-                  "UNDEFINED"});
+                  shows_text ? view.query_text : "",
+                  kCheckOptionNames[static_cast<std::size_t>(view.check_option)],
+                  is_view_updatable(view) ? "YES" : "NO", get_definer_name(output.context, view),
+                  view.has_invoker_rights ? "INVOKER" : "DEFINER", "utf8mb4",
+                  table.definition->collation->name, "UNDEFINED"});
 }
 
 void add_column_rows(const RowOutput& output, const Table& stored_table) {

@@ -5,6 +5,7 @@
 
 #include "base/coding.h"
 #include "sql/types/ascii.h"
+#include "sql/types/double_byte.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -17,22 +18,22 @@ struct CodePage {
   std::array<std::uint8_t, 256> lower_case;
 };
 
-// The character sets between latin1 and utf8mb3.
+// The character sets between latin1 and big5.
 constexpr CodePage kCodePages[] = {
 #include "sql/types/code_pages.inc"
 };
 static_assert(std::size(kCodePages) ==
-              static_cast<int>(Charset::kUtf8mb3) - static_cast<int>(Charset::kLatin2));
+              static_cast<int>(Charset::kBig5) - static_cast<int>(Charset::kLatin2));
 
 const CodePage* find_code_page(Charset charset) {
-  return charset > Charset::kLatin1 && !is_utf8(charset)
+  return charset > Charset::kLatin1 && !is_multibyte(charset)
              ? &kCodePages[static_cast<int>(charset) - static_cast<int>(Charset::kLatin2)]
              : nullptr;
 }
 
 // The index in the lists of the other character sets.
 std::size_t get_list_index(Charset charset) {
-  return static_cast<std::size_t>(charset) - (is_utf8(charset) ? std::size(kCodePages) : 0);
+  return static_cast<std::size_t>(charset) - (is_multibyte(charset) ? std::size(kCodePages) : 0);
 }
 
 // MySQL's latin1 is Windows-1252, which differs from Unicode in the bytes 0x80 to 0x9F.
@@ -94,23 +95,62 @@ std::optional<Charset> find_charset(std::string_view name) {
 }
 
 std::string_view get_charset_name(Charset charset) {
-  static constexpr std::string_view kNames[] = {"binary", "ascii", "latin1", "utf8mb3", "utf8mb4"};
+  static constexpr std::string_view kNames[] = {"binary", "ascii", "latin1",  "big5",
+                                                "gbk",    "sjis",  "utf8mb3", "utf8mb4"};
   const CodePage* page = find_code_page(charset);
   return page != nullptr ? page->name : kNames[get_list_index(charset)];
 }
 
 std::string_view get_charset_description(Charset charset) {
-  static constexpr std::string_view kDescriptions[] = {"Binary pseudo charset", "US ASCII",
-                                                       "cp1252 West European", "UTF-8 Unicode",
-                                                       "UTF-8 Unicode"};
+  static constexpr std::string_view kDescriptions[] = {
+      "Binary pseudo charset",  "US ASCII",
+      "cp1252 West European",   "Big5 Traditional Chinese",
+      "GBK Simplified Chinese", "Shift-JIS Japanese",
+      "UTF-8 Unicode",          "UTF-8 Unicode"};
   const CodePage* page = find_code_page(charset);
   return page != nullptr ? page->description : kDescriptions[get_list_index(charset)];
+}
+
+bool starts_with_double_byte(std::string_view text, Charset charset) {
+  if (!is_double_byte(charset) || text.size() < 2) return false;
+  const auto is_in_range = [text](std::size_t index, std::uint8_t first, std::uint8_t last) {
+    return static_cast<std::uint8_t>(text[index]) >= first &&
+           static_cast<std::uint8_t>(text[index]) <= last;
+  };
+  const bool has_low_trail = is_in_range(1, 0x40, 0x7E);
+  if (charset == Charset::kBig5)
+    return is_in_range(0, 0xA1, 0xF9) && (has_low_trail || is_in_range(1, 0xA1, 0xFE));
+  if (charset == Charset::kGbk)
+    return is_in_range(0, 0x81, 0xFE) && (has_low_trail || is_in_range(1, 0x80, 0xFE));
+  return (is_in_range(0, 0x81, 0x9F) || is_in_range(0, 0xE0, 0xFC)) &&
+         (has_low_trail || is_in_range(1, 0x80, 0xFC));
+}
+
+bool is_inside_double_byte(std::string_view text, std::size_t offset, Charset charset) {
+  if (!is_double_byte(charset)) return false;
+  std::size_t boundary = 0;
+  while (boundary < offset) boundary += read_character_code(text.substr(boundary), charset).length;
+  return boundary != offset;
+}
+
+DecodedCharacter read_character_code(std::string_view text, Charset charset) {
+  const auto byte = static_cast<std::uint8_t>(text.front());
+  if (byte < 0x80 || !is_multibyte(charset)) return {byte, 1, true};
+  if (is_utf8(charset)) return decode_utf8(text, get_max_character_bytes(charset));
+  if (starts_with_double_byte(text, charset))
+    return {static_cast<char32_t>(byte << 8 | static_cast<std::uint8_t>(text[1])), 2, true};
+  return {byte, 1, get_double_byte_code_point(byte, charset) != 0};
 }
 
 DecodedCharacter decode_character(std::string_view text, Charset charset) {
   const auto byte = static_cast<std::uint8_t>(text.front());
   if (byte < 0x80) return {byte, 1, true};
   if (is_utf8(charset)) return decode_utf8(text, get_max_character_bytes(charset));
+  if (is_double_byte(charset)) {
+    const DecodedCharacter character = read_character_code(text, charset);
+    const char32_t code_point = get_double_byte_code_point(character.code_point, charset);
+    return {code_point != 0 ? code_point : byte, character.length, code_point != 0};
+  }
   if (const CodePage* page = find_code_page(charset)) {
     const char32_t code_point = page->code_points[byte - 0x80];
     return {code_point != 0 ? code_point : byte, 1, code_point != 0};
@@ -122,6 +162,12 @@ DecodedCharacter decode_character(std::string_view text, Charset charset) {
 bool append_character(std::string& output, char32_t code_point, Charset charset) {
   if (code_point >= 0x80) {
     if (is_utf8(charset)) return append_utf8(output, code_point, get_max_character_bytes(charset));
+    if (is_double_byte(charset)) {
+      const std::uint16_t code = get_double_byte_code(code_point, charset);
+      if (code == 0) return false;
+      if (code > 0xFF) output += static_cast<char>(code >> 8);
+      code_point = code & 0xFF;
+    }
     if (const CodePage* page = find_code_page(charset)) {
       const auto* entry = std::ranges::find(page->code_points, code_point);
       if (entry == page->code_points.end()) return false;
@@ -149,10 +195,11 @@ bool is_ascii(std::string_view text) {
 }
 
 std::size_t get_valid_length(std::string_view text, Charset charset) {
-  if (charset == Charset::kBinary || is_code_page(charset)) return text.size();
+  if (charset == Charset::kBinary || (is_code_page(charset) && !is_multibyte(charset)))
+    return text.size();
   std::size_t length = get_ascii_length(text);
   while (length < text.size()) {
-    const DecodedCharacter character = decode_character(text.substr(length), charset);
+    const DecodedCharacter character = read_character_code(text.substr(length), charset);
     if (!character.is_valid) break;
     length += character.length;
     length += get_ascii_length(text.substr(length));
@@ -161,7 +208,7 @@ std::size_t get_valid_length(std::string_view text, Charset charset) {
 }
 
 std::size_t count_characters(std::string_view text, Charset charset) {
-  if (!is_utf8(charset)) return text.size();
+  if (!is_multibyte(charset)) return text.size();
   std::size_t count = get_ascii_length(text);
   for (text.remove_prefix(count); !text.empty(); ++count) {
     text.remove_prefix(decode_character(text, charset).length);
@@ -170,7 +217,8 @@ std::size_t count_characters(std::string_view text, Charset charset) {
 }
 
 std::string_view get_prefix(std::string_view text, std::size_t character_count, Charset charset) {
-  if (!is_utf8(charset) || character_count >= text.size()) return text.substr(0, character_count);
+  if (!is_multibyte(charset) || character_count >= text.size())
+    return text.substr(0, character_count);
   std::size_t length = get_ascii_length(text.substr(0, character_count));
   for (std::size_t count = length; count < character_count && length < text.size(); ++count) {
     length += decode_character(text.substr(length), charset).length;

@@ -27,6 +27,13 @@ enum class Charset : std::uint8_t {
   kHebrew,
   kKoi8r,
   kKoi8u,
+  kCp850,
+  kCp852,
+  kCp866,
+  kMacroman,
+  kBig5,
+  kGbk,
+  kSjis,
   kUtf8mb3,
   kUtf8mb4
 };
@@ -40,12 +47,22 @@ std::string_view get_charset_description(Charset charset);
 inline bool is_utf8(Charset charset) {
   return charset >= Charset::kUtf8mb3;
 }
-// Whether each byte is a character, and those above ASCII have a meaning.
+// Whether the bytes above ASCII have a meaning, and it is not that of UTF-8.
 inline bool is_code_page(Charset charset) {
   return charset >= Charset::kLatin1 && !is_utf8(charset);
 }
+// Whether a character has one or two bytes, the second of which may look like ASCII from '@' up.
+inline bool is_double_byte(Charset charset) {
+  return charset >= Charset::kBig5 && !is_utf8(charset);
+}
+inline bool is_multibyte(Charset charset) {
+  return charset >= Charset::kBig5;
+}
 inline std::uint32_t get_max_character_bytes(Charset charset) {
-  return charset == Charset::kUtf8mb4 ? 4 : charset == Charset::kUtf8mb3 ? 3 : 1;
+  return charset == Charset::kUtf8mb4   ? 4
+         : charset == Charset::kUtf8mb3 ? 3
+         : is_double_byte(charset)      ? 2
+                                        : 1;
 }
 
 struct DecodedCharacter {
@@ -56,10 +73,18 @@ struct DecodedCharacter {
 
 // Requires: `text` is not empty.
 DecodedCharacter decode_character(std::string_view text, Charset charset);
+// As decode_character(), but outside UTF-8 `code_point` is the character's bytes as a number, by
+// which collations look up its weights.
+DecodedCharacter read_character_code(std::string_view text, Charset charset);
+// Whether is_double_byte(charset) holds and `text` starts with a character of two bytes.
+bool starts_with_double_byte(std::string_view text, Charset charset);
+// Whether a byte search's match at `offset` starts at the second byte of a double-byte character.
+// Requires: a character starts at the start of `text`.
+bool is_inside_double_byte(std::string_view text, std::size_t offset, Charset charset);
 // Appends nothing and returns false when `charset` lacks the character.
 bool append_character(std::string& output, char32_t code_point, Charset charset);
 
-// Requires: is_code_page(charset), other than latin1.
+// Requires: is_code_page(charset), other than latin1 and the double-byte ones.
 char map_code_page_case(char byte, Charset charset, bool is_to_upper);
 
 bool is_ascii(std::string_view text);

@@ -59,8 +59,8 @@ class WeightScanner {
     while (!text_.empty()) {
       char32_t character = static_cast<std::uint8_t>(text_.front());
       std::size_t length = 1;
-      if (character >= 0x80 && level_.weights != nullptr && is_utf8(level_.charset)) {
-        const DecodedCharacter decoded = decode_character(text_, level_.charset);
+      if (character >= 0x80 && level_.weights != nullptr && is_multibyte(level_.charset)) {
+        const DecodedCharacter decoded = read_character_code(text_, level_.charset);
         character = decoded.is_valid ? decoded.code_point : U'\uFFFD';
         length = decoded.length;
       }
@@ -243,8 +243,8 @@ struct LikeCharacter {
 
 LikeCharacter read_like_character(std::string_view text, Charset charset) {
   const auto byte = static_cast<std::uint8_t>(text.front());
-  if (byte < 0x80 || !is_utf8(charset)) return {byte, 1};
-  const DecodedCharacter decoded = decode_character(text, charset);
+  if (byte < 0x80 || !is_multibyte(charset)) return {byte, 1};
+  const DecodedCharacter decoded = read_character_code(text, charset);
   return {decoded.code_point, decoded.length};
 }
 

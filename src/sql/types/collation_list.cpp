@@ -13,6 +13,7 @@ namespace tenantdb::sql {
 namespace {
 
 #include "sql/types/code_page_weights.inc"
+#include "sql/types/double_byte_weights.inc"
 #include "sql/types/uca_weights.inc"
 
 // For each character set, the default collation comes first and the bin collation second.
@@ -44,6 +45,12 @@ constexpr Collation kCollations[] = {
     {1107, "utf8mb3_nopad_bin", Charset::kUtf8mb3, false, false, nullptr},
     {1216, "utf8mb3_unicode_nopad_ci", Charset::kUtf8mb3, false, false, &kUnicode400},
     {1238, "utf8mb3_unicode_520_nopad_ci", Charset::kUtf8mb3, false, false, &kUnicode520},
+    {1, "big5_chinese_ci", Charset::kBig5, true, true, &kBig5Default},
+    {84, "big5_bin", Charset::kBig5, false, true, nullptr},
+    {28, "gbk_chinese_ci", Charset::kGbk, true, true, &kGbkDefault},
+    {87, "gbk_bin", Charset::kGbk, false, true, nullptr},
+    {13, "sjis_japanese_ci", Charset::kSjis, true, true, &kSjisDefault},
+    {88, "sjis_bin", Charset::kSjis, false, true, nullptr},
 #include "sql/types/code_page_collations.inc"
 #include "sql/types/uca_collations.inc"
 };

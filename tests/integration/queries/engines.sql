@@ -53,3 +53,14 @@ CREATE OR REPLACE TEMPORARY TABLE scratch (a INT);
 SHOW CREATE TABLE scratch;
 SET default_tmp_storage_engine = DEFAULT, storage_engine = DEFAULT;
 SELECT @@default_storage_engine, @@default_tmp_storage_engine;
+
+-- MyISAM numbers each group of a key separately.
+CREATE TABLE line (invoice CHAR(2), number INT AUTO_INCREMENT, PRIMARY KEY (invoice, number));
+CREATE TABLE line (invoice CHAR(2), number INT AUTO_INCREMENT, PRIMARY KEY (invoice, number)) ENGINE=MyISAM;
+INSERT INTO line (invoice) VALUES ('a'), ('b'), ('A'), ('ab');
+INSERT INTO line VALUES ('b', 7), ('b', NULL), ('c', 0);
+DELETE FROM line WHERE number = 8;
+INSERT INTO line (invoice) VALUES ('b');
+SELECT *, LAST_INSERT_ID() FROM line;
+SHOW CREATE TABLE line;
+ALTER TABLE line ENGINE=InnoDB;

@@ -50,3 +50,9 @@ SELECT * FROM item;
 
 SELECT @@innodb_buffer_pool_size > 0, @@key_buffer_size > 0, @@table_open_cache > 0, @@ft_min_word_len;
 SELECT variable_value >= 0 FROM information_schema.global_status WHERE variable_name IN ('UPTIME', 'QUESTIONS', 'BYTES_SENT');
+
+-- Clauses that only tune storage, or that MariaDB ignores.
+CREATE TABLE tuned (id INT PRIMARY KEY, a TEXT /*M!100301 COMPRESSED*/ CHARACTER SET latin1 COLLATE latin1_bin DEFAULT NULL, b INT, c INT, KEY (c) IGNORED, FOREIGN KEY (b) REFERENCES tuned (id) MATCH FULL ON DELETE SET DEFAULT) INSERT_METHOD=NO;
+INSERT INTO tuned VALUES (1, 'a', NULL, 1), (2, 'b', 1, 2);
+DELETE FROM tuned WHERE id = 1;
+SELECT COLLATION(a) FROM tuned WHERE c = 2;

@@ -12,6 +12,9 @@ TEST(RedactStatement, RemovesLiteralsAndComments) {
             "DO ?; CREATE USER a IDENTIFIED BY ?");
   EXPECT_EQ(redact_statement("ALTER USER a IDENTIFIED BY secret; DO b", {}),
             "ALTER USER a IDENTIFIED BY ?; DO b");
+  // In gbk, the backtick and the backslash after 0xD5 are second bytes.
+  EXPECT_EQ(redact_statement("DO `\xD5``, '\xD5\\', 'secret'", {}, sql::Charset::kGbk),
+            "DO `\xD5``, ?, ?");
   EXPECT_EQ(redact_statement("SELECT 'unterminated secret", {}), "SELECT");
   EXPECT_EQ(redact_statement("SELECT " + std::string(5000, 'a'), {}).size(), 1024);
 }

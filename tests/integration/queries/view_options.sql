@@ -1,0 +1,38 @@
+CREATE TABLE stock (id INT PRIMARY KEY, amount INT);
+CREATE TABLE allowed (id INT PRIMARY KEY);
+INSERT INTO allowed VALUES (1), (20);
+CREATE VIEW positive AS SELECT * FROM stock WHERE amount > 0 WITH CHECK OPTION;
+CREATE VIEW small_local AS SELECT * FROM positive WHERE amount < 10 WITH LOCAL CHECK OPTION;
+CREATE VIEW small_cascaded AS SELECT * FROM positive WHERE amount < 10 /*!50002 WITH CASCADED CHECK OPTION */;
+CREATE VIEW unchecked AS SELECT * FROM positive;
+CREATE VIEW listed AS SELECT * FROM stock WHERE id IN (SELECT id FROM allowed) WITH CHECK OPTION;
+CREATE VIEW correlated AS SELECT * FROM stock WHERE EXISTS (SELECT 1 FROM allowed WHERE allowed.id = stock.id) WITH CHECK OPTION;
+CREATE VIEW total AS SELECT SUM(amount) FROM stock WITH CHECK OPTION;
+INSERT INTO positive VALUES (1, 1);
+INSERT INTO positive VALUES (2, 0);
+INSERT INTO positive VALUES (2, NULL);
+INSERT IGNORE INTO positive VALUES (2, 0), (3, 3);
+INSERT INTO small_local VALUES (4, -1);
+INSERT INTO small_local VALUES (5, 10);
+INSERT INTO small_cascaded VALUES (6, -1);
+INSERT INTO unchecked VALUES (7, -1);
+INSERT INTO listed VALUES (8, 1);
+INSERT INTO correlated VALUES (8, 1);
+REPLACE INTO positive VALUES (1, -1);
+INSERT INTO positive VALUES (1, 1) ON DUPLICATE KEY UPDATE amount = -1;
+UPDATE positive SET amount = amount - 1;
+UPDATE IGNORE positive SET amount = amount - 1;
+UPDATE listed SET id = 21;
+UPDATE correlated SET id = 21;
+UPDATE correlated SET id = 20;
+INSERT INTO correlated VALUES (1, 1);
+SELECT * FROM stock;
+SELECT table_name, check_option FROM information_schema.views WHERE table_schema = DATABASE();
+
+-- A view's literals keep the collation of the session that created it.
+SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci;
+CREATE VIEW labels AS SELECT IF(amount > 0, 'verfügbar', 'out') AS label, 'ß' = 'ss' AS is_equal FROM stock;
+SELECT * FROM labels WHERE label = 'out';
+SET NAMES utf8mb4;
+SELECT *, COLLATION(label) FROM labels;
+SELECT collation_connection FROM information_schema.views WHERE table_schema = DATABASE() AND table_name = 'labels';
