@@ -18,12 +18,14 @@ namespace tenantdb::mysql {
 
 using txn::SessionId;
 
-// Who a session belongs to; the same on every server that it runs on.
+// Who a session belongs to.
 struct SessionHeader {
   AccountId account_id{};
   std::string account_name;
   std::uint32_t capabilities = 0;
   sql::SessionIdentity identity;
+  // Rises with each backend that the gateway creates, so that an owner can refuse a delayed one.
+  std::uint64_t backend_number = 0;
 };
 
 // The parts that sql::Session exports.
@@ -39,12 +41,11 @@ enum class RequestKind : std::uint8_t {
   kResume,  // text, data: SessionState's parts. Writes a reply only for an error.
 
   kCheckOwnership,  // Writes no reply.
-  kAbort,           // Rolls back and replies with error 1213.
-  kQuery,           // text: one or more statements. data: the file, with `has_file`.
-  kPrepare,         // text: the statement.
-  kExecute,         // data: a parameter block.
-  kUseDatabase,     // text: the database.
-  kListFields,      // text: the table. data: a LIKE pattern, or empty.
+  kQuery,        // text: statements, of which it runs the first. data: the file, with `has_file`.
+  kPrepare,      // text: the statement.
+  kExecute,      // data: a parameter block.
+  kUseDatabase,  // text: the database.
+  kListFields,   // text: the table. data: a LIKE pattern, or empty.
   kReset,
 };
 
@@ -61,32 +62,53 @@ struct Request {
   std::uint32_t statement_id = 0;  // For kPrepare's reply.
   // kExecute reads it and kPrepare fills it.
   sql::PreparedStatement* statement = nullptr;
+
+  // For a request whose earlier attempt was lost with its owner.
+
+  std::string_view trace;  // Of the part of the reply that the client has; see ReplyTrace.
+  // Unless that attempt has committed, roll back and reply with error 1213.
+  bool is_outcome_only = false;
+
+  // For kResume.
+
+  Sequence known_sequence{};        // From the last SessionSummary.
+  bool is_outcome_unknown = false;  // The next request may have run before.
+  std::string_view journal;         // From ReplayJournal::encode().
 };
 
 // The numeric values cross the network: append new ones at the end.
 enum class Completion : std::uint8_t {
-  kAnswered,  // The whole reply has been written.
-  // The request has had no effect, apart from the statements in `executed_text_bytes`, whose
-  // replies have been written. Run the rest on the owner.
-  kNotOwner,
-  kOwnerLost,       // The request may have run in whole or in part, or not at all.
-  kOutcomeUnknown,  // A commit may or may not take effect.
-  kClosed,          // The session was killed, or the client is gone.
-  // The reply ends by requesting a file, for the statement after `executed_text_bytes`.
-  kNeedsFile,
+  kAnswered,           // The whole reply has been written.
+  kNotOwner,           // The request has had no effect. Run it on the owner.
+  kOwnerLost,          // The request may have run in whole or in part, or not at all.
+  kOutcomeUnknown,     // A commit may or may not take effect.
+  kClosed,             // The session was killed, or the client is gone.
+  kNeedsFile,          // The reply requests a file for the statement.
+  kHasMoreStatements,  // As kAnswered, but statements follow after `executed_text_bytes`.
 };
+
+// Whether the request has run, and its reply has been written.
+inline bool has_reply(Completion completion) {
+  return completion == Completion::kAnswered || completion == Completion::kNeedsFile ||
+         completion == Completion::kHasMoreStatements;
+}
 
 // What the gateway needs to know about a session between requests.
 struct SessionSummary {
   sql::SessionStatus status;
   Duration wait_timeout{};
+  // A final commit that follows all commits of the answered requests, and precedes any other's.
+  Sequence known_sequence{};
+  TransactionId transaction_id{};  // See sql::Session::get_transaction_id().
 };
 
 struct Response {
   Completion completion = Completion::kAnswered;
   std::uint16_t error_code = 0;  // Of the error packet that ends the reply, if there is one.
   std::size_t executed_text_bytes = 0;
-  bool has_sent_rows = false;  // With kOwnerLost: the client has received part of a result.
+  bool has_sent_rows = false;  // The client has received part of a result.
+  // Of the reply so far; empty if the request cannot be repeated. Valid until the next request.
+  std::string_view trace;
   std::optional<SessionSummary> session;  // After the request, if it reached the session.
 };
 
@@ -109,13 +131,13 @@ class Backend {
  public:
   virtual ~Backend() = default;
 
-  // Flushes `channel` only within a long reply, after a row or a whole statement.
+  // Flushes `channel` only within a long reply.
   virtual Response execute(const Request& request, ReplyChannel& channel) = 0;
   // Announces the request that will follow the next one if that succeeds. Returns true if both will
   // be sent together; after kOwnerLost for the first, `request` may then have run.
   virtual bool pipeline_request(const Request& /*request*/) { return false; }
-  // The state as of the last response that arrived.
-  virtual SessionState export_state() const = 0;
+  // Brings `state` up to date with the last response. Returns the old settings if it replaces them.
+  virtual std::optional<std::string> update_state(SessionState& state) = 0;
   // While no request is running: kAnswered if the backend is usable, or else kNotOwner or kClosed.
   virtual Completion check_health() = 0;
 };

@@ -48,14 +48,16 @@ struct Context : Server::Dependencies {
   const sql::SqlOptions sql_options;
   const TimePoint start_time = runtime.now();
   Counters counters{runtime};
-  SessionRegistry registry;
+  SessionRegistry registry{runtime};
   HandoverTracker handovers{runtime, rpc};
   LoopBalancer loop_balancer{runtime.get_loop_count()};
   BufferBudget buffer_budget{std::max<std::size_t>(512 << 20, 8 * sql_options.max_allowed_packet)};
   ResourceGovernor governor{runtime.get_loop_count(), options.max_process_bytes};
   std::atomic<std::size_t> connection_count = 0;
   std::atomic<std::size_t> forwarded_session_count = 0;
-  std::atomic<std::size_t> extra_fiber_count = 0;  // See LoopAffinity.
+  BufferBudget journal_budget{64 << 20};               // See ReplayJournal.
+  std::atomic<std::uint64_t> last_backend_number = 0;  // See SessionHeader.
+  std::atomic<std::size_t> extra_fiber_count = 0;      // See LoopAffinity.
   std::atomic<bool> is_stopping = false;
 };
 

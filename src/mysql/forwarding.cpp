@@ -1,207 +1,259 @@
 #include "mysql/forwarding.h"
 
-#include <array>
-
 #include "base/coding.h"
+#include "mysql/forwarding.pb.h"
 
-// Encoded by hand because every forwarded statement passes through here: nothing is allocated.
 namespace tenantdb::mysql {
 namespace {
 
-constexpr std::array kStatusMembers = {
-    &sql::SessionStatus::is_in_transaction, &sql::SessionStatus::is_read_only_transaction,
-    &sql::SessionStatus::is_autocommit, &sql::SessionStatus::has_no_backslash_escapes,
-    &sql::SessionStatus::has_ansi_quotes};
+using google::protobuf::MessageLite;
 
-bool read_boolean(ByteReader& reader) {
-  return reader.read_fixed<std::uint8_t>() != 0;
+Error make_malformed_error(const MessageLite& fields) {
+  return make_error(ErrorCode::kCorruption, "malformed session message: type={}",
+                    fields.GetTypeName());
 }
 
-template <typename Enum>
-Enum read_enum(ByteReader& reader, Enum last) {
-  const auto value = reader.read_fixed<Enum>();
-  if (value > last) {
-    reader.mark_failed();
-  }
-  return value;
-}
-
-Result<void> check_complete(const ByteReader& reader, std::string_view message_type) {
-  if (!reader.ok() || !reader.empty()) {
-    return make_error(ErrorCode::kCorruption, "malformed session message: type={}", message_type);
+Result<void> parse_fields(std::string_view bytes, MessageLite& fields) {
+  if (!fields.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_malformed_error(fields);
   }
   return {};
 }
 
-void append_statement(std::string& message, const sql::PreparedStatement& statement) {
-  append_length_prefixed(message, statement.text);
-  append_length_prefixed(message, statement.database);
-  append_varint(message, statement.sql_mode);
-  append_varint(message, statement.parameter_count);
-}
-
-void read_statement(ByteReader& reader, sql::PreparedStatement& statement) {
-  statement.text = reader.read_length_prefixed();
-  statement.database = reader.read_length_prefixed();
-  statement.sql_mode = reader.read_varint();
-  statement.parameter_count = reader.read_varint();
-}
-
-void append_response(std::string& message, const Response& response) {
-  append_fixed(message, response.completion);
-  append_varint(message, response.error_code);
-  append_varint(message, response.executed_text_bytes);
-  append_fixed(message, response.session.has_value());
-  if (response.session) {
-    append_varint(message, response.session->wait_timeout / 1s);
-    for (const auto member : kStatusMembers) {
-      append_fixed(message, response.session->status.*member);
-    }
+void encode_with_payloads(const MessageLite& fields,
+                          std::initializer_list<std::string_view> payloads, std::string& message) {
+  message.clear();
+  const std::size_t field_bytes = fields.ByteSizeLong();
+  append_varint(message, field_bytes);
+  message.resize(message.size() + field_bytes);
+  fields.SerializeWithCachedSizesToArray(
+      reinterpret_cast<std::uint8_t*>(message.data() + message.size() - field_bytes));
+  for (const std::string_view payload : payloads) {
+    append_length_prefixed(message, payload);
   }
 }
 
-Response read_response(ByteReader& reader) {
-  Response response;
-  response.completion = read_enum(reader, Completion::kNeedsFile);
-  response.error_code = reader.read_varint();
-  response.executed_text_bytes = reader.read_varint();
-  if (read_boolean(reader)) {
-    SessionSummary& session = response.session.emplace();
-    session.wait_timeout = static_cast<std::uint32_t>(reader.read_varint()) * 1s;
-    for (const auto member : kStatusMembers) {
-      session.status.*member = read_boolean(reader);
-    }
+Result<void> decode_with_payloads(std::string_view message, MessageLite& fields,
+                                  std::initializer_list<std::string_view*> payloads) {
+  ByteReader reader(message);
+  TDB_TRY(parse_fields(reader.read_length_prefixed(), fields));
+  for (std::string_view* payload : payloads) {
+    *payload = reader.read_length_prefixed();
   }
-  return response;
+  return reader.ok() ? Result<void>() : make_malformed_error(fields);
+}
+
+void encode_statement(const sql::PreparedStatement& statement, wire::PreparedStatement& fields) {
+  fields.set_database(statement.database);
+  fields.set_sql_mode(statement.sql_mode);
+  fields.set_parameter_count(statement.parameter_count);
+}
+
+void decode_statement(const wire::PreparedStatement& fields, std::string_view text,
+                      sql::PreparedStatement& statement) {
+  statement.text = text;
+  statement.database = fields.database();
+  statement.sql_mode = fields.sql_mode();
+  statement.parameter_count = fields.parameter_count();
+}
+
+void encode_summary(const SessionSummary& session, wire::SessionSummary& fields) {
+  fields.set_is_in_transaction(session.status.is_in_transaction);
+  fields.set_is_read_only_transaction(session.status.is_read_only_transaction);
+  fields.set_is_autocommit(session.status.is_autocommit);
+  fields.set_has_no_backslash_escapes(session.status.has_no_backslash_escapes);
+  fields.set_has_ansi_quotes(session.status.has_ansi_quotes);
+  fields.set_wait_timeout_seconds(session.wait_timeout / 1s);
+  fields.set_known_sequence(to_number(session.known_sequence));
+  fields.set_transaction_id(to_number(session.transaction_id));
+}
+
+SessionSummary decode_summary(const wire::SessionSummary& fields) {
+  return {{fields.is_in_transaction(), fields.is_read_only_transaction(), fields.is_autocommit(),
+           fields.has_no_backslash_escapes(), fields.has_ansi_quotes()},
+          fields.wait_timeout_seconds() * 1s,
+          Sequence{fields.known_sequence()},
+          TransactionId{fields.transaction_id()}};
+}
+
+using SessionIdField = google::protobuf::RepeatedField<std::uint64_t>;
+
+void encode_session_ids(const std::vector<SessionId>& session_ids, SessionIdField& field) {
+  for (const SessionId session_id : session_ids) {
+    field.Add(to_number(session_id));
+  }
+}
+
+std::vector<SessionId> decode_session_ids(const SessionIdField& field) {
+  std::vector<SessionId> session_ids;
+  for (const std::uint64_t number : field) {
+    session_ids.push_back(SessionId{number});
+  }
+  return session_ids;
 }
 
 }  // namespace
 
 void encode_header(const SessionHeader& header, std::string& message) {
-  message.clear();
-  append_fixed(message, header.account_id);
-  append_length_prefixed(message, header.account_name);
-  append_fixed(message, header.identity.session_id);
-  append_fixed(message, header.capabilities);
-  append_length_prefixed(message, header.identity.login_name);
-  append_length_prefixed(message, header.identity.client_host);
-  append_varint(message, header.identity.connection_id);
-  append_varint(message, header.identity.collation_id);
-  append_fixed(message, header.identity.reports_found_rows);
-  append_fixed(message, header.identity.ignores_space);
+  wire::SessionHeader fields;
+  fields.set_account_id(to_number(header.account_id));
+  fields.set_account_name(header.account_name);
+  fields.set_capabilities(header.capabilities);
+  fields.set_session_id(to_number(header.identity.session_id));
+  fields.set_login_name(header.identity.login_name);
+  fields.set_client_host(header.identity.client_host);
+  fields.set_connection_id(header.identity.connection_id);
+  fields.set_collation_id(header.identity.collation_id);
+  fields.set_reports_found_rows(header.identity.reports_found_rows);
+  fields.set_ignores_space(header.identity.ignores_space);
+  fields.set_backend_number(header.backend_number);
+  fields.SerializeToString(&message);
 }
 
 Result<SessionHeader> decode_header(std::string_view message) {
-  ByteReader reader(message);
-  SessionHeader header;
-  header.account_id = reader.read_fixed<AccountId>();
-  header.account_name = reader.read_length_prefixed();
-  header.identity.session_id = reader.read_fixed<SessionId>();
-  header.capabilities = reader.read_fixed<std::uint32_t>();
-  header.identity.login_name = reader.read_length_prefixed();
-  header.identity.client_host = reader.read_length_prefixed();
-  header.identity.connection_id = reader.read_varint();
-  header.identity.collation_id = reader.read_varint();
-  header.identity.reports_found_rows = read_boolean(reader);
-  header.identity.ignores_space = read_boolean(reader);
-  TDB_TRY(check_complete(reader, "header"));
-  return header;
+  wire::SessionHeader fields;
+  TDB_TRY(parse_fields(message, fields));
+  return SessionHeader{
+      .account_id = AccountId{fields.account_id()},
+      .account_name = fields.account_name(),
+      .capabilities = fields.capabilities(),
+      .identity = {.login_name = fields.login_name(),
+                   .client_host = fields.client_host(),
+                   .connection_id = fields.connection_id(),
+                   .collation_id = static_cast<std::uint16_t>(fields.collation_id()),
+                   .reports_found_rows = fields.reports_found_rows(),
+                   .ignores_space = fields.ignores_space(),
+                   .session_id = SessionId{fields.session_id()}},
+      .backend_number = fields.backend_number()};
 }
 
 void encode_request(const ForwardedRequest& forwarded, std::string& message) {
   const Request& request = forwarded.request;
-  message.clear();
-  append_fixed(message, request.kind);
-  append_fixed(message, forwarded.sequence_id);
-  append_fixed(message, request.allows_multiple_statements);
-  append_fixed(message, request.has_file);
-  append_varint(message, request.statement_id);
-  append_length_prefixed(message, request.text);
-  append_length_prefixed(message, request.data);
+  wire::Request fields;
+  fields.set_kind(to_number(request.kind));
+  fields.set_sequence_id(forwarded.sequence_id);
+  fields.set_continues_query(forwarded.continues_query);
+  fields.set_allows_multiple_statements(request.allows_multiple_statements);
+  fields.set_has_file(request.has_file);
+  fields.set_statement_id(request.statement_id);
+  fields.set_is_outcome_only(request.is_outcome_only);
+  fields.set_known_sequence(to_number(request.known_sequence));
+  fields.set_is_outcome_unknown(request.is_outcome_unknown);
+  std::string_view text = forwarded.continues_query ? "" : request.text;
   if (request.kind == RequestKind::kExecute) {
-    append_statement(message, *request.statement);
+    encode_statement(*request.statement, *fields.mutable_statement());
+    text = request.statement->text;
   }
+  encode_with_payloads(fields, {text, request.data, request.trace, request.journal}, message);
 }
 
 Result<ForwardedRequest> decode_request(std::string_view message,
                                         sql::PreparedStatement& statement) {
-  ByteReader reader(message);
+  wire::Request fields;
   ForwardedRequest forwarded;
   Request& request = forwarded.request;
-  request.kind = read_enum(reader, RequestKind::kReset);
-  forwarded.sequence_id = reader.read_fixed<std::uint8_t>();
-  request.allows_multiple_statements = read_boolean(reader);
-  request.has_file = read_boolean(reader);
-  request.statement_id = reader.read_varint();
-  request.text = reader.read_length_prefixed();
-  request.data = reader.read_length_prefixed();
+  TDB_TRY(decode_with_payloads(message, fields,
+                               {&request.text, &request.data, &request.trace, &request.journal}));
+  if (fields.kind() > to_number(RequestKind::kReset)) {
+    return make_malformed_error(fields);
+  }
+  request.kind = static_cast<RequestKind>(fields.kind());
+  forwarded.sequence_id = fields.sequence_id();
+  forwarded.continues_query = fields.continues_query();
+  request.allows_multiple_statements = fields.allows_multiple_statements();
+  request.has_file = fields.has_file();
+  request.statement_id = fields.statement_id();
+  request.is_outcome_only = fields.is_outcome_only();
+  request.known_sequence = Sequence{fields.known_sequence()};
+  request.is_outcome_unknown = fields.is_outcome_unknown();
   request.statement = &statement;
   if (request.kind == RequestKind::kExecute) {
-    read_statement(reader, statement);
+    decode_statement(fields.statement(), std::exchange(request.text, {}), statement);
   }
-  TDB_TRY(check_complete(reader, "request"));
   return forwarded;
 }
 
 void encode_reply(const ForwardedReply& reply, std::string& message) {
-  message.clear();
-  append_length_prefixed(message, reply.packets);
-  append_fixed(message, reply.next_sequence_id);
-  if (!reply.response) {
-    return;
+  wire::Reply fields;
+  fields.set_next_sequence_id(reply.next_sequence_id);
+  fields.set_ends_inside_packet(reply.ends_inside_packet);
+  if (reply.response) {
+    fields.set_completion(to_number(reply.response->completion));
+    fields.set_error_code(reply.response->error_code);
+    fields.set_executed_text_bytes(reply.response->executed_text_bytes);
+    if (reply.response->session) {
+      encode_summary(*reply.response->session, *fields.mutable_session());
+    }
   }
-  append_response(message, *reply.response);
-  append_length_prefixed(message, reply.progress);
-  append_fixed(message, reply.settings.has_value());
-  if (reply.settings) {
-    append_length_prefixed(message, *reply.settings);
-  }
+  fields.set_has_settings(reply.settings.has_value());
+  std::string_view statement_text;
   if (reply.statement) {
-    append_statement(message, *reply.statement);
+    encode_statement(*reply.statement, *fields.mutable_statement());
+    statement_text = reply.statement->text;
   }
+  encode_with_payloads(
+      fields,
+      {reply.packets, reply.trace, reply.progress, reply.settings.value_or(""), statement_text},
+      message);
 }
 
 Result<ForwardedReply> decode_reply(std::string_view message) {
-  ByteReader reader(message);
+  wire::Reply fields;
   ForwardedReply reply;
-  reply.packets = reader.read_length_prefixed();
-  reply.next_sequence_id = reader.read_fixed<std::uint8_t>();
-  if (!reader.empty()) {
-    reply.response = read_response(reader);
-    reply.progress = reader.read_length_prefixed();
-    if (read_boolean(reader)) {
-      reply.settings = reader.read_length_prefixed();
-    }
-    if (!reader.empty()) {
-      read_statement(reader, reply.statement.emplace());
+  std::string_view settings;
+  std::string_view statement_text;
+  TDB_TRY(decode_with_payloads(
+      message, fields,
+      {&reply.packets, &reply.trace, &reply.progress, &settings, &statement_text}));
+  if (fields.completion() > to_number(Completion::kHasMoreStatements)) {
+    return make_malformed_error(fields);
+  }
+  reply.next_sequence_id = fields.next_sequence_id();
+  reply.ends_inside_packet = fields.ends_inside_packet();
+  if (fields.has_completion()) {
+    reply.response = {.completion = static_cast<Completion>(fields.completion()),
+                      .error_code = static_cast<std::uint16_t>(fields.error_code()),
+                      .executed_text_bytes = fields.executed_text_bytes()};
+    if (fields.has_session()) {
+      reply.response->session = decode_summary(fields.session());
     }
   }
-  TDB_TRY(check_complete(reader, "reply"));
+  if (fields.has_settings()) {
+    reply.settings = settings;
+  }
+  if (fields.has_statement()) {
+    decode_statement(fields.statement(), statement_text, reply.statement.emplace());
+  }
   return reply;
 }
 
 std::string encode_handover_report(const HandoverReport& report) {
-  std::string message;
-  append_fixed(message, report.account_id);
-  for (const auto* session_ids : {&report.pending_sessions, &report.ended_sessions}) {
-    append_varint(message, session_ids->size());
-    for (const SessionId session_id : *session_ids) {
-      append_fixed(message, session_id);
-    }
-  }
-  return message;
+  wire::HandoverReport fields;
+  fields.set_account_id(to_number(report.account_id));
+  encode_session_ids(report.pending_sessions, *fields.mutable_pending_sessions());
+  encode_session_ids(report.ended_sessions, *fields.mutable_ended_sessions());
+  encode_session_ids(report.replaying_sessions, *fields.mutable_replaying_sessions());
+  return fields.SerializeAsString();
 }
 
 Result<HandoverReport> decode_handover_report(std::string_view message) {
-  ByteReader reader(message);
-  HandoverReport report{.account_id = reader.read_fixed<AccountId>()};
-  for (auto* session_ids : {&report.pending_sessions, &report.ended_sessions}) {
-    for (std::uint64_t count = reader.read_varint(); count > 0 && reader.ok(); --count) {
-      session_ids->push_back(reader.read_fixed<SessionId>());
-    }
-  }
-  TDB_TRY(check_complete(reader, "handover report"));
-  return report;
+  wire::HandoverReport fields;
+  TDB_TRY(parse_fields(message, fields));
+  return HandoverReport{
+      AccountId{fields.account_id()}, decode_session_ids(fields.pending_sessions()),
+      decode_session_ids(fields.ended_sessions()), decode_session_ids(fields.replaying_sessions())};
+}
+
+std::string encode_handover_reply(const HandoverReply& reply) {
+  wire::HandoverReply fields;
+  fields.set_is_takeover(reply.is_takeover);
+  return fields.SerializeAsString();
+}
+
+Result<HandoverReply> decode_handover_reply(std::string_view message) {
+  wire::HandoverReply fields;
+  TDB_TRY(parse_fields(message, fields));
+  return HandoverReply{fields.is_takeover()};
 }
 
 }  // namespace tenantdb::mysql

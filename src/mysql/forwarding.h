@@ -11,13 +11,15 @@
 
 // The messages of a forwarded session, which is one RPC stream. The gateway sends the header and
 // then requests. The owner answers each request with any number of partial replies and one final
-// reply. Encoders replace `message`; decoded views refer to it. Decoders fail with kCorruption.
+// reply. Requests and replies are a message of forwarding.proto followed by payloads, all
+// length-prefixed, so that large ones are not copied. Encoders replace `message`; decoded views
+// refer to it. Decoders fail with kCorruption.
 namespace tenantdb::mysql {
 
-// The suffix is the version of these messages.
-inline constexpr std::string_view kSessionMethod = "mysql.session.v1";
+// The suffix changes only for an incompatible change of these messages, not for added fields.
+inline constexpr std::string_view kSessionMethod = "mysql.session.v2";
 inline constexpr std::string_view kPingMethod = "mysql.ping";
-inline constexpr std::string_view kHandoverMethod = "mysql.handover.v1";
+inline constexpr std::string_view kHandoverMethod = "mysql.handover.v2";
 
 void encode_header(const SessionHeader& header, std::string& message);
 Result<SessionHeader> decode_header(std::string_view message);
@@ -25,6 +27,7 @@ Result<SessionHeader> decode_header(std::string_view message);
 struct ForwardedRequest {
   Request request;
   std::uint8_t sequence_id = 0;  // Of the reply's first packet.
+  bool continues_query = false;  // The text is not sent: it is the rest of the previous request's.
 };
 
 void encode_request(const ForwardedRequest& forwarded, std::string& message);
@@ -35,6 +38,8 @@ Result<ForwardedRequest> decode_request(std::string_view message,
 struct ForwardedReply {
   std::string_view packets;
   std::uint8_t next_sequence_id = 0;
+  bool ends_inside_packet = false;
+  std::string_view trace;  // See Response::trace.
   // The remaining members are set only in a final reply.
   std::optional<Response> response;
   std::optional<std::string_view> settings;  // If they have changed.
@@ -50,9 +55,18 @@ struct HandoverReport {
   AccountId account_id{};
   std::vector<SessionId> pending_sessions;
   std::vector<SessionId> ended_sessions;
+  std::vector<SessionId>
+      replaying_sessions;  // Those that replay a transaction unless it was carried.
 };
 
 std::string encode_handover_report(const HandoverReport& report);
 Result<HandoverReport> decode_handover_report(std::string_view message);
+
+struct HandoverReply {
+  bool is_takeover = false;  // The previous owner did not hand the account over.
+};
+
+std::string encode_handover_reply(const HandoverReply& reply);
+Result<HandoverReply> decode_handover_reply(std::string_view message);
 
 }  // namespace tenantdb::mysql

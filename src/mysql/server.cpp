@@ -23,7 +23,9 @@ constexpr std::array kTotals = {
     &ServerStatistics::failed_login_count,        &ServerStatistics::statement_count,
     &ServerStatistics::failed_statement_count,    &ServerStatistics::slow_query_count,
     &ServerStatistics::forwarded_request_count,   &ServerStatistics::resumed_session_count,
-    &ServerStatistics::unknown_outcome_count,     &ServerStatistics::loop_migration_count};
+    &ServerStatistics::unknown_outcome_count,     &ServerStatistics::loop_migration_count,
+    &ServerStatistics::recovered_commit_count,    &ServerStatistics::replayed_transaction_count,
+    &ServerStatistics::lost_transaction_count};
 
 }  // namespace
 
@@ -108,8 +110,8 @@ class Server::Implementation {
     TDB_ASSIGN(const HandoverReport report, decode_handover_report(request));
     TDB_ASSIGN(const auto account,
                context_.router.get_local_account(report.account_id, context_.runtime.now()));
-    TDB_TRY(apply_handover_report(*account, report));
-    return std::string();
+    TDB_ASSIGN(const HandoverReply reply, apply_handover_report(*account, report));
+    return encode_handover_reply(reply);
   }
 
   void serve_connection(net::Stream& socket) {

@@ -18,6 +18,10 @@ struct ServerStatistics {
   std::uint64_t forwarded_request_count = 0;  // Sent to another server.
   std::uint64_t resumed_session_count = 0;    // After a move or a failover.
   std::uint64_t loop_migration_count = 0;
+  // Sessions that resumed here after their owner was lost.
+  std::uint64_t recovered_commit_count = 0;
+  std::uint64_t replayed_transaction_count = 0;
+  std::uint64_t lost_transaction_count = 0;
   std::uint64_t unknown_outcome_count = 0;  // Connections dropped because a commit was in doubt.
 };
 

@@ -115,6 +115,15 @@ std::string format_sql_metrics(const mysql::ServerStatistics& statistics) {
   metrics.add_counter("tenantdb_connection_migrations_total",
                       "Connections that left a saturated event loop for another.",
                       statistics.loop_migration_count);
+  metrics.add_counter("tenantdb_commits_recovered_total",
+                      "Commits whose lost reply was found in the log.",
+                      statistics.recovered_commit_count);
+  metrics.add_counter("tenantdb_transactions_replayed_total",
+                      "Open transactions that a replay restored.",
+                      statistics.replayed_transaction_count);
+  metrics.add_counter("tenantdb_transactions_lost_total",
+                      "Open transactions that could not be replayed.",
+                      statistics.lost_transaction_count);
   metrics.add_counter("tenantdb_unknown_outcomes_total",
                       "Connections dropped because a commit was in doubt.",
                       statistics.unknown_outcome_count);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <string>
 #include <string_view>
@@ -42,6 +44,12 @@ class ResultSink {
   virtual void send_columns(std::span<const ResultColumn> columns, const ResultFormat& format) = 0;
   // The values are valid only during the call.
   virtual void send_row(std::span<const Value> row) = 0;
+  // Appends to `output`, instead of sending it, the result set that `send_rows` passes to its
+  // argument; see Reply::encoded_rows. Returns false if that is too large.
+  virtual bool encode_rows(absl::FunctionRef<void(ResultSink&)> /*send_rows*/,
+                           std::string& /*output*/) {
+    return false;
+  }
 };
 
 }  // namespace tenantdb::sql

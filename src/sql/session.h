@@ -43,10 +43,11 @@ struct SessionIdentity {
 enum class Outcome : std::uint8_t {
   kSucceeded,  // The sink may have received columns and rows. Finish with OK or EOF.
   kFailed,     // The sink may have received columns and rows. Finish with the error.
-  // The statement has had no effect, and the sink has received no row; discard any columns. Export
-  // the session, import it on the owner, and run the statement again.
+  // The statement has had no effect; discard what the sink has received. Export the session, import
+  // it on the owner, and run the statement again.
   kNotOwner,
-  kUnknown,  // A commit may or may not take effect. Drop the connection without a reply.
+  kUnknown,  // As kNotOwner, but a commit may take effect; see Session::set_recovered_outcome().
+  kClosed,   // The session cannot continue. Send the error, if there is one, and disconnect.
   // The statement has had no effect. Run it again with the client's file that `message` names.
   kNeedsFile,
 };
@@ -63,6 +64,8 @@ struct Reply {
   std::string_view message;
   // After kSucceeded, the statements that follow the one executed; empty after the last.
   std::string_view remaining_text;
+  // A result set that the sink has not received, from ResultSink::encode_rows() on a former owner.
+  std::string_view encoded_rows;
 };
 
 struct SessionStatus {
@@ -130,10 +133,35 @@ class Session {
   // Progress (transaction identifiers, last insert id, row counts, warnings) changes with each
   // statement, and is about ten bytes unless there are warnings. Both calls append to `output`.
   virtual void export_progress(std::string& output) const = 0;
-  // Continues an exported session in this new one; an empty part stands for the initial state. It
-  // resumes the transactions that a move has carried here, so call it promptly also for an idle
-  // connection. If a transaction or a lock was lost, the next statement fails with error 1213.
+  // Replaces this session's state; an empty part stands for the initial one. It resumes the
+  // transactions that a move has carried here, so call it promptly also for an idle connection. If
+  // a transaction, a lock or a temporary table was lost, the next statement fails with error 1213.
   virtual Result<void> import_state(std::string_view settings, std::string_view progress) = 0;
+
+  // Recovery from the loss of an owner, after import_state().
+
+  // Tells that the next statement has already made a commit with this outcome. The statement then
+  // only does what was left, and gives the reply that was lost.
+  virtual void set_recovered_outcome(std::string outcome) = 0;
+  virtual bool has_recovered_outcome() const = 0;
+  // Of the open transaction, once a statement has used it; otherwise 0.
+  virtual TransactionId get_transaction_id() const = 0;
+  // Appends the time, random seeds, snapshot and auto-increment values of the running or last
+  // statement. Returns false if it must not be repeated.
+  virtual bool export_inputs(std::string& output) const = 0;
+  // Makes the next statement use these inputs, and keeps it from committing. `is_replay` means that
+  // the client has its whole reply already. Returns false if it cannot be repeated.
+  virtual bool repeat_with_inputs(std::string_view inputs, bool is_replay) = 0;
+  // Ends the effect of repeat_with_inputs(), also if no statement has followed it.
+  virtual void discard_inputs() = 0;
+  // Whether the open transaction was lost, and repeating its statements would restore the session.
+  virtual bool needs_replay() const = 0;
+  // Call it on the state from before the transaction's first statement.
+  virtual void begin_replay() = 0;
+  // See txn::StatementInputs; for the last statement.
+  virtual bool needs_unbroken_locks() const = 0;
+  // See txn::SessionHistory for `has_lost_locks`.
+  virtual void end_replay(bool has_lost_locks) = 0;
 };
 
 }  // namespace tenantdb::sql

@@ -190,13 +190,14 @@ def test_resumed_session_rolls_back_a_transaction_that_its_gateway_does_not_know
 ) -> None:
     with failing_shop.connect("shop", "g0") as connection, ThreadPoolExecutor() as pool:
         connection.begin()
-        update = pool.submit(query_rows, connection, LOCK_AND_SLEEP)
+        update = pool.submit(
+            query_rows, connection, "UPDATE items SET stock = stock + 1 + SLEEP(3) WHERE id = 1")
         wait_for_row_lock(failing_shop)
         failing_shop.move_to("s1")
         failing_shop.cluster.get_server("s0").pause()
-        with pytest.raises(pymysql.OperationalError, match="1213"):
-            update.result()
-        assert query_rows(connection, LOCK_WITHOUT_WAITING) == [(0,)]
+        update.result()
+        assert query_rows(connection, LOCK_WITHOUT_WAITING) == [(1,)]
+    assert "no session resumed" not in failing_shop.cluster.get_server("s1").read_log()
 
 
 @pytest.mark.parametrize("gateway", ["g0", "s0"])
@@ -297,7 +298,7 @@ def test_sessions_after_a_failover(make_cluster: Callable[..., Cluster], is_kill
     # A paused owner receives the requests and never answers.
     cluster.servers[0].pause()
     with ThreadPoolExecutor(4) as pool:
-        read = pool.submit(query_rows, reader, "SELECT @marker, COUNT(*) FROM items")
+        read = pool.submit(query_rows, reader, "SELECT @marker, COUNT(*) FROM items WHERE id < 2")
         write = pool.submit(query_rows, writer, "INSERT INTO items VALUES (10)")
         second_write = pool.submit(query_rows, busy_transaction, "INSERT INTO items VALUES (11)")
         commit = pool.submit(committer.commit)
@@ -305,16 +306,14 @@ def test_sessions_after_a_failover(make_cluster: Callable[..., Cluster], is_kill
         if is_killed:
             cluster.servers[0].kill()
         assert read.result() == [(1, 0)]
-        for future, expected_error in [(write, 2013), (commit, 2013), (second_write, 1213)]:
-            with pytest.raises(pymysql.OperationalError, match=str(expected_error)):
-                future.result()
+        for future in [write, commit, second_write]:
+            future.result()
 
-    with pytest.raises(pymysql.OperationalError, match="1213"):
-        idle_transaction.commit()
-    for connection, marker in [(idle, 0), (idle_transaction, 3), (busy_transaction, 4)]:
+    assert query_rows(idle, "SELECT * FROM items") == [(2,), (10,)]
+    for connection in [idle, idle_transaction, busy_transaction]:
         query_rows(connection, "INSERT INTO items VALUES (100 + @marker)")
-        assert query_value(connection, "SELECT @marker") == marker
-    assert query_rows(idle, "SELECT * FROM items") == [(100,), (103,), (104,)]
+        connection.commit()
+    assert query_value(idle, "SELECT GROUP_CONCAT(id) FROM items") == "0,1,2,10,11,100,103,104"
 
 
 def test_sessions_wait_for_a_restarting_owner(make_cluster: Callable[..., Cluster]) -> None:

@@ -8,6 +8,7 @@ from typing import Callable
 import pytest
 
 from harness import Account, Cluster
+from harness.background import run_in_background
 from harness.polling import wait_until
 from harness.sql import get_error_number, query_rows, query_value
 from harness.tenant import Tenant
@@ -111,6 +112,7 @@ def test_moves_leave_no_lock_without_a_session(account: Account, lock: str, unlo
     """A cutover can interrupt a statement that has just been granted its lock."""
     tenant = Tenant.create_in_account(account)
     tenant.execute("CREATE TABLE t (a INT)")
+    timeout_count = count_resume_timeouts(account.cluster)
     round_counts = [0] * 6
     stop_event = threading.Event()
 
@@ -132,3 +134,36 @@ def test_moves_leave_no_lock_without_a_session(account: Account, lock: str, unlo
             stop_event.set()
         for future in futures:
             future.result()
+    # The resume timeout would free such a lock, too.
+    assert count_resume_timeouts(account.cluster) == timeout_count
+
+
+@pytest.mark.parametrize("statement, is_kept", [
+    ("COMMIT", False), ("ROLLBACK", False), ("CREATE TABLE u (a INT)", False),
+    ("COMMIT AND CHAIN", True), ("BEGIN", True), ("UNLOCK TABLES", True), ("DO 1", True),
+    ("SET autocommit = 1", True),
+])
+def test_statements_that_end_set_transaction(tenant: Tenant, statement: str, is_kept: bool) -> None:
+    tenant.execute("CREATE TABLE t (a INT)")
+    with tenant.connect(autocommit=False) as connection:
+        query_rows(connection, "SET TRANSACTION READ ONLY")
+        query_rows(connection, statement)
+        assert get_error_number(connection, "INSERT t VALUES (1)") == (1792 if is_kept else None)
+
+
+def test_consistent_snapshot_keeps_set_transaction_through_moves(account: Account) -> None:
+    """Each cutover holds some of the clients' START TRANSACTION at its fence."""
+    tenant = Tenant.create_in_account(account)
+    tenant.execute("CREATE TABLE t (a INT)")
+
+    def start_read_only_transactions(stop_event: threading.Event) -> None:
+        with tenant.connect() as connection:
+            while not stop_event.is_set():
+                query_rows(connection, "SET TRANSACTION READ ONLY")
+                query_rows(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+                assert get_error_number(connection, "INSERT t VALUES (1)") == 1792
+                connection.rollback()
+
+    with run_in_background(*[start_read_only_transactions] * 4):
+        for _ in range(10):
+            tenant.move()

@@ -13,6 +13,8 @@ namespace {
 // Their sum is well below txn::TransactionLimits::resume_timeout, so one lost report is harmless.
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kReportTimeout = 250ms;
+// Lets a move's held statements go first. It is well below txn::ReplayBarrier's timeouts.
+constexpr Duration kFirstReportDelay = 3ms;
 
 }  // namespace
 
@@ -29,6 +31,10 @@ void HandoverTracker::track_session(const std::shared_ptr<cluster::AccountRoute>
   session.is_woken = false;
   // COM_CHANGE_USER starts a new session under the same identifier.
   std::erase(account.ended_sessions, session.id);
+  if (!std::exchange(account.is_first_report, true) || is_new) {
+    account.report_time = runtime_.now() + kFirstReportDelay;
+    account.changed.notify_one();
+  }
   lock.unlock();
   if (is_new) {
     tasks_.spawn(
@@ -47,67 +53,88 @@ void HandoverTracker::remove_session(const cluster::AccountRoute& route, Session
     account.sessions.erase(&session);
     if (session.route_version != route.get_version()) {
       account.ended_sessions.push_back(session.id);
-      account.session_ended.notify_one();
+      account.changed.notify_one();
     }
   }
 }
 
-std::vector<SessionId> HandoverTracker::collect_pending_sessions(const cluster::AccountRoute& route,
-                                                                 Account& account) {
-  std::vector<SessionId> session_ids;
+void HandoverTracker::collect_pending_sessions(const cluster::AccountRoute& route, Account& account,
+                                               HandoverReport& report) {
+  const bool wakes_sessions = !std::exchange(account.is_first_report, false);
   const WakeBatch wake_batch;
   absl::erase_if(account.sessions, [&](Session* session) {
     if (session->route_version == route.get_version()) {
       session->is_tracked = false;  // From here on the session may be destroyed.
       return true;
     }
-    if (!std::exchange(session->is_woken, true)) {
+    if (wakes_sessions && !std::exchange(session->is_woken, true)) {
       session->wake();
     }
-    session_ids.push_back(session->id);
+    report.pending_sessions.push_back(session->id);
+    if (session->has_transaction) {
+      report.replaying_sessions.push_back(session->id);
+    }
     return false;
   });
-  return session_ids;
+}
+
+void HandoverTracker::announce_takeover(Account& account, std::uint64_t route_version) {
+  const WakeBatch wake_batch;
+  for (Session* session : account.sessions) {
+    if (session->route_version < route_version &&
+        session->takeover_version.exchange(route_version) != route_version) {
+      session->wake();
+    }
+  }
 }
 
 void HandoverTracker::send_reports(cluster::AccountRoute& route, Account& account) {
-  TimePoint report_time = runtime_.now() + kReportInterval;
   std::unique_lock lock(lock_);
   while (!account.sessions.empty() || !account.ended_sessions.empty()) {
-    account.session_ended.wait_until(lock, report_time,
-                                     [&] { return !account.ended_sessions.empty(); });
+    if (account.ended_sessions.empty()) {
+      account.changed.wait_until(lock, account.report_time);
+    }
     HandoverReport report{.account_id = route.get_account_id(),
                           .ended_sessions = std::exchange(account.ended_sessions, {})};
-    if (const TimePoint now = runtime_.now(); now >= report_time) {
-      report_time = now + kReportInterval;
-      report.pending_sessions = collect_pending_sessions(route, account);
+    if (const TimePoint now = runtime_.now(); now >= account.report_time) {
+      account.report_time = now + kReportInterval;
+      collect_pending_sessions(route, account, report);
+    }
+    if (report.pending_sessions.empty() && report.ended_sessions.empty()) {
+      continue;
     }
     lock.unlock();
-    if (!report.pending_sessions.empty() || !report.ended_sessions.empty()) {
-      send_report(route, report);
-    }
+    const std::optional<std::uint64_t> takeover_version = send_report(route, report);
     lock.lock();
+    if (takeover_version) {
+      announce_takeover(account, *takeover_version);
+    }
   }
   accounts_.erase(&route);
 }
 
 // Errors need no retry: pending sessions are in the next report, and ended ones time out.
-void HandoverTracker::send_report(cluster::AccountRoute& route, const HandoverReport& report) {
+std::optional<std::uint64_t> HandoverTracker::send_report(cluster::AccountRoute& route,
+                                                          const HandoverReport& report) {
   const auto owner = route.get_route(runtime_.now() + kReportTimeout);
   if (!owner) {
-    return;
+    return std::nullopt;
   }
   const cluster::Route& server = **owner;
-  const bool is_delivered =
-      server.local_account != nullptr
-          ? apply_handover_report(*server.local_account, report).ok()
-          : rpc_.call(server.peer_address, net::Lane::kControl, kHandoverMethod,
-                      encode_handover_report(report), runtime_.now() + kReportTimeout)
-                .ok();
-  if (!is_delivered) {
+  const auto call_owner = [&]() -> Result<HandoverReply> {
+    TDB_ASSIGN(const std::string message,
+               rpc_.call(server.peer_address, net::Lane::kControl, kHandoverMethod,
+                         encode_handover_report(report), runtime_.now() + kReportTimeout));
+    return decode_handover_reply(message);
+  };
+  const Result<HandoverReply> reply = server.local_account != nullptr
+                                          ? apply_handover_report(*server.local_account, report)
+                                          : call_owner();
+  if (!reply) {
     // The account may have moved again before this process began to watch that server.
     std::ignore = route.get_next_route(server, runtime_.now() + kReportInterval);
   }
+  return reply && reply->is_takeover ? std::optional(server.version) : std::nullopt;
 }
 
 }  // namespace tenantdb::mysql

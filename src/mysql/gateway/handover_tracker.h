@@ -21,16 +21,20 @@ namespace tenantdb::mysql {
 
 // Reports to an account's new owner the sessions of this process that have not resumed there yet,
 // and those that have ended instead. The owner keeps a carried transaction only while such reports
-// arrive, so its locks outlast neither its session nor its gateway. Thread-safe.
+// arrive, so its locks outlast neither its session nor its gateway. An owner that has taken the
+// account over says so in its reply, and waits for the reported replays. Thread-safe.
 class HandoverTracker {
  public:
   struct Session {
     const SessionId id;
-    // Called 100 ms after a change of the route, unless the session has followed it. It runs on
-    // another task and must not suspend.
+    // Called 100 ms after a change of the route, or as soon as that is known to be a takeover,
+    // unless the session has followed it. It runs on another task and must not suspend.
     const std::function<void()> wake;
     // The newest version of the route on whose owner the session is known to run.
     std::atomic<std::uint64_t> route_version = 0;
+    // The newest version of the route that is known to result from a takeover.
+    std::atomic<std::uint64_t> takeover_version = 0;
+    std::atomic<bool> has_transaction = false;
     std::atomic<bool> is_tracked = false;  // Changes under the tracker's lock.
     bool is_woken = false;                 // Guarded by the tracker's lock.
   };
@@ -49,15 +53,21 @@ class HandoverTracker {
   struct Account {
     absl::flat_hash_set<Session*> sessions;
     std::vector<SessionId> ended_sessions;
-    ConditionVariable session_ended;
+    TimePoint report_time = kNoDeadline;
+    bool is_first_report = true;  // Since the last change of the route.
+    ConditionVariable changed;
   };
 
   // Returns when the account has nothing more to report.
   void send_reports(cluster::AccountRoute& route, Account& account);
-  // Wakes the pending sessions and forgets the others. Requires: `lock_` is held.
-  static std::vector<SessionId> collect_pending_sessions(const cluster::AccountRoute& route,
-                                                         Account& account);
-  void send_report(cluster::AccountRoute& route, const HandoverReport& report);
+  // Adds the pending sessions to `report`, and forgets the others. Requires: `lock_` is held.
+  static void collect_pending_sessions(const cluster::AccountRoute& route, Account& account,
+                                       HandoverReport& report);
+  // Requires: `lock_` is held.
+  static void announce_takeover(Account& account, std::uint64_t route_version);
+  // Returns the route's version if its server has taken the account over.
+  std::optional<std::uint64_t> send_report(cluster::AccountRoute& route,
+                                           const HandoverReport& report);
 
   Runtime& runtime_;
   net::RpcNode& rpc_;

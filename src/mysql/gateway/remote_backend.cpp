@@ -7,17 +7,19 @@ namespace {
 
 // How often a waiting request checks its route and its client.
 constexpr Duration kCheckInterval = 50ms;
+// A lost request's outcome is searched from the session's known sequence on. A session that has
+// been idle for longer than this renews that first.
+constexpr Duration kMaxKnownSequenceAge = 2s;
 
 }  // namespace
 
 RemoteBackend::RemoteBackend(Dependencies dependencies, std::shared_ptr<const cluster::Route> route,
-                             const SessionHeader& header, SessionState state,
-                             std::function<void()> on_stream_end)
+                             const SessionHeader& header, std::function<void()> on_stream_end)
     : context_(dependencies.context),
       account_(dependencies.account),
       client_(dependencies.client),
+      handover_(dependencies.handover),
       route_(std::move(route)),
-      state_(std::move(state)),
       stream_(context_.rpc.open_stream(route_->peer_address, net::Lane::kSession, kSessionMethod)) {
   stream_->set_idle_callback(std::move(on_stream_end));
   encode_header(header, message_);
@@ -30,7 +32,7 @@ auto RemoteBackend::wait_for_owner(TimePoint deadline, Operation operation) {
   while (true) {
     const TimePoint now = context_.runtime.now();
     auto result = operation(now + kCheckInterval);
-    if (!result.has_error(ErrorCode::kTimeout)) {
+    if (!result.has_error(ErrorCode::kTimeout) && !result.has_error(ErrorCode::kCancelled)) {
       return result;
     }
     if (stream_->is_closed() || now >= deadline || client_.is_closed() || is_owner_lost()) {
@@ -40,9 +42,9 @@ auto RemoteBackend::wait_for_owner(TimePoint deadline, Operation operation) {
 }
 
 Response RemoteBackend::execute(const Request& request, ReplyChannel& channel) {
-  const TimePoint deadline = opens_session(request.kind)
-                                 ? context_.runtime.now() + context_.options.routing_timeout
-                                 : kNoDeadline;
+  const TimePoint now = context_.runtime.now();
+  const TimePoint deadline =
+      opens_session(request.kind) ? now + context_.options.routing_timeout : kNoDeadline;
   if (!std::exchange(is_next_request_sent_, false)) {
     if (const Result<void> sent = send_request(request, channel, deadline); !sent) {
       return {.completion = classify_failure(sent.error(), Completion::kNotOwner)};
@@ -54,6 +56,10 @@ Response RemoteBackend::execute(const Request& request, ReplyChannel& channel) {
   return receive_response(request, channel, deadline);
 }
 
+bool RemoteBackend::has_old_known_sequence() const {
+  return context_.runtime.now() - kMaxKnownSequenceAge > reply_time_;
+}
+
 bool RemoteBackend::pipeline_request(const Request& request) {
   pipelined_request_ = &request;
   return true;
@@ -61,7 +67,10 @@ bool RemoteBackend::pipeline_request(const Request& request) {
 
 Result<void> RemoteBackend::send_request(const Request& request, ReplyChannel& channel,
                                          TimePoint deadline) {
-  encode_request({request, channel.get_writer().get_sequence_id()}, message_);
+  const bool continues_query = request.kind == RequestKind::kQuery && !remaining_text_.empty() &&
+                               request.text.data() == remaining_text_.data();
+  remaining_text_ = {};
+  encode_request({request, channel.get_writer().get_sequence_id(), continues_query}, message_);
   Result<void> sent =
       wait_for_owner(deadline, [&](TimePoint until) { return stream_->send(message_, until); });
   clear_buffer(message_);
@@ -69,6 +78,14 @@ Result<void> RemoteBackend::send_request(const Request& request, ReplyChannel& c
     context_.counters.increment(&ServerStatistics::forwarded_request_count);
   }
   return sent;
+}
+
+std::optional<std::string> RemoteBackend::update_state(SessionState& state) {
+  state.progress = reply_.progress;
+  if (!reply_.settings) {
+    return std::nullopt;
+  }
+  return std::exchange(state.settings, *reply_.settings);
 }
 
 Completion RemoteBackend::check_health() {
@@ -79,7 +96,7 @@ Completion RemoteBackend::check_health() {
   return message ? Completion::kNotOwner : classify_failure(message.error(), Completion::kNotOwner);
 }
 
-// A former owner that still answers is left to finish: it may be running a long read.
+// After a move, a former owner that still answers is left to finish: it may be running a long read.
 bool RemoteBackend::is_owner_lost() {
   if (account_.get_version() == route_->version) {
     return false;
@@ -87,6 +104,9 @@ bool RemoteBackend::is_owner_lost() {
   const TimePoint now = context_.runtime.now();
   if (const auto route = account_.get_route(now); route && (*route)->server == route_->server) {
     return false;
+  }
+  if (handover_.takeover_version > route_->version) {
+    return true;
   }
   std::string request;
   append_fixed(request, account_.get_account_id());
@@ -96,26 +116,37 @@ bool RemoteBackend::is_owner_lost() {
 
 Response RemoteBackend::receive_response(const Request& request, ReplyChannel& channel,
                                          TimePoint deadline) {
+  reply_ = {};
+  partial_trace_.clear();
   for (bool has_sent_rows = false;; has_sent_rows = true) {
-    const auto message =
+    auto message =
         wait_for_owner(deadline, [&](TimePoint until) { return stream_->receive(until); });
-    auto reply = message ? decode_reply(*message) : message.error();
+    auto reply = message ? decode_reply(reply_message_ = std::move(*message)) : message.error();
     if (!reply) {
-      return {.completion = classify_failure(reply.error(), Completion::kOwnerLost),
-              .has_sent_rows = has_sent_rows};
+      // Nothing can follow half a packet.
+      const Completion completion =
+          reply_.ends_inside_packet ? Completion::kClosed : Completion::kOwnerLost;
+      return {.completion = classify_failure(reply.error(), completion),
+              .has_sent_rows = has_sent_rows,
+              .trace = partial_trace_};
     }
-    channel.get_writer().append_packets(reply->packets, reply->next_sequence_id);
-    if (reply->response) {
-      state_.progress = reply->progress;
-      if (reply->settings) {
-        state_.settings = *reply->settings;
+    reply_ = std::move(*reply);
+    channel.get_writer().append_packets(reply_.packets, reply_.next_sequence_id);
+    if (reply_.response) {
+      Response response = *reply_.response;
+      response.has_sent_rows = has_sent_rows;
+      response.trace = has_reply(response.completion) ? reply_.trace : partial_trace_;
+      if (response.completion == Completion::kHasMoreStatements) {
+        remaining_text_ =
+            request.text.substr(std::min(request.text.size(), response.executed_text_bytes));
       }
-      if (reply->statement && request.statement != nullptr) {
-        *request.statement = std::move(*reply->statement);
+      if (reply_.statement && request.statement != nullptr) {
+        *request.statement = std::move(*reply_.statement);
       }
-      reply->response->has_sent_rows = has_sent_rows;
-      return *reply->response;
+      reply_time_ = context_.runtime.now();
+      return response;
     }
+    partial_trace_ = reply_.trace;
     if (!channel.flush()) {
       return {.completion = Completion::kClosed};
     }

@@ -20,17 +20,20 @@ class RemoteBackend final : public Backend {
     Context& context;
     cluster::AccountRoute& account;
     const net::Stream& client;
+    const HandoverTracker::Session& handover;
   };
 
-  // `state` is what the session had before. `on_stream_end` is the stream's idle callback.
+  // `on_stream_end` is the stream's idle callback.
   RemoteBackend(Dependencies dependencies, std::shared_ptr<const cluster::Route> route,
-                const SessionHeader& header, SessionState state,
-                std::function<void()> on_stream_end);
+                const SessionHeader& header, std::function<void()> on_stream_end);
 
   Response execute(const Request& request, ReplyChannel& channel) override;
   bool pipeline_request(const Request& request) override;
-  SessionState export_state() const override { return state_; }
+  std::optional<std::string> update_state(SessionState& state) override;
   Completion check_health() override;
+  bool has_old_known_sequence() const;
+  // Makes a waiting request check its route at once. Callable from any task; never suspends.
+  void interrupt_wait() { stream_->interrupt_receive(); }
 
  private:
   // Calls `operation` with short deadlines until it ends otherwise than by kTimeout, the owner is
@@ -45,9 +48,14 @@ class RemoteBackend final : public Backend {
   Context& context_;
   cluster::AccountRoute& account_;
   const net::Stream& client_;
+  const HandoverTracker::Session& handover_;
   const std::shared_ptr<const cluster::Route> route_;
-  SessionState state_;
   std::string message_;
+  std::string reply_message_;
+  ForwardedReply reply_;  // The last one. It points into `reply_message_`.
+  TimePoint reply_time_ = kNoDeadline;
+  std::string partial_trace_;
+  std::string_view remaining_text_;             // Of the last request, which the owner has kept.
   const Request* pipelined_request_ = nullptr;  // Not sent yet.
   bool is_next_request_sent_ = false;
   const std::unique_ptr<net::RpcStream> stream_;

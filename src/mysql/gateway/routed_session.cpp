@@ -1,7 +1,7 @@
 #include "mysql/gateway/routed_session.h"
 
 #include "base/log.h"
-#include "mysql/gateway/recovery_policy.h"
+#include "base/task.h"
 #include "mysql/gateway/remote_backend.h"
 #include "mysql/owner/hosted_session.h"
 
@@ -16,13 +16,13 @@ constexpr Duration kIdleResumeRetryDelay = 500ms;
 // Bounds each wait for a route, so that a closed client is noticed.
 constexpr Duration kRouteWaitInterval = 250ms;
 constexpr Duration kRouteErrorDelay = 10ms;
+// A statement may be what makes its owners fail, so it is not sent to more of them than this.
+constexpr int kMaxLostAttemptCount = 2;
 
 constexpr Response kClosedResponse{.completion = Completion::kClosed};
 
 bool is_final(const Response& response) {
-  return response.completion == Completion::kAnswered ||
-         response.completion == Completion::kClosed ||
-         response.completion == Completion::kNeedsFile;
+  return has_reply(response.completion) || response.completion == Completion::kClosed;
 }
 
 }  // namespace
@@ -33,12 +33,12 @@ RoutedSession::RoutedSession(Context& context, net::Stream& client,
       client_(client),
       account_(std::move(account)),
       header_(std::move(header)),
-      handover_{header_.identity.session_id, [this] { request_attention(); }},
+      handover_{header_.identity.session_id, [this] { wake_session(); }},
       subscription_(
           account_->subscribe([this] { context_.handovers.track_session(account_, handover_); })) {}
 
 RoutedSession::~RoutedSession() {
-  backend_.reset();
+  destroy_backend();
   subscription_.reset();
   context_.handovers.remove_session(*account_, handover_);
 }
@@ -49,23 +49,44 @@ Response RoutedSession::log_in(const Request& request, ReplyChannel& channel) {
   return response.completion == Completion::kNotOwner ? report_missing_owner(channel) : response;
 }
 
+// Each statement is a request of its own, so that a lost owner leaves at most one in doubt.
 Response RoutedSession::execute(Request request, ReplyChannel& channel) {
-  if ((needs_attention_ || account_->get_version() != handover_.route_version) &&
+  const std::size_t text_bytes = request.text.size();
+  while (true) {
+    Response response = execute_statement(request, channel);
+    if (response.completion != Completion::kHasMoreStatements) {
+      response.executed_text_bytes = text_bytes - request.text.size();
+      return response;
+    }
+    request.text.remove_prefix(std::min(request.text.size(), response.executed_text_bytes));
+    request.data = {};
+    request.has_file = false;
+    if (channel.get_writer().get_bytes().size() >= kFlushThresholdBytes && !channel.flush()) {
+      return kClosedResponse;
+    }
+    yield_if_due();
+  }
+}
+
+Response RoutedSession::execute_statement(Request request, ReplyChannel& channel) {
+  if ((needs_attention_ || account_->get_version() != handover_.route_version ||
+       (remote_ != nullptr && remote_->has_old_known_sequence())) &&
       !check_backend(channel)) {
     return kClosedResponse;
   }
-  const std::size_t text_bytes = request.text.size();
-  while (true) {
-    Response response = attempt_request(request, channel);
+  std::string trace;
+  for (int lost_count = 0;;) {
+    const Response response = attempt_request(request, channel);
     if (is_final(response)) {
-      response.executed_text_bytes += text_bytes - request.text.size();
       return response;
     }
-    if (!prepare_next_attempt(request, response)) {
-      context_.counters.increment(&ServerStatistics::unknown_outcome_count);
-      log_info("closed a connection whose commit has an unknown outcome: account={} server={}",
-               header_.account_name, route_->server);
-      return {.completion = Completion::kOutcomeUnknown};
+    is_outcome_unknown_ |= response.completion != Completion::kNotOwner;
+    if (response.has_sent_rows) {
+      request.trace = trace = response.trace;
+      request.is_outcome_only |= trace.empty();
+    }
+    if (response.completion == Completion::kOwnerLost) {
+      request.is_outcome_only |= ++lost_count >= kMaxLostAttemptCount;
     }
     if (backend_ != nullptr) {
       detach_backend();
@@ -78,10 +99,16 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
 
 Response RoutedSession::attempt_request(const Request& request, ReplyChannel& channel) {
   if (backend_ == nullptr) {
-    const Response resumed = resume_session(
-        channel, context_.runtime.now() + context_.options.routing_timeout, &request);
+    const Response resumed =
+        resume_session(channel, context_.runtime.now() + context_.options.routing_timeout,
+                       is_outcome_unknown_ ? nullptr : &request);
     if (resumed.completion == Completion::kOwnerLost) {
-      return resumed;
+      return {.completion = Completion::kOwnerLost};
+    }
+    if (resumed.completion == Completion::kOutcomeUnknown) {
+      context_.counters.increment(&ServerStatistics::unknown_outcome_count);
+      log_info("closed a connection whose commit has an unknown outcome: account={} server={}",
+               header_.account_name, route_->server);
     }
     if (backend_ == nullptr) {
       return resumed.completion == Completion::kNotOwner ? report_missing_owner(channel)
@@ -98,7 +125,7 @@ std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
   if (follow_time_ == kNoDeadline) {
     follow_time_ = add_jitter(kIdleResumeDelay);
   }
-  if (context_.runtime.now() < follow_time_) {
+  if (context_.runtime.now() < follow_time_ && !needs_replay()) {
     return follow_time_;
   }
   if (!check_backend(channel)) {
@@ -110,7 +137,22 @@ std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
       return std::nullopt;
     }
   }
-  return follow_time_ = backend_ != nullptr ? kNoDeadline : add_jitter(kIdleResumeRetryDelay);
+  follow_time_ = backend_ != nullptr ? kNoDeadline : add_jitter(kIdleResumeRetryDelay);
+  return needs_replay() ? context_.runtime.now() + kRouteErrorDelay : follow_time_;
+}
+
+bool RoutedSession::needs_replay() {
+  return handover_.has_transaction &&
+         (backend_ == nullptr || handover_.takeover_version > handover_.route_version ||
+          backend_->check_health() != Completion::kAnswered);
+}
+
+void RoutedSession::wake_session() {
+  request_attention();
+  const std::lock_guard guard(remote_lock_);
+  if (remote_ != nullptr) {
+    remote_->interrupt_wait();
+  }
 }
 
 void RoutedSession::request_attention() {
@@ -125,7 +167,8 @@ bool RoutedSession::check_backend(ReplyChannel& channel) {
   }
   Completion health = backend_->check_health();
   const std::uint64_t version = account_->get_version();
-  if (health == Completion::kAnswered && version != route_->version) {
+  if (health == Completion::kAnswered &&
+      (version != route_->version || (remote_ != nullptr && remote_->has_old_known_sequence()))) {
     const auto route = account_->get_route(context_.runtime.now() + kRouteWaitInterval);
     if (route && (*route)->server != route_->server) {
       health = Completion::kNotOwner;
@@ -145,8 +188,16 @@ bool RoutedSession::check_backend(ReplyChannel& channel) {
 }
 
 void RoutedSession::detach_backend() {
-  state_ = backend_->export_state();
-  backend_.reset();
+  if (remote_ == nullptr) {
+    update_state();
+  }
+  destroy_backend();
+}
+
+void RoutedSession::update_state() {
+  if (std::optional<std::string> old_settings = backend_->update_state(state_)) {
+    journal_.record_old_settings(std::move(*old_settings));
+  }
 }
 
 Response RoutedSession::attach_backend(const Request& first_request, ReplyChannel& channel,
@@ -158,20 +209,22 @@ Response RoutedSession::attach_backend(const Request& first_request, ReplyChanne
       return reply_with_error(channel, kAccessDenied, "Access denied: the account was dropped");
     }
     if (route) {
-      // A server that has just taken the account over is as likely to answer as any owner. On a
-      // retry, a write that was sent along would needlessly get an unknown outcome.
+      // A server that has just become the owner is as likely to answer as any. On a retry, a
+      // request that was sent along would needlessly count as a lost attempt.
       const bool is_new_owner = route_ != nullptr && route_->server != (*route)->server;
       route_ = std::move(*route);
-      backend_ = create_backend();
+      create_backend();
       const bool is_pipelined =
           next_request != nullptr && is_new_owner && backend_->pipeline_request(*next_request);
       const Response response = run_on_backend(first_request, channel);
       if (response.completion != Completion::kAnswered || response.error_code != 0) {
-        backend_.reset();
+        destroy_backend();
       } else {
+        is_outcome_unknown_ = false;
         handover_.route_version = route_->version;
       }
-      if (is_final(response) || (is_pipelined && response.completion == Completion::kOwnerLost)) {
+      if (is_final(response) || response.completion == Completion::kOutcomeUnknown ||
+          (is_pipelined && response.completion == Completion::kOwnerLost)) {
         return response;
       }
     } else {
@@ -184,42 +237,52 @@ Response RoutedSession::attach_backend(const Request& first_request, ReplyChanne
   return {.completion = Completion::kNotOwner};
 }
 
-std::unique_ptr<Backend> RoutedSession::create_backend() {
+void RoutedSession::create_backend() {
+  header_.backend_number = ++context_.last_backend_number;
   if (route_->local_account != nullptr) {
-    return std::make_unique<HostedSession>(context_, header_, [this] { client_.shut_down(); });
+    backend_ = std::make_unique<HostedSession>(context_, header_, [this] { client_.shut_down(); });
+    return;
   }
-  return std::make_unique<RemoteBackend>(RemoteBackend::Dependencies{context_, *account_, client_},
-                                         route_, header_, state_, [this] { request_attention(); });
+  auto remote = std::make_unique<RemoteBackend>(
+      RemoteBackend::Dependencies{context_, *account_, client_, handover_}, route_, header_,
+      [this] { request_attention(); });
+  const std::lock_guard guard(remote_lock_);
+  remote_ = remote.get();
+  backend_ = std::move(remote);
+}
+
+void RoutedSession::destroy_backend() {
+  {
+    const std::lock_guard guard(remote_lock_);
+    remote_ = nullptr;
+  }
+  backend_.reset();
 }
 
 Response RoutedSession::resume_session(ReplyChannel& channel, TimePoint deadline,
                                        const Request* next_request) {
-  return attach_backend({RequestKind::kResume, state_.settings, state_.progress}, channel, deadline,
-                        next_request);
+  const std::string journal = journal_.encode();
+  return attach_backend({.kind = RequestKind::kResume,
+                         .text = state_.settings,
+                         .data = state_.progress,
+                         .known_sequence = summary_.known_sequence,
+                         .is_outcome_unknown = is_outcome_unknown_,
+                         .journal = journal},
+                        channel, deadline, next_request);
 }
 
 Response RoutedSession::run_on_backend(const Request& request, ReplyChannel& channel) {
   const Response response = backend_->execute(request, channel);
   if (response.session) {
     summary_ = *response.session;
+    handover_.has_transaction.store(summary_.transaction_id != TransactionId{},
+                                    std::memory_order_relaxed);
+    journal_.record_request(request, response, state_.progress);
+    if (remote_ != nullptr) {
+      update_state();
+    }
   }
   return response;
-}
-
-bool RoutedSession::prepare_next_attempt(Request& request, const Response& response) const {
-  if (response.completion == Completion::kOutcomeUnknown) {
-    return false;
-  }
-  if (response.completion == Completion::kNotOwner) {
-    request.text.remove_prefix(std::min(request.text.size(), response.executed_text_bytes));
-    request.has_file &= response.executed_text_bytes == 0;
-    return true;
-  }
-  const Recovery recovery = choose_recovery(request, summary_.status, response.has_sent_rows);
-  if (recovery == Recovery::kAbort) {
-    request = {RequestKind::kAbort};
-  }
-  return recovery != Recovery::kDisconnect;
 }
 
 Response RoutedSession::report_missing_owner(ReplyChannel& channel) const {

@@ -7,9 +7,12 @@
 #include "cluster/router.h"
 #include "mysql/backend.h"
 #include "mysql/context.h"
+#include "mysql/gateway/replay_journal.h"
 #include "net/network.h"
 
 namespace tenantdb::mysql {
+
+class RemoteBackend;
 
 // A client's session, wherever its account is. It keeps a backend on the current owner, and
 // replaces it after a move or a failover. Only the connection's own fiber may call it.
@@ -20,7 +23,7 @@ class RoutedSession {
                 std::shared_ptr<cluster::AccountRoute> account, SessionHeader header);
   ~RoutedSession();
 
-  // Unless these return kAnswered, flush `channel` and close the connection.
+  // Unless these return kAnswered or kNeedsFile, flush `channel` and close the connection.
   Response log_in(const Request& request, ReplyChannel& channel);
   Response execute(Request request, ReplyChannel& channel);
 
@@ -37,35 +40,44 @@ class RoutedSession {
 
  private:
   void request_attention();
+  void wake_session();
+  // Whether the open transaction has lost its owner, and so its locks.
+  bool needs_replay();
   // Drops a backend that is no longer on the owner. Returns false if the session was killed.
   bool check_backend(ReplyChannel& channel);
   void detach_backend();
+  void update_state();
   // Creates backends until one answers `first_request`; keeps it if the answer is no error. Returns
   // kNotOwner at `deadline`. It may send `next_request` along, and returns kOwnerLost if that may
   // have run.
   Response attach_backend(const Request& first_request, ReplyChannel& channel, TimePoint deadline,
                           const Request* next_request = nullptr);
-  std::unique_ptr<Backend> create_backend();
+  void create_backend();
+  void destroy_backend();
   Response resume_session(ReplyChannel& channel, TimePoint deadline,
                           const Request* next_request = nullptr);
+  // Runs one statement, on as many owners as it takes.
+  Response execute_statement(Request request, ReplyChannel& channel);
   // Runs `request` once, on a new backend if there is none.
   Response attempt_request(const Request& request, ReplyChannel& channel);
   Response run_on_backend(const Request& request, ReplyChannel& channel);
-  // Changes `request` to what the next backend must run. Returns false if no backend may run it.
-  bool prepare_next_attempt(Request& request, const Response& response) const;
   Response report_missing_owner(ReplyChannel& channel) const;
   TimePoint add_jitter(Duration delay);
 
   Context& context_;
   net::Stream& client_;
   const std::shared_ptr<cluster::AccountRoute> account_;
-  const SessionHeader header_;
+  SessionHeader header_;
   SessionSummary summary_;
   std::atomic<bool> needs_attention_ = false;
   std::shared_ptr<const cluster::Route> route_;  // Of the current or last backend.
-  SessionState state_;                           // To resume, while there is no backend.
-  TimePoint follow_time_ = kNoDeadline;          // When an idle session acts on a change.
+  SessionState state_;                           // Outdated while the backend is local.
+  ReplayJournal journal_{context_.journal_budget, header_.account_id};
+  bool is_outcome_unknown_ = false;      // Of the running request; the next resumption settles it.
+  TimePoint follow_time_ = kNoDeadline;  // When an idle session acts on a change.
   std::unique_ptr<Backend> backend_;
+  SpinLock remote_lock_;
+  RemoteBackend* remote_ = nullptr;  // `backend_`, unless that is local. Changes under the lock.
   HandoverTracker::Session handover_;
   std::unique_ptr<cluster::RouteSubscription> subscription_;
 };

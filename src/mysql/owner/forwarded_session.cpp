@@ -5,9 +5,13 @@
 #include "base/resources/session_meter.h"
 #include "mysql/forwarding.h"
 #include "mysql/owner/hosted_session.h"
+#include "mysql/owner/reply_trace.h"
 
 namespace tenantdb::mysql {
 namespace {
+
+// A large row is split, so that it does not hold up the other sessions on its connection.
+constexpr std::size_t kMaxReplyMessageBytes = 256 << 10;
 
 class ForwardedSession final : private ReplyChannel {
  public:
@@ -37,8 +41,8 @@ class ForwardedSession final : private ReplyChannel {
       TDB_ASSIGN(const std::string message, stream_.receive());
       const SessionMeter::Request metered_request(meter_);
       leave_loop_if_large(message.size());
-      TDB_ASSIGN(const ForwardedRequest forwarded, decode_request(message, statement_));
-      get_writer().set_sequence_id(forwarded.sequence_id);
+      TDB_ASSIGN(ForwardedRequest forwarded, decode_request(message, statement_));
+      begin_request(forwarded);
       if (exceeds_session_limit(forwarded.request.kind)) {
         context_.counters.increment(&ServerStatistics::refused_connection_count);
         return send_final_reply(forwarded.request, reply_with_error(*this, kTooManyConnections,
@@ -51,6 +55,7 @@ class ForwardedSession final : private ReplyChannel {
       const Response response = session_.execute(forwarded.request, *this);
       is_executing_ = false;
       TDB_TRY(send_final_reply(forwarded.request, response));
+      keep_remaining_text(forwarded, response);
     }
   }
 
@@ -64,8 +69,37 @@ class ForwardedSession final : private ReplyChannel {
                max_count + (kind == RequestKind::kResume ? max_count / 10 : 0);
   }
 
+  void begin_request(ForwardedRequest& forwarded) {
+    get_writer().set_sequence_id(forwarded.sequence_id);
+    reply_trace_ = {.first_sequence_id = forwarded.sequence_id};
+    if (std::string inputs; !forwarded.request.trace.empty()) {
+      reply_trace_ = ReplyTrace::decode(forwarded.request.trace, inputs).value_or(reply_trace_);
+    }
+    if (forwarded.continues_query) {
+      forwarded.request.text = remaining_text_;
+    }
+  }
+
+  void keep_remaining_text(const ForwardedRequest& forwarded, const Response& response) {
+    if (response.completion != Completion::kHasMoreStatements) {
+      clear_buffer(query_text_);
+      remaining_text_ = {};
+    } else if (forwarded.continues_query) {
+      remaining_text_.remove_prefix(response.executed_text_bytes);
+    } else {
+      remaining_text_ = query_text_ = forwarded.request.text.substr(response.executed_text_bytes);
+    }
+  }
+
+  // Returns the trace of the reply, including the writer's packets.
+  std::string_view update_trace() {
+    reply_trace_.add_packets(get_writer().get_bytes());
+    reply_trace_.encode(*session_.get_sql_session(), trace_);
+    return trace_;
+  }
+
   Result<void> flush() override {
-    ForwardedReply reply;
+    ForwardedReply reply{.trace = update_trace()};
     return send_reply(reply);
   }
 
@@ -77,6 +111,9 @@ class ForwardedSession final : private ReplyChannel {
     progress_.clear();
     if (const sql::Session* session = session_.get_sql_session()) {
       session->export_progress(progress_);
+      if (has_reply(response.completion) && session->get_transaction_id() != TransactionId{}) {
+        reply.trace = update_trace();
+      }
       const std::uint64_t version = session->get_settings_version();
       // The gateway stores the resume token as a prefix of the settings.
       if (std::exchange(sent_settings_version_, version) != version) {
@@ -95,12 +132,21 @@ class ForwardedSession final : private ReplyChannel {
   }
 
   Result<void> send_reply(ForwardedReply& reply) {
-    TDB_TRY(send_result_);
     PacketWriter& writer = get_writer();
+    const absl::Cleanup clear_writer = [&writer] { writer.clear(); };
     reply.packets = writer.get_bytes();
     reply.next_sequence_id = writer.get_sequence_id();
+    while (reply.packets.size() > kMaxReplyMessageBytes) {
+      TDB_TRY(send_message(
+          {.packets = reply.packets.substr(0, kMaxReplyMessageBytes), .ends_inside_packet = true}));
+      reply.packets.remove_prefix(kMaxReplyMessageBytes);
+    }
+    return send_message(reply);
+  }
+
+  Result<void> send_message(const ForwardedReply& reply) {
+    TDB_TRY(send_result_);
     encode_reply(reply, message_);
-    writer.clear();
     send_result_ = stream_.send(message_, context_.runtime.now() + context_.options.write_timeout);
     clear_buffer(message_);
     return send_result_;
@@ -114,6 +160,10 @@ class ForwardedSession final : private ReplyChannel {
   std::atomic<bool> is_executing_ = false;
   sql::PreparedStatement statement_;
   std::uint64_t sent_settings_version_ = 0;
+  std::string query_text_;
+  std::string_view remaining_text_;  // The part of `query_text_` that has not run.
+  ReplyTrace reply_trace_;
+  std::string trace_;
   std::string progress_;
   std::string message_;
   Result<void> send_result_;

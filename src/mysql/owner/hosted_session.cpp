@@ -1,13 +1,16 @@
 #include "mysql/owner/hosted_session.h"
 
+#include "base/log.h"
 #include "cluster/node.h"
 #include "cluster/router.h"
 #include "mysql/owner/resume_token.h"
+#include "mysql/owner/session_recovery.h"
 #include "mysql/owner/slow_query.h"
 #include "mysql/protocol/native_password.h"
 #include "sql/inspect.h"
 #include "sql/types/collation.h"
 #include "txn/account.h"
+#include "txn/replay_barrier.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -41,8 +44,12 @@ HostedSession::~HostedSession() {
 
 Response HostedSession::execute(const Request& request, ReplyChannel& channel) {
   Response response = dispatch_request(request, channel);
-  if (session_ != nullptr) {
-    response.session = {session_->get_status(), session_->get_wait_timeout()};
+  if (runner_) {
+    if (has_reply(response.completion)) {
+      known_sequence_ = transactions_->get_visible_sequence();
+    }
+    response.session = {session_->get_status(), session_->get_wait_timeout(), known_sequence_,
+                        session_->get_transaction_id()};
     if (activity_.database != session_->get_database()) {
       const std::lock_guard guard(lock_);
       activity_.database = session_->get_database();
@@ -51,11 +58,11 @@ Response HostedSession::execute(const Request& request, ReplyChannel& channel) {
   return response;
 }
 
-SessionState HostedSession::export_state() const {
-  SessionState state;
+std::optional<std::string> HostedSession::update_state(SessionState& state) {
+  std::string old_settings = std::exchange(state, {}).settings;
   session_->export_settings(state.settings);
   session_->export_progress(state.progress);
-  return state;
+  return old_settings;
 }
 
 void HostedSession::cancel_statement() {
@@ -81,22 +88,12 @@ Response HostedSession::dispatch_request(const Request& request, ReplyChannel& c
       return {.completion = current && *current == transactions_ ? Completion::kAnswered
                                                                  : Completion::kNotOwner};
     }
-    case RequestKind::kAbort:
-      return runner_->abort_transaction(channel);
     case RequestKind::kQuery:
     case RequestKind::kExecute:
-      return run_statements(request, channel);
-    case RequestKind::kPrepare:
-      return runner_->prepare_statement(request, channel);
-    case RequestKind::kUseDatabase:
-      return runner_->use_database(request.text, channel);
-    case RequestKind::kListFields:
-      return runner_->list_fields(request, channel);
-    case RequestKind::kReset:
-      session_->reset();
-      return runner_->reply_with_ok(channel);
+      return run_statement(request, channel);
+    default:
+      return runner_->run_request(request, channel);
   }
-  return {.completion = Completion::kClosed};
 }
 
 Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
@@ -153,7 +150,10 @@ Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
   resume_token_ = std::move(*token);
   const std::size_t max_count =
       limits->max_connections.value_or(context_.sql_options.max_connections);
-  if (!create_session(max_count)) {
+  if (const Result<void> created = create_session({.max_count = max_count}); !created) {
+    if (!created.has_error(ErrorCode::kResourceExhausted)) {
+      return report_account_error(created.error(), channel);
+    }
     context_.counters.increment(&ServerStatistics::refused_connection_count);
     return reply_with_error(
         channel, kTooManyAccountConnections,
@@ -186,26 +186,32 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
     return reply_with_error(channel, kAccessDenied, "Access denied: invalid resume token");
   }
   resume_token_ = std::move(*token);
-  create_session(std::nullopt);
-  if (const Result<void> imported =
-          session_->import_state(request.text.substr(resume_token_.size()), request.data);
-      !imported) {
-    runner_.reset();
-    return report_account_error(imported.error(), channel);
+  Result<void> result = create_session({.excludes_delayed_backends = request.is_outcome_unknown});
+  if (result) {
+    result = SessionRecovery({context_.counters, *transactions_, *session_, *runner_},
+                             header_.identity.session_id, request, resume_token_.size())
+                 .recover_session();
   }
-  // A statement whose reply was lost may have begun a transaction that the gateway does not know.
-  transactions_->roll_back_unresumed(header_.identity.session_id);
+  if (!result) {
+    runner_.reset();
+    if (!result.has_error(ErrorCode::kOutcomeUnknown)) {
+      return report_account_error(result.error(), channel);
+    }
+    log_warning("cannot tell whether a statement has committed: account={}: {}",
+                header_.account_name, result.error().message);
+    return {.completion = Completion::kOutcomeUnknown};
+  }
   context_.counters.increment(&ServerStatistics::resumed_session_count);
   return {};
 }
 
-Response HostedSession::run_statements(const Request& request, ReplyChannel& channel) {
-  const bool is_query = request.kind == RequestKind::kQuery;
-  const std::string_view statement = is_query ? request.text : request.statement->text;
+Response HostedSession::run_statement(const Request& request, ReplyChannel& channel) {
+  transactions_->get_replay_barrier().wait_for_replays();
+  const std::string_view statement =
+      request.kind == RequestKind::kQuery ? request.text : request.statement->text;
   const TimePoint start_time = context_.runtime.now();
   publish_activity(statement, start_time);
-  const Response response = is_query ? runner_->run_query(request, channel)
-                                     : runner_->execute_statement(request, channel);
+  const Response response = runner_->run_request(request, channel);
   const TimePoint end_time = context_.runtime.now();
   publish_activity({}, end_time);
 
@@ -233,7 +239,7 @@ Result<std::string> HostedSession::compute_required_token() const {
   return compute_resume_token(*transactions_, header_);
 }
 
-bool HostedSession::create_session(std::optional<std::size_t> max_session_count) {
+Result<void> HostedSession::create_session(const SessionRegistry::Admission& admission) {
   auto session = sql::Session::create(
       {context_.runtime, context_.sql_options, *this, transactions_}, header_.identity);
   {
@@ -241,12 +247,10 @@ bool HostedSession::create_session(std::optional<std::size_t> max_session_count)
     session_ = std::move(session);
     activity_.start_time = context_.runtime.now();
   }
-  if (!context_.registry.add_session(header_.account_id, to_number(header_.identity.session_id),
-                                     *this, max_session_count)) {
-    return false;
-  }
+  TDB_TRY(context_.registry.add_session(header_.account_id, to_number(header_.identity.session_id),
+                                        *this, admission));
   runner_.emplace(*session_, header_.capabilities);
-  return true;
+  return {};
 }
 
 void HostedSession::publish_activity(std::string_view statement, TimePoint now) {

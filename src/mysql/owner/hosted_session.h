@@ -27,11 +27,11 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   ~HostedSession() override;
 
   Response execute(const Request& request, ReplyChannel& channel) override;
-  SessionState export_state() const override;
+  std::optional<std::string> update_state(SessionState& state) override;
   Completion check_health() override { return Completion::kAnswered; }
 
-  // Null until kLogIn or kResume has created it.
-  const sql::Session* get_sql_session() const { return session_.get(); }
+  // Null until kLogIn or kResume has succeeded.
+  const sql::Session* get_sql_session() const { return runner_ ? session_.get() : nullptr; }
   // See resume_token.h. Empty unless it is required and the session has been created.
   const std::string& get_resume_token() const { return resume_token_; }
   // Callable from any task.
@@ -48,17 +48,18 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   Response dispatch_request(const Request& request, ReplyChannel& channel);
   Response log_in(const Request& request, ReplyChannel& channel);
   Response resume_session(const Request& request, ReplyChannel& channel);
-  Response run_statements(const Request& request, ReplyChannel& channel);
+  Response run_statement(const Request& request, ReplyChannel& channel);
   Result<std::shared_ptr<txn::TransactionManager>> find_transactions() const;
   // Empty if none is required.
   Result<std::string> compute_required_token() const;
-  // Returns false if the account has `max_session_count` sessions.
-  bool create_session(std::optional<std::size_t> max_session_count);
+  // Errors are those of SessionRegistry::add_session().
+  Result<void> create_session(const SessionRegistry::Admission& admission);
   void publish_activity(std::string_view statement, TimePoint now);
   void report_slow_query(std::string_view statement, Duration duration);
 
   sql::ProcessInfo get_process_info() const override;
   std::uint64_t get_connection_id() const override { return header_.identity.connection_id; }
+  std::uint64_t get_backend_number() const override { return backend_number_; }
   void close_connection() override { close_connection_(); }
 
   Result<void> claim_login_name(std::string_view name) override;
@@ -68,11 +69,13 @@ class HostedSession final : public Backend, private RegisteredSession, private s
 
   Context& context_;
   const SessionHeader& header_;
+  const std::uint64_t backend_number_ = header_.backend_number;
   const std::function<void()> close_connection_;
   const bool requires_resume_token_;
   std::string resume_token_;
   std::shared_ptr<txn::TransactionManager> transactions_;
-  mutable SpinLock lock_;  // Guards the writes of the next two, and their reads by other tasks.
+  Sequence known_sequence_{};  // See SessionSummary.
+  mutable SpinLock lock_;      // Guards the writes of the next two, and their reads by other tasks.
   std::unique_ptr<sql::Session> session_;
   Activity activity_;
   std::optional<RequestRunner> runner_;  // Set once the session is established.

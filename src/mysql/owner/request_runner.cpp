@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "mysql/owner/reply_trace.h"
 #include "mysql/protocol/parameters.h"
 
 namespace tenantdb::mysql {
@@ -16,6 +17,11 @@ Response report_failure(const sql::Reply& reply, ReplyChannel& channel) {
       return {.completion = Completion::kNotOwner};
     case sql::Outcome::kUnknown:
       return {.completion = Completion::kOutcomeUnknown};
+    case sql::Outcome::kClosed:
+      if (reply.error_code != 0) {
+        write_error(channel.get_writer(), {reply.error_code, reply.sql_state}, reply.message);
+      }
+      return {.completion = Completion::kClosed, .error_code = reply.error_code};
     default:
       return reply_with_error(channel, {reply.error_code, reply.sql_state}, reply.message);
   }
@@ -39,24 +45,67 @@ Response reply_with_error(ReplyChannel& channel, ErrorNumber number, std::string
   return {.error_code = number.code};
 }
 
+Response RequestRunner::run_request(const Request& request, ReplyChannel& channel) {
+  if (request.is_outcome_only && !session_.has_recovered_outcome()) [[unlikely]] {
+    return abort_transaction(channel);
+  }
+  if (request.trace.empty()) [[likely]] {
+    return dispatch_request(request, channel);
+  }
+  const bool has_committed = session_.has_recovered_outcome();
+  if (const std::optional<Response> response = repeat_request(request, &channel)) {
+    return *response;
+  }
+  return has_committed ? Response{.completion = Completion::kClosed} : abort_transaction(channel);
+}
+
+std::optional<Response> RequestRunner::repeat_request(const Request& request,
+                                                      ReplyChannel* client) {
+  std::string inputs;
+  const std::optional<ReplyTrace> trace = ReplyTrace::decode(request.trace, inputs);
+  if (!trace || !session_.repeat_with_inputs(inputs, /*is_replay=*/client == nullptr)) {
+    return std::nullopt;
+  }
+  RepeatedReply reply(*trace, client);
+  const Response response = dispatch_request(request, reply);
+  session_.discard_inputs();
+  return !has_reply(response.completion) || reply.finish_reply() ? std::optional(response)
+                                                                 : std::nullopt;
+}
+
+Response RequestRunner::dispatch_request(const Request& request, ReplyChannel& channel) {
+  switch (request.kind) {
+    case RequestKind::kQuery:
+      return run_query(request, channel);
+    case RequestKind::kExecute:
+      return execute_statement(request, channel);
+    case RequestKind::kPrepare:
+      return prepare_statement(request, channel);
+    case RequestKind::kUseDatabase:
+      return use_database(request.text, channel);
+    case RequestKind::kListFields:
+      return list_fields(request, channel);
+    case RequestKind::kReset:
+      session_.reset();
+      return reply_with_ok(channel);
+    default:
+      return {.completion = Completion::kClosed};
+  }
+}
+
 Response RequestRunner::run_query(const Request& request, ReplyChannel& channel) {
   if (request.has_file) {
     session_.set_local_file(request.data);
   }
-  for (std::string_view text = request.text;;) {
-    StreamingSink sink(channel, encoder_, RowFormat::kText, capabilities_, get_flags());
-    const sql::Reply& reply = session_.execute(text, request.allows_multiple_statements, sink);
-    Response response = finish_statement(reply, sink, channel);
-    if (reply.outcome != sql::Outcome::kSucceeded || reply.remaining_text.empty()) {
-      response.executed_text_bytes = request.text.size() - text.size();
-      return response;
-    }
-    text = text.substr(text.size() - reply.remaining_text.size());
-    if (channel.get_writer().get_bytes().size() >= kFlushThresholdBytes && !channel.flush()) {
-      return {.completion = Completion::kClosed};
-    }
-    yield_if_due();
+  StreamingSink sink(channel, encoder_, RowFormat::kText, capabilities_, get_flags());
+  const sql::Reply& reply =
+      session_.execute(request.text, request.allows_multiple_statements, sink);
+  Response response = finish_statement(reply, sink, channel);
+  if (reply.outcome == sql::Outcome::kSucceeded && !reply.remaining_text.empty()) {
+    response.completion = Completion::kHasMoreStatements;
+    response.executed_text_bytes = request.text.size() - reply.remaining_text.size();
   }
+  return response;
 }
 
 Response RequestRunner::prepare_statement(const Request& request, ReplyChannel& channel) {
@@ -162,11 +211,13 @@ Response RequestRunner::finish_statement(const sql::Reply& reply, StreamingSink&
     return request_file(reply.message, capabilities_, channel);
   }
   if (reply.outcome != sql::Outcome::kSucceeded) {
-    // An error packet may follow rows, but a second attempt's columns may not.
-    if (!sink.discard_output() && reply.outcome == sql::Outcome::kNotOwner) {
-      return {.completion = Completion::kOwnerLost, .has_sent_rows = true};
-    }
-    return report_failure(reply, channel);
+    const bool has_sent_rows = !sink.discard_output();
+    Response response = report_failure(reply, channel);
+    response.has_sent_rows = has_sent_rows;
+    return response;
+  }
+  if (!reply.encoded_rows.empty()) [[unlikely]] {
+    sink.send_encoded_rows(reply.encoded_rows);
   }
   const std::uint16_t flags = get_flags() | (reply.remaining_text.empty() ? 0 : kStatusMoreResults);
   if (sink.has_columns()) {

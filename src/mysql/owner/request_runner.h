@@ -21,15 +21,20 @@ class RequestRunner {
   RequestRunner(sql::Session& session, std::uint32_t capabilities)
       : session_(session), capabilities_(capabilities) {}
 
+  Response run_request(const Request& request, ReplyChannel& channel);
+  // Runs a request that has a trace; see RepeatedReply for `client`. Returns nullopt if the reply
+  // differs or the request cannot be repeated.
+  std::optional<Response> repeat_request(const Request& request, ReplyChannel* client);
+  Response use_database(std::string_view name, ReplyChannel& channel);
+  Response reply_with_ok(ReplyChannel& channel);
+
+ private:
+  Response dispatch_request(const Request& request, ReplyChannel& channel);
   Response run_query(const Request& request, ReplyChannel& channel);
   Response prepare_statement(const Request& request, ReplyChannel& channel);
   Response execute_statement(const Request& request, ReplyChannel& channel);
   Response list_fields(const Request& request, ReplyChannel& channel);
-  Response use_database(std::string_view name, ReplyChannel& channel);
   Response abort_transaction(ReplyChannel& channel);
-  Response reply_with_ok(ReplyChannel& channel);
-
- private:
   std::uint16_t get_flags() const { return get_status_flags(session_.get_status()); }
   Response finish_statement(const sql::Reply& reply, StreamingSink& sink, ReplyChannel& channel);
 

@@ -4,6 +4,15 @@
 #include "sql/error.h"
 
 namespace tenantdb::mysql {
+namespace {
+
+// Holds less than kFlushThresholdBytes.
+class BoundedBuffer final : public ReplyChannel {
+ public:
+  Result<void> flush() override { return Error{ErrorCode::kResourceExhausted, "buffer is full"}; }
+};
+
+}  // namespace
 
 void StreamingSink::send_columns(std::span<const sql::ResultColumn> columns,
                                  const sql::ResultFormat& format) {
@@ -34,6 +43,29 @@ void StreamingSink::send_row(std::span<const sql::Value> row) {
                        result.error().message);
     }
   }
+}
+
+// The packets are followed by the next sequence id.
+bool StreamingSink::encode_rows(absl::FunctionRef<void(ResultSink&)> send_rows,
+                                std::string& output) {
+  BoundedBuffer buffer;
+  PacketWriter& writer = buffer.get_writer();
+  writer.set_sequence_id(start_.sequence_id);
+  try {
+    StreamingSink sink(buffer, encoder_, row_format_, capabilities_, status_flags_);
+    send_rows(sink);
+  } catch (const sql::SqlError&) {
+    return false;
+  }
+  output.append(writer.get_bytes());
+  append_fixed(output, writer.get_sequence_id());
+  return true;
+}
+
+void StreamingSink::send_encoded_rows(std::string_view encoded_rows) {
+  has_columns_ = true;
+  channel_.get_writer().append_packets(encoded_rows.substr(0, encoded_rows.size() - 1),
+                                       encoded_rows.back());
 }
 
 bool StreamingSink::discard_output() {

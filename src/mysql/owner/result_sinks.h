@@ -32,6 +32,9 @@ class StreamingSink final : public sql::ResultSink {
   void send_columns(std::span<const sql::ResultColumn> columns,
                     const sql::ResultFormat& format) override;
   void send_row(std::span<const sql::Value> row) override;
+  bool encode_rows(absl::FunctionRef<void(ResultSink&)> send_rows, std::string& output) override;
+  // Requires: the writer has the sequence id that it had for encode_rows().
+  void send_encoded_rows(std::string_view encoded_rows);
 
   bool has_columns() const { return has_columns_; }
   // Takes back all that this sink wrote. Returns false if part of it has been sent.

@@ -3,24 +3,65 @@
 #include <algorithm>
 
 namespace tenantdb::mysql {
+namespace {
 
-bool SessionRegistry::add_session(AccountId account, std::uint64_t session_id,
-                                  RegisteredSession& session,
-                                  std::optional<std::size_t> max_count) {
-  if (max_count == 0U) {
-    return false;
-  }
+constexpr Duration kReplacementTimeout = 500ms;
+// A cancellation is lost if it precedes the start of its statement.
+constexpr Duration kCancelInterval = 20ms;
+// Longer than TCP retransmits.
+constexpr Duration kExclusionDuration = 30min;
+
+}  // namespace
+
+Result<void> SessionRegistry::add_session(AccountId account, std::uint64_t session_id,
+                                          RegisteredSession& session, const Admission& admission) {
+  const auto make_abandoned_error = [] {
+    return Error{ErrorCode::kCancelled, "the gateway has abandoned this backend"};
+  };
   Shard& shard = get_shard(account);
-  const std::lock_guard guard(shard.mutex);
-  Sessions& sessions = shard.accounts[account];
-  if (const auto earlier = sessions.find(session_id); earlier != sessions.end()) {
-    earlier->second->close_connection();
-    earlier->second->cancel_statement();
-  } else if (max_count && sessions.size() >= *max_count) {
-    return false;
+  std::unique_lock lock(shard.mutex);
+  std::optional<TimePoint> deadline;
+  auto sessions = shard.accounts.find(account);
+  while (sessions != shard.accounts.end() && sessions->second.contains(session_id)) {
+    RegisteredSession& other = *sessions->second.at(session_id);
+    if (other.get_backend_number() > session.get_backend_number()) {
+      return make_abandoned_error();
+    }
+    other.close_connection();
+    other.cancel_statement();
+    const TimePoint now = runtime_.now();
+    deadline = deadline.value_or(now + kReplacementTimeout);
+    if (now >= *deadline) {
+      return Error{ErrorCode::kTimeout, "the session's earlier backend is still running"};
+    }
+    shard.session_removed.wait_until(lock, now + kCancelInterval);
+    sessions = shard.accounts.find(account);
   }
-  sessions[session_id] = &session;
-  return true;
+  if (const auto exclusion = shard.exclusions.find(session_id);
+      exclusion != shard.exclusions.end() &&
+      session.get_backend_number() < exclusion->second.min_backend_number) {
+    return make_abandoned_error();
+  }
+  if (admission.max_count &&
+      (sessions == shard.accounts.end() ? 0 : sessions->second.size()) >= *admission.max_count) {
+    return Error{ErrorCode::kResourceExhausted, "the account has too many sessions"};
+  }
+  shard.accounts[account][session_id] = &session;
+  if (admission.excludes_delayed_backends) {
+    add_exclusion(shard, session_id, session.get_backend_number());
+  }
+  return {};
+}
+
+void SessionRegistry::add_exclusion(Shard& shard, std::uint64_t session_id,
+                                    std::uint64_t min_backend_number) {
+  const TimePoint now = runtime_.now();
+  if (now >= shard.next_expiry_time) {
+    shard.next_expiry_time = now + kExclusionDuration;
+    absl::erase_if(shard.exclusions,
+                   [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  }
+  shard.exclusions[session_id] = {min_backend_number, now + kExclusionDuration};
 }
 
 void SessionRegistry::remove_session(AccountId account, std::uint64_t session_id,
@@ -35,6 +76,7 @@ void SessionRegistry::remove_session(AccountId account, std::uint64_t session_id
   if (const auto entry = sessions.find(session_id);
       entry != sessions.end() && entry->second == &session) {
     sessions.erase(entry);
+    shard.session_removed.notify_all();
   }
   if (sessions.empty()) {
     shard.accounts.erase(account_entry);

@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/result.h"
+#include "base/runtime.h"
 #include "base/sync.h"
 #include "sql/session_host.h"
 
@@ -19,6 +21,7 @@ class RegisteredSession {
  public:
   virtual sql::ProcessInfo get_process_info() const = 0;
   virtual std::uint64_t get_connection_id() const = 0;
+  virtual std::uint64_t get_backend_number() const = 0;  // See SessionHeader.
   virtual void cancel_statement() = 0;
   virtual void close_connection() = 0;
 
@@ -31,10 +34,20 @@ class RegisteredSession {
 // reaches across accounts. Thread-safe.
 class SessionRegistry {
  public:
-  // Returns false if the account already has `max_count` other sessions. An earlier session with
-  // the same `session_id`, which its gateway has abandoned, is closed and replaced.
-  bool add_session(AccountId account, std::uint64_t session_id, RegisteredSession& session,
-                   std::optional<std::size_t> max_count);
+  struct Admission {
+    std::optional<std::size_t> max_count;  // Of the account's sessions.
+    // Refuses the session's earlier backends even after this one has ended. One of them may still
+    // be in transit, with a request that this one is about to run.
+    bool excludes_delayed_backends = false;
+  };
+
+  explicit SessionRegistry(Runtime& runtime) : runtime_(runtime) {}
+
+  // First ends an earlier backend of the same session, which its gateway has abandoned, and waits
+  // until it can commit nothing more. Fails with kTimeout if that takes long, with kCancelled if
+  // `session` is itself the abandoned one, and with kResourceExhausted at the account's limit.
+  Result<void> add_session(AccountId account, std::uint64_t session_id, RegisteredSession& session,
+                           const Admission& admission);
   void remove_session(AccountId account, std::uint64_t session_id, RegisteredSession& session);
 
   std::vector<sql::ProcessInfo> list_processes(AccountId account);
@@ -46,13 +59,25 @@ class SessionRegistry {
  private:
   using Sessions = absl::flat_hash_map<std::uint64_t, RegisteredSession*>;
 
+  struct Exclusion {
+    std::uint64_t min_backend_number = 0;
+    TimePoint expiry_time;
+  };
+
   struct alignas(64) Shard {
     mutable Mutex mutex;
-    absl::flat_hash_map<AccountId, Sessions> accounts;  // Guarded by `mutex`. None is empty.
+    ConditionVariable session_removed;
+    absl::flat_hash_map<AccountId, Sessions> accounts;         // Guarded by `mutex`. None is empty.
+    absl::flat_hash_map<std::uint64_t, Exclusion> exclusions;  // Guarded by `mutex`. By session.
+    TimePoint next_expiry_time;                                // Guarded by `mutex`.
   };
 
   Shard& get_shard(AccountId account) { return shards_[to_number(account) % shards_.size()]; }
 
+  // Requires: the shard's mutex is held.
+  void add_exclusion(Shard& shard, std::uint64_t session_id, std::uint64_t min_backend_number);
+
+  Runtime& runtime_;
   std::array<Shard, 64> shards_;
 };
 

@@ -326,10 +326,11 @@ ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& stat
   require_base_table(*table);
   const std::uint64_t row_count =
       changes_nothing(statement) ? 0 : TableAlteration(change, statement, std::move(table)).run();
-  change.commit();
-  return {.affected_rows = row_count,
-          .info = fmt::format("Records: {}  Duplicates: 0  Warnings: {}", row_count,
-                              context.get_diagnostics().count())};
+  ExecutionResult result{.affected_rows = row_count,
+                         .info = fmt::format("Records: {}  Duplicates: 0  Warnings: {}", row_count,
+                                             context.get_diagnostics().count())};
+  change.commit(result);
+  return result;
 }
 
 void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,

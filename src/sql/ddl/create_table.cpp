@@ -49,7 +49,7 @@ class TableCreation {
       replace_table(*existing, table);
     }
     change_.put_table(table);
-    change_.commit();
+    change_.commit(result);
     return result;
   }
 

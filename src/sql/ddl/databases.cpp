@@ -38,7 +38,7 @@ void store_database(SchemaChange& change, const Database& database) {
   change.get_store().put_database(database);
   change.annotate(kSystemDatabase);
   change.annotate(database.id);
-  change.commit();
+  change.commit({.affected_rows = 1});
 }
 
 }  // namespace
@@ -90,8 +90,10 @@ std::uint64_t drop_database(SessionContext& context, const ast::DropDatabase& st
     return 0;
   }
   const std::uint64_t table_count = remove_database(change, *database);
-  change.commit();
-  if (context.get_settings().database == statement.name) {
+  const bool is_default_database = context.get_settings().database == statement.name;
+  context.get_commit_description().drops_default_database = is_default_database;
+  change.commit({.affected_rows = table_count});
+  if (is_default_database) {
     context.change_settings().database.clear();
   }
   return table_count;

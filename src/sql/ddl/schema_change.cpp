@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/ddl/foreign_keys.h"
+#include "sql/scoped_value.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -277,7 +278,7 @@ void SchemaChange::transfer_table_locks(const Table& old_table, const Table* new
   }
 }
 
-void SchemaChange::commit() {
+void SchemaChange::commit(const ExecutionResult& result) {
   if (!annotations_.empty()) {
     const Charset charset = context_.get_variables().client_charset;
     const std::string_view text =
@@ -290,6 +291,7 @@ void SchemaChange::commit() {
     }
     context_.get_transactions().note_base_table_write();
   }
+  const ScopedValue describe_result(context_.get_commit_description().result, &result);
   context_.get_transactions().finish_statement();
   if (changes_session_) {
     SessionSettings& settings = context_.change_settings();

@@ -68,7 +68,8 @@ class SchemaChange {
   void annotate_drop(DatabaseId database, DroppedDatabase dropped) {
     annotations_[database].dropped_database = std::move(dropped);
   }
-  void commit();
+  // `result` is the statement's, which the commit stores.
+  void commit(const ExecutionResult& result = {});
 
  private:
   void wait_for_lock_tables(const QualifiedName& name);

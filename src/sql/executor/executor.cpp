@@ -1,5 +1,7 @@
 #include "sql/executor/executor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "sql/binder/binder.h"
@@ -222,10 +224,14 @@ const ExecutionResult& Executor::run_plan(const PlanPtr& plan, Preparation& prep
 }
 
 void Executor::send_deferred_rows(ResultSink& sink) {
-  const std::unique_ptr<DeferredRows> deferred = std::move(deferred_rows_);
-  const std::span<const ResultColumn> columns = get_result_columns(*deferred->plan);
-  sink.send_columns(columns, deferred->format);
-  for (const Value* row : deferred->rows) sink.send_row({row, columns.size()});
+  const absl::Cleanup release_rows = [this] { deferred_rows_.reset(); };
+  copy_deferred_rows(sink);
+}
+
+void Executor::copy_deferred_rows(ResultSink& sink) const {
+  const std::span<const ResultColumn> columns = get_result_columns(*deferred_rows_->plan);
+  sink.send_columns(columns, deferred_rows_->format);
+  for (const Value* row : deferred_rows_->rows) sink.send_row({row, columns.size()});
 }
 
 std::vector<ResultColumn> Executor::describe(const ast::Statement& statement,

@@ -59,6 +59,8 @@ class Executor {
   // Sends the result set of a locking read or of RETURNING. Call it once the statement has ended
   // or committed, since until then the rows may rest on commits that are not durable.
   void send_deferred_rows(ResultSink& sink);
+  // As send_deferred_rows(), but keeps the rows.
+  void copy_deferred_rows(ResultSink& sink) const;
 
   // Both bind without running, taking each `?` without a value as NULL. The list is empty if there
   // is no result set.

@@ -33,7 +33,9 @@ class SessionAccess {
   virtual const Locale& get_time_locale() const = 0;  // @@lc_time_names
   virtual std::uint64_t get_max_recursive_iterations() const = 0;
 
+  // A statement that is repeated after a failover gets the same results from both.
   virtual std::uint64_t generate_random() = 0;
+  virtual void generate_secret_bytes(std::span<char> output) = 0;
   // Lets other fibers run, and throws when the statement was killed or has timed out.
   virtual void check_interrupt() = 0;
   virtual void sleep(double seconds) = 0;

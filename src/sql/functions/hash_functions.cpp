@@ -2,7 +2,6 @@
 #include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
-#include <openssl/rand.h>
 
 #include <algorithm>
 #include <array>
@@ -115,10 +114,9 @@ ExpressionPtr build_aes(const Call& call) {
                     });
 }
 
-std::string generate_random_bytes(int count) {
+std::string generate_random_bytes(const Arguments& arguments, std::size_t count) {
   std::string bytes(count, '\0');
-  TDB_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), count) == 1,
-            "no entropy for {} bytes", count);
+  arguments.context.session->generate_secret_bytes(bytes);
   return bytes;
 }
 
@@ -128,7 +126,7 @@ ExpressionPtr build_random_bytes(const Call& call) {
                     [](const Arguments& arguments) {
                       const std::int64_t count = arguments.get_integer(0);
                       if (count < 0 || count > kMaxCount) return Value();
-                      return arguments.make_string(generate_random_bytes(static_cast<int>(count)));
+                      return arguments.make_string(generate_random_bytes(arguments, count));
                     },
                     {.volatility = Volatility::kPerCall});
 }
@@ -172,7 +170,7 @@ ExpressionPtr build_uuid_conversion(const Call& call) {
 
 // Version 4, which reveals nothing about the server.
 Value generate_uuid(const Arguments& arguments) {
-  std::string bytes = generate_random_bytes(kUuidBytes);
+  std::string bytes = generate_random_bytes(arguments, kUuidBytes);
   bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);
   bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);
   return arguments.make_string(format_uuid(bytes));

@@ -172,6 +172,7 @@ void Dispatcher::run_command(const ast::Statement& statement, std::span<const Va
       result_ = run_show(context_, statement.as<ast::Show>(), parameters, sink);
       return;
     case Kind::kMaintainTable:
+      context_.get_commit_description().is_repeatable = true;
       context_.lift_account_time_limit();
       result_ = maintain_tables(context_, statement.as<ast::MaintainTable>(), sink);
       return;

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <new>
 
+#include "sql/parser/parser.h"
 #include "sql/preemption.h"
 #include "sql/session/commands.h"
 #include "sql/session/dispatcher.h"
+#include "sql/session/exported_state.pb.h"
 #include "sql/session/session_context.h"
+#include "sql/session/statement_outcome.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -16,18 +19,28 @@ constexpr std::size_t kMaxMessageLength = 511;
 // Each time this much of a result has been sent, the account's time limit restarts.
 constexpr std::size_t kProgressBytes = std::size_t{1} << 20;
 
-// Notices whether a statement has sent a row, after which it cannot run again, and reports the
-// progress of a large result.
+bool is_rollback(const ast::Statement& statement) {
+  const auto* end = statement.try_as<ast::EndTransaction>();
+  return end != nullptr && !end->is_commit;
+}
+
+// Whether what follows the statement's commit needs none of the session's locks and tables.
+bool is_transaction_control(const ast::Statement& statement) {
+  using enum ast::StatementKind;
+  return std::ranges::count(
+             std::array{kBegin, kEndTransaction, kSet, kLockTables, kUnlockTables, kFlush},
+             statement.kind) != 0;
+}
+
+// Reports the progress of a large result.
 class TrackingSink final : public ResultSink {
  public:
   explicit TrackingSink(SessionContext& context) : context_(context) {}
 
   void start_statement(ResultSink* target) {
     target_ = target;
-    has_sent_row_ = false;
     unreported_bytes_ = 0;
   }
-  bool has_sent_row() const { return has_sent_row_; }
 
   void send_columns(std::span<const ResultColumn> columns, const ResultFormat& format) override {
     target_->send_columns(columns, format);
@@ -40,7 +53,6 @@ class TrackingSink final : public ResultSink {
     if (row_bytes >= kLargeInputBytes) [[unlikely]] {
       admit_large_row(row_bytes);
     }
-    has_sent_row_ = true;
     target_->send_row(row);
     unreported_bytes_ += row_bytes;
     if (unreported_bytes_ >= kProgressBytes) [[unlikely]] {
@@ -48,6 +60,9 @@ class TrackingSink final : public ResultSink {
       context_.restart_account_time_limit();
       pass_preemption_point();
     }
+  }
+  bool encode_rows(absl::FunctionRef<void(ResultSink&)> send_rows, std::string& output) override {
+    return target_->encode_rows(send_rows, output);
   }
 
  private:
@@ -63,7 +78,6 @@ class TrackingSink final : public ResultSink {
   SessionContext& context_;
   std::size_t unreported_bytes_ = 0;
   ResultSink* target_ = nullptr;
-  bool has_sent_row_ = false;
 };
 
 class LocalSession final : public Session {
@@ -71,7 +85,10 @@ class LocalSession final : public Session {
   LocalSession(Dependencies dependencies, SessionIdentity identity)
       : context_(std::move(dependencies), std::move(identity)),
         dispatcher_(context_),
-        sink_(context_) {}
+        sink_(context_) {
+    context_.get_transactions().set_outcome_encoder(
+        [this] { return encode_outcome(context_, sink_, reply_.remaining_text.size()); });
+  }
 
   const Reply& execute(std::string_view text, bool allows_multiple, ResultSink& sink) override {
     return run_statement(&sink, text, [&] {
@@ -130,58 +147,169 @@ class LocalSession final : public Session {
   std::uint64_t get_settings_version() const override { return context_.get_settings_version(); }
 
   void export_settings(std::string& output) const override {
-    encode_settings(context_.get_settings(), output);
+    exported::Settings message;
+    encode_settings(context_.get_settings(), message);
+    message.AppendToString(&output);
   }
 
   void export_progress(std::string& output) const override {
-    encode_progress(context_.get_progress(), output);
-    context_.get_transactions().export_state(output);
+    exported::Progress message;
+    encode_progress(context_.get_progress(), message);
+    context_.get_transactions().export_state(message);
+    message.AppendToString(&output);
   }
 
   Result<void> import_state(std::string_view settings, std::string_view progress) override {
-    ByteReader settings_input(settings);
-    ByteReader progress_input(progress);
     try {
-      if (!settings.empty()) {
-        decode_settings(settings_input, context_.change_settings());
-      }
-      if (!progress.empty()) {
-        decode_progress(progress_input, context_.get_progress());
-        TDB_TRY(resume_transactions(progress_input));
-      }
+      context_.clear_state();
+      decode_settings(parse_exported<exported::Settings>(settings), context_.change_settings());
+      return import_progress(parse_exported<exported::Progress>(progress));
     } catch (const SqlError& error) {
       return make_error(ErrorCode::kInvalidArgument, "session state is invalid: {}",
                         error.message());
     }
-    if (!settings_input.ok() || !progress_input.ok()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "session state is truncated or has an unknown format version");
+  }
+
+  void set_recovered_outcome(std::string outcome) override {
+    get_recovery().recovered_outcome = std::move(outcome);
+    get_recovery().has_lost_transaction = false;
+  }
+
+  bool has_recovered_outcome() const override {
+    return context_.get_progress().recovery.recovered_outcome.has_value();
+  }
+
+  TransactionId get_transaction_id() const override {
+    return context_.get_transactions().get_transaction_id();
+  }
+
+  bool export_inputs(std::string& output) const override {
+    context_.get_inputs().export_inputs(output);
+    return !context_.get_transactions().has_external_effect() &&
+           !context_.get_progress().recovery.has_lost_transaction;
+  }
+
+  bool repeat_with_inputs(std::string_view inputs, bool is_replay) override {
+    if (!is_replay && get_recovery().has_interrupted_locks) {
+      return false;
     }
-    return {};
+    try {
+      context_.get_inputs().import_inputs(inputs);
+    } catch (const SqlError&) {
+      return false;
+    }
+    context_.set_replaying(is_replay);
+    return true;
+  }
+
+  void discard_inputs() override {
+    context_.get_inputs().discard_import();
+    context_.set_replaying(false);
+  }
+
+  bool needs_replay() const override {
+    const RecoveryState& recovery = context_.get_progress().recovery;
+    return recovery.has_lost_transaction && !recovery.has_lost_session_state &&
+           !context_.get_transactions().has_session_transaction();
+  }
+
+  void begin_replay() override { get_recovery().has_lost_transaction = false; }
+
+  bool needs_unbroken_locks() const override {
+    return context_.get_inputs().get_transaction_inputs().needs_unbroken_locks;
+  }
+
+  void end_replay(bool has_lost_locks) override {
+    get_recovery().has_interrupted_locks = has_lost_locks || had_interrupted_locks_;
   }
 
  private:
-  Result<void> resume_transactions(ByteReader& input) {
-    TDB_ASSIGN(const bool has_session_transaction, context_.get_transactions().import_state(input));
-    if (!has_session_transaction) {
+  RecoveryState& get_recovery() { return context_.get_progress().recovery; }
+
+  Result<void> import_progress(const exported::Progress& message) {
+    context_.get_progress() = decode_progress(message);
+    TDB_ASSIGN(const auto losses, context_.get_transactions().import_state(message));
+    RecoveryState& recovery = get_recovery();
+    had_interrupted_locks_ |= recovery.has_interrupted_locks;
+    recovery.has_lost_transaction |= losses.has_lost_main;
+    if (losses.has_lost_session) {
+      recovery.has_lost_session_state = true;
       SessionSettings& settings = context_.change_settings();
-      settings.temporary_tables.clear();
+      for (const TablePtr& table : std::exchange(settings.temporary_tables, {})) {
+        recovery.lost_tables.push_back({table->database_name, table->definition->name});
+      }
       settings.table_locks.clear();
     }
     return {};
   }
 
-  // The client must learn of a lost transaction before it relies on it, unless it rolls back.
-  void report_lost_transaction(std::string_view text) {
-    if (context_.get_transactions().has_unreported_loss()) [[unlikely]] {
-      get_or_throw(context_.get_transactions().check_ownership());
-      context_.get_transactions().acknowledge_loss();
-      if (!are_names_equal(text, "ROLLBACK") && !are_names_equal(text, "ROLLBACK AND NO CHAIN")) {
-        throw_error(ErrorNumber::kDeadlock,
-                    "The transaction and the session's locks were lost when the account changed "
-                    "servers; try restarting transaction");
-      }
+  // Returns true, or throws, if what a change of owner has left behind decides the reply to `text`.
+  bool try_answer_from_recovery(std::string_view text) {
+    RecoveryState& recovery = get_recovery();
+    if (recovery.recovered_outcome && !recovery.recovered_outcome->empty()) [[unlikely]] {
+      answer_with_outcome(text, *recovery.recovered_outcome);
+      return true;
     }
+    if (!recovery.has_lost_transaction && !recovery.has_lost_session_state) [[likely]] {
+      return false;
+    }
+    get_or_throw(context_.get_transactions().check_ownership());
+    const ast::Statement* const statement = try_parse_first_statement(text);
+    if (recovery.recovered_outcome) {
+      // The statement has committed the transaction, so error 1213 would be false.
+      if (statement == nullptr || !is_transaction_control(*statement)) {
+        reply_.outcome = Outcome::kClosed;
+      }
+      return reply_.outcome == Outcome::kClosed;
+    }
+    // A rollback asks for the loss of the transaction, but not for that of locks or tables.
+    if (statement != nullptr && is_rollback(*statement)) {
+      recovery.has_lost_transaction = false;
+      return false;
+    }
+    report_loss();
+    return true;
+  }
+
+  const ast::Statement* try_parse_first_statement(std::string_view text) {
+    try {
+      std::string_view remaining_text;
+      return &parse_statement(text, context_.get_dialect(), context_.get_arena(), &remaining_text);
+    } catch (const SqlError&) {
+      return nullptr;
+    }
+  }
+
+  // Applications retry after error 1213. If a lost temporary table has hidden a base table, the
+  // retry would change that one, so the session ends.
+  void report_loss() {
+    const bool exposes_table = std::ranges::any_of(get_recovery().lost_tables, [&](auto& table) {
+      return context_.get_catalog().find_table(table.database, table.name) != nullptr;
+    });
+    context_.get_transactions().roll_back();
+    const bool has_lost_session_state = std::exchange(get_recovery(), {}).has_lost_session_state;
+    record_error(
+        {ErrorNumber::kDeadlock,
+         fmt::format("{} lost when the account changed servers; try restarting transaction",
+                     has_lost_session_state
+                         ? "The session's transaction, locks and temporary tables were"
+                         : "The transaction was")});
+    if (exposes_table) {
+      reply_.outcome = Outcome::kClosed;
+    }
+  }
+
+  void answer_with_outcome(std::string_view text, std::string_view outcome) {
+    context_.get_transactions().discard_transaction();
+    std::optional<RestoredOutcome> restored = restore_outcome(context_, outcome);
+    if (!restored || restored->remaining_text_bytes >= text.size()) {
+      reply_.outcome = Outcome::kClosed;
+      return;
+    }
+    restored_outcome_ = std::make_unique<RestoredOutcome>(std::move(*restored));
+    record_result(restored_outcome_->result);
+    reply_.encoded_rows = restored_outcome_->encoded_rows;
+    reply_.remaining_text = text.substr(text.size() - restored_outcome_->remaining_text_bytes);
   }
 
   // `text` is absent for a protocol command. `body` returns null if it has no result.
@@ -191,18 +319,9 @@ class LocalSession final : public Session {
     sink_.start_statement(sink);
     try {
       context_.start_statement();
-      if (text) {
-        report_lost_transaction(*text);
-      }
       admit_input(text.value_or("").size());
-      const ExecutionResult* result = body();
-      context_.lift_memory_limits();
-      context_.get_transactions().finish_statement();
-      if (result != nullptr) {
-        if (result->has_deferred_rows) {
-          context_.get_executor().send_deferred_rows(sink_);
-        }
-        record_result(*result);
+      if (!text || !try_answer_from_recovery(*text)) {
+        finish_statement(body());
       }
     } catch (const StorageError& error) {
       handle_failure(error, error.cause().code);
@@ -213,8 +332,25 @@ class LocalSession final : public Session {
     }
     reply_.warning_count = static_cast<std::uint16_t>(
         std::min<std::uint64_t>(context_.get_diagnostics().count(), UINT16_MAX));
+    if (text && reply_.outcome != Outcome::kNotOwner && reply_.outcome != Outcome::kUnknown) {
+      RecoveryState& recovery = get_recovery();
+      recovery.recovered_outcome.reset();
+      recovery.has_interrupted_locks &= context_.get_transactions().is_in_transaction();
+    }
     context_.end_statement();
     return reply_;
+  }
+
+  void finish_statement(const ExecutionResult* result) {
+    context_.lift_memory_limits();
+    context_.get_commit_description().result = result;
+    context_.get_transactions().finish_statement();
+    if (result != nullptr) {
+      if (result->has_deferred_rows) {
+        context_.get_executor().send_deferred_rows(sink_);
+      }
+      record_result(*result);
+    }
   }
 
   void record_result(const ExecutionResult& result) {
@@ -251,12 +387,9 @@ class LocalSession final : public Session {
         error = StorageError(aborted.error());
       }
     }
-    if (cause == ErrorCode::kNotOwner) {
+    if (cause == ErrorCode::kNotOwner || cause == ErrorCode::kOutcomeUnknown) {
       context_.abandon_statement();
-      reply_.outcome = sink_.has_sent_row() ? Outcome::kUnknown : Outcome::kNotOwner;
-    } else if (cause == ErrorCode::kOutcomeUnknown) {
-      transactions.reset();
-      reply_.outcome = Outcome::kUnknown;
+      reply_.outcome = cause == ErrorCode::kNotOwner ? Outcome::kNotOwner : Outcome::kUnknown;
     } else {
       record_error(std::move(error));
     }
@@ -282,6 +415,8 @@ class LocalSession final : public Session {
   TrackingSink sink_;
   Reply reply_;
   std::string error_message_;
+  bool had_interrupted_locks_ = false;  // In any imported state; a replay starts from an older one.
+  std::unique_ptr<RestoredOutcome> restored_outcome_;  // `reply_` may point into it.
 };
 
 }  // namespace

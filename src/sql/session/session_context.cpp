@@ -53,13 +53,13 @@ SessionContext::SessionContext(Session::Dependencies dependencies, SessionIdenti
       identity_(std::move(identity)),
       transactions_(std::move(dependencies.transactions), identity_.session_id,
                     settings_.variables) {
-  apply_handshake_collation();
+  apply_handshake_options();
+}
+
+void SessionContext::apply_handshake_options() {
   if (identity_.ignores_space) {
     settings_.variables.sql_mode.flags |= SqlMode::kIgnoreSpace;
   }
-}
-
-void SessionContext::apply_handshake_collation() {
   if (const Collation* collation = find_collation(identity_.collation_id)) {
     settings_.variables.client_charset = collation->charset;
     settings_.variables.connection_collation = collation;
@@ -67,16 +67,22 @@ void SessionContext::apply_handshake_collation() {
   }
 }
 
-void SessionContext::reset() {
+void SessionContext::clear_state() {
   transactions_.reset();
-  change_settings() = {.database = std::move(settings_.database)};
+  change_settings() = {};
   set_settings_charge(0);
-  apply_handshake_collation();
+  apply_handshake_options();
+  progress_ = {};
+}
+
+void SessionContext::reset() {
+  std::string database = std::move(settings_.database);
+  clear_state();
+  settings_.database = std::move(database);
   if (identity_.ignores_space) {
     // A reset clears the flag. The assignment keeps it clear after a move.
     assign_variable(settings_.variables, get_variable_definition("sql_mode"), format_sql_mode({}));
   }
-  progress_ = {};
 }
 
 void SessionContext::start_statement() {
@@ -85,7 +91,9 @@ void SessionContext::start_statement() {
   has_used_table_ = false;
   initial_counts_ = progress_.counts;
   deadline_ = kNoDeadline;
-  transactions_.start_statement();
+  commit_description_ = {};
+  inputs_.start_statement();
+  transactions_.start_statement(inputs_.get_transaction_inputs());
   if (catalog_ == nullptr || !catalog_->is_current()) [[unlikely]] {
     load_catalog();
   }
@@ -114,9 +122,8 @@ void SessionContext::load_catalog() {
 
 void SessionContext::apply_limits() {
   const SystemVariables& variables = get_variables();
-  start_time_ = variables.fixed_time != Duration::zero()
-                    ? variables.fixed_time / 1us
-                    : runtime_.get_wall_time().time_since_epoch().count();
+  start_time_ = variables.fixed_time != Duration::zero() ? variables.fixed_time / 1us
+                                                         : inputs_.get_start_time();
   session_deadline_ = compute_deadline(variables.max_statement_time);
   restart_account_time_limit();
   set_lock_timeout(variables.row_lock_timeout_seconds);
@@ -342,6 +349,13 @@ void SessionContext::set_user_variable(std::string_view name, Value value, const
   variables[std::move(key)] = std::move(variable);
 }
 
+void SessionContext::visit_assigned_variables(
+    absl::FunctionRef<void(const std::string&, const UserVariable&)> visitor) const {
+  for (const auto& [name, replaced] : replaced_user_variables_) {
+    visitor(name, settings_.user_variables.at(name));
+  }
+}
+
 TypedValue SessionContext::get_system_variable(std::string_view name, ast::VariableScope scope,
                                                Arena& arena) {
   const VariableDefinition& definition = get_variable_definition(name);
@@ -374,7 +388,7 @@ void SessionContext::check_interrupt() {
 
 void SessionContext::sleep(double seconds) {
   const TimePoint end = runtime_.now() + to_duration(std::max(seconds, 0.0));
-  for (TimePoint now = runtime_.now(); now < end; now = runtime_.now()) {
+  for (TimePoint now = runtime_.now(); now < end && !is_replaying_; now = runtime_.now()) {
     runtime_.sleep_until(std::min(end, now + kInterruptCheckInterval));
     check_interrupt();
   }

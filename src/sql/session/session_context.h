@@ -16,6 +16,7 @@
 #include "sql/expression/context.h"
 #include "sql/session.h"
 #include "sql/session/session_state.h"
+#include "sql/session/statement_inputs.h"
 #include "sql/session/transaction_control.h"
 #include "sql/show/result_table.h"
 
@@ -35,6 +36,12 @@ class SessionContext final : public StatementHost, public SessionAccess, private
     const Table* table = nullptr;
     // The rows of a virtual table.
     std::span<const std::vector<Cell>> rows;
+  };
+  // What the running statement does after its own commit; see statement_outcome.h.
+  struct CommitDescription {
+    const ExecutionResult* result = nullptr;  // Null for an OK without counts.
+    bool drops_default_database = false;
+    bool is_repeatable = false;  // Running it again does no harm, so it needs no outcome.
   };
   using TableObserver =
       std::function<void(std::string_view database, std::string_view name, bool is_temporary)>;
@@ -60,6 +67,11 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   TransactionControl& get_transactions() { return transactions_; }
   const TransactionControl& get_transactions() const { return transactions_; }
   Executor& get_executor() { return executor_; }
+  StatementInputs& get_inputs() { return inputs_; }
+  const StatementInputs& get_inputs() const { return inputs_; }
+  // Returns to the state after the constructor.
+  void clear_state();
+  // COM_RESET_CONNECTION.
   void reset();
 
   // The life of a statement.
@@ -87,6 +99,14 @@ class SessionContext final : public StatementHost, public SessionAccess, private
 
   // Services for the running statement.
 
+  CommitDescription& get_commit_description() { return commit_description_; }
+  bool has_assigned_last_insert_id() const {
+    return progress_.counts.last_insert_id != initial_counts_.last_insert_id;
+  }
+  void visit_assigned_variables(
+      absl::FunctionRef<void(const std::string&, const UserVariable&)> visitor) const;
+  // Makes SLEEP() return at once, in statements that are replayed.
+  void set_replaying(bool is_replaying) { is_replaying_ = is_replaying; }
   Arena& get_arena() { return arena_; }
   Diagnostics& get_diagnostics() { return diagnostics_; }
   // Makes this statement's conditions replace the last ones, even if it raises none.
@@ -174,7 +194,10 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   std::uint64_t get_max_recursive_iterations() const override {
     return get_variables().max_recursive_iterations;
   }
-  std::uint64_t generate_random() override { return runtime_.generate_random(); }
+  std::uint64_t generate_random() override { return inputs_.generate_random(); }
+  void generate_secret_bytes(std::span<char> output) override {
+    inputs_.generate_secret_bytes(output);
+  }
   void check_interrupt() override;
   void sleep(double seconds) override;
   bool acquire_named_lock(std::string_view name, double timeout_seconds) override;
@@ -188,7 +211,7 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   std::uint64_t get_max_account_bytes() const override;
   bool is_interrupted() const override;
 
-  void apply_handshake_collation();
+  void apply_handshake_options();
   void load_catalog();
   void require_definer_privileges(const ViewScope& scope, std::string_view database,
                                   Privileges privileges);
@@ -221,6 +244,9 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   // The running statement.
   Arena arena_;
   Diagnostics diagnostics_;
+  StatementInputs inputs_{runtime_};
+  CommitDescription commit_description_;
+  bool is_replaying_ = false;
   std::atomic<bool> is_cancelled_ = false;
   std::int64_t start_time_ = 0;
   TimePoint deadline_ = kNoDeadline;

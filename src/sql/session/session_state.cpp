@@ -3,137 +3,139 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/catalog/stored_form.h"
+#include "sql/session/exported_state.pb.h"
 #include "sql/types/encoding.h"
 
 namespace tenantdb::sql {
-namespace {
-
-constexpr std::uint64_t kFormatVersion = 1;
-
-void read_format_version(ByteReader& input) {
-  if (input.read_varint() != kFormatVersion) {
-    input.mark_failed();
-  }
-}
-
-std::string read_string(ByteReader& input) {
-  return std::string(input.read_length_prefixed());
-}
-
-template <typename Items, typename AppendItem>
-void append_list(std::string& output, const Items& items, AppendItem append_item) {
-  append_varint(output, items.size());
-  for (const auto& item : items) {
-    append_item(item);
-  }
-}
-
-template <typename ReadItem>
-void read_list(ByteReader& input, ReadItem read_item) {
-  for (std::uint64_t count = input.read_varint(); count > 0 && input.ok(); --count) {
-    read_item();
-  }
-}
-
-std::string encode_user_variable(const UserVariable& variable) {
-  std::string bytes;
-  append_type(bytes, variable.type);
-  append_value(bytes, variable.value.get());
-  return bytes;
-}
-
-UserVariable decode_user_variable(std::string_view bytes) {
-  Arena arena;
-  Type type = read_type(bytes);
-  return {OwnedValue(read_value(bytes, arena)), std::move(type)};
-}
-
-}  // namespace
 
 std::string fold_name(std::string_view name) {
   return absl::AsciiStrToLower({name.data(), name.size()});
 }
 
-void encode_settings(const SessionSettings& settings, std::string& output) {
-  append_varint(output, kFormatVersion);
-  append_length_prefixed(output, settings.database);
-  append_list(output, settings.variables.assignments, [&output](const auto& assignment) {
-    append_length_prefixed(output, assignment.first->name);
-    append_length_prefixed(output, assignment.second);
-  });
-  append_list(output, settings.user_variables, [&output](const auto& entry) {
-    append_length_prefixed(output, entry.first);
-    append_length_prefixed(output, encode_user_variable(entry.second));
-  });
-  append_list(output, settings.prepared_statements, [&output](const auto& entry) {
-    append_length_prefixed(output, entry.first);
-    append_length_prefixed(output, entry.second.text);
-    append_length_prefixed(output, entry.second.database);
-    append_varint(output, entry.second.sql_mode);
-    append_varint(output, entry.second.parameter_count);
-  });
-  append_list(output, settings.temporary_tables, [&output](const TablePtr& table) {
-    append_length_prefixed(output, table->database_name);
-    append_length_prefixed(output, encode_table(*table));
-  });
-  append_list(output, settings.table_locks, [&output](const TableLock& lock) {
-    append_length_prefixed(output, lock.table.database);
-    append_length_prefixed(output, lock.table.name);
-    append_length_prefixed(output, lock.alias);
-    append_varint(output, lock.is_write ? 1 : 0);
-  });
+void encode_user_variable(const std::string& name, const UserVariable& variable,
+                          exported::UserVariable& output) {
+  output.set_name(name);
+  append_type(*output.mutable_typed_value(), variable.type);
+  append_value(*output.mutable_typed_value(), variable.value.get());
 }
 
-void decode_settings(ByteReader& input, SessionSettings& settings) {
-  read_format_version(input);
-  settings.database = read_string(input);
-  read_list(input, [&] {
-    const VariableDefinition& definition = get_variable_definition(input.read_length_prefixed());
-    assign_variable(settings.variables, definition, read_string(input));
-  });
-  read_list(input, [&] {
-    UserVariable& variable = settings.user_variables[read_string(input)];
-    variable = decode_user_variable(input.read_length_prefixed());
-  });
-  read_list(input, [&] {
-    PreparedStatement& statement = settings.prepared_statements[read_string(input)];
-    statement = {read_string(input), read_string(input), input.read_varint(),
-                 static_cast<std::uint32_t>(input.read_varint())};
-  });
-  read_list(input, [&] {
-    const Database database{read_string(input), txn::kTemporaryDatabase};
+UserVariable decode_user_variable(const exported::UserVariable& input) {
+  Arena arena;
+  std::string_view bytes = input.typed_value();
+  Type type = read_type(bytes);
+  return {OwnedValue(read_value(bytes, arena)), std::move(type)};
+}
+
+void encode_settings(const SessionSettings& settings, exported::Settings& output) {
+  output.set_database(settings.database);
+  for (const auto& [definition, text] : settings.variables.assignments) {
+    exported::Settings::Assignment& assignment = *output.add_assignments();
+    assignment.set_name(std::string(definition->name));
+    assignment.set_value(text);
+  }
+  for (const auto& [name, variable] : settings.user_variables) {
+    encode_user_variable(name, variable, *output.add_user_variables());
+  }
+  for (const auto& [name, statement] : settings.prepared_statements) {
+    exported::Settings::NamedStatement& named = *output.add_prepared_statements();
+    named.set_name(name);
+    named.set_text(statement.text);
+    named.set_database(statement.database);
+    named.set_sql_mode(statement.sql_mode);
+    named.set_parameter_count(statement.parameter_count);
+  }
+  for (const TablePtr& table : settings.temporary_tables) {
+    exported::Settings::TemporaryTable& temporary = *output.add_temporary_tables();
+    temporary.set_database(table->database_name);
+    temporary.set_table(encode_table(*table));
+  }
+  for (const TableLock& lock : settings.table_locks) {
+    exported::Settings::TableLock& table_lock = *output.add_table_locks();
+    table_lock.set_database(lock.table.database);
+    table_lock.set_table(lock.table.name);
+    table_lock.set_alias(lock.alias);
+    table_lock.set_is_write(lock.is_write);
+  }
+}
+
+void decode_settings(const exported::Settings& input, SessionSettings& settings) {
+  settings.database = input.database();
+  for (const auto& assignment : input.assignments()) {
+    assign_variable(settings.variables, get_variable_definition(assignment.name()),
+                    assignment.value());
+  }
+  for (const exported::UserVariable& variable : input.user_variables()) {
+    settings.user_variables[variable.name()] = decode_user_variable(variable);
+  }
+  for (const auto& named : input.prepared_statements()) {
+    settings.prepared_statements[named.name()] = {named.text(), named.database(), named.sql_mode(),
+                                                  named.parameter_count()};
+  }
+  for (const auto& temporary : input.temporary_tables()) {
+    const Database database{temporary.database(), txn::kTemporaryDatabase};
     settings.temporary_tables.push_back(
-        std::make_shared<const Table>(decode_table(input.read_length_prefixed(), database)));
-  });
-  read_list(input, [&] {
+        std::make_shared<const Table>(decode_table(temporary.table(), database)));
+  }
+  for (const auto& lock : input.table_locks()) {
     settings.table_locks.push_back(
-        {{read_string(input), read_string(input)}, read_string(input), input.read_varint() != 0});
-  });
+        {{lock.database(), lock.table()}, lock.alias(), lock.is_write()});
+  }
 }
 
-void encode_progress(const SessionProgress& progress, std::string& output) {
-  append_varint(output, kFormatVersion);
-  append_varint(output, progress.counts.last_insert_id);
-  append_varint(output, progress.counts.found_rows);
-  append_varint(output, progress.counts.affected_rows + 1);
-  append_list(output, progress.diagnostics.conditions(), [&output](const Condition& condition) {
-    append_varint(output, static_cast<std::uint64_t>(condition.severity));
-    append_varint(output, static_cast<std::uint64_t>(condition.number));
-    append_length_prefixed(output, condition.message);
-  });
-  append_varint(output, progress.diagnostics.count());
+void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& output) {
+  for (const Condition& condition : diagnostics.conditions()) {
+    exported::Diagnostics::Condition& exported_condition = *output.add_conditions();
+    exported_condition.set_severity(static_cast<std::uint32_t>(condition.severity));
+    exported_condition.set_number(static_cast<std::uint32_t>(condition.number));
+    exported_condition.set_message(condition.message);
+  }
+  output.set_count(diagnostics.count());
 }
 
-void decode_progress(ByteReader& input, SessionProgress& progress) {
-  read_format_version(input);
-  progress.counts = {input.read_varint(), input.read_varint(),
-                     static_cast<std::int64_t>(input.read_varint() - 1)};
-  read_list(input, [&] {
-    const auto severity = static_cast<Severity>(input.read_varint());
-    const auto number = static_cast<ErrorNumber>(input.read_varint());
-    progress.diagnostics.add(severity, number, read_string(input));
-  });
-  progress.diagnostics.set_count(input.read_varint());
+Diagnostics decode_diagnostics(const exported::Diagnostics& input) {
+  Diagnostics diagnostics;
+  for (const auto& condition : input.conditions()) {
+    diagnostics.add(static_cast<Severity>(condition.severity()),
+                    static_cast<ErrorNumber>(condition.number()), condition.message());
+  }
+  diagnostics.set_count(std::max(input.count(), diagnostics.count()));
+  return diagnostics;
+}
+
+void encode_progress(const SessionProgress& progress, exported::Progress& output) {
+  output.set_last_insert_id(progress.counts.last_insert_id);
+  output.set_found_rows(progress.counts.found_rows);
+  output.set_affected_rows(progress.counts.affected_rows);
+  if (progress.diagnostics.count() != 0) {
+    encode_diagnostics(progress.diagnostics, *output.mutable_diagnostics());
+  }
+  const RecoveryState& recovery = progress.recovery;
+  output.set_has_lost_transaction(recovery.has_lost_transaction);
+  output.set_has_lost_session_state(recovery.has_lost_session_state);
+  for (const QualifiedName& table : recovery.lost_tables) {
+    exported::Progress::TableName& name = *output.add_lost_tables();
+    name.set_database(table.database);
+    name.set_name(table.name);
+  }
+  if (recovery.recovered_outcome) {
+    output.set_recovered_outcome(*recovery.recovered_outcome);
+  }
+  output.set_has_interrupted_locks(recovery.has_interrupted_locks);
+}
+
+SessionProgress decode_progress(const exported::Progress& input) {
+  SessionProgress progress{{input.last_insert_id(), input.found_rows(), input.affected_rows()},
+                           decode_diagnostics(input.diagnostics()),
+                           {.has_lost_transaction = input.has_lost_transaction(),
+                            .has_lost_session_state = input.has_lost_session_state(),
+                            .has_interrupted_locks = input.has_interrupted_locks()}};
+  for (const auto& table : input.lost_tables()) {
+    progress.recovery.lost_tables.push_back({table.database(), table.name()});
+  }
+  if (input.has_recovered_outcome()) {
+    progress.recovery.recovered_outcome = input.recovered_outcome();
+  }
+  return progress;
 }
 
 }  // namespace tenantdb::sql

@@ -2,11 +2,11 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "base/coding.h"
 #include "sql/catalog/definitions.h"
 #include "sql/error.h"
 #include "sql/session.h"
@@ -14,6 +14,13 @@
 
 // The state of a session that outlives a statement, and its encoding for another server.
 namespace tenantdb::sql {
+
+namespace exported {
+class Diagnostics;
+class Progress;
+class Settings;
+class UserVariable;
+}  // namespace exported
 
 // The key for the name of a user variable, a prepared statement or a savepoint.
 std::string fold_name(std::string_view name);
@@ -47,18 +54,45 @@ struct RowCounts {
   std::int64_t affected_rows = 0;  // -1 after a result set or an error.
 };
 
+// What a change of owner has done to a session, for as long as it affects later statements.
+struct RecoveryState {
+  // The losses that the client does not know yet. A lost transaction still counts as open.
+  bool has_lost_transaction = false;
+  bool has_lost_session_state = false;  // Named locks, table locks or temporary tables.
+  std::vector<QualifiedName> lost_tables;
+  // Of the commit that the next statement has made on the former owner.
+  std::optional<std::string> recovered_outcome;
+  // Others may have committed between the loss of the open transaction's locks and its replay.
+  bool has_interrupted_locks = false;
+};
+
 struct SessionProgress {
   RowCounts counts;
   // Of the last statement that used a table or raised a condition.
   Diagnostics diagnostics;
+  RecoveryState recovery;
 };
 
-void encode_settings(const SessionSettings& settings, std::string& output);
-void encode_progress(const SessionProgress& progress, std::string& output);
+void encode_settings(const SessionSettings& settings, exported::Settings& output);
+void encode_progress(const SessionProgress& progress, exported::Progress& output);
+void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& output);
+void encode_user_variable(const std::string& name, const UserVariable& variable,
+                          exported::UserVariable& output);
 
-// Both apply the input to the state of a new session. They throw SqlError, or mark the reader as
-// failed, if it is malformed.
-void decode_settings(ByteReader& input, SessionSettings& settings);
-void decode_progress(ByteReader& input, SessionProgress& progress);
+// These throw SqlError if the input is malformed. `settings` must be those of a new session.
+void decode_settings(const exported::Settings& input, SessionSettings& settings);
+SessionProgress decode_progress(const exported::Progress& input);
+Diagnostics decode_diagnostics(const exported::Diagnostics& input);
+UserVariable decode_user_variable(const exported::UserVariable& input);
+
+template <typename Message>
+Message parse_exported(std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw_error(ErrorNumber::kWrongArguments, "Malformed session state: type={}",
+                message.GetTypeName());
+  }
+  return message;
+}
 
 }  // namespace tenantdb::sql

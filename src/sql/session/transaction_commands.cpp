@@ -76,11 +76,21 @@ void release_table_locks(SessionContext& context) {
 
 void begin_transaction(SessionContext& context, const ast::Begin& statement) {
   TransactionControl& transactions = context.get_transactions();
-  transactions.commit();
+  transactions.commit_open_transaction();
   unlock_tables(context);
+  const TransactionControl::Overrides characteristics = transactions.get_overrides();
   transactions.begin(statement.is_read_only);
-  if (statement.has_consistent_snapshot) {
+  if (!statement.has_consistent_snapshot) {
+    return;
+  }
+  try {
     get_or_throw(transactions.get_main_transaction().acquire_snapshot());
+    transactions.finish_statement();
+  } catch (const SqlError&) {
+    // Otherwise a second attempt would commit this transaction, and so end SET TRANSACTION.
+    transactions.discard_transaction();
+    transactions.get_overrides() = characteristics;
+    throw;
   }
 }
 
@@ -133,7 +143,7 @@ void lock_tables(SessionContext& context, const ast::LockTables& statement) {
 
 void unlock_tables(SessionContext& context) {
   if (!context.get_settings().table_locks.empty()) {
-    context.get_transactions().commit();
+    context.get_transactions().commit_open_transaction();
     release_table_locks(context);
   }
 }
@@ -145,6 +155,7 @@ void kill_connection(SessionContext& context, const ast::Kill& statement,
       operand.value.is_null()
           ? 0
           : to_integer(operand.value, operand.type, context.make_conversion_context()));
+  context.get_transactions().note_external_effect();
   const std::vector<ProcessInfo> processes = context.get_host().list_processes();
   const auto process = std::ranges::find(processes, id, &ProcessInfo::connection_id);
   if (process != processes.end() && process->login_name != context.get_identity().login_name &&

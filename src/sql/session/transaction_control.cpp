@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/session/exported_state.pb.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -9,19 +10,6 @@ namespace {
 
 // No identifier can contain NUL.
 constexpr std::string_view kTransactionStart("\0", 1);
-
-enum SlotState : std::uint8_t { kAbsent, kReplaceable, kRequired };
-
-template <typename T>
-void append_optional(std::string& output, const std::optional<T>& value) {
-  append_varint(output, value ? static_cast<std::uint64_t>(*value) + 1 : 0);
-}
-
-template <typename T>
-std::optional<T> read_optional(ByteReader& input) {
-  const std::uint64_t value = input.read_varint();
-  return value != 0 ? std::optional(static_cast<T>(value - 1)) : std::nullopt;
-}
 
 bool is_savepoint_found(Result<void> result) {
   if (result.has_error(ErrorCode::kNotFound)) {
@@ -33,9 +21,11 @@ bool is_savepoint_found(Result<void> result) {
 
 }  // namespace
 
-txn::Transaction& TransactionControl::enter_statement(Slot& slot) {
+txn::Transaction& TransactionControl::enter_statement(Slot& slot, txn::StatementInputs* inputs) {
   if (!slot.is_in_statement) {
-    get_or_throw(slot.transaction->begin_statement(options_));
+    txn::StatementOptions options = options_;
+    options.inputs = inputs;
+    get_or_throw(slot.transaction->begin_statement(options));
     slot.is_in_statement = true;
   }
   return *slot.transaction;
@@ -66,7 +56,7 @@ txn::Transaction& TransactionControl::enter_main_transaction() {
         .session_id = session_id_,
     });
   }
-  return enter_statement(main_);
+  return enter_statement(main_, statement_.inputs);
 }
 
 std::optional<TransactionId> TransactionControl::get_lock_group() const {
@@ -84,6 +74,7 @@ void TransactionControl::run_batch(absl::FunctionRef<void(txn::Transaction&)> fu
 }
 
 txn::Transaction& TransactionControl::get_session_transaction() {
+  note_external_effect();
   if (session_.transaction == nullptr) {
     session_.transaction =
         manager_->begin({.isolation = txn::Isolation::kReadCommitted, .session_id = session_id_});
@@ -221,8 +212,13 @@ Result<void> TransactionControl::commit_main() {
   if (main_.transaction == nullptr) {
     return is_open_ ? close_transaction(true) : Result<void>();
   }
-  Result<void> result = main_.transaction->commit(commit_limits_);
-  if (result.has_error(ErrorCode::kNotOwner)) {
+  const bool has_writes = main_.transaction->has_writes();
+  if (has_writes && statement_.inputs->is_repeated) [[unlikely]] {
+    return Error{ErrorCode::kAborted, "a statement that is only repeated must not commit"};
+  }
+  Result<void> result = main_.transaction->commit(
+      commit_limits_, has_writes && !is_open_ ? encode_outcome_() : std::string());
+  if (result.has_error(ErrorCode::kNotOwner) || result.has_error(ErrorCode::kOutcomeUnknown)) {
     return result;
   }
   if (!close_transaction(result.ok())) {
@@ -242,6 +238,11 @@ Result<void> TransactionControl::roll_back_main() {
 }
 
 void TransactionControl::commit() {
+  commit_open_transaction();
+  overrides_ = {};
+}
+
+void TransactionControl::commit_open_transaction() {
   get_or_throw(commit_main());
 }
 
@@ -283,59 +284,67 @@ void TransactionControl::reset() {
   catalog_ = {};
   named_lock_count_ = 0;
   release_session_transaction();
-  has_unreported_loss_ = false;
 }
 
-void TransactionControl::export_state(std::string& output) const {
-  append_varint(output, (is_open_ ? 1 : 0) | (has_temporary_savepoint_ ? 2 : 0) |
-                            (has_unreported_loss_ ? 4 : 0));
-  append_optional(output, overrides_.isolation);
-  append_optional(output, overrides_.is_read_only);
-  append_varint(output, named_lock_count_);
-  for (const Slot* slot : {&session_, &main_}) {
-    append_varint(output, !slot->transaction  ? kAbsent
-                          : slot->has_history ? kRequired
-                                              : kReplaceable);
-    if (slot->transaction) {
-      append_fixed(output, slot->transaction->get_id());
-    }
+void TransactionControl::export_state(exported::Progress& output) const {
+  output.set_is_in_transaction(is_open_);
+  output.set_has_temporary_savepoint(has_temporary_savepoint_);
+  output.set_named_lock_count(named_lock_count_);
+  if (overrides_.isolation) {
+    output.set_isolation(static_cast<std::uint32_t>(*overrides_.isolation));
+  }
+  if (overrides_.is_read_only) {
+    output.set_is_read_only(*overrides_.is_read_only);
+  }
+  if (main_.transaction) {
+    output.set_main_transaction_id(to_number(main_.transaction->get_id()));
+    output.set_has_main_history(main_.has_history);
+  }
+  if (session_.transaction) {
+    output.set_session_transaction_id(to_number(session_.transaction->get_id()));
+    output.set_has_session_history(session_.has_history);
   }
 }
 
 // A transaction without history may have begun after the move's export, and so be missing here.
 // If it was carried it is resumed all the same, because it may hold locks.
-Result<bool> TransactionControl::resume_slot(Slot& slot, ByteReader& input) {
-  const std::uint64_t state = input.read_varint();
-  if (state == kAbsent) {
-    return true;
-  }
-  auto transaction = manager_->resume(session_id_, input.read_fixed<TransactionId>());
+Result<bool> TransactionControl::resume_slot(Slot& slot, TransactionId id, bool has_history) {
+  auto transaction = manager_->resume(session_id_, id);
   if (transaction.has_error(ErrorCode::kAborted)) {
-    return state != kRequired;
+    return has_history;
   }
   TDB_ASSIGN(slot.transaction, std::move(transaction));
-  slot.has_history = state == kRequired;
-  return true;
+  slot.has_history = has_history;
+  return false;
 }
 
-Result<bool> TransactionControl::import_state(ByteReader& input) {
-  const std::uint64_t flags = input.read_varint();
-  is_open_ = (flags & 1) != 0;
-  has_temporary_savepoint_ = (flags & 2) != 0;
-  has_unreported_loss_ = (flags & 4) != 0;
-  overrides_ = {read_optional<IsolationLevel>(input), read_optional<bool>(input)};
-  named_lock_count_ = static_cast<std::int64_t>(input.read_varint());
-  TDB_ASSIGN(const bool has_session, resume_slot(session_, input));
-  TDB_ASSIGN(const bool has_main, resume_slot(main_, input));
-  if (session_.transaction == nullptr) {
-    named_lock_count_ = 0;
-    has_temporary_savepoint_ = false;
+Result<TransactionControl::Losses> TransactionControl::import_state(
+    const exported::Progress& input) {
+  is_open_ = input.is_in_transaction();
+  if (input.has_isolation()) {
+    overrides_.isolation = static_cast<IsolationLevel>(
+        std::min(input.isolation(), static_cast<std::uint32_t>(IsolationLevel::kSerializable)));
   }
-  if (!has_session || !has_main) {
-    has_unreported_loss_ = true;
-    TDB_TRY(roll_back_main());
+  if (input.has_is_read_only()) {
+    overrides_.is_read_only = input.is_read_only();
   }
-  return has_session;
+  Losses losses;
+  if (input.has_session_transaction_id()) {
+    TDB_ASSIGN(losses.has_lost_session,
+               resume_slot(session_, TransactionId{input.session_transaction_id()},
+                           input.has_session_history()));
+  }
+  if (input.has_main_transaction_id() && !losses.has_lost_session) {
+    TDB_ASSIGN(losses.has_lost_main, resume_slot(main_, TransactionId{input.main_transaction_id()},
+                                                 input.has_main_history()));
+  }
+  // The transaction may rely on the session's locks.
+  losses.has_lost_main |= is_open_ && losses.has_lost_session;
+  if (session_.transaction != nullptr) {
+    named_lock_count_ = input.named_lock_count();
+    has_temporary_savepoint_ = input.has_temporary_savepoint();
+  }
+  return losses;
 }
 
 }  // namespace tenantdb::sql

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
@@ -8,11 +9,14 @@
 #include <string>
 #include <string_view>
 
-#include "base/coding.h"
 #include "sql/session/system_variables.h"
 #include "txn/transaction_manager.h"
 
 namespace tenantdb::sql {
+
+namespace exported {
+class Progress;
+}
 
 // A session's transactions, each begun when a statement first needs it:
 //   main     the customer's transaction, or one for a single statement;
@@ -26,6 +30,13 @@ class TransactionControl {
     std::optional<IsolationLevel> isolation;
     std::optional<bool> is_read_only;
   };
+  // The transactions that import_state() did not find.
+  struct Losses {
+    bool has_lost_main = false;
+    bool has_lost_session = false;
+  };
+  // Returns the outcome of a statement that commits by itself; see statement_outcome.h.
+  using OutcomeEncoder = absl::AnyInvocable<std::string()>;
 
   TransactionControl(std::shared_ptr<txn::TransactionManager> manager, txn::SessionId session_id,
                      const SystemVariables& variables)
@@ -45,12 +56,18 @@ class TransactionControl {
 
   // Statements.
 
-  void start_statement() { statement_ = {.initial_named_lock_count = named_lock_count_}; }
+  void set_outcome_encoder(OutcomeEncoder encoder) { encode_outcome_ = std::move(encoder); }
+  void start_statement(txn::StatementInputs& inputs) {
+    statement_ = {.inputs = &inputs, .initial_named_lock_count = named_lock_count_};
+  }
   void set_statement_options(const txn::StatementOptions& options) { options_ = options; }
   void set_commit_limits(const txn::CommitLimits& limits) { commit_limits_ = limits; }
   bool has_used_main() const { return statement_.has_used_main; }
   void note_base_table_write() { statement_.writes_main = true; }
   void note_session_change() { statement_.writes_session = true; }
+  // Notes an effect that the loss of the main transaction does not undo, and so rules out a replay.
+  void note_external_effect() { statement_.has_external_effect = true; }
+  bool has_external_effect() const { return statement_.has_external_effect; }
   // Keeps this statement from starting a transaction, even if autocommit is off.
   void avoid_implicit_begin() { statement_.commits_at_end = true; }
   // Commits the open transaction, and makes this statement commit at its end too.
@@ -85,8 +102,11 @@ class TransactionControl {
   // Transaction statements.
 
   void begin(std::optional<bool> is_read_only);
+  // Both also end the effect of SET TRANSACTION.
   void commit();
   void roll_back();
+  // As commit(), but does nothing outside a transaction.
+  void commit_open_transaction();
   void set_savepoint(const std::string& name, bool has_temporary_tables);
   // Both return false for an unknown name.
   bool roll_back_to_savepoint(const std::string& name);
@@ -94,14 +114,16 @@ class TransactionControl {
   // Drops everything, as for a new session.
   void reset();
 
-  // Moves.
+  // Changes of owner.
 
-  void export_state(std::string& output) const;
-  // Resumes the transactions. Returns false if the session transaction was lost.
-  Result<bool> import_state(ByteReader& input);
-  // Whether a transaction was lost in a move or a failover, and the client does not know yet.
-  bool has_unreported_loss() const { return has_unreported_loss_; }
-  void acknowledge_loss() { has_unreported_loss_ = false; }
+  // Of the main transaction, once a statement has ended in it; otherwise 0.
+  TransactionId get_transaction_id() const {
+    return main_.has_history ? main_.transaction->get_id() : TransactionId{};
+  }
+  void export_state(exported::Progress& output) const;
+  // Resumes the transactions that a move has carried here. After any loss, a transaction that was
+  // open stays open, and is empty.
+  Result<Losses> import_state(const exported::Progress& input);
 
  private:
   struct Slot {
@@ -111,29 +133,33 @@ class TransactionControl {
     bool has_history = false;
   };
   struct StatementState {
+    txn::StatementInputs* inputs = nullptr;
     std::int64_t initial_named_lock_count = 0;
     bool commits_at_end = false;
     bool has_used_main = false;
     bool is_abandoned = false;
     bool writes_main = false;
     bool writes_session = false;
+    bool has_external_effect = false;
   };
 
   txn::Transaction& enter_main_transaction();
-  txn::Transaction& enter_statement(Slot& slot);
+  txn::Transaction& enter_statement(Slot& slot, txn::StatementInputs* inputs = nullptr);
   std::optional<TransactionId> get_lock_group() const;
   Result<void> end_main_statement();
   static Result<void> leave_statement(Slot& slot, Result<void> (txn::Transaction::*end)());
   Result<void> commit_main();
   Result<void> roll_back_main();
   Result<void> close_transaction(bool keeps_temporary_writes);
-  Result<bool> resume_slot(Slot& slot, ByteReader& input);
+  // Returns whether the transaction is lost.
+  Result<bool> resume_slot(Slot& slot, TransactionId id, bool has_history);
 
   const std::shared_ptr<txn::TransactionManager> manager_;
   const txn::SessionId session_id_;
   const SystemVariables& variables_;
   txn::StatementOptions options_;
   txn::CommitLimits commit_limits_;
+  OutcomeEncoder encode_outcome_;
   StatementState statement_;
   Slot main_;
   Slot session_;
@@ -143,7 +169,6 @@ class TransactionControl {
   bool is_open_ = false;
   // Whether the session transaction has a savepoint for the start of the main one.
   bool has_temporary_savepoint_ = false;
-  bool has_unreported_loss_ = false;
   std::int64_t named_lock_count_ = 0;
 };
 

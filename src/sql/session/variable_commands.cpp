@@ -38,7 +38,7 @@ class VariableChange {
     TransactionControl& transactions = context_.get_transactions();
     transactions.finish_statement();
     if (variables_.is_autocommit && !context_.get_variables().is_autocommit) {
-      transactions.commit();
+      transactions.commit_open_transaction();
     }
     if (has_overrides_) {
       transactions.get_overrides() = overrides_;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/system_runtime.h"
+
 namespace tenantdb::mysql {
 namespace {
 
@@ -10,50 +12,68 @@ constexpr AccountId kAccount{1};
 constexpr AccountId kNeighbour{1 + (1 << 20)};
 
 struct FakeSession final : RegisteredSession {
-  explicit FakeSession(std::uint64_t id) : connection_id(id) {}
+  explicit FakeSession(std::uint64_t id, std::uint64_t number = 0)
+      : connection_id(id), backend_number(number) {}
   sql::ProcessInfo get_process_info() const override { return {connection_id}; }
   std::uint64_t get_connection_id() const override { return connection_id; }
+  std::uint64_t get_backend_number() const override { return backend_number; }
   void cancel_statement() override { is_cancelled = true; }
   void close_connection() override { is_closed = true; }
 
   std::uint64_t connection_id;
-  bool is_cancelled = false;
-  bool is_closed = false;
+  std::uint64_t backend_number;
+  std::atomic<bool> is_cancelled = false;
+  std::atomic<bool> is_closed = false;
 };
 
-TEST(SessionRegistry, KeepsAccountsApart) {
-  SessionRegistry registry;
+class SessionRegistryTest : public testing::Test {
+ protected:
+  SystemRuntime runtime_{1};
+  SessionRegistry registry_{runtime_};
+};
+
+TEST_F(SessionRegistryTest, KeepsAccountsApart) {
   FakeSession session(7);
   FakeSession other(8);
-  EXPECT_TRUE(registry.add_session(kAccount, 1, session, 1));
-  EXPECT_FALSE(registry.add_session(kAccount, 2, other, 1));
-  EXPECT_TRUE(registry.add_session(kNeighbour, 1, other, 1));
-  EXPECT_EQ(registry.list_processes(kAccount).size(), 1);
-  EXPECT_FALSE(registry.kill_connection(kAccount, 8, false));
-  EXPECT_TRUE(registry.kill_connection(kAccount, 7, true));
+  EXPECT_TRUE(registry_.add_session(kAccount, 1, session, {1}));
+  EXPECT_FALSE(registry_.add_session(kAccount, 2, other, {1}));
+  EXPECT_TRUE(registry_.add_session(kNeighbour, 1, other, {1}));
+  EXPECT_EQ(registry_.list_processes(kAccount).size(), 1);
+  EXPECT_FALSE(registry_.kill_connection(kAccount, 8, false));
+  EXPECT_TRUE(registry_.kill_connection(kAccount, 7, true));
   EXPECT_TRUE(session.is_cancelled && !session.is_closed && !other.is_cancelled);
 }
 
-TEST(SessionRegistry, AResumedSessionReplacesItsAbandonedPredecessor) {
-  SessionRegistry registry;
-  FakeSession abandoned(7);
-  FakeSession resumed(7);
-  registry.add_session(kAccount, 1, abandoned, 1);
-  EXPECT_TRUE(registry.add_session(kAccount, 1, resumed, 1));
-  EXPECT_TRUE(abandoned.is_closed);
-  registry.remove_session(kAccount, 1, abandoned);
-  EXPECT_EQ(registry.count_sessions(), 1);
-  registry.remove_session(kAccount, 1, resumed);
-  EXPECT_EQ(registry.count_sessions(), 0);
+TEST_F(SessionRegistryTest, ResumedSessionWaitsForItsAbandonedPredecessor) {
+  FakeSession abandoned(7, 1);
+  FakeSession resumed(7, 2);
+  registry_.add_session(kAccount, 1, abandoned, {1}).value();
+  EXPECT_TRUE(registry_.add_session(kAccount, 1, resumed, {1}).has_error(ErrorCode::kTimeout));
+  EXPECT_TRUE(abandoned.is_closed && abandoned.is_cancelled);
+  registry_.remove_session(kAccount, 1, resumed);
+  EXPECT_EQ(registry_.count_sessions(), 1);
+  registry_.remove_session(kAccount, 1, abandoned);
+  EXPECT_TRUE(registry_.add_session(kAccount, 1, resumed, {1}));
+  registry_.remove_session(kAccount, 1, resumed);
+  EXPECT_EQ(registry_.count_sessions(), 0);
 }
 
-TEST(SessionRegistry, KillsNeitherOfTwoSessionsWithOneConnectionId) {
-  SessionRegistry registry;
+TEST_F(SessionRegistryTest, DelayedBackendIsRefusedAlsoAfterItsSuccessorHasEnded) {
+  FakeSession delayed(7, 1);
+  FakeSession resumed(7, 2);
+  registry_.add_session(kAccount, 1, resumed, {.excludes_delayed_backends = true}).value();
+  EXPECT_TRUE(registry_.add_session(kAccount, 1, delayed, {}).has_error(ErrorCode::kCancelled));
+  EXPECT_FALSE(resumed.is_closed);
+  registry_.remove_session(kAccount, 1, resumed);
+  EXPECT_TRUE(registry_.add_session(kAccount, 1, delayed, {}).has_error(ErrorCode::kCancelled));
+}
+
+TEST_F(SessionRegistryTest, KillsNeitherOfTwoSessionsWithOneConnectionId) {
   FakeSession first(7);
   FakeSession second(7);
-  registry.add_session(kAccount, 1, first, std::nullopt);
-  registry.add_session(kAccount, 2, second, std::nullopt);
-  EXPECT_FALSE(registry.kill_connection(kAccount, 7, false));
+  registry_.add_session(kAccount, 1, first, {}).value();
+  registry_.add_session(kAccount, 2, second, {}).value();
+  EXPECT_FALSE(registry_.kill_connection(kAccount, 7, false));
   EXPECT_FALSE(first.is_cancelled || second.is_cancelled);
 }
 

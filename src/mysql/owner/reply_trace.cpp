@@ -1,0 +1,63 @@
+#include "mysql/owner/reply_trace.h"
+
+#include "base/hash.h"
+#include "mysql/forwarding.pb.h"
+
+namespace tenantdb::mysql {
+
+std::optional<ReplyTrace> ReplyTrace::decode(std::string_view trace,
+                                             std::string& statement_inputs) {
+  wire::Trace fields;
+  if (!fields.ParseFromArray(trace.data(), static_cast<int>(trace.size()))) {
+    return std::nullopt;
+  }
+  statement_inputs = fields.statement_inputs();
+  return ReplyTrace{static_cast<std::uint8_t>(fields.first_sequence_id()), fields.reply_bytes(),
+                    fields.reply_hash()};
+}
+
+void ReplyTrace::encode(const sql::Session& session, std::string& trace) const {
+  trace.clear();
+  if (wire::Trace fields; session.export_inputs(*fields.mutable_statement_inputs())) {
+    fields.set_first_sequence_id(first_sequence_id);
+    fields.set_reply_bytes(byte_count);
+    fields.set_reply_hash(hash);
+    fields.AppendToString(&trace);
+  }
+}
+
+void ReplyTrace::add_packets(std::string_view packets) {
+  if (!packets.empty()) {
+    byte_count += packets.size();
+    hash = compute_hash64(packets, hash);
+  }
+}
+
+RepeatedReply::RepeatedReply(const ReplyTrace& expected, ReplyChannel* client)
+    : expected_(expected), client_(client) {
+  get_writer().set_sequence_id(expected.first_sequence_id);
+}
+
+Result<void> RepeatedReply::flush() {
+  if (!take_packets()) {
+    return Error{ErrorCode::kAborted, "the reply differs from the one that the client has"};
+  }
+  return client_ != nullptr && !client_->get_writer().get_bytes().empty() ? client_->flush()
+                                                                          : Result<void>();
+}
+
+bool RepeatedReply::take_packets() {
+  const auto has_matched = [this] {
+    return actual_.byte_count == expected_.byte_count && actual_.hash == expected_.hash;
+  };
+  PacketWriter& writer = get_writer();
+  if (client_ != nullptr && has_matched()) {
+    client_->get_writer().append_packets(writer.get_bytes(), writer.get_sequence_id());
+  } else {
+    actual_.add_packets(writer.get_bytes());
+  }
+  writer.clear();
+  return actual_.byte_count < expected_.byte_count || has_matched();
+}
+
+}  // namespace tenantdb::mysql

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "mysql/backend.h"
+
+namespace tenantdb::mysql {
+
+// Identifies the part of a reply that a client has received. Together with the statement's inputs
+// it forms a trace, with which another owner repeats the request and checks that it gives the same
+// bytes. Gateways store traces without reading them.
+struct ReplyTrace {
+  // Returns nullopt if `trace` is malformed.
+  static std::optional<ReplyTrace> decode(std::string_view trace, std::string& statement_inputs);
+  // Replaces `trace`. It is empty if the session's current statement must not be repeated.
+  void encode(const sql::Session& session, std::string& trace) const;
+  // The hash depends on where the reply is flushed, which is the same for equal replies.
+  void add_packets(std::string_view packets);
+
+  std::uint8_t first_sequence_id = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t hash = 0;
+};
+
+// Receives the reply of a repeated request, and compares its start with a trace.
+class RepeatedReply final : public ReplyChannel {
+ public:
+  // The rest goes to `client`. If that is null, the trace must cover the whole reply.
+  RepeatedReply(const ReplyTrace& expected, ReplyChannel* client);
+
+  // Fails once the reply is known to differ.
+  Result<void> flush() override;
+  // Takes the reply's last packets. Returns false if it differs; `client` has then got nothing.
+  bool finish_reply() { return take_packets() && actual_.byte_count == expected_.byte_count; }
+
+ private:
+  bool take_packets();
+
+  const ReplyTrace expected_;
+  ReplyChannel* const client_;
+  ReplyTrace actual_;
+};
+
+}  // namespace tenantdb::mysql

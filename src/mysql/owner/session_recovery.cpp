@@ -1,0 +1,98 @@
+#include "mysql/owner/session_recovery.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "mysql/forwarding.h"
+#include "mysql/forwarding.pb.h"
+#include "txn/replay_barrier.h"
+
+namespace tenantdb::mysql {
+namespace {
+
+// A session that has been idle for more commits than this does not have them searched.
+constexpr std::uint64_t kMaxSearchedCommitCount = 50'000;
+
+}  // namespace
+
+Result<void> SessionRecovery::recover_session() {
+  txn::ReplayBarrier& barrier = transactions_.get_replay_barrier();
+  barrier.announce_replays({&session_id_, 1});
+  const absl::Cleanup finish_replay = [&] { barrier.finish_replay(session_id_); };
+  if (request_.is_outcome_unknown) {
+    // What a move has carried may or may not include the lost request.
+    transactions_.roll_back_unresumed(session_id_);
+  }
+  TDB_TRY(import_state(request_.text, request_.data));
+  transactions_.roll_back_unresumed(session_id_);
+  if (request_.is_outcome_unknown) {
+    TDB_TRY(recover_outcome());
+  }
+  if (!session_.needs_replay()) {
+    return {};
+  }
+  TDB_ASSIGN(const bool is_replayed, replay_transaction());
+  counters_.increment(is_replayed ? &ServerStatistics::replayed_transaction_count
+                                  : &ServerStatistics::lost_transaction_count);
+  return is_replayed ? Result<void>() : import_state(request_.text, request_.data);
+}
+
+Result<void> SessionRecovery::import_state(std::string_view settings, std::string_view progress) {
+  settings.remove_prefix(std::min(settings.size(), resume_token_bytes_));
+  return session_.import_state(settings, progress);
+}
+
+Result<void> SessionRecovery::recover_outcome() {
+  auto history = transactions_.find_session_history(session_id_, {}, request_.known_sequence);
+  if (!history) {
+    TDB_TRY(transactions_.check_ownership());
+    return Error{ErrorCode::kOutcomeUnknown, history.error().message};
+  }
+  if (history->last_outcome) {
+    counters_.increment(&ServerStatistics::recovered_commit_count);
+    session_.set_recovered_outcome(std::move(*history->last_outcome));
+  }
+  return {};
+}
+
+Result<bool> SessionRecovery::replay_transaction() {
+  wire::Journal journal;
+  if (!journal.ParseFromArray(request_.journal.data(), static_cast<int>(request_.journal.size())) ||
+      journal.requests().empty()) {
+    return false;
+  }
+  TDB_TRY(import_state(journal.has_settings() ? journal.settings() : request_.text,
+                       journal.progress()));
+  session_.begin_replay();
+  bool needs_unbroken_locks = false;
+  sql::PreparedStatement statement;
+  for (ByteReader requests(journal.requests()); !requests.empty();) {
+    TDB_ASSIGN(const ForwardedRequest forwarded,
+               decode_request(requests.read_length_prefixed(), statement));
+    const std::optional<Response> response = runner_.repeat_request(forwarded.request, nullptr);
+    if (!response) {
+      return false;
+    }
+    if (!has_reply(response->completion)) {
+      return Error{ErrorCode::kNotOwner, "the account left this server during a replay"};
+    }
+    needs_unbroken_locks |= session_.needs_unbroken_locks();
+    yield_if_due();
+  }
+  TDB_ASSIGN(const bool is_interrupted, has_lost_locks(TransactionId{journal.transaction_id()}));
+  session_.end_replay(is_interrupted);
+  return !(is_interrupted && needs_unbroken_locks) &&
+         session_.get_transaction_id() != TransactionId{};
+}
+
+Result<bool> SessionRecovery::has_lost_locks(TransactionId transaction_id) {
+  if (to_number(transactions_.get_visible_sequence()) >
+      to_number(request_.known_sequence) + kMaxSearchedCommitCount) {
+    return true;
+  }
+  const auto history =
+      transactions_.find_session_history(session_id_, transaction_id, request_.known_sequence);
+  TDB_TRY(transactions_.check_ownership());
+  return !history || history->has_lost_locks;
+}
+
+}  // namespace tenantdb::mysql

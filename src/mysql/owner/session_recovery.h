@@ -1,0 +1,52 @@
+#pragma once
+
+#include "mysql/backend.h"
+#include "mysql/context.h"
+#include "mysql/owner/request_runner.h"
+#include "txn/transaction_manager.h"
+
+namespace tenantdb::mysql {
+
+// Carries out a kResume request: imports the session's state, learns the outcome of a request that
+// was lost with the former owner, and replays a transaction that no move has carried here.
+class SessionRecovery {
+ public:
+  struct Dependencies {
+    Counters& counters;
+    txn::TransactionManager& transactions;
+    sql::Session& session;
+    RequestRunner& runner;
+  };
+
+  // Exported settings start with a resume token of `resume_token_bytes`.
+  SessionRecovery(Dependencies dependencies, SessionId session_id, const Request& request,
+                  std::size_t resume_token_bytes)
+      : counters_(dependencies.counters),
+        transactions_(dependencies.transactions),
+        session_(dependencies.session),
+        runner_(dependencies.runner),
+        session_id_(session_id),
+        request_(request),
+        resume_token_bytes_(resume_token_bytes) {}
+
+  // Fails with kOutcomeUnknown if the change logs cannot tell whether that request committed.
+  // Requires: no earlier instance of the session runs on this server.
+  Result<void> recover_session();
+
+ private:
+  Result<void> import_state(std::string_view settings, std::string_view progress);
+  Result<void> recover_outcome();
+  // Returns false, leaving the session in any state, unless every reply is the same as before.
+  Result<bool> replay_transaction();
+  Result<bool> has_lost_locks(TransactionId transaction_id);
+
+  Counters& counters_;
+  txn::TransactionManager& transactions_;
+  sql::Session& session_;
+  RequestRunner& runner_;
+  const SessionId session_id_;
+  const Request& request_;
+  const std::size_t resume_token_bytes_;
+};
+
+}  // namespace tenantdb::mysql

@@ -1,0 +1,90 @@
+#include "sql/session/statement_inputs.h"
+
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/hash.h"
+#include "sql/session/exported_state.pb.h"
+#include "sql/session/session_state.h"
+
+namespace tenantdb::sql {
+
+void StatementInputs::start_statement() {
+  draw_count_ = 0;
+  if (is_imported_) [[unlikely]] {
+    return;
+  }
+  start_time_ = runtime_.get_wall_time().time_since_epoch().count();
+  random_seed_.reset();
+  secret_seed_.clear();
+  transaction_inputs_ = {};
+}
+
+void StatementInputs::export_inputs(std::string& output) const {
+  exported::StatementInputs message;
+  message.set_start_time(start_time_);
+  if (random_seed_) {
+    message.set_random_seed(*random_seed_);
+  }
+  if (!secret_seed_.empty()) {
+    message.set_secret_seed(secret_seed_);
+  }
+  if (const auto& snapshot = transaction_inputs_.snapshot) {
+    message.set_snapshot_sequence(to_number(snapshot->sequence));
+    message.set_snapshot_catalog_version(to_number(snapshot->catalog_version));
+  }
+  for (const txn::CounterRange& values : transaction_inputs_.counter_ranges) {
+    exported::StatementInputs::CounterRange& range = *message.add_counter_ranges();
+    range.set_space(txn::pack_space(values.space));
+    range.set_previous_value(values.previous_value);
+    range.set_count(values.count);
+  }
+  message.AppendToString(&output);
+}
+
+void StatementInputs::import_inputs(std::string_view bytes) {
+  const auto message = parse_exported<exported::StatementInputs>(bytes);
+  is_imported_ = true;
+  start_time_ = message.start_time();
+  random_seed_ = message.has_random_seed() ? std::optional(message.random_seed()) : std::nullopt;
+  secret_seed_ = message.secret_seed();
+  transaction_inputs_ = {.is_repeated = true};
+  if (message.has_snapshot_sequence()) {
+    transaction_inputs_.snapshot = {Sequence{message.snapshot_sequence()},
+                                    Sequence{message.snapshot_catalog_version()}};
+  }
+  for (const auto& range : message.counter_ranges()) {
+    transaction_inputs_.counter_ranges.push_back(
+        {txn::unpack_space(range.space()), range.previous_value(), range.count()});
+  }
+}
+
+std::uint64_t StatementInputs::generate_random() {
+  if (!random_seed_) {
+    random_seed_ = runtime_.generate_random();
+  }
+  const std::array<std::uint64_t, 2> input = {*random_seed_, ++draw_count_};
+  return compute_hash64({reinterpret_cast<const char*>(input.data()), sizeof input});
+}
+
+// SHA-256 in counter mode.
+void StatementInputs::generate_secret_bytes(std::span<char> output) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> block;
+  if (secret_seed_.empty()) {
+    TDB_CHECK(RAND_bytes(block.data(), block.size()) == 1, "no entropy for a seed");
+    secret_seed_.assign(block.begin(), block.end());
+  }
+  while (!output.empty()) {
+    std::string input = secret_seed_;
+    append_fixed(input, ++draw_count_);
+    SHA256(reinterpret_cast<const unsigned char*>(input.data()), input.size(), block.data());
+    const std::size_t byte_count = std::min(output.size(), block.size());
+    std::copy_n(block.begin(), byte_count, output.begin());
+    output = output.subspan(byte_count);
+  }
+}
+
+}  // namespace tenantdb::sql

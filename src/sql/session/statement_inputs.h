@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/runtime.h"
+#include "txn/transaction.h"
+
+namespace tenantdb::sql {
+
+// All that a statement gets from its server besides data: the time, random numbers, its snapshot
+// and its auto-increment values. With the same inputs, another server can repeat the statement.
+class StatementInputs {
+ public:
+  explicit StatementInputs(Runtime& runtime) : runtime_(runtime) {}
+
+  // Takes new inputs, except between import_inputs() and discard_import().
+  void start_statement();
+  // Appends those of the last statement.
+  void export_inputs(std::string& output) const;
+  // Throws SqlError if `bytes` is malformed.
+  void import_inputs(std::string_view bytes);
+  void discard_import() { is_imported_ = false; }
+
+  // In microseconds since 1970.
+  std::int64_t get_start_time() const { return start_time_; }
+  std::uint64_t generate_random();
+  // Suitable for cryptographic use.
+  void generate_secret_bytes(std::span<char> output);
+  txn::StatementInputs& get_transaction_inputs() { return transaction_inputs_; }
+  const txn::StatementInputs& get_transaction_inputs() const { return transaction_inputs_; }
+
+ private:
+  Runtime& runtime_;
+  bool is_imported_ = false;
+  std::int64_t start_time_ = 0;
+  // Each seed is drawn at its first use.
+  std::optional<std::uint64_t> random_seed_;
+  std::string secret_seed_;
+  std::uint64_t draw_count_ = 0;
+  txn::StatementInputs transaction_inputs_;
+};
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,329 @@
+"""What a client of a surviving gateway sees when its account's owner is lost."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pymysql
+import pytest
+from pymysql.constants import CLIENT, SERVER_STATUS
+
+from harness import query_rows, query_value, wait_until
+from harness.reply_proxy import ReplyProxy
+from harness.sql import get_error_number
+
+ROLLED_BACK = 1213
+
+
+def create_shop(cluster):
+    account = cluster.create_account(server="s0")
+    account.execute(
+        "CREATE DATABASE shop", "USE shop",
+        "CREATE TABLE stock (id INT PRIMARY KEY, amount INT)",
+        "INSERT INTO stock VALUES " + ", ".join(f"({index}, 0)" for index in range(20)),
+        "CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, note VARCHAR(200))",
+    )
+    if len(cluster.servers) > 1:
+        wait_for_standby(account)
+    return account
+
+
+def wait_for_standby(account):
+    wait_until(lambda: account.get_status()["standby"], "the account has a standby")
+
+
+def kill_owner(account):
+    owner = account.cluster.get_server(account.get_owner())
+    owner.kill()
+    wait_until(lambda: account.get_owner() != owner.name, "the standby has taken over")
+    return owner
+
+
+@pytest.fixture
+def shop(make_cluster):
+    """An account on s0 with its standby on s1, in a cluster with the gateway g0."""
+    return create_shop(make_cluster(server_count=2, gateway_count=1))
+
+
+def open_session(account, *statements, member="g0"):
+    connection = account.connect("shop", member, client_flag=CLIENT.MULTI_STATEMENTS)
+    for statement in statements:
+        read_replies(connection, statement)
+    return connection
+
+
+def read_replies(connection, text):
+    """Returns all that the client learns from each statement."""
+    with connection.cursor() as cursor:
+        cursor.execute(text)
+        replies = []
+        while not replies or cursor.nextset():
+            result = getattr(cursor, "_result")
+            replies.append((
+                result.affected_rows, result.insert_id, result.warning_count, result.message,
+                result.server_status, result.rows,
+            ))
+        return replies
+
+
+# Each has statements that precede the fault, and a command whose first commit loses its reply.
+# The placeholder is a database of the case's own.
+COMMITTING_COMMANDS = [
+    ([], "INSERT INTO t (n) VALUES (7), (8)"),
+    ([], "UPDATE t SET n = n + 1"),
+    ([], "UPDATE t SET n = 2"),
+    ([], "UPDATE t SET n = LAST_INSERT_ID(@v := n + 10)"),
+    ([], "INSERT IGNORE INTO t VALUES (1, 0), (5, 5)"),
+    ([], "INSERT INTO t (n) VALUES (7) RETURNING id, n * 2"),
+    ([], "DELETE FROM t LIMIT 1 RETURNING n"),
+    ([], "UPDATE t SET n = n + 1; SELECT SUM(n) FROM t; INSERT INTO t (n) VALUES (9)"),
+    (["PREPARE p FROM 'UPDATE t SET n = n + ?'"], "EXECUTE p USING 3"),
+    (["BEGIN", "INSERT INTO t (n) VALUES (7)"], "COMMIT"),
+    (["BEGIN", "UPDATE t SET n = n + 1"], "COMMIT AND CHAIN"),
+    (["BEGIN", "UPDATE t SET n = n + 1"], "BEGIN"),
+    (["SET autocommit = 0", "UPDATE t SET n = n + 1"], "SET autocommit = 1"),
+    (["BEGIN", "UPDATE t SET n = n + 1"], "CREATE TABLE u (a INT)"),
+    (["DO GET_LOCK('{}', 0)", "BEGIN", "UPDATE t SET n = n + 1"], "COMMIT"),
+    ([], "CREATE TABLE u SELECT * FROM t"),
+    ([], "ALTER TABLE t MODIFY n BIGINT, ADD m INT"),
+    ([], "CREATE INDEX by_n ON t (n)"),
+    ([], "RENAME TABLE t TO u"),
+    ([], "DROP DATABASE {}"),
+]
+
+
+def read_database(connection, database):
+    tables = query_rows(
+        connection, "SELECT table_name FROM information_schema.tables WHERE table_schema = %s",
+        database,
+    )
+    return [
+        (table, len(query_rows(connection, f"SHOW INDEX FROM {database}.{table}")),
+         query_rows(connection, f"SELECT * FROM {database}.{table}"))
+        for (table,) in tables
+    ]
+
+
+@pytest.mark.parametrize("fault", ["failover", "restart", "reconnect"])
+def test_commit_whose_reply_is_lost_takes_effect_once(make_cluster, fault):
+    cluster = make_cluster(
+        start=False, server_count=1 if fault == "restart" else 2, gateway_count=1)
+    with closing(ReplyProxy(cluster.servers[0])) as proxy, ThreadPoolExecutor(32) as pool:
+        cluster.start()
+        account = create_shop(cluster)
+
+        def prepare_case(database, statements):
+            return open_session(
+                account, f"CREATE DATABASE {database}", f"USE {database}",
+                "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, n INT)",
+                "INSERT INTO t (n) VALUES (1), (2)",
+                *(statement.format(database) for statement in statements),
+            )
+
+        def run_case(connection, command, has_lost_lock=False):
+            replies = read_replies(connection, command)
+            if has_lost_lock:
+                assert get_error_number(connection, "DO 0") == ROLLED_BACK
+                return replies
+            return replies + read_replies(
+                connection, "SELECT LAST_INSERT_ID(), ROW_COUNT(), @v, ISNULL(DATABASE());"
+                " SHOW WARNINGS")
+
+        expected_replies = [
+            run_case(prepare_case(f"control{index}", statements), command.format(f"control{index}"))
+            for index, (statements, command) in enumerate(COMMITTING_COMMANDS)
+        ]
+        connections = [
+            prepare_case(f"case{index}", statements)
+            for index, (statements, _) in enumerate(COMMITTING_COMMANDS)
+        ]
+        first_positions = read_positions(account)
+        for connection in connections:
+            query_rows(connection, "DO 0")  # An idle session would first ask for the sequence.
+        proxy.drop_replies()
+        futures = [
+            pool.submit(run_case, connections[index], command.format(f"case{index}"),
+                        "GET_LOCK" in str(statements))
+            for index, (statements, command) in enumerate(COMMITTING_COMMANDS)
+        ]
+        wait_until(lambda: not read_positions(account) & first_positions, "each has committed")
+        assert not any(future.done() for future in futures)
+        if fault == "failover":
+            kill_owner(account)
+        elif fault == "restart":
+            cluster.servers[0].restart()
+        proxy.reset_connections()
+
+        replies = [future.result() for future in futures]
+        observer = account.connect()
+        for index, (_, command) in enumerate(COMMITTING_COMMANDS):
+            assert replies[index] == expected_replies[index][:len(replies[index])], command
+            assert read_database(observer, f"case{index}") == read_database(
+                observer, f"control{index}"), command
+        metrics = cluster.get_server(account.get_owner()).read_metrics()
+        assert metrics["tenantdb_commits_recovered_total"] >= len(COMMITTING_COMMANDS)
+
+
+def read_positions(account):
+    return {
+        (database["name"], database["position"]) for database in account.get_status()["databases"]
+        if database["name"].startswith("case")
+    }
+
+
+@pytest.mark.parametrize("member", ["g0", "s1"])
+def test_open_transactions_continue_with_the_same_inputs(shop, member):
+    insert = "INSERT INTO orders (note) VALUES (CONCAT_WS(' ', NOW(6), RAND(), UUID(), @step))"
+    writer = open_session(
+        shop, "SET @step = 1", "BEGIN", insert, "SET @step = @step + 1; SAVEPOINT s; " + insert,
+        "ROLLBACK TO s", insert, "UPDATE stock SET amount = amount + 1 WHERE id = 1", member=member)
+    assert get_error_number(writer, "INSERT INTO stock VALUES (2, 0)") == 1062
+    rows = query_rows(writer, "SELECT * FROM orders")
+    reader = open_session(shop, "START TRANSACTION WITH CONSISTENT SNAPSHOT", member=member)
+    committed_reader = open_session(
+        shop, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "BEGIN",
+        "SELECT amount FROM stock WHERE id = 3", member=member)
+    shop.execute("UPDATE shop.stock SET amount = 5 WHERE id = 3")
+    kill_owner(shop)
+
+    with shop.connect("shop", member) as other:
+        wait_until(
+            lambda: get_error_number(other, "SELECT * FROM stock WHERE id = 1 FOR UPDATE NOWAIT"),
+            "the idle transaction has its lock again")
+        query_rows(other, "INSERT INTO orders (note) VALUES ('other')")
+        assert other.insert_id() > 3
+    assert query_rows(writer, "SELECT @step, LAST_INSERT_ID()") == [(2, 3)]
+    writer.commit()
+    assert [row[0] for row in rows] == [1, 3]
+    assert shop.execute("SELECT * FROM shop.orders WHERE note != 'other'") == rows
+    assert query_value(reader, "SELECT SUM(amount) FROM stock") == 0
+    assert query_value(committed_reader, "SELECT SUM(amount) FROM stock") == 6
+
+
+def test_transaction_survives_consecutive_failovers_and_moves(shop):
+    connection = open_session(shop, "BEGIN", "UPDATE stock SET amount = 1 WHERE id = 0")
+    for count in range(1, 4):
+        assert query_value(connection, "SELECT SUM(amount) FROM stock") == count
+        query_rows(connection, "UPDATE stock SET amount = amount + 1 WHERE id = 0")
+        former_owner = kill_owner(shop)
+        query_rows(connection, "DO 0")
+        shop.execute("UPDATE shop.stock SET amount = amount + 100 WHERE id = 1")
+        former_owner.start()
+        wait_for_standby(shop)
+        if count == 2:
+            shop.move_to(former_owner.name)
+    connection.commit()
+    assert query_value(connection, "SELECT SUM(amount) FROM stock") == 304
+
+
+def fail_over_behind_gateway(account, *statements):
+    """Commits `statements` on the new owner before the gateway can replay anything."""
+    gateway = account.cluster.gateways[0]
+    gateway.pause()
+    kill_owner(account)
+    account.execute(*statements, database="shop")
+    gateway.resume()
+
+
+def test_late_replay_fails_only_if_the_client_would_be_misled(shop):
+    blind_writer = open_session(shop, "BEGIN", "UPDATE stock SET amount = amount + 1 WHERE id = 1")
+    reader = open_session(shop, "BEGIN", "SELECT amount FROM stock WHERE id = 2 FOR UPDATE")
+    # Every reply stays the same, but the snapshot no longer shows what the lock protects.
+    guarded_reader = open_session(
+        shop, "BEGIN", "SELECT id FROM stock WHERE id = 3 FOR UPDATE",
+        "SELECT COUNT(*) FROM orders")
+    fail_over_behind_gateway(
+        shop, "BEGIN", "UPDATE stock SET amount = 10", "INSERT INTO orders VALUES ()", "COMMIT")
+    assert [
+        get_error_number(connection, "COMMIT")
+        for connection in [blind_writer, reader, guarded_reader]
+    ] == [None, ROLLED_BACK, ROLLED_BACK]
+    assert shop.execute("SELECT amount FROM shop.stock WHERE id = 1") == [(11,)]
+
+
+def test_lost_transaction_stays_open_until_the_client_is_told(shop):
+    first_commands = [
+        lambda connection: connection.ping(reconnect=False),
+        lambda connection: connection.select_db("shop"),
+    ]
+    *connections, rolling_back = [
+        open_session(shop, "BEGIN", f"SELECT amount FROM stock WHERE id = {index} FOR UPDATE")
+        for index in range(len(first_commands) + 1)
+    ]
+    fail_over_behind_gateway(shop, "UPDATE stock SET amount = 10")
+    wait_until(
+        lambda: shop.cluster.servers[1].read_metrics()["tenantdb_transactions_lost_total"] == 3)
+    for connection, send_command in zip(connections, first_commands):
+        send_command(connection)
+        assert connection.server_status & SERVER_STATUS.SERVER_STATUS_IN_TRANS
+        assert get_error_number(connection, "COMMIT") == ROLLED_BACK
+        connection.ping(reconnect=False)
+        assert not connection.server_status & SERVER_STATUS.SERVER_STATUS_IN_TRANS
+    read_replies(rolling_back, "/* pool */ rollback work; SELECT 1")
+
+
+def test_rollback_hides_no_lost_lock_or_temporary_table(shop):
+    connections = [
+        open_session(shop, statement) for statement in
+        ["DO GET_LOCK('job', 0)", "LOCK TABLES orders READ", "CREATE TEMPORARY TABLE m (a INT)"]
+    ]
+    shadowing = open_session(shop, "CREATE TEMPORARY TABLE stock (a INT)")
+    kill_owner(shop)
+    for connection in [*connections, shadowing]:
+        connection.rollback()
+        connection.ping(reconnect=False)
+        assert get_error_number(connection, "DELETE FROM stock") == ROLLED_BACK
+    # A retry would empty the base table.
+    assert get_error_number(shadowing, "DELETE FROM stock") in (2006, 2013)
+    for connection in connections:
+        assert query_value(connection, "SELECT COUNT(*) FROM stock") == 20
+
+
+def test_transaction_beyond_the_journal_limit_is_rolled_back(shop):
+    connection = open_session(
+        shop, "BEGIN", "INSERT INTO orders VALUES ()", f"DO '{'x' * (5 << 20)}'", "DO 0")
+    kill_owner(shop)
+    assert get_error_number(connection, "COMMIT") == ROLLED_BACK
+    assert query_rows(connection, "SELECT * FROM orders") == []
+
+
+@pytest.mark.parametrize("member", ["g0", "s1"])
+def test_result_continues_after_the_rows_that_the_client_has(shop, member):
+    """The result is far larger than the buffers between the owner and the client."""
+    cursor = open_session(shop, member=member).cursor(pymysql.cursors.SSCursor)
+    cursor.execute(
+        "SELECT a.id, b.id, c.id, c.amount, NOW(6), REPEAT(UUID(), 200)"
+        " FROM stock a STRAIGHT_JOIN stock b STRAIGHT_JOIN stock c")
+    rows = list(cursor.fetchmany(10))
+    shop.execute("UPDATE shop.stock SET amount = 1")
+    kill_owner(shop)
+    rows += cursor.fetchall()
+    assert len({row[:3] for row in rows}) == len(rows) == 20 ** 3
+    assert len({row[3:5] for row in rows}) == 1
+
+
+def test_auto_increment_value_is_never_issued_twice(make_cluster):
+    cluster = make_cluster(server_count=2, settings={"storage.idle_timeout": "200ms"})
+    account = create_shop(cluster)
+    issued_ids = []
+
+    def issue_ids():
+        with account.connect("shop") as connection:
+            for last_statement in ["ROLLBACK", "COMMIT"]:
+                connection.begin()
+                query_rows(connection, "INSERT INTO orders VALUES ()")
+                issued_ids.append(connection.insert_id())
+                query_rows(connection, "DELETE FROM orders")
+                query_rows(connection, last_statement)
+
+    issue_ids()
+    wait_until(lambda: cluster.servers[0].read_metrics()["tenantdb_copies_open"] == 0)
+    issue_ids()
+    account.move_to("s1")
+    issue_ids()
+    assert issued_ids == [1, 2, 3, 4, 5, 6]
+    wait_for_standby(account)
+    kill_owner(account)
+    issue_ids()
+    cluster.servers[0].restart()
+    issue_ids()
+    assert issued_ids == sorted(set(issued_ids))
