@@ -23,7 +23,7 @@ undefined. The verdicts are a model's judgement; those marked * were probed on b
 | The collation of literals in checks and defaults | Stays: a column's collation takes precedence, so it matters only between two literals. |
 | Unsupported queries; the memory limit | Stay: errors. |
 | Row order without `ORDER BY` | Stays: undefined. |
-| A scalar subquery's quotient is rounded | Silent, so it must be fixed with the expression types. |
+| A scalar subquery's quotient is rounded | **Fixed**: it silently changed later arithmetic. |
 | Multi-table `UPDATE` read only old rows* | **Fixed**: with `WHERE s.id = 1`, `SET s.net = …, s.gross = s.net * 2` stored another value. In a scan, MariaDB reads old rows too. |
 | So did `UPDATE` with a subquery on its table* | No difference. A wrong guess: left-to-right evaluation was built, and removed when MariaDB disagreed. |
 | `LOAD DATA` skips a byte order mark, and closes a final quote | Stays deliberately: a file saved on Windows loads like a clean one. |
