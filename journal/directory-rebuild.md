@@ -1,0 +1,63 @@
+# Rebuilding the directory from the disks
+
+## Problem
+
+At `24c602a`, an etcd that came back empty ended every running server within 5 s, and nothing could
+recreate it. One start on an unmounted volume replaced the registered disk's identity, after which the
+real disk was refused for good. A copy without a record was deleted at the next start. All three took
+the absence of something as proof: of a replacement, of a foreign disk, of a drop.
+
+## Ordering records across a rebuild
+
+A new etcd counts revisions from 1, and every server and gateway orders records by revision.
+
+| Option | Verdict |
+|---|---|
+| Restart all processes after a rebuild | Turns the loss of etcd into an outage of every account |
+| Advance etcd to the old revision | One write for each revision; etcd 3.4.23 has no other way |
+| A generation field in each record | Each comparison and each compare-and-swap would need it, and an old revision could match a new record by chance |
+| The generation in the high bits of `Revision`, added by one decorator | **Chosen.** A rebuilt record is an ordinary newer record, and the role code did not change. It costs one key in each request. |
+
+## Knowing whether an absent server may be newer
+
+| Option | Verdict |
+|---|---|
+| Require all servers | One dead machine of 400 would block every account. It remains the rule for disks of `24c602a`, which store only the account's name. |
+| Save each record on disk shortly after it changes | Unsound: an account can move within that delay, and a crash then leaves labels that all agree on an outdated pair |
+| Sync each record before acting on it | A WAL sync in every failover, and none on a hung disk |
+| Sync only before a write that adds a member or retires one, and otherwise within a second | **Chosen.** Only members write a record, so by induction the newest label found either names every possible owner, or names a copy that is gone. |
+
+A first draft compared the logs of running pairs too. They are surveyed at different moments while they
+commit, so the standby can look newer. Running members therefore keep their roles, and a survey ends the
+server's incarnation, so that a late answer from the old etcd cannot change a role behind it.
+
+The log alone is not enough either. A restored account's history has high epochs followed by epoch 1, and
+`account recover` leaves a longer, discarded branch. Where the epoch and the committed sequence disagree,
+the account is undecided.
+
+A scripted test found that the induction failed while a move's destination could become the owner without
+first being published as the standby.
+
+## Empty starts and duplicate names
+
+Refusing every new disk would have made each disk replacement manual. Accepting it is harmless once a
+copy identifier never exists on two disks: a missing sole copy just waits, and a missing candidate gets a
+new identifier. Asking the registered address whether it runs does not protect a paused server, so a new
+disk at a new address needs `remove-server`.
+
+## etcd's permissions
+
+| Option | Verdict |
+|---|---|
+| Gateways get certificates that etcd rejects, and read through servers | The only complete one, but every gateway's configuration would need server addresses, and issued certificates would stay valid |
+| Servers and the launcher enable access control | **Chosen.** An empty etcd stays open until the first server reaches it. |
+
+The first version checked again only after a failed request, on the theory that lost data always fails one.
+A test disproved it: another client's writes took the empty etcd past an idle server's last revision. It now
+checks after every new connection.
+
+## What remains
+
+A backup of etcd is noticed only by a server that has seen a later state. In the simulator, a server that had
+been down since the backup confirmed the old record while the real owner was cut off. With two copies it could
+not serve, but it stopped the owner after the partition, until the next rebuild. With one copy it would serve.
