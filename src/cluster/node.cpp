@@ -15,6 +15,7 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr Duration kHintTimeout = 1s;
+constexpr Duration kHandOverGracePeriod = 200ms;
 // A new account is returned without its standby after this long.
 constexpr Duration kStandbyWaitTimeout = 10s;
 
@@ -70,6 +71,7 @@ class Node::Implementation final : public Membership::Host {
   TransferScheduler transfers;
   TaskGroup tasks;
   ReplicationContext replication;
+  FailureDetector detector;
   OutgoingLinks links;
   NodeContext context;
   ControllerTable controllers;
@@ -116,11 +118,14 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
                   .tasks = tasks,
                   .identity = this->identity,
                   .options = this->options},
-      links(replication),
-      context{replication, links, peers, routes, route_publisher, moves},
+      detector(replication, {.on_peer_lost = [this] { wake_controllers(); },
+                             .on_isolation = [this] { route_publisher.report_isolation(); }}),
+      links(replication, detector),
+      context{replication, detector, links, peers, routes, route_publisher, moves},
       controllers(context),
       copy_check_service(replication),
-      replica_service(replication, std::bind_front(&Implementation::handle_attach, this)) {
+      replica_service(replication, detector,
+                      std::bind_front(&Implementation::handle_attach, this)) {
   routes.get_addresses().remember_address(identity.name, identity.peer_address);
   rpc.register_stream_handler(kRecordHintMethod,
                               std::bind_front(&Implementation::handle_hint, this));
@@ -139,6 +144,7 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
     }
   });
   TDB_TRY(retry_until(deadline, [&] { return membership.join_cluster(); }));
+  detector.start();
   replica_service.start();
   tasks.spawn("cluster housekeeping", [this] { run_housekeeping(); });
   tasks.spawn("cluster membership", [this] {
@@ -195,6 +201,7 @@ void Node::Implementation::stop() {
   context.stopped.set();
   moves.stop();
   replication.store.set_damage_handler([](txn::CopyKey) {});
+  detector.stop();
   replica_service.stop();
   wake_controllers();
   links.stop();
@@ -323,7 +330,7 @@ Result<void> Node::Implementation::hand_over_accounts(TimePoint deadline) {
   }
   // The new owners need this server as their standby until they have begun to serve, and gateways
   // need it until they have fetched their sessions.
-  context.stopped.wait_until(std::min(deadline, runtime.now() + 2 * options.heartbeat_interval));
+  context.stopped.wait_until(std::min(deadline, runtime.now() + kHandOverGracePeriod));
   return {};
 }
 

@@ -18,6 +18,7 @@ inline constexpr Duration kRetryInterval = 50ms;
 // What the account controllers of one server share. Everything in it is thread-safe.
 struct NodeContext {
   ReplicationContext& replication;
+  FailureDetector& detector;
   OutgoingLinks& links;
   PeerSelector& peers;
   RouteTable& routes;

@@ -15,12 +15,12 @@ struct ClusterOptions {
   // The number of servers over which a server spreads its accounts' standbys.
   std::size_t peer_count = 8;
 
-  Duration heartbeat_interval = 100ms;
-  // How long an owner may serve after sending a heartbeat that its standby answered.
-  Duration lease_duration = 800ms;
-  // An owner removes a standby that has been silent, or has left a record unacknowledged, for this
-  // long. Below `lease_duration`, so that the owner wins when the two cannot reach each other.
-  Duration standby_timeout = 600ms;
+  Duration heartbeat_interval = 40ms;
+  // A standby takes over from an owner that has been silent for this long. No read relies on it.
+  Duration lease_duration = 300ms;
+  // An owner removes a standby that has been silent for this long. Below `lease_duration`, so that
+  // the owner wins when the two cannot reach each other.
+  Duration standby_timeout = 250ms;
   // A disk counts as hung while one WAL write, of at most 4 MiB, has lasted this long. Far above
   // any sync of a disk that is merely overloaded, where a failover would only move the load.
   Duration disk_timeout = 5s;
@@ -49,8 +49,14 @@ struct ClusterOptions {
   // Transfers slow down while the mean WAL sync takes twice as long as without them, plus this.
   Duration transfer_latency_allowance = 500us;
 
-  // How long a standby waits after granting a lease. The margin covers any plausible clock drift.
-  Duration get_promise_duration() const { return lease_duration + lease_duration / 8; }
+  // The silence after which a peer is probed. The probe has the rest of `standby_timeout`.
+  Duration get_suspicion_timeout() const {
+    return heartbeat_interval + (standby_timeout - heartbeat_interval) / 4;
+  }
+  Duration get_takeover_margin() const { return lease_duration - standby_timeout; }
+  // An owner removes a reachable standby that does not attach, or acknowledge a record, in this
+  // time.
+  Duration get_feed_timeout() const { return 4 * standby_timeout; }
 };
 
 }  // namespace tenantdb::cluster

@@ -35,7 +35,7 @@ enum class CopyHealth : std::uint8_t {
 // The disk that holds a missing copy may return, and no identifier may exist on two disks.
 AccountRecord confirm_record(AccountRecord record, const std::string& server, CopyHealth health);
 
-// By the standby, once its lease has run out. The former owner becomes the candidate, so that it
+// By the standby, once the owner has failed. The former owner becomes the candidate, so that it
 // catches up instead of being copied again if it returns.
 AccountRecord promote_standby(AccountRecord record);
 // By the owner. The standby becomes a candidate.

@@ -106,10 +106,7 @@ class RpcNode::Implementation {
     if (is_stopped_) {
       return std::make_unique<FailedStream>();
     }
-    const std::size_t index = is_per_loop(lane)     ? runtime_.get_current_loop_index()
-                              : lane == Lane::kBulk ? ++bulk_stream_count_ % kBulkConnectionCount
-                                                    : 0;
-    const Key key{address, lane, index};
+    const Key key{address, lane, choose_connection_index(lane)};
     if (const auto entry = connections_.find(key); entry != connections_.end()) {
       if (auto stream = entry->second->open_stream(method)) {
         return stream;
@@ -131,8 +128,29 @@ class RpcNode::Implementation {
     }
   }
 
+  void reset_connections(const std::string& address) {
+    const std::lock_guard guard(mutex_);
+    for (const auto& [key, connection] : connections_) {
+      const Lane lane = std::get<Lane>(key);
+      if (std::get<std::string>(key) == address && lane != Lane::kSession && lane != Lane::kProbe) {
+        connection->fail_connection({ErrorCode::kTimeout, "the peer is silent"});
+      }
+    }
+  }
+
  private:
   using Key = std::tuple<std::string, Lane, std::size_t>;
+
+  // Requires: `mutex_` is held.
+  std::size_t choose_connection_index(Lane lane) {
+    if (is_per_loop(lane)) {
+      return runtime_.get_current_loop_index();
+    }
+    if (lane == Lane::kProbe) {
+      return ++probe_count_;
+    }
+    return lane == Lane::kBulk ? ++bulk_stream_count_ % kBulkConnectionCount : 0;
+  }
 
   std::size_t count_connections(Lane lane) const {
     if (is_per_loop(lane)) {
@@ -142,7 +160,7 @@ class RpcNode::Implementation {
   }
 
   void spawn_for_lane(TaskGroup& group, const Greeting& greeting, TaskFunction function) {
-    if (greeting.lane == Lane::kControl) {
+    if (greeting.lane == Lane::kControl || greeting.lane == Lane::kProbe) {
       group.spawn("rpc reader", std::move(function), Placement::kControlLoop);
     } else if (greeting.lane == Lane::kBulk) {
       group.spawn("rpc reader", std::move(function), Placement::kBulkLoop);
@@ -177,7 +195,8 @@ class RpcNode::Implementation {
     TDB_ASSIGN(const auto transport, network_.connect(address, deadline));
     TDB_TRY(require_peer_role(*transport, PeerRole::kServer, deadline));
     TDB_TRY(exchange_greetings(*transport, greeting, deadline));
-    connection.serve_transport(*transport, kIdleTimeout, [](auto, auto) {});
+    connection.serve_transport(*transport, greeting.lane == Lane::kProbe ? 0s : kIdleTimeout,
+                               [](auto, auto) {});
     return {};
   }
 
@@ -222,6 +241,7 @@ class RpcNode::Implementation {
   std::map<std::pair<std::string, PeerRole>, StreamHandler> handlers_;
   std::map<Key, std::shared_ptr<RpcConnection>> connections_;
   std::size_t bulk_stream_count_ = 0;
+  std::size_t probe_count_ = 0;
   std::size_t next_loop_index_ = runtime_.generate_random();
   bool is_stopped_ = false;
   TaskGroup tasks_;
@@ -274,6 +294,10 @@ Result<std::string> RpcNode::call(const std::string& address, Lane lane, std::st
                       address, method);
   }
   return reply;
+}
+
+void RpcNode::reset_connections(const std::string& address) {
+  implementation_->reset_connections(address);
 }
 
 void RpcNode::warm_up(const std::string& address, Lane lane) {

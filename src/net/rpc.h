@@ -25,6 +25,7 @@ enum class Lane : std::uint8_t {
   kSession,       // One connection per event loop, so that a stream is served on its opener's loop.
   kBulk,          // Several connections, so that encryption runs in parallel.
   kConfirmation,  // As kSession, for the short messages that reads wait for.
+  kProbe,         // As kControl, but on a new connection, which no earlier packet loss can delay.
 };
 
 // An ordered, flow-controlled, bidirectional sequence of messages. One task may send while another
@@ -37,7 +38,8 @@ class RpcStream {
   // Queues `message`; suspends only while the peer has not consumed a window of earlier messages.
   // After kTimeout the message has not been sent.
   virtual Result<void> send(std::string_view message, TimePoint deadline = kNoDeadline) = 0;
-  // The stream remains usable after kTimeout. If the peer's handler failed, returns its error.
+  // The stream remains usable after kTimeout. If the peer's handler failed, returns its error,
+  // with kUnavailable in place of kTimeout.
   virtual Result<std::string> receive(TimePoint deadline = kNoDeadline) = 0;
   // Makes the current or next receive() that finds no message return kCancelled, once. The stream
   // remains usable. Callable from any task.
@@ -86,6 +88,9 @@ class RpcNode {
                            std::string_view request, TimePoint deadline);
   // Starts opening the lane's connections to `address`, so that later streams need no handshake.
   void warm_up(const std::string& address, Lane lane);
+  // Fails the connections to `address`, except those of sessions. After an outage, TCP's back-off
+  // can keep them silent for as long again.
+  void reset_connections(const std::string& address);
 
  private:
   class Implementation;

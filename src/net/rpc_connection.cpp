@@ -231,7 +231,9 @@ Result<void> RpcConnection::handle_frame(FrameType type, std::uint64_t stream_id
       return {};
     case FrameType::kClose: {
       const auto code = fields.read_fixed<ErrorCode>();
-      stream.end_stream({code, std::string(fields.get_remaining())});
+      // kTimeout would tell the receiver that the stream is still usable.
+      stream.end_stream({code == ErrorCode::kTimeout ? ErrorCode::kUnavailable : code,
+                         std::string(fields.get_remaining())});
       return {};
     }
     case FrameType::kOpen:

@@ -168,10 +168,11 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
   settings.add_duration("replication.heartbeat_interval", options.heartbeat_interval, 1ms,
                         "The time between heartbeats to each peer.");
   settings.add_duration("replication.lease_duration", options.lease_duration, 10ms,
-                        "How long an owner serves after an answered heartbeat, and so about how "
-                        "long a failover takes. Use one value on all servers.");
-  settings.add_duration("replication.standby_timeout", options.standby_timeout, 10ms,
-                        "An owner removes a standby that is silent for this long.");
+                        "A standby takes over from an owner that is silent for this long. Use one "
+                        "value on all servers.");
+  settings.add_duration(
+      "replication.standby_timeout", options.standby_timeout, 10ms,
+      "An owner removes a standby that is silent for this long. Keep it above eight round trips.");
   settings.add_duration("replication.disk_timeout", options.disk_timeout, 100ms,
                         "Standbys take over from a server on which one WAL write, of at most 4 "
                         "MiB, takes this long.");

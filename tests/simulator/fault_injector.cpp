@@ -142,7 +142,7 @@ void FaultInjector::drain_machine(Machine& machine) {
   });
 }
 
-// Around the lease and the timeouts, which are 0.4 to 0.8 s.
+// Around the timeouts, which are 0.25 to 1.3 s.
 Duration FaultInjector::draw_outage() {
   if (world_.scenario.has_isolated_faults) {
     return kIsolatedOutage;

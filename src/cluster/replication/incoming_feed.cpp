@@ -28,7 +28,7 @@ void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::Welcome w
     const std::lock_guard guard(account_mutex_);
     account_ = std::move(account);
   }
-  if (!get_promise_deadline()) {
+  if (!is_closed_) {
     wire::FeedMessage message;
     *message.mutable_welcome() = std::move(welcome);
     link_->get_link().send_message(get_id(), std::move(message));
@@ -65,16 +65,7 @@ void IncomingFeed::close() {
     account_.reset();
   }
   link_->get_link().remove_endpoint(get_id());
-  const TimePoint promise_deadline = link_->get_promise_deadline();
-  const std::lock_guard guard(lock_);
-  if (!promise_deadline_) {
-    promise_deadline_ = promise_deadline;
-  }
-}
-
-std::optional<TimePoint> IncomingFeed::get_promise_deadline() const {
-  const std::lock_guard guard(lock_);
-  return promise_deadline_;
+  is_closed_ = true;
 }
 
 std::optional<Sequence> IncomingFeed::get_current_sequence() const {
@@ -231,7 +222,7 @@ Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
     do {
       received = receive_message(stream, request,
                                  context_.runtime.now() + context_.options.lease_duration);
-    } while (received.has_error(ErrorCode::kTimeout) && !get_promise_deadline());
+    } while (received.has_error(ErrorCode::kTimeout) && !is_closed_);
     TDB_TRY(received);
     if (request.has_reserve_bytes()) {
       TDB_TRY(context_.check_admission());

@@ -32,20 +32,17 @@ class IncomingFeed final : public Link::Endpoint,
   IncomingFeed(ReplicationContext& context, std::shared_ptr<IncomingLink> link, FeedId id,
                std::string account_name, std::weak_ptr<Host> host);
 
-  // Answers the owner's Attach with `welcome` and a lease. `account` is nullptr without a copy.
+  // Answers the owner's Attach with `welcome`. `account` is nullptr without a copy.
   void accept(std::shared_ptr<txn::Account> account, wire::Welcome welcome);
   void reject(const Error& error);
   // Unlike the feed's own reports, this one is sent even if the feed closes first.
   void report_durable(Sequence sequence);
   void refuse_fence(const Error& error);
-  // Ends the feed without telling the owner. It does not touch the account afterwards.
+  // Ends the feed without telling the owner. Afterwards it does not touch the account, and
+  // confirms none of the owner's reads. Call it before this copy serves.
   void close();
-  // Ends every feed of the link, and with them its lease.
-  void close_link(Error reason) { link_->get_link().fail(std::move(reason)); }
-
-  // Empty while the feed is attached, which it remains after an error of its own until the owner
-  // lets go. Then the time at which the leases that it granted have run out.
-  std::optional<TimePoint> get_promise_deadline() const;
+  // A feed stays open after an error of its own, until the owner ends it.
+  bool is_closed() const { return is_closed_; }
   // Set once the owner has begun to send on the link: a log that reaches this sequence holds every
   // committed record, and commits wait for it from then on if it is the standby's.
   std::optional<Sequence> get_current_sequence() const;
@@ -75,6 +72,7 @@ class IncomingFeed final : public Link::Endpoint,
   const std::shared_ptr<IncomingLink> link_;
   const std::string account_name_;
   const std::weak_ptr<Host> host_;
+  std::atomic<bool> is_closed_ = false;
   Sequence reported_applied_{};  // Guarded by the account's lock.
 
   Mutex account_mutex_;  // Guards the next three members.
@@ -85,7 +83,6 @@ class IncomingFeed final : public Link::Endpoint,
   mutable SpinLock lock_;  // Guards the members below. Taken under the account's lock.
   Sequence durable_{};
   Sequence applied_{};
-  std::optional<TimePoint> promise_deadline_;
   std::optional<Sequence> current_sequence_;
   std::shared_ptr<txn::DiskReservation> reservation_;
 };

@@ -201,14 +201,14 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
                         status_.has_replay_backlog != has_backlog;
   status_.is_peer_draining = heartbeat.is_peer_draining;
   status_.has_replay_backlog = has_backlog;
-  const bool is_stalled =
-      is_following_ && check_stall(progress.sequenced.sequence, context_.runtime.now());
+  const bool is_stalled = is_following_ && check_stall(progress.durable, context_.runtime.now());
   const bool owes_watermark = is_following_ && progress.committed > sent_committed_;
   lock.unlock();
   if (is_stalled) {
     TDB_PROBE("cluster.replica_too_slow");
     fail(make_error(ErrorCode::kTimeout, "no acknowledgement: server={} timeout_ms={:.0f}",
-                    parameters_.replica.server, to_milliseconds(context_.options.standby_timeout)));
+                    parameters_.replica.server,
+                    to_milliseconds(context_.options.get_feed_timeout())));
   } else if (owes_watermark) {
     link_->request_fill(*this);
   }
@@ -217,12 +217,12 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
   }
 }
 
-bool OutgoingFeed::check_stall(Sequence sequenced, TimePoint now) {
+bool OutgoingFeed::check_stall(Sequence durable, TimePoint now) {
   if (status_.durable >= stall_sequence_) {
-    stall_sequence_ = sequenced;
+    stall_sequence_ = durable;
     stall_time_ = now;
   }
-  return now - stall_time_ > context_.options.standby_timeout;
+  return now - stall_time_ > context_.options.get_feed_timeout();
 }
 
 void OutgoingFeed::report_phase(FeedPhase phase, std::string detail) {

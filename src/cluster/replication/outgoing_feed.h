@@ -77,7 +77,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   Result<void> catch_up_replica(const wire::Welcome& welcome);
   void start_following(std::unique_ptr<txn::CommitStream> records);
   // Whether the replica has left a commit unacknowledged for too long. Requires: `lock_` is held.
-  bool check_stall(Sequence sequenced, TimePoint now);
+  bool check_stall(Sequence durable, TimePoint now);
   void fail(Error error);
 
   ReplicationContext& context_;
@@ -101,7 +101,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   std::optional<wire::Fence> unsent_fence_;
   TimePoint probe_time_;
   Sequence sent_committed_{};
-  Sequence stall_sequence_{};  // Was sequenced at `stall_time_`.
+  Sequence stall_sequence_{};  // Was durable on the owner at `stall_time_`.
   TimePoint stall_time_;
 };
 

@@ -14,6 +14,9 @@ constexpr Duration kOpenPollInterval = 2ms;
 // attempts and address lookups however many feeds retry.
 constexpr Duration kReconnectDelay = 40ms;
 
+// A link may have thousands of feeds, which need not learn of every heartbeat.
+constexpr Duration kFeedUpdateInterval = 100ms;
+
 Error make_stop_error() {
   return {ErrorCode::kUnavailable, "the server is stopping"};
 }
@@ -82,7 +85,11 @@ Result<void> OutgoingLinks::run_link(const std::string& server, Link& link) {
   tasks.spawn(
       "heartbeat",
       [&] {
-        link.fail(exchange_heartbeats(server, address, link, answered));
+        const Error error = exchange_heartbeats(server, address, link, answered).error();
+        if (error.code == ErrorCode::kTimeout) {
+          context_.rpc.reset_connections(address);
+        }
+        link.fail(error);
         answered.set();
       },
       Placement::kControlLoop);
@@ -101,50 +108,53 @@ bool OutgoingLinks::check_idle(const std::string& server, bool has_feeds) {
   return now - use_time > kIdleTimeout;
 }
 
-Error OutgoingLinks::exchange_heartbeats(const std::string& server, const std::string& address,
-                                         Link& link, Event& answered) {
+Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
+                                                const std::string& address, Link& link,
+                                                Event& answered) {
   Runtime& runtime = context_.runtime;
   const ClusterOptions& options = context_.options;
   const auto stream = context_.rpc.open_stream(address, net::Lane::kControl, kHeartbeatMethod);
   wire::Heartbeat request;
   request.set_link_id(to_number(link.get_id()));
   request.set_server(context_.identity.name);
-  TimePoint answer_time = runtime.now();
-  for (;;) {
-    if (const Result<void> disk = context_.check_disk(); !disk.ok()) {
-      return disk.error();
+  HeartbeatMonitor monitor(context_, detector_, server, CopyRole::kStandby);
+  TimePoint send_time = runtime.now();
+  TimePoint update_time = send_time;
+  while (!link.has_failed()) {
+    // Heartbeats do not wait for answers, so TCP notices a lost one by the next, before its timer.
+    if (const TimePoint now = runtime.now(); now >= send_time) {
+      TDB_TRY(context_.check_disk());
+      request.set_send_time_ns(now.time_since_epoch().count());
+      TDB_TRY(send_message(*stream, request));
+      send_time = now + options.heartbeat_interval;
     }
-    const TimePoint send_time = runtime.now();
-    const TimePoint deadline = answer_time + options.standby_timeout;
+    TDB_ASSIGN(const TimePoint check_time, monitor.check_silence());
     wire::HeartbeatReply reply;
-    Result<void> result = send_message(*stream, request, deadline);
-    // Short waits, so that a link that has failed otherwise ends promptly.
-    for (bool is_waiting = result.ok(); is_waiting;) {
-      result = receive_message(*stream, reply,
-                               std::min(deadline, runtime.now() + options.heartbeat_interval));
-      is_waiting =
-          result.has_error(ErrorCode::kTimeout) && runtime.now() < deadline && !link.has_failed();
+    const Result<void> received = receive_message(*stream, reply, std::min(send_time, check_time));
+    if (received.has_error(ErrorCode::kTimeout)) {
+      continue;
     }
+    TDB_TRY(received);
     const TimePoint now = runtime.now();
-    if (!result.ok() || (!reply.is_link_open() && now >= deadline)) {
-      return make_error(ErrorCode::kUnavailable, "no heartbeat: server={} silence_ms={:.0f}: {}",
-                        server, to_milliseconds(now - answer_time),
-                        result.ok() ? "the link is not open" : result.error().message);
+    if (!reply.is_link_open()) {
+      send_time = now + kOpenPollInterval;
+      continue;
     }
-    const auto endpoints = link.list_endpoints();
-    if (reply.is_link_open()) {
-      answer_time = now;
-      answered.set();
-      const Heartbeat heartbeat{now - send_time, reply.draining()};
+    monitor.record_heartbeat();
+    answered.set();
+    if (now >= update_time) {
+      update_time = now + kFeedUpdateInterval - options.heartbeat_interval / 2;
+      const auto endpoints = link.list_endpoints();
+      const Heartbeat heartbeat{now - TimePoint(Duration(reply.send_time_ns())), reply.draining()};
       for (const auto& endpoint : endpoints) {
         static_cast<OutgoingEndpoint&>(*endpoint).handle_heartbeat(heartbeat);
       }
-    }
-    const Duration interval = answered.is_set() ? options.heartbeat_interval : kOpenPollInterval;
-    if (check_idle(server, !endpoints.empty()) || link.wait_for_failure(send_time + interval)) {
-      return make_error(ErrorCode::kUnavailable, "the link was closed: server={}", server);
+      if (check_idle(server, !endpoints.empty())) {
+        break;
+      }
     }
   }
+  return make_error(ErrorCode::kUnavailable, "the link was closed: server={}", server);
 }
 
 }  // namespace tenantdb::cluster

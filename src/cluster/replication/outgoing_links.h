@@ -9,11 +9,12 @@
 #include <string>
 
 #include "cluster/replication/context.h"
+#include "cluster/replication/failure_detector.h"
 #include "cluster/replication/outgoing_link.h"
 
 namespace tenantdb::cluster {
 
-// What an answered heartbeat tells the feeds of its link.
+// What the answered heartbeats tell the feeds of their link, about ten times a second.
 struct Heartbeat {
   Duration round_trip;
   bool is_peer_draining = false;
@@ -28,11 +29,12 @@ class OutgoingEndpoint : public Link::Endpoint {
 };
 
 // The links to the servers that hold replicas of this server's accounts, one for each. A link sends
-// heartbeats, fails when they go unanswered for ClusterOptions::standby_timeout, and closes when it
+// heartbeats, fails when they go unanswered, and closes when it
 // has had no feeds for a while. Thread-safe.
 class OutgoingLinks {
  public:
-  explicit OutgoingLinks(ReplicationContext& context) : context_(context) {}
+  OutgoingLinks(ReplicationContext& context, FailureDetector& detector)
+      : context_(context), detector_(detector) {}
 
   // Never suspends: messages queue while the link connects.
   std::shared_ptr<OutgoingLink> open_link(const std::string& server);
@@ -43,9 +45,9 @@ class OutgoingLinks {
 
  private:
   Result<void> run_link(const std::string& server, Link& link);
-  // Returns why the link must end.
-  Error exchange_heartbeats(const std::string& server, const std::string& address, Link& link,
-                            Event& answered);
+  // Returns only with the error that ends the link.
+  Result<void> exchange_heartbeats(const std::string& server, const std::string& address,
+                                   Link& link, Event& answered);
   // Whether the link has had no feeds, and has not been asked for, for a while.
   bool check_idle(const std::string& server, bool has_feeds);
 
@@ -55,6 +57,7 @@ class OutgoingLinks {
   };
 
   ReplicationContext& context_;
+  FailureDetector& detector_;
   std::atomic<std::uint64_t> feed_count_ = 0;
   mutable std::mutex mutex_;  // Guards the members below.
   std::map<std::string, Entry> links_;

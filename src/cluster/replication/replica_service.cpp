@@ -5,13 +5,14 @@
 namespace tenantdb::cluster {
 namespace {
 
-// For the first message of a stream, and between heartbeats.
+// For the first message of a stream.
 constexpr Duration kReceiveTimeout = 10s;
 
 }  // namespace
 
-ReplicaService::ReplicaService(ReplicationContext& context, AttachHandler handle_attach)
-    : context_(context), handle_attach_(std::move(handle_attach)) {
+ReplicaService::ReplicaService(ReplicationContext& context, FailureDetector& detector,
+                               AttachHandler handle_attach)
+    : context_(context), detector_(detector), handle_attach_(std::move(handle_attach)) {
   net::RpcNode& rpc = context.rpc;
   rpc.register_stream_handler(kLinkMethod, std::bind_front(&ReplicaService::serve_link, this));
   rpc.register_stream_handler(kHeartbeatMethod,
@@ -46,7 +47,7 @@ void ReplicaService::stop() {
 Result<void> ReplicaService::serve_link(net::RpcStream& stream) {
   wire::LinkOpen open;
   TDB_TRY(receive_message(stream, open, context_.runtime.now() + kReceiveTimeout));
-  const auto link = std::make_shared<IncomingLink>(context_, open);
+  const auto link = std::make_shared<IncomingLink>(context_.runtime, open);
   std::unique_lock lock(mutex_);
   if (!is_running_ || open.expected_server() != context_.identity.name) {
     return make_error(ErrorCode::kUnavailable, "not accepting links: server={} expected_server={}",
@@ -59,15 +60,11 @@ Result<void> ReplicaService::serve_link(net::RpcStream& stream) {
   }
   context_.addresses.remember_address(open.server(), open.address());
 
-  TaskGroup tasks(context_.runtime);
-  tasks.spawn(
-      "lease watchdog", [&] { link->enforce_promise(); }, Placement::kControlLoop);
   link->get_link().serve_stream(stream, [&](wire::FeedMessage& message) {
     if (message.has_attach()) {
       handle_attach_(link, FeedId{message.feed_id()}, std::move(*message.mutable_attach()));
     }
   });
-  tasks.join();
   lock.lock();
   if (const auto entry = links_.find(open.server());
       entry != links_.end() && entry->second == link) {
@@ -76,19 +73,43 @@ Result<void> ReplicaService::serve_link(net::RpcStream& stream) {
   return {};
 }
 
+// The owner attaches no feed before a heartbeat has found the link open.
 Result<void> ReplicaService::serve_heartbeats(net::RpcStream& stream) {
   for (;;) {
     wire::Heartbeat heartbeat;
     TDB_TRY(receive_message(stream, heartbeat, context_.runtime.now() + kReceiveTimeout));
-    TDB_TRY(context_.check_disk());
-    wire::HeartbeatReply reply;
     if (const auto link = find_link(heartbeat.server(), LinkId{heartbeat.link_id()})) {
-      TDB_TRY(link->grant_lease());
-      reply.set_is_link_open(true);
+      Result<void> result = monitor_heartbeats(stream, *link, std::move(heartbeat));
+      link->get_link().fail(result.error());
+      return result;
     }
-    reply.set_draining(context_.is_draining);
-    TDB_TRY(send_message(stream, reply));
+    TDB_TRY(answer_heartbeat(stream, heartbeat, /*is_link_open=*/false));
   }
+}
+
+Result<void> ReplicaService::monitor_heartbeats(net::RpcStream& stream, IncomingLink& link,
+                                                wire::Heartbeat heartbeat) {
+  HeartbeatMonitor monitor(context_, detector_, link.get_owner(), CopyRole::kOwner);
+  for (Result<void> received; !link.get_link().has_failed();) {
+    if (!received.has_error(ErrorCode::kTimeout)) {
+      TDB_TRY(received);
+      monitor.record_heartbeat();
+      TDB_TRY(answer_heartbeat(stream, heartbeat, /*is_link_open=*/true));
+    }
+    TDB_ASSIGN(const TimePoint check_time, monitor.check_silence());
+    received = receive_message(stream, heartbeat, check_time);
+  }
+  return Error{ErrorCode::kUnavailable, "the link has failed"};
+}
+
+Result<void> ReplicaService::answer_heartbeat(net::RpcStream& stream,
+                                              const wire::Heartbeat& heartbeat, bool is_link_open) {
+  TDB_TRY(context_.check_disk());
+  wire::HeartbeatReply reply;
+  reply.set_is_link_open(is_link_open);
+  reply.set_draining(context_.is_draining);
+  reply.set_send_time_ns(heartbeat.send_time_ns());
+  return send_message(stream, reply);
 }
 
 Result<void> ReplicaService::serve_confirmations(net::RpcStream& stream) {

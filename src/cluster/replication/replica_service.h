@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string>
 
+#include "cluster/replication/failure_detector.h"
 #include "cluster/replication/incoming_feed.h"
 
 namespace tenantdb::cluster {
@@ -19,7 +20,8 @@ class ReplicaService {
                                            wire::Attach attach)>;
 
   // Registers the RPC handlers.
-  ReplicaService(ReplicationContext& context, AttachHandler handle_attach);
+  ReplicaService(ReplicationContext& context, FailureDetector& detector,
+                 AttachHandler handle_attach);
 
   // Links are refused before start() and after stop(), which also fails the open ones.
   void start();
@@ -28,12 +30,18 @@ class ReplicaService {
  private:
   Result<void> serve_link(net::RpcStream& stream);
   Result<void> serve_heartbeats(net::RpcStream& stream);
+  // Returns only with the error that ends the link.
+  Result<void> monitor_heartbeats(net::RpcStream& stream, IncomingLink& link,
+                                  wire::Heartbeat heartbeat);
+  Result<void> answer_heartbeat(net::RpcStream& stream, const wire::Heartbeat& heartbeat,
+                                bool is_link_open);
   Result<void> serve_confirmations(net::RpcStream& stream);
   // Reads the FeedAddress that starts a bulk stream.
   Result<std::shared_ptr<IncomingFeed>> find_feed(net::RpcStream& stream);
   std::shared_ptr<IncomingLink> find_link(const std::string& server, LinkId id);
 
   ReplicationContext& context_;
+  FailureDetector& detector_;
   const AttachHandler handle_attach_;
   std::mutex mutex_;  // Guards the members below.
   std::map<std::string, std::shared_ptr<IncomingLink>> links_;

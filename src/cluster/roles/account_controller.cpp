@@ -120,9 +120,7 @@ TimePoint AccountController::reconcile() {
     TDB_PROBE("cluster.switch_learned_early");
     return context_.now() + kCommitPollInterval;
   }
-  if (const std::optional<TimePoint> retry_time = release_roles()) {
-    return *retry_time;
-  }
+  release_roles();
   if (!owner_) {
     select_named_copy();
   }
@@ -169,7 +167,7 @@ void AccountController::select_named_copy() {
   }
 }
 
-std::optional<TimePoint> AccountController::release_roles() {
+void AccountController::release_roles() {
   const CopyRole role = get_role();
   if (owner_ && owner_->must_yield()) {
     TDB_PROBE("cluster.owner_yielded");
@@ -184,9 +182,6 @@ std::optional<TimePoint> AccountController::release_roles() {
     }
   }
   if (replica_ && role == CopyRole::kOwner) {
-    if (const TimePoint expiry_time = replica_->revoke_lease(); context_.now() < expiry_time) {
-      return expiry_time;
-    }
     // A record that was merely read grants nothing: this process must write it itself.
     if (!replica_->has_claimed_ownership() && !unconfirmed_health_) {
       TDB_PROBE("cluster.ownership_learned");
@@ -198,7 +193,6 @@ std::optional<TimePoint> AccountController::release_roles() {
   if (role == CopyRole::kRetired) {
     replica_.reset();
   }
-  return std::nullopt;
 }
 
 Result<void> AccountController::confirm_copy() {
@@ -302,7 +296,7 @@ Result<void> AccountController::accept_attach(const AccountRecord& record,
   }
   record_.observe(record);
   // This server may have taken over, moved the account away and forgotten it. A welcome would then
-  // renew the lease of an owner that has been replaced.
+  // confirm the reads of an owner that has been replaced.
   if (!has_named_copy()) {
     TDB_TRY(record_.refresh());
   }
@@ -442,7 +436,7 @@ Result<void> AccountController::force_ownership() {
   }
   owner_.reset();
   if (replica_) {
-    context_.replication.runtime.sleep_until(replica_->revoke_lease());
+    replica_->close_feed();
   }
   // If the outcome is unknown, the usual path takes the role from the resulting record.
   unconfirmed_health_ = unconfirmed_health_.value_or(CopyHealth::kIntact);

@@ -68,8 +68,8 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   bool has_named_copy() const;
   // Makes `account_` that copy or nullptr, and retires the previous one. Requires: no `owner_`.
   void select_named_copy();
-  // Ends the roles that the record no longer assigns. Returns when to try again if one must go on.
-  std::optional<TimePoint> release_roles();
+  // Ends the roles that the record no longer assigns.
+  void release_roles();
   Result<void> confirm_copy();
   TimePoint run_owner();
   void prepare_replica();

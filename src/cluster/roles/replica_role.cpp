@@ -13,8 +13,6 @@ namespace {
 
 constexpr Duration kMinPollInterval = 250ms;
 constexpr Duration kMaxPollInterval = 10s;
-// An owner that gives the account up closes its feed within this time.
-constexpr Duration kDetachTimeout = 200ms;
 
 }  // namespace
 
@@ -24,10 +22,7 @@ ReplicaRole::ReplicaRole(NodeContext& context, TrackedRecord& record,
       record_(record),
       account_(account),
       current_sequence_(is_current ? std::optional(Sequence{}) : std::nullopt),
-      // A former owner has granted no lease. A restarted process may have granted one.
-      promise_deadline_(context.now() + (is_current
-                                             ? Duration::zero()
-                                             : context.get_options().get_promise_duration())),
+      detach_time_(context.now()),
       poll_time_(context.now() + context.get_options().standby_timeout),
       poll_interval_(kMinPollInterval) {}
 
@@ -50,25 +45,32 @@ TimePoint ReplicaRole::step(const std::optional<Error>& replacement_reason) {
     return kNoDeadline;
   }
   close_feed();
-  if (const TimePoint due_time = std::max(poll_time_, promise_deadline_);
-      context_.now() < due_time) {
-    return due_time;
+  const auto is_eligible = [this] {
+    return get_role(*record_, context_.get_server()) == CopyRole::kStandby && is_current() &&
+           !account_->get_quarantine_reason();
+  };
+  const auto has_owner_failed = [&] {
+    return is_eligible() &&
+           context_.detector.has_peer_failed(record_->owner.server, CopyRole::kOwner, detach_time_);
+  };
+  const auto get_next_time = [&] {
+    return is_eligible() ? context_.now() + kRetryInterval : poll_time_;
+  };
+  if (!has_owner_failed() && context_.now() < poll_time_) {
+    return get_next_time();
   }
   // The read comes first so that, with the directory down, no takeover is left pending that would
   // keep this copy from following an owner that returns.
   const Revision revision = record_->revision;
-  Result<void> result = record_.refresh();
-  const bool may_take_over = get_role(*record_, context_.get_server()) == CopyRole::kStandby &&
-                             is_current() && !account_->get_quarantine_reason();
-  if (result.ok() && may_take_over) {
-    result = take_over();
+  if (record_.refresh().ok() && has_owner_failed()) {
+    std::ignore = take_over();
   }
   if (record_->revision != revision || record_.is_dropped()) {
     return context_.now();
   }
-  poll_time_ = context_.now() + (may_take_over ? kRetryInterval : poll_interval_);
+  poll_time_ = context_.now() + poll_interval_;
   poll_interval_ = std::min(kMaxPollInterval, 2 * poll_interval_);
-  return poll_time_;
+  return get_next_time();
 }
 
 Result<void> ReplicaRole::take_over() {
@@ -111,7 +113,7 @@ void ReplicaRole::close_feed() {
   }
   const std::shared_ptr<IncomingFeed> feed = std::exchange(feed_, nullptr);
   feed->close();
-  promise_deadline_ = std::max(promise_deadline_, feed->get_promise_deadline().value());
+  detach_time_ = context_.now();
   if (!is_current()) {
     current_sequence_ = feed->get_current_sequence();
   }
@@ -152,23 +154,6 @@ Result<void> ReplicaRole::accept_fence(wire::Fence fence) {
 bool ReplicaRole::has_switched() const {
   return fence_ && record_->epoch == get_successor(fence_->epoch) &&
          record_->owner.server == context_.get_server() && record_->standby == fence_->source;
-}
-
-TimePoint ReplicaRole::revoke_lease() {
-  const TimePoint now = context_.now();
-  if (has_claimed_ownership_ || has_switched()) {
-    return now;  // It has run out, or its holder is fenced.
-  }
-  if (is_attached()) {
-    revocation_time_ = revocation_time_.value_or(now + kDetachTimeout);
-    if (now < *revocation_time_) {
-      return *revocation_time_;
-    }
-    TDB_PROBE("cluster.lease_revoked");
-    feed_->close_link({ErrorCode::kUnavailable, "the owner has been replaced"});
-  }
-  close_feed();
-  return promise_deadline_;
 }
 
 RoleInheritance ReplicaRole::take_inheritance() {

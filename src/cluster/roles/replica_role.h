@@ -25,7 +25,7 @@ class ReplicaRole {
   // Replaces the current feed. Requires: the record is certain, and matches `attach`.
   void attach_feed(std::shared_ptr<IncomingFeed> feed, const wire::Attach& attach);
   bool has_feed(const IncomingFeed& feed) const { return feed_.get() == &feed; }
-  bool is_attached() const { return feed_ && !feed_->get_promise_deadline(); }
+  bool is_attached() const { return feed_ && !feed_->is_closed(); }
   // Makes the owner end the feed, if there is one, and attach again.
   void reject_feed(const Error& error);
   void close_feed();
@@ -36,8 +36,7 @@ class ReplicaRole {
 
   // Whether this process made it the owner by a write that is known to have applied.
   bool has_claimed_ownership() const { return has_claimed_ownership_; }
-  // Stops extending the previous owner's lease, and returns when that has run out.
-  TimePoint revoke_lease();
+  // Closes the feed, so that the previous owner can no longer read.
   RoleInheritance take_inheritance();
 
   std::string describe_delay() const;
@@ -60,10 +59,9 @@ class ReplicaRole {
   const std::shared_ptr<txn::Account>& account_;
   std::shared_ptr<IncomingFeed> feed_;
   std::optional<Sequence> current_sequence_;  // See IncomingFeed::get_current_sequence().
-  TimePoint promise_deadline_;                // Of all feeds before `feed_`.
+  TimePoint detach_time_;
   TimePoint poll_time_;
   Duration poll_interval_;
-  std::optional<TimePoint> revocation_time_;
   std::optional<AcceptedFence> fence_;
   bool has_claimed_ownership_ = false;
 };

@@ -104,7 +104,8 @@ void ReplicaTracker::take_status(TimePoint now) {
   if (status_.phase == FeedPhase::kFailed) {
     error_ = status_.error;
     close_feed();
-    retry_time_ = now + (is_transient(*error_) ? kRetryInterval : retry_delay_);
+    const bool is_standby = parameters_.record.standby == parameters_.replica;
+    retry_time_ = now + (is_standby || is_transient(*error_) ? kRetryInterval : retry_delay_);
     retry_delay_ = std::min(kMaxRetryDelay, 2 * retry_delay_);
   } else if (status_.phase >= FeedPhase::kCopying && error_ &&
              error_->code != ErrorCode::kNoSpace) {
@@ -158,11 +159,20 @@ ReplicaState ReplicaTracker::get_state(bool is_standby) const {
   if (error_ && invalidates_copy(*error_)) {
     return ReplicaState::kUnusable;
   }
-  const bool is_lost = is_standby ? (error_ && !is_transient(*error_)) ||
-                                        context_.now() - following_time_ > options.standby_timeout
+  const bool is_lost = is_standby ? has_standby_failed()
                                   : (error_ && error_->code == ErrorCode::kPermissionDenied) ||
                                         get_stall_duration() > options.rebuild_delay;
   return is_lost ? ReplicaState::kLost : ReplicaState::kJoining;
+}
+
+bool ReplicaTracker::has_standby_failed() const {
+  if (error_ && !is_transient(*error_) && error_->code != ErrorCode::kUnavailable) {
+    return true;
+  }
+  const bool is_suspected =
+      error_ || context_.now() - following_time_ > context_.get_options().get_suspicion_timeout();
+  return is_suspected && context_.detector.has_peer_failed(get_location().server,
+                                                           CopyRole::kStandby, following_time_);
 }
 
 OutgoingFeed* ReplicaTracker::get_following_feed() const {

@@ -48,6 +48,8 @@ class ReplicaTracker {
  private:
   void take_status(TimePoint now);
   void close_feed();
+  // Requires: the feed is not following.
+  bool has_standby_failed() const;
   // Accounts for pinned bytes and feeds the throttle, while the replica is behind.
   void sample_lag(TimePoint now);
 

@@ -1,0 +1,188 @@
+#include "cluster/replication/failure_detector.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/directory/record_codec.h"
+#include "cluster/peer_protocol.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr Duration kPollInterval = 5ms;
+constexpr Duration kMaxProbeInterval = 1s;
+// Probes end this long after the last query.
+constexpr Duration kQueryTimeout = 300ms;
+
+}  // namespace
+
+FailureDetector::FailureDetector(ReplicationContext& context, Listener listener)
+    : context_(context), listener_(std::move(listener)) {
+  context.rpc.register_call_handler(
+      kProbeMethod, [this](std::string_view server) -> Result<std::string> {
+        if (!is_running_ || server != context_.identity.name) {
+          return make_error(ErrorCode::kUnavailable, "the server is not running: server={}",
+                            server);
+        }
+        TDB_TRY(context_.check_disk());
+        return std::string();
+      });
+}
+
+void FailureDetector::stop() {
+  const std::lock_guard guard(lock_);
+  is_running_ = false;
+  stopped_.set();
+}
+
+FailureDetector::Peer& FailureDetector::get_peer(const std::string& server) {
+  const TimePoint now = context_.runtime.now();
+  return peers_.try_emplace(server, Peer{now, now}).first->second;
+}
+
+void FailureDetector::record_contact(const std::string& server) {
+  const TimePoint now = context_.runtime.now();
+  const std::lock_guard guard(lock_);
+  Peer& peer = get_peer(server);
+  if (now - std::exchange(peer.contact_time, now) >= context_.options.standby_timeout) {
+    peer.first_contact_time = now;
+  }
+  peer.verdict = Verdict::kAnswered;
+}
+
+bool FailureDetector::is_peer_lost(const std::string& server, CopyRole role) {
+  const TimePoint now = context_.runtime.now();
+  const std::lock_guard guard(lock_);
+  Peer& peer = get_peer(server);
+  peer.query_time = now;
+  if (!stopped_.is_set() && !std::exchange(peer.is_probing, true)) {
+    context_.tasks.spawn(
+        "peer probe", [this, server, &peer] { run_probes(server, peer); }, Placement::kControlLoop);
+  }
+  const Duration margin =
+      role == CopyRole::kOwner ? context_.options.get_takeover_margin() : Duration::zero();
+  return peer.verdict == Verdict::kRefused ||
+         (peer.verdict == Verdict::kSilent && now >= peer.verdict_time + margin);
+}
+
+bool FailureDetector::has_peer_failed(const std::string& server, CopyRole role,
+                                      TimePoint disconnection_time) {
+  if (is_peer_lost(server, role)) {
+    return true;
+  }
+  const ClusterOptions& options = context_.options;
+  const Duration timeout = options.get_feed_timeout() +
+                           (role == CopyRole::kOwner ? options.lease_duration : Duration::zero());
+  const std::lock_guard guard(lock_);
+  const Peer& peer = get_peer(server);
+  return peer.contact_time - std::max(peer.first_contact_time, disconnection_time) >= timeout;
+}
+
+void FailureDetector::run_probes(const std::string& server, Peer& peer) {
+  Runtime& runtime = context_.runtime;
+  const ClusterOptions& options = context_.options;
+  Duration retry_delay = options.heartbeat_interval;
+  std::unique_lock lock(lock_);
+  // The first probe starts at once, since a closed link may mean that the process has ended.
+  for (bool is_first = true; !stopped_.is_set() && runtime.now() < peer.query_time + kQueryTimeout;
+       is_first = false) {
+    const TimePoint start_time = runtime.now();
+    const TimePoint contact_time = peer.contact_time;
+    const bool is_due = is_first || start_time - contact_time >= options.get_suspicion_timeout();
+    lock.unlock();
+    const Verdict verdict = is_due ? probe_peer(server, contact_time) : Verdict::kUnknown;
+    if (verdict == Verdict::kAnswered) {
+      record_contact(server);
+    }
+    lock.lock();
+    // A heartbeat disproves silence. A refusal stands, since the heartbeat may have been queued.
+    const bool is_lost = verdict == Verdict::kRefused ||
+                         (verdict == Verdict::kSilent && peer.contact_time == contact_time);
+    const bool is_new =
+        std::exchange(peer.verdict, is_lost ? verdict : Verdict::kUnknown) != verdict;
+    if (is_new) {
+      peer.verdict_time = runtime.now();
+    }
+    lock.unlock();
+    if (is_lost && is_new) {
+      TDB_PROBE("cluster.peer_lost");
+      log_warning("lost a peer: server={} probe={} silence_ms={:.0f}", server,
+                  verdict == Verdict::kRefused ? "refused" : "unanswered",
+                  to_milliseconds(runtime.now() - contact_time));
+      listener_.on_peer_lost();
+    }
+    retry_delay =
+        is_lost ? std::min(kMaxProbeInterval, 2 * retry_delay) : options.heartbeat_interval;
+    stopped_.wait_until(start_time + retry_delay);
+    lock.lock();
+  }
+  peer.is_probing = false;
+  peer.verdict = Verdict::kUnknown;
+}
+
+FailureDetector::Verdict FailureDetector::probe_peer(const std::string& server,
+                                                     TimePoint contact_time) {
+  Runtime& runtime = context_.runtime;
+  const ClusterOptions& options = context_.options;
+  if (!context_.directory.read_entry(make_server_key(context_.identity.name)).ok()) {
+    listener_.on_isolation();
+    return Verdict::kUnknown;
+  }
+  const auto address =
+      context_.addresses.resolve_address(server, context_.directory.make_deadline());
+  if (!address.ok()) {
+    return Verdict::kRefused;
+  }
+  const auto stream = context_.rpc.open_stream(*address, net::Lane::kProbe, kProbeMethod);
+  std::ignore = stream->send(server);  // The same error ends receive().
+  // The timeout is counted in short waits, so that a pause of this process uses up only one.
+  const Duration silence = std::min(runtime.now() - contact_time, options.get_suspicion_timeout());
+  for (Duration remaining = options.standby_timeout - silence; remaining > Duration::zero();) {
+    const TimePoint wait_time = runtime.now();
+    const Result<std::string> reply = stream->receive(wait_time + kPollInterval);
+    if (stopped_.is_set()) {
+      return Verdict::kUnknown;
+    }
+    if (!reply.has_error(ErrorCode::kTimeout)) {
+      return reply.ok() ? Verdict::kAnswered : Verdict::kRefused;
+    }
+    remaining -= std::min(runtime.now() - wait_time, 2 * kPollInterval);
+  }
+  return Verdict::kSilent;
+}
+
+HeartbeatMonitor::HeartbeatMonitor(ReplicationContext& context, FailureDetector& detector,
+                                   std::string server, CopyRole role)
+    : context_(context),
+      detector_(detector),
+      server_(std::move(server)),
+      role_(role),
+      check_time_(context.runtime.now()) {}
+
+void HeartbeatMonitor::record_heartbeat() {
+  check_time_ = context_.runtime.now();
+  silence_ = {};
+  has_heartbeat_ = true;
+  detector_.record_contact(server_);
+}
+
+Result<TimePoint> HeartbeatMonitor::check_silence() {
+  const ClusterOptions& options = context_.options;
+  const TimePoint now = context_.runtime.now();
+  const Duration suspicion_timeout = options.get_suspicion_timeout();
+  silence_ += std::min(now - std::exchange(check_time_, now), suspicion_timeout);
+  if (silence_ < suspicion_timeout) {
+    return now + suspicion_timeout - silence_;
+  }
+  // Without a verdict the link ends all the same, so that new connections replace its own.
+  if (silence_ >=
+          2 * (role_ == CopyRole::kOwner ? options.lease_duration : options.standby_timeout) ||
+      (has_heartbeat_ && detector_.is_peer_lost(server_, role_))) {
+    return make_error(ErrorCode::kTimeout, "no heartbeat: server={} silence_ms={:.0f}", server_,
+                      to_milliseconds(silence_));
+  }
+  return now + kPollInterval;
+}
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/replication/context.h"
+#include "cluster/status.h"
+
+namespace tenantdb::cluster {
+
+// Decides when to give up on another server. A wrong verdict costs time or redundancy, but never a
+// right answer.
+//
+// A missing heartbeat may be this server's own fault, or that of one connection. A peer is
+// therefore lost only if the directory answers and then a probe on a new connection fails.
+// Thread-safe; no call suspends.
+class FailureDetector {
+ public:
+  // Neither may suspend.
+  struct Listener {
+    std::function<void()> on_peer_lost;
+    std::function<void()> on_isolation;  // Neither a peer nor the directory answers.
+  };
+
+  // Registers the RPC handler.
+  FailureDetector(ReplicationContext& context, Listener listener);
+
+  // Other servers' probes fail before start() and after stop().
+  void start() { is_running_ = true; }
+  void stop();
+
+  void record_contact(const std::string& server);
+
+  // These start the probes, which go on while the calls are repeated. `role` is the peer's.
+
+  bool is_peer_lost(const std::string& server, CopyRole role);
+  // For a copy that has had no working feed with the peer since `disconnection_time`. Also true if
+  // the peer has been reachable for so long that a feed should have been established.
+  bool has_peer_failed(const std::string& server, CopyRole role, TimePoint disconnection_time);
+
+ private:
+  enum class Verdict : std::uint8_t { kUnknown, kAnswered, kRefused, kSilent };
+
+  struct Peer {
+    TimePoint contact_time;
+    TimePoint first_contact_time;  // Since then, no gap between contacts has reached a timeout.
+    TimePoint query_time;
+    bool is_probing = false;
+    Verdict verdict = Verdict::kUnknown;
+    TimePoint verdict_time;  // When `verdict` last changed.
+  };
+
+  // Requires: `lock_` is held.
+  Peer& get_peer(const std::string& server);
+  void run_probes(const std::string& server, Peer& peer);
+  Verdict probe_peer(const std::string& server, TimePoint contact_time);
+
+  ReplicationContext& context_;
+  const Listener listener_;
+  std::atomic<bool> is_running_ = false;
+  Event stopped_;
+  SpinLock lock_;
+  std::map<std::string, Peer> peers_;  // Guarded by `lock_`. Entries are never removed.
+};
+
+// Follows the heartbeats at one end of a link. Used by one task.
+class HeartbeatMonitor {
+ public:
+  HeartbeatMonitor(ReplicationContext& context, FailureDetector& detector, std::string server,
+                   CopyRole role);
+
+  void record_heartbeat();
+  // Returns when to call it again, or fails with kTimeout if the link must end.
+  Result<TimePoint> check_silence();
+
+ private:
+  ReplicationContext& context_;
+  FailureDetector& detector_;
+  const std::string server_;
+  const CopyRole role_;
+  TimePoint check_time_;
+  Duration silence_{};  // Without the time for which this process did not run.
+  bool has_heartbeat_ = false;
+};
+
+}  // namespace tenantdb::cluster
