@@ -60,6 +60,8 @@ struct FileStatus {
 struct DiskSpace {
   std::uint64_t total_bytes = 0;
   std::uint64_t available_bytes = 0;
+  std::uint64_t total_inodes = 0;  // 0 if the file system has no such limit.
+  std::uint64_t available_inodes = 0;
 };
 
 // Thread-safe. Changes to a directory are durable after sync_directory() on it.

@@ -240,7 +240,9 @@ class PosixFileSystem final : public FileSystem {
     struct statvfs status {};
     TDB_TRY(check_return_value(statvfs(path.c_str(), &status), "statvfs", path));
     return DiskSpace{.total_bytes = status.f_blocks * status.f_frsize,
-                     .available_bytes = status.f_bavail * status.f_frsize};
+                     .available_bytes = status.f_bavail * status.f_frsize,
+                     .total_inodes = status.f_files,
+                     .available_inodes = status.f_favail};
   }
 };
 

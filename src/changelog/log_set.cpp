@@ -40,6 +40,7 @@ Result<std::unique_ptr<LogSet>> LogSet::open(Runtime& runtime, FileSystem& file_
   auto logs = std::make_unique<LogSet>(runtime, file_system, std::move(directory), limits);
   if (!manifest.empty()) {
     TDB_TRY(logs->decode_manifest(manifest));
+    logs->recount_totals();
   }
   return logs;
 }
@@ -50,6 +51,23 @@ LogSet::LogSet(Runtime& runtime, FileSystem& file_system, std::string directory,
       file_system_(file_system),
       directory_(std::move(directory)),
       limits_(limits) {}
+
+LogSet::~LogSet() {
+  set_pending_file_count(0);
+}
+
+void LogSet::report_pending_files_to(std::atomic<std::int64_t>& counter) {
+  const std::lock_guard guard(mutex_);
+  pending_file_counter_ = &counter;
+  counter += pending_file_count_;
+}
+
+void LogSet::set_pending_file_count(std::int64_t count) {
+  if (pending_file_counter_ != nullptr) {
+    *pending_file_counter_ += count - pending_file_count_;
+  }
+  pending_file_count_ = count;
+}
 
 Result<void> LogSet::decode_manifest(std::string_view manifest) {
   ByteReader reader(manifest);
@@ -76,7 +94,12 @@ void LogSet::append(std::string_view records) {
     const Record record = take_record(records);
     DatabaseLog& log = logs_[record.header.database];
     if (record.header.get_index() > log.get_last_index()) {
+      const std::size_t segment_count = log.get_segments().size();
       log.append(record, limits_);
+      if (log.get_segments().size() != segment_count) {
+        ++segment_count_;
+        set_pending_file_count(pending_file_count_ + 1);
+      }
       byte_count += record.bytes.size();
     }
   }
@@ -170,7 +193,7 @@ RemovedHistory LogSet::apply_retention(const RetentionPolicy& policy) {
     total_bytes -= log.get_segments().front().size;
     expire_first_segment(log, policy.recent_after, removed);
   }
-  count_unsynced_bytes();
+  recount_totals();
   return removed;
 }
 
@@ -185,11 +208,19 @@ void LogSet::expire_first_segment(DatabaseLog& log, Sequence recent_after,
   log.remove_first_segment();
 }
 
-void LogSet::count_unsynced_bytes() {
+void LogSet::recount_totals() {
   std::uint64_t byte_count = 0;
+  std::uint64_t segment_count = 0;
+  std::int64_t pending_file_count = 0;
   for (const auto& [database, log] : logs_) {
+    const std::vector<Segment>& segments = log.get_segments();
     byte_count += log.get_end() - log.get_synced_end();
+    segment_count += segments.size();
+    pending_file_count += segments.end() - std::ranges::lower_bound(segments, log.get_synced_end(),
+                                                                    {}, &Segment::offset);
   }
+  segment_count_ = segment_count;
+  set_pending_file_count(pending_file_count);
   unsynced_bytes_ = byte_count;
 }
 
@@ -221,7 +252,7 @@ Result<void> LogSet::write_flush(const LogFlush& flush) {
   for (const LogFlush::Write& write : flush.writes) {
     logs_[write.database].mark_synced(write.segment.get_end());
   }
-  count_unsynced_bytes();
+  recount_totals();
   return {};
 }
 

@@ -79,6 +79,11 @@ class LogSet {
                                               std::string directory, SegmentLimits limits,
                                               std::string_view manifest);
   LogSet(Runtime& runtime, FileSystem& file_system, std::string directory, SegmentLimits limits);
+  ~LogSet();
+
+  // From now on, `counter` includes the segments that have no file yet. It must outlive this
+  // object.
+  void report_pending_files_to(std::atomic<std::int64_t>& counter);
 
   // Skips the records that the logs already hold. Requires: they are checked and committed.
   void append(std::string_view records);
@@ -88,6 +93,7 @@ class LogSet {
 
   std::uint64_t get_unsynced_bytes() const { return unsynced_bytes_; }
   LogTotals get_totals() const;
+  std::uint64_t get_segment_count() const { return segment_count_; }
   // A close upper bound of the size of the commits after `sequence`.
   std::uint64_t get_bytes_after(Sequence sequence) const;
   LogExtent get_extent(DatabaseId database) const;
@@ -119,7 +125,9 @@ class LogSet {
   Result<void> decode_manifest(std::string_view manifest);
   Result<void> write_segments(const LogFlush& flush);
   void expire_first_segment(DatabaseLog& log, Sequence recent_after, RemovedHistory& removed);
-  void count_unsynced_bytes();
+  // These two require `mutex_`.
+  void recount_totals();
+  void set_pending_file_count(std::int64_t count);
   Error make_removed_error(DatabaseId database, const DatabaseLog& log) const;
 
   Runtime& runtime_;
@@ -128,12 +136,15 @@ class LogSet {
   const SegmentLimits limits_;
   std::atomic<Sequence> published_{};
   std::atomic<std::uint64_t> unsynced_bytes_ = 0;
+  std::atomic<std::uint64_t> segment_count_ = 0;
   bool may_have_unlisted_files_ = true;  // Used by the flushing task only.
 
   mutable Mutex mutex_;
   // Guarded by `mutex_`.
   absl::btree_map<DatabaseId, DatabaseLog> logs_;
   Sequence removed_sequence_{};
+  std::int64_t pending_file_count_ = 0;
+  std::atomic<std::int64_t>* pending_file_counter_ = nullptr;
 };
 
 }  // namespace tenantdb::changelog

@@ -135,8 +135,9 @@ class Store {
   // tolerated damage. Replacing it waits for running calls.
   virtual void set_damage_handler(std::function<void(CopyKey)> handler) = 0;
 
-  // kNoSpace if fewer than `byte_count` bytes are usable.
-  virtual Result<std::unique_ptr<DiskReservation>> reserve_disk(std::uint64_t byte_count) = 0;
+  // kNoSpace unless the bytes and inodes are usable beyond the headroom for resident accounts.
+  virtual Result<std::unique_ptr<DiskReservation>> reserve_disk(std::uint64_t byte_count,
+                                                                std::uint64_t file_count) = 0;
 
   // Starts a replay (txn/replay.h) in scratch space, from a directory with a snapshot's files,
   // which it does not change, or from the empty account if `snapshot_directory` is empty.

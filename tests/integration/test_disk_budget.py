@@ -1,6 +1,7 @@
 """Servers on small file systems."""
 
 import os
+import shutil
 import subprocess
 import threading
 import time
@@ -28,11 +29,10 @@ SETTINGS = {
 
 
 @contextmanager
-def mount_small_file_system(directory, byte_count=FILE_SYSTEM_BYTES):
+def mount_small_file_system(directory, byte_count=FILE_SYSTEM_BYTES, inode_count=1_000_000):
     directory.mkdir(exist_ok=True)
-    subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", f"size={byte_count}", "small", directory], check=True
-    )
+    options = f"size={byte_count},nr_inodes={inode_count}"
+    subprocess.run(["mount", "-t", "tmpfs", "-o", options, "small", directory], check=True)
     try:
         yield
     finally:
@@ -157,3 +157,48 @@ def test_default_limits_keep_one_account_from_filling_a_small_disk(make_cluster)
         with pytest.raises(pymysql.Error, match=f"quota.*{128 * MIB}"):
             account.execute(*[insertion] * 200)
         neighbour.execute("CREATE DATABASE d")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
+def test_one_account_cannot_use_all_inodes(make_cluster):
+    cluster = make_cluster(start=False, server_count=1)
+    server = cluster.servers[0]
+    with mount_small_file_system(server.data_directory, inode_count=2000):
+        cluster.start()
+        account, neighbour = cluster.create_account(), cluster.create_account()
+        account.execute("CREATE DATABASE d")
+        with pytest.raises(pymysql.Error, match="1114.*share of the server's inodes"):
+            account.execute(*["CREATE DATABASE scratch", "DROP DATABASE scratch"] * 2000)
+        server.restart()
+        account.execute("CREATE TABLE d.t (n INT)", "DROP DATABASE d")
+        with pytest.raises(pymysql.Error, match="inodes"):
+            account.execute(*["CREATE DATABASE scratch", "DROP DATABASE scratch"] * 20)
+        neighbour.execute("CREATE DATABASE d")
+        assert os.statvfs(server.data_directory).f_favail > 1000
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
+def test_server_starts_without_a_free_inode(make_cluster):
+    cluster = make_cluster(start=False, server_count=2, copies=1)
+    server = cluster.servers[0]
+    with mount_small_file_system(server.data_directory, inode_count=4000):
+        cluster.start()
+        accounts = [cluster.create_account(server=server.name) for _ in range(2)]
+        for account in accounts:
+            account.execute("CREATE DATABASE d", "CREATE TABLE d.t SELECT 1 AS n")
+        wait_until((server.data_directory / "reserve").exists)
+        server.kill()
+        filler_directory = server.data_directory / "filler"
+        filler_directory.mkdir()
+        for index in range(os.statvfs(filler_directory).f_favail):
+            (filler_directory / str(index)).touch()
+
+        server.start()
+        assert [account.execute("SELECT n FROM d.t") for account in accounts] == [[(1,)]] * 2
+        with pytest.raises(pymysql.Error, match="available_inodes"):
+            accounts[0].execute("INSERT INTO d.t VALUES (2)")
+        accounts[0].move_to("s1")
+        shutil.rmtree(filler_directory)
+        wait_until((server.data_directory / "reserve").exists)
+        for account in accounts:
+            account.execute("INSERT INTO d.t VALUES (2)")

@@ -88,6 +88,7 @@ Result<void> CatchUp::create_copy() {
     progress_.snapshot_bytes.set_size(0);
     return snapshot.error();
   }
+  request.set_file_count((*snapshot)->get_files().size());
   const SnapshotTransfer& transfer = progress_.transfer.emplace(context_, std::move(*snapshot));
   TDB_TRY(start_records(transfer.get_head().sequence));
   *request.mutable_create_snapshot_copy() = to_wire(transfer.get_head());

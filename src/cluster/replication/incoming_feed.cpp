@@ -208,7 +208,9 @@ void IncomingFeed::answer_probe(const Result<void>& result) {
 
 Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
   std::optional<TransferScheduler::Slot> slot;
+  std::unique_ptr<txn::DiskReservation> file_reservation;
   const auto release_transfer = [&] {
+    file_reservation.reset();
     slot.reset();
     std::unique_lock lock(lock_);
     const auto reservation = std::exchange(reservation_, nullptr);
@@ -230,9 +232,12 @@ Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
                                                                    ? TransferPurpose::kRepair
                                                                    : TransferPurpose::kPlacement));
       TDB_ASSIGN(std::shared_ptr<txn::DiskReservation> reservation,
-                 context_.store.reserve_disk(request.reserve_bytes()));
+                 context_.store.reserve_disk(request.reserve_bytes(), 0));
       const std::lock_guard guard(lock_);
       reservation_.swap(reservation);
+    }
+    if (request.has_create_snapshot_copy()) {
+      TDB_ASSIGN(file_reservation, context_.store.reserve_disk(0, request.file_count()));
     }
     TDB_TRY(run_catch_up_step(request));
     if (request.has_install_snapshot()) {
@@ -266,6 +271,7 @@ Result<void> IncomingFeed::run_catch_up_step(const wire::CatchUpRequest& request
       TDB_ASSIGN(const auto account, get_account());
       TDB_TRY(account->wait_until_durable(account->get_progress().sequenced.sequence,
                                           context_.runtime.now() + kSyncTimeout));
+      TDB_ASSIGN(const auto reservation, context_.store.reserve_disk(request.records().size(), 0));
       return append_records(request.records(), Sequence{request.committed()});
     }
     case wire::CatchUpRequest::kInstallSnapshot: {

@@ -44,7 +44,8 @@ class Restore {
   Result<void> read_snapshot_manifest() {
     if (get_flag(parameters_, "has_snapshot")) {
       TDB_ASSIGN(manifest_, archive_.read_manifest());
-      TDB_ASSIGN(reservation_, server_.store.reserve_disk(manifest_->get_total_bytes()));
+      TDB_ASSIGN(reservation_,
+                 server_.store.reserve_disk(manifest_->get_total_bytes(), manifest_->files.size()));
     }
     return {};
   }

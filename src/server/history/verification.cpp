@@ -172,7 +172,8 @@ class Verification {
   Result<Sequence> receive_snapshot() {
     SnapshotArchiveReader archive([this] { return request_.read_attachment_part(); });
     TDB_ASSIGN(const SnapshotManifest manifest, archive.read_manifest());
-    TDB_ASSIGN(const auto reservation, server_.store.reserve_disk(manifest.get_total_bytes()));
+    TDB_ASSIGN(const auto reservation,
+               server_.store.reserve_disk(manifest.get_total_bytes(), manifest.files.size()));
     upload_directory_ =
         fmt::format("{}/{:016x}", server_.upload_directory, server_.runtime.generate_random());
     TDB_TRY(archive.extract_files(

@@ -1,6 +1,7 @@
 #include "txn/store/disk_budget.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 #include "base/sync.h"
@@ -10,16 +11,30 @@ namespace {
 
 // A record is written again to a change log, and at most once more to the engine.
 constexpr std::uint64_t kCheckpointAmplification = 2;
+// A checkpoint creates a few files for each account that has committed.
+constexpr std::int64_t kMaxMarginInodes = 16'384;
+// Stands for the inodes of a file system that reports no limit.
+constexpr std::uint64_t kUnlimitedInodes = std::uint64_t{1} << 48;
+// Transfers leave this many margins free, or a tenth of the file system if that is less.
+constexpr std::uint64_t kHeadroomMarginCount = 16;
+// An account may start logs while this many times its own files remain usable.
+constexpr std::uint64_t kInodeShareDivisor = 4;
 
 }  // namespace
 
 class DiskBudget::Reservation final : public DiskReservation {
  public:
-  Reservation(DiskBudget& budget, std::uint64_t byte_count)
-      : budget_(budget), byte_count_(byte_count) {
+  Reservation(DiskBudget& budget, std::uint64_t byte_count, std::uint64_t file_count = 0)
+      : budget_(budget),
+        file_count_(static_cast<std::int64_t>(file_count)),
+        byte_count_(byte_count) {
     budget_.reserved_bytes_ += byte_count_;
+    budget_.pending_file_count_ += file_count_;
   }
-  ~Reservation() override { budget_.reserved_bytes_ -= byte_count_; }
+  ~Reservation() override {
+    budget_.reserved_bytes_ -= byte_count_;
+    budget_.pending_file_count_ -= file_count_;
+  }
 
   void release(std::uint64_t byte_count) override {
     std::unique_lock lock(lock_);
@@ -33,6 +48,7 @@ class DiskBudget::Reservation final : public DiskReservation {
 
  private:
   DiskBudget& budget_;
+  const std::int64_t file_count_;
   SpinLock lock_;
   std::uint64_t byte_count_;  // Guarded by `lock_`.
 };
@@ -40,6 +56,12 @@ class DiskBudget::Reservation final : public DiskReservation {
 void DiskBudget::update_space(DiskSpace space, Lsn lsn) {
   total_bytes_ = space.total_bytes;
   available_bytes_ = static_cast<std::int64_t>(space.available_bytes);
+  const auto limit_inodes = [&](std::uint64_t count) {
+    return static_cast<std::int64_t>(space.total_inodes == 0 ? kUnlimitedInodes
+                                                             : std::min(count, kUnlimitedInodes));
+  };
+  total_inodes_ = limit_inodes(space.total_inodes);
+  available_inodes_ = limit_inodes(space.available_inodes);
   measured_lsn_ = lsn;
 }
 
@@ -60,6 +82,14 @@ std::int64_t DiskBudget::get_usable_bytes() const {
                                    kCheckpointAmplification * get_wal_bytes_since_checkpoint());
 }
 
+std::int64_t DiskBudget::get_margin_inodes() const {
+  return std::min(kMaxMarginInodes, total_inodes_ / 10);
+}
+
+std::int64_t DiskBudget::get_usable_inodes() const {
+  return available_inodes_ - get_margin_inodes() - pending_file_count_;
+}
+
 Result<void> DiskBudget::check_write(std::uint64_t byte_count, bool frees_space) const {
   const std::int64_t usable_bytes =
       get_usable_bytes() + static_cast<std::int64_t>(frees_space ? get_margin_bytes() / 2 : 0);
@@ -69,7 +99,44 @@ Result<void> DiskBudget::check_write(std::uint64_t byte_count, bool frees_space)
                       "the server's disk is nearly full: required_bytes={} usable_bytes={}",
                       byte_count, std::max<std::int64_t>(usable_bytes, 0));
   }
+  if (get_usable_inodes() + (frees_space ? get_margin_inodes() / 2 : 0) < 0) {
+    return make_error(ErrorCode::kNoSpace, "the server's disk is nearly full: available_inodes={}",
+                      available_inodes_.load());
+  }
   return {};
+}
+
+Result<void> DiskBudget::check_new_log(std::uint64_t account_file_count) const {
+  if (std::cmp_greater(kInodeShareDivisor * account_file_count, get_usable_inodes())) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the account's change logs, those of dropped databases included, use its "
+                      "share of the server's inodes: file_count={}",
+                      account_file_count);
+  }
+  return {};
+}
+
+Result<void> DiskBudget::check_headroom(std::uint64_t byte_count, std::uint64_t file_count) const {
+  const auto headroom_bytes = static_cast<std::int64_t>(
+      std::min(kHeadroomMarginCount * get_margin_bytes(), total_bytes_ / 10));
+  const std::int64_t spare_bytes = get_usable_bytes() - headroom_bytes;
+  const std::int64_t spare_inodes = get_usable_inodes() - get_margin_inodes();
+  if (std::cmp_less(spare_bytes, byte_count) || std::cmp_less(spare_inodes, file_count)) {
+    return make_error(ErrorCode::kNoSpace,
+                      "the server's disk is nearly full, and the rest is kept for its accounts: "
+                      "required_bytes={} spare_bytes={} required_inodes={} spare_inodes={}",
+                      byte_count, std::max<std::int64_t>(spare_bytes, 0), file_count,
+                      std::max<std::int64_t>(spare_inodes, 0));
+  }
+  return {};
+}
+
+Result<std::unique_ptr<DiskReservation>> DiskBudget::reserve_for_transfer(
+    std::uint64_t byte_count, std::uint64_t file_count) {
+  // Even a reservation that is taken back at once could fail a resident account's commit.
+  const std::lock_guard guard(transfer_lock_);
+  TDB_TRY(check_headroom(byte_count, file_count));
+  return std::make_unique<Reservation>(*this, byte_count, file_count);
 }
 
 Result<std::unique_ptr<DiskReservation>> DiskBudget::reserve(std::uint64_t byte_count) {

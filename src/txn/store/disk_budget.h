@@ -6,13 +6,15 @@
 
 #include "base/file_system.h"
 #include "base/result.h"
+#include "base/sync.h"
 #include "txn/store.h"
 #include "wal/wal.h"
 
 namespace tenantdb::txn {
 
-// Decides whether the disk has room for a write. It keeps back a margin for compaction, and room
-// for the checkpoint that everything in the WAL will need. Thread-safe; a check writes no memory.
+// Decides whether the disk has bytes and inodes for a write. It keeps back a margin for compaction,
+// and room for the checkpoint that everything in the WAL will need. Thread-safe; a check writes no
+// memory.
 class DiskBudget {
  public:
   DiskBudget(const wal::Wal& wal, std::uint64_t min_free_bytes, Lsn checkpoint_lsn)
@@ -27,15 +29,26 @@ class DiskBudget {
   std::uint64_t get_reserved_bytes() const { return reserved_bytes_; }
   // Negative once the margin is in use.
   std::int64_t get_usable_bytes() const;
+  std::int64_t get_usable_inodes() const;
 
   // A write that frees space may use half of the margin, so that customers can make room.
   Result<void> check_write(std::uint64_t byte_count, bool frees_space = false) const;
+  // For a commit that starts a change log, in an account that has `account_file_count` log files.
+  // The fewer inodes remain, the fewer an account may have, so no account can take the last ones.
+  Result<void> check_new_log(std::uint64_t account_file_count) const;
   Result<std::unique_ptr<DiskReservation>> reserve(std::uint64_t byte_count);
+  // For data from elsewhere, which must leave headroom for the commits of the resident accounts.
+  Result<std::unique_ptr<DiskReservation>> reserve_for_transfer(std::uint64_t byte_count,
+                                                                std::uint64_t file_count);
+  // Counts the files that the next flushes and the running transfers will create.
+  std::atomic<std::int64_t>& get_pending_file_counter() { return pending_file_count_; }
 
  private:
   class Reservation;
 
   std::uint64_t get_margin_bytes() const;
+  std::int64_t get_margin_inodes() const;
+  Result<void> check_headroom(std::uint64_t byte_count, std::uint64_t file_count) const;
 
   const wal::Wal& wal_;
   const std::uint64_t min_free_bytes_;
@@ -44,6 +57,10 @@ class DiskBudget {
   std::atomic<std::uint64_t> total_bytes_ = 0;
   std::atomic<std::int64_t> available_bytes_ = 0;
   std::atomic<std::uint64_t> reserved_bytes_ = 0;
+  std::atomic<std::int64_t> total_inodes_ = 0;
+  std::atomic<std::int64_t> available_inodes_ = 0;
+  std::atomic<std::int64_t> pending_file_count_ = 0;
+  SpinLock transfer_lock_;  // Serializes reserve_for_transfer().
 };
 
 }  // namespace tenantdb::txn

@@ -1,5 +1,7 @@
 #include "txn/store/participant.h"
 
+#include <algorithm>
+
 #include "base/coding.h"
 #include "base/resources/allocation_sampler.h"
 #include "txn/store/account_state.h"
@@ -46,6 +48,13 @@ void EngineParticipant::commit(std::string_view records, Sequence last) {
 }
 
 Result<void> ChangeLogParticipant::prepare(const PrepareRequest& request) {
+  Result<void> may_start_log = disk_budget_.check_new_log(logs_.get_segment_count());
+  if (!may_start_log && std::ranges::any_of(request.summary.databases, [&](DatabaseId database) {
+        const changelog::LogExtent extent = logs_.get_extent(database);
+        return extent.oldest_position == LogPosition{1} && extent.byte_count == 0;
+      })) {
+    return may_start_log;
+  }
   return disk_budget_.check_write(request.summary.record_bytes, request.summary.frees_space());
 }
 

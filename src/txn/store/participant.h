@@ -52,8 +52,10 @@ class EngineParticipant final : public Participant {
 // Stages nothing, so that no uncommitted record is ever in a change log.
 class ChangeLogParticipant final : public Participant {
  public:
-  ChangeLogParticipant(changelog::LogSet& logs, const DiskBudget& disk_budget)
-      : logs_(logs), disk_budget_(disk_budget) {}
+  ChangeLogParticipant(changelog::LogSet& logs, DiskBudget& disk_budget)
+      : logs_(logs), disk_budget_(disk_budget) {
+    logs.report_pending_files_to(disk_budget.get_pending_file_counter());
+  }
 
   Result<void> prepare(const PrepareRequest& request) override;
   void commit(std::string_view records, Sequence last) override;

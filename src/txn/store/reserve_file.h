@@ -5,25 +5,29 @@
 
 #include "base/file_system.h"
 #include "txn/store.h"
+#include "txn/store/disk_budget.h"
 
 namespace tenantdb::txn {
 
-// Holds the disk space that a start needs to rewrite the checkpoint file and to open accounts, in
-// case another program fills the disk. Used by one task at a time. Its functions block.
+// Holds the bytes and inodes that a start needs to rewrite the checkpoint file and to open
+// accounts, in case another program fills the disk. Used by one task at a time. Its functions
+// block.
 class ReserveFile {
  public:
   ReserveFile(FileSystem& file_system, const StoreOptions& options);
 
   // Requires: the store has not written anything yet.
   Result<void> release_if_disk_is_full();
-  // Takes the space only if `usable_bytes` leaves as much again. A later call repeats a failure.
-  void create_if_missing(std::int64_t usable_bytes);
+  // Takes the space only if `budget` leaves as much again. A later call repeats a failure.
+  void create_if_missing(const DiskBudget& budget);
 
  private:
   Result<void> allocate_file();
+  Result<void> create_empty_files();
 
   FileSystem& file_system_;
   const std::string path_;
+  const std::string inode_directory_;
   const std::uint64_t byte_count_;
   bool is_allocated_ = false;
 };

@@ -161,8 +161,9 @@ class LocalStore final : public Store {
     damage_handler_ = std::move(handler);
   }
 
-  Result<std::unique_ptr<DiskReservation>> reserve_disk(std::uint64_t byte_count) override {
-    return disk_budget_->reserve(byte_count);
+  Result<std::unique_ptr<DiskReservation>> reserve_disk(std::uint64_t byte_count,
+                                                        std::uint64_t file_count) override {
+    return disk_budget_->reserve_for_transfer(byte_count, file_count);
   }
 
   Result<std::unique_ptr<Replay>> open_replay(const std::string& snapshot_directory) override {
@@ -264,7 +265,7 @@ class LocalStore final : public Store {
   void start_maintenance() {
     repeat("disk-space", kMaintenanceInterval, Placement::kOwnThread, [this] {
       std::ignore = measure_disk();  // The last measurement stays in use.
-      reserve_file_.create_if_missing(disk_budget_->get_usable_bytes());
+      reserve_file_.create_if_missing(*disk_budget_);
     });
     repeat("checkpoint", kMaintenanceInterval, Placement::kAnyLoop,
            [this] { checkpointer_->run_if_due(); });

@@ -44,11 +44,47 @@ TEST_F(DiskTest, ANearlyFullDiskRefusesOnlyWritesThatNeedSpace) {
 
 TEST_F(DiskTest, ReservationsExcludeEachOther) {
   TestServer server(runtime_);
-  set_available_bytes(server, 200 * kMebibyte);
-  auto reservation = server.get_store().reserve_disk(60 * kMebibyte).value();
-  EXPECT_TRUE(server.get_store().reserve_disk(60 * kMebibyte).has_error(ErrorCode::kNoSpace));
+  set_available_bytes(server, 300 * kMebibyte);
+  auto reservation = server.get_store().reserve_disk(60 * kMebibyte, 1).value();
+  EXPECT_TRUE(server.get_store().reserve_disk(60 * kMebibyte, 1).has_error(ErrorCode::kNoSpace));
   reservation.reset();
-  EXPECT_TRUE(server.get_store().reserve_disk(60 * kMebibyte).ok());
+  EXPECT_TRUE(server.get_store().reserve_disk(60 * kMebibyte, 1).ok());
+}
+
+TEST_F(DiskTest, TransfersLeaveHeadroomForCommits) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  set_available_bytes(server, 300 * kMebibyte);
+  std::vector<std::unique_ptr<DiskReservation>> reservations;
+  for (std::uint64_t byte_count = kMebibyte; byte_count > 0; byte_count /= 2) {
+    while (auto reservation = server.get_store().reserve_disk(byte_count, 0)) {
+      reservations.push_back(std::move(*reservation));
+    }
+  }
+  EXPECT_GE(server.get_store().get_statistics().disk_usable_bytes, 100 * kMebibyte);
+  EXPECT_TRUE(commit_row(account, "key").ok());
+}
+
+// The margin and the headroom are 1,000 inodes each.
+TEST_F(DiskTest, InodesLimitTransfersBeforeCommits) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  const auto set_available_inodes = [&](std::uint64_t count) {
+    server.get_file_system().set_disk_space(
+        DiskSpace{1000 * kMebibyte, 900 * kMebibyte, 10'000, count});
+  };
+  set_available_inodes(2100);
+  wait_until(
+      [&] { return server.get_store().reserve_disk(0, 200).has_error(ErrorCode::kNoSpace); });
+  EXPECT_TRUE(server.get_store().reserve_disk(0, 50).ok());
+  set_available_inodes(1500);
+  wait_until([&] { return server.get_store().reserve_disk(0, 0).has_error(ErrorCode::kNoSpace); });
+  EXPECT_TRUE(commit_row(account, "first").ok());
+  set_available_inodes(900);
+  int row_count = 0;
+  wait_until([&] {
+    return commit_row(account, std::to_string(++row_count)).has_error(ErrorCode::kNoSpace);
+  });
 }
 
 TEST_F(DiskTest, TheQuotaRefusesGrowthOnly) {
