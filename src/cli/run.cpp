@@ -31,6 +31,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_local_cluster_commands(root);
   add_process_commands(root);
   add_status_commands(root);
+  add_top_command(root);
   add_account_commands(root);
   add_move_commands(root);
   add_drain_commands(root);

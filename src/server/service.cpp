@@ -128,7 +128,9 @@ Result<void> Service::create_mysql_server() {
                                                  node_ ? node_->get_router() : *gateway_router_,
                                                  node_.get()};
   sql::SqlOptions sql_options = configuration_.sql;
-  if (store_) {
+  if (sql_options.max_storage_bytes == 0) {
+    sql_options.max_storage_bytes = txn::CommitLimits::kUnlimited;
+  } else if (store_) {
     // With the shares of the change logs and of spill files, one account cannot fill the disk.
     sql_options.max_storage_bytes =
         std::min(sql_options.max_storage_bytes, store_->get_statistics().disk_total_bytes / 2);

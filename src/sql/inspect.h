@@ -52,7 +52,8 @@ Result<std::vector<std::string>> list_login_names(const engine::Snapshot& snapsh
 // A random secret that initialize_account() stores, and that no login can read. Cached.
 Result<std::string> get_session_key(txn::TransactionManager& transactions);
 
-// An absent limit is the server's default (SqlOptions).
+// An absent limit is the server's default (SqlOptions). Zero allows nothing, and the maximum of a
+// field's type means no limit.
 struct AccountLimits {
   std::optional<std::uint64_t> max_connections;
   std::optional<Duration> max_statement_time;

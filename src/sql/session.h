@@ -26,7 +26,7 @@ struct SqlOptions {
   std::uint64_t max_query_memory_bytes = std::uint64_t{256} << 20;
   // Added to the limits on all memory of a statement and of an account.
   std::uint64_t max_transaction_memory_bytes = std::uint64_t{1} << 30;
-  std::uint64_t max_storage_bytes = std::uint64_t{100} << 30;  // Zero means no limit.
+  std::uint64_t max_storage_bytes = std::uint64_t{100} << 30;
 };
 
 // An authenticated connection.

@@ -56,7 +56,7 @@ struct CommitRequest {
   // The pipeline calls this with the commit's sequence, in sequence order, before the commit can be
   // published. It never suspends.
   absl::FunctionRef<void(Sequence)> on_sequenced;
-  std::uint64_t max_data_bytes = 0;  // See CommitLimits.
+  std::uint64_t max_data_bytes = UINT64_MAX;  // See CommitLimits.
 };
 
 // What transactions need from the layer that orders, logs and applies an account's commits.

@@ -99,12 +99,15 @@ struct StatementOptions {
   StatementInputs* inputs = nullptr;  // Must stay valid until the statement ends.
 };
 
-// The account's limits, which the caller passes with each commit. 0 means no limit.
+// The account's limits, which the caller passes with each commit.
 struct CommitLimits {
+  static constexpr std::uint64_t kUnlimited = UINT64_MAX;
+
   // A commit that takes the account's keys and values beyond this fails with kResourceExhausted.
-  std::uint64_t max_data_bytes = 0;
-  // Commits beyond this rate, after a burst of one second's worth, are delayed.
-  std::uint64_t max_commits_per_second = 0;
+  std::uint64_t max_data_bytes = kUnlimited;
+  // Commits beyond this rate, after a burst of one second's worth, are delayed. At 0, they fail
+  // with kResourceExhausted.
+  std::uint64_t max_commits_per_second = kUnlimited;
 };
 
 struct SpaceStatistics {

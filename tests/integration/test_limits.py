@@ -1,6 +1,5 @@
 """The per-account limits on time and memory stop runaway work, and spare dumps and ALTERs."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
@@ -34,6 +33,23 @@ def test_every_limit_has_a_default() -> None:
     assert "#statement_time = " in section and '= "0"' not in section
 
 
+@pytest.mark.parametrize("option, key, expected_error", [
+    ("--storage", "storage_bytes", 1114), ("--commit-rate", "commits_per_second", 1114),
+    ("--statement-time", "statement_time_ms", STATEMENT_TIMEOUT_ERROR),
+    ("--query-memory", "query_memory_bytes", OUT_OF_MEMORY_ERROR),
+    ("--connections", "connections", 1203),
+])
+def test_zero_allows_nothing(account: Account, option: str, key: str, expected_error: int) -> None:
+    account.execute("CREATE DATABASE d", "CREATE TABLE d.t (n INT)")
+    assert account.cluster.run_json("account", "limits", account.name, option, 0)[key] == 0
+    with pytest.raises(pymysql.Error) as raised:
+        account.execute("INSERT INTO d.t VALUES (1)")
+    assert raised.value.args[0] == expected_error
+    set_limits(account, option, "unlimited")
+    assert account.cluster.run_json("account", "limits", account.name)[key] == "unlimited"
+    assert account.execute("INSERT INTO d.t VALUES (2)", "SELECT n FROM d.t") == [(2,)]
+
+
 def test_time_limit_ends_runaway_statements(shop: Account) -> None:
     set_limits(shop, "--statement-time", "200ms")
     with shop.connect("d") as connection:
@@ -58,7 +74,10 @@ def test_time_limit_spares_schema_changes(shop: Account) -> None:
         query_rows(holder, "LOCK TABLES t WRITE")
         set_limits(shop, "--statement-time", "500ms")
         change = pool.submit(shop.execute, "ALTER TABLE d.t MODIFY id BIGINT")
-        time.sleep(1.5)
+        wait_until(lambda: change.done() or any(
+            info and info.startswith("ALTER") and seconds >= 1
+            for _, _, _, _, _, seconds, _, info, *_ in query_rows(holder, "SHOW PROCESSLIST")
+        ), "the ALTER TABLE has waited for twice the time limit")
         assert not change.done()
         query_rows(holder, "UNLOCK TABLES")
         change.result()

@@ -1,5 +1,6 @@
 """No account can take a process's event loops, memory or sessions from its neighbours."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
@@ -156,3 +157,34 @@ def test_forwarded_sessions_count_against_max_connections(make_cluster):
         assert query_value(connection, "SELECT 1") == 1
     wait_until(lambda: read_metric(cluster, "sessions") == 0)
     account.connect(server="g0").close()
+
+
+def test_top_shows_each_accounts_resources(small_cluster):
+    def get_first(*options):
+        return small_cluster.run_json("top", "--limit", 1, *options)["accounts"][0]
+
+    scanner, holder, writer = (create_blog(small_cluster) for _ in range(3))
+    small_cluster.servers[0].restart()
+    with holder.connect() as idle, scanner.connect("d") as busy, ThreadPoolExecutor() as pool:
+        query_rows(idle, "SET @text = REPEAT('x', 30000000)")
+        assert get_first("--by", "memory")["account"] == holder.name
+        assert 30e6 <= get_first("--by", "memory")["memory_bytes"] < 64e6
+        pool.submit(get_error_number, busy, EXPENSIVE_SCAN)
+        try:
+            wait_until(lambda: get_first()["account"] == scanner.name)
+            assert get_first()["cpu_percent"] > 0 == get_first()["commits_per_second"]
+        finally:
+            scanner.execute(f"KILL QUERY {busy.thread_id()}")
+    writer.execute("UPDATE d.files SET body = UPPER(body)")
+    wait_until(lambda: get_first("--by", "writes")["written_bytes_per_second"] > 0)
+    first = get_first("--by", "writes")
+    assert first["account"] == writer.name and first["read_bytes_per_second"] > 0
+
+
+def test_top_fails_when_a_servers_accounts_are_missing(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1)
+    listed, _ = (cluster.create_account(server=name) for name in ["s0", "s1"])
+    cluster.servers[1].kill()
+    result = cluster.run("top", "--by-size", "--json", check=False)
+    assert result.returncode == 1 and "s1" in result.stderr
+    assert [row["account"] for row in json.loads(result.stdout)["accounts"]] == [listed.name]

@@ -117,7 +117,7 @@ def test_further_login_is_limited_to_its_grants(account: Account) -> None:
 
 
 def test_dropped_login_can_pass_to_another_account(account: Account, neighbour: Account) -> None:
-    login = f"{account.name}_shared"
+    login = f"shared_{account.name}"
     port = account.cluster.get_server("s2").sql_port
     for owner, password in [(neighbour, "first"), (account, "second")]:
         owner.execute(f"CREATE USER {login} IDENTIFIED BY '{password}'",
@@ -126,6 +126,25 @@ def test_dropped_login_can_pass_to_another_account(account: Account, neighbour: 
             databases = query_rows(connection, "SHOW DATABASES")
             assert ((SECRET,) in databases) == (owner is neighbour)
         owner.execute(f"DROP USER {login}")
+
+
+def test_login_cannot_start_with_another_accounts_name(cluster: Cluster, account: Account) -> None:
+    nested = cluster.create_account(f"{account.name}_shop")
+    for creator, login, expected_error in [
+        (nested, f"{account.name}_blog", 1396), (nested, f"{account.name}_blog_2", 1396),
+        (account, f"{nested.name}_app", 1396), (nested, f"{nested.name}_app", None),
+        (account, f"{account.name}_blog", None), (nested, f"{account.name}x_blog", None),
+    ]:
+        with creator.connect() as connection:
+            assert get_error_number(connection, f"CREATE USER {login}") == expected_error, login
+    with pytest.raises(pymysql.Error, match="1396"):
+        nested.execute(f"GRANT SELECT ON *.* TO {account.name}_other IDENTIFIED BY 'x'")
+
+
+def test_account_create_names_the_holder_of_a_taken_name(account: Account) -> None:
+    account.execute(f"CREATE USER taken_{account.name}")
+    result = account.cluster.run("account", "create", f"taken_{account.name}", check=False)
+    assert result.returncode == 1 and f"holder_account={account.name}" in result.stderr
 
 
 def test_names_that_look_like_paths_stay_text(account: Account) -> None:

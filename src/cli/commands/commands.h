@@ -11,6 +11,7 @@ void add_local_cluster_commands(Command root);
 void add_process_commands(Command root);
 void add_certificate_commands(Command root);
 void add_status_commands(Command root);
+void add_top_command(Command root);
 void add_account_commands(Command root);
 void add_limits_command(Command group);
 void add_move_commands(Command root);

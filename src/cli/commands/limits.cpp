@@ -23,6 +23,8 @@ Result<void> add_limit(json::object& parameters, std::string_view key,
                        Result<std::uint64_t> (*parse)(std::string_view)) {
   if (text == "default") {
     parameters[key] = nullptr;
+  } else if (text == "unlimited") {
+    parameters[key] = *text;
   } else if (text) {
     TDB_ASSIGN(parameters[key], parse(*text));
   }
@@ -61,7 +63,7 @@ Result<void> run_limits(Context& context, const LimitOptions& options) {
 
 void add_limits_command(Command group) {
   Command command = group.add_subcommand(
-      "limits", "Show or set an account's limits; the value \"default\" removes one");
+      "limits", "Show or set an account's limits; each also takes \"default\" or \"unlimited\"");
   LimitOptions& options = command.set_action(run_limits);
   command.add_parameter("NAME", options.name, "The account").set_required();
   command.add_parameter("--connections", options.connections, "The most connections");

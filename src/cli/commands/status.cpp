@@ -15,12 +15,6 @@ struct StatusOptions {
   bool checks_accounts = false;
 };
 
-struct TopOptions {
-  std::string server;
-  std::uint64_t limit = 20;
-  bool by_size = false;
-};
-
 json::object describe_server(const cluster::ServerRecord& server,
                              const Result<json::object>& response) {
   const cluster::ServerIdentity& identity = server.identity;
@@ -152,38 +146,6 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   return {};
 }
 
-Result<json::array> list_copies(const ClusterClient& cluster, const std::string& server) {
-  if (server.empty()) {
-    return cluster.collect_from_fleet("copies/list", "copies");
-  }
-  TDB_ASSIGN(const json::object response, cluster.call_server(server, {"copies/list"}));
-  return response.at("copies").as_array();
-}
-
-Result<void> run_top(Context& context, const TopOptions& options) {
-  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  TDB_ASSIGN(json::array copies, list_copies(*cluster, options.server));
-  json::array owners;
-  for (json::value& copy : copies) {
-    if (copy.at("role") == "owner") {
-      owners.push_back(std::move(copy));
-    }
-  }
-  std::ranges::stable_sort(owners, std::greater(), [&](const json::value& copy) {
-    return get_number(copy.as_object(), options.by_size ? "disk_bytes" : "commits_per_second");
-  });
-  owners.resize(std::min(owners.size(), options.limit));
-  print_rows(context, "accounts",
-             {{"ACCOUNT", "account"},
-              {"SERVER", "server"},
-              {"COMMITS/S", "commits_per_second", CellFormat::kNumber},
-              {"TRANSACTIONS", "open_transactions", CellFormat::kNumber},
-              {"DATA", "data_bytes", CellFormat::kByteCount},
-              {"DISK", "disk_bytes", CellFormat::kByteCount}},
-             owners);
-  return {};
-}
-
 }  // namespace
 
 void add_status_commands(Command root) {
@@ -191,12 +153,6 @@ void add_status_commands(Command root) {
       root.add_subcommand("status", "Show every server, and the accounts that lack a copy");
   status.add_flag("--check", status.set_action(run_status).checks_accounts,
                   "Exit with status 1 if an account does not serve");
-
-  Command top = root.add_subcommand("top", "Show the busiest accounts");
-  TopOptions& options = top.set_action(run_top);
-  top.add_parameter("--server", options.server, "Only the accounts that this server owns");
-  top.add_parameter("--limit", options.limit, "The number of accounts");
-  top.add_flag("--by-size", options.by_size, "Order by disk space instead of commit rate");
 }
 
 }  // namespace tenantdb::cli

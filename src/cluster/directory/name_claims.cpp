@@ -14,11 +14,33 @@ Result<DirectoryEntry> find_free_login(DirectoryWriter& directory, AccountId acc
     if (holder.account_id != account_id) {
       TDB_ASSIGN(const auto account, find_account(directory, holder.account_name));
       if (account && account->id == holder.account_id) {
-        return make_error(ErrorCode::kAlreadyExists, "the login exists: login={}", login);
+        return make_error(ErrorCode::kAlreadyExists,
+                          "the name is taken by a login: login={} holder_account={}", login,
+                          holder.account_name);
       }
     }
   }
   return entry;
+}
+
+// The longest prefix that names an account decides, so account "a_b" may create "a_b_c" beside "a".
+Result<void> check_login_prefix(DirectoryWriter& directory, const std::string& account_name,
+                                const std::string& login) {
+  for (std::string prefix = login; prefix.find('_') != std::string::npos;) {
+    prefix.erase(prefix.rfind('_'));
+    if (prefix == account_name) {
+      break;
+    }
+    if (validate_name("account", prefix).ok()) {
+      TDB_ASSIGN(const auto account, find_account(directory, prefix));
+      if (account) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "the login starts with another account's name: login={} account={}",
+                          login, prefix);
+      }
+    }
+  }
+  return {};
 }
 
 // Returns the revision of the writes.
@@ -89,6 +111,9 @@ Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
   TDB_ASSIGN(const DirectoryEntry entry, find_free_login(directory, holder.account_id, login));
   const Result<LoginRecord> current = decode_login(entry);
   const bool is_unchanged = current.ok() && current->account_id == holder.account_id;
+  if (!is_unchanged) {
+    TDB_TRY(check_login_prefix(directory, holder.account_name, login));
+  }
   // Written even if it is unchanged, which voids a release whose outcome is unknown.
   TDB_TRY(commit_or_abort(
       directory, {.conditions = {{entry.key, entry.revision}},

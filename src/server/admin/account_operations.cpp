@@ -9,9 +9,14 @@ namespace {
 // A member that is absent leaves `limit` as it is, and null restores the default.
 void update_limit(const json::object& parameters, std::string_view key,
                   std::optional<std::uint64_t>& limit) {
-  if (parameters.contains(key)) {
-    limit = find_number(parameters, key);
+  if (const json::value* value = parameters.if_contains(key)) {
+    limit = *value == "unlimited" ? UINT64_MAX : find_number(parameters, key);
   }
+}
+
+Duration convert_to_time_limit(std::uint64_t milliseconds) {
+  constexpr std::uint64_t kMaxMilliseconds = Duration::max() / 2 / 1ms;  // A deadline must fit too.
+  return milliseconds > kMaxMilliseconds ? Duration::max() : Duration(milliseconds * 1ms);
 }
 
 }  // namespace
@@ -73,7 +78,9 @@ OperationResult update_account_limits(const ServerParts& server, Request& reques
   TDB_ASSIGN(sql::AccountLimits limits, sql::get_account_limits(*transactions));
   std::optional<std::uint64_t> statement_time_ms;
   if (limits.max_statement_time) {
-    statement_time_ms = *limits.max_statement_time / 1ms;
+    statement_time_ms = limits.max_statement_time == Duration::max()
+                            ? UINT64_MAX
+                            : *limits.max_statement_time / 1ms;
   }
   json::object result;
   for (const auto& [key, limit] : {std::pair("connections", &limits.max_connections),
@@ -82,11 +89,11 @@ OperationResult update_account_limits(const ServerParts& server, Request& reques
                                    {"storage_bytes", &limits.max_storage_bytes},
                                    {"commits_per_second", &limits.max_commits_per_second}}) {
     update_limit(parameters, key, *limit);
-    result[key] = encode_optional(*limit);
+    result[key] = *limit == UINT64_MAX ? json::value("unlimited") : encode_optional(*limit);
   }
   if (parameters.size() > 1) {
     limits.max_statement_time =
-        statement_time_ms ? std::optional<Duration>(*statement_time_ms * 1ms) : std::nullopt;
+        statement_time_ms ? std::optional(convert_to_time_limit(*statement_time_ms)) : std::nullopt;
     TDB_TRY(sql::set_account_limits(*transactions, limits));
   }
   return result;

@@ -199,7 +199,9 @@ class LoginChange {
     for (const ast::UserName& user : created_users_) {
       Result<void> claim = context_.get_host().claim_login_name(user.name);
       if (claim.has_error(ErrorCode::kAlreadyExists)) {
-        throw_failure(user, ": another account has a login with this name");
+        throw_failure(user,
+                      ": the name is another account's login, or starts with another account's "
+                      "name and an underscore");
       }
       get_or_throw(std::move(claim));
     }

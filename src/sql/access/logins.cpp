@@ -15,6 +15,8 @@ namespace tenantdb::sql {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
+// In version 1, a zero time, storage or commit rate meant no limit.
+constexpr std::uint32_t kLimitsFormatVersion = 2;
 constexpr txn::Space kSystemSpace{kSystemDatabase, txn::kCatalogSpace};
 constexpr std::string_view kLimitsKey = "l";
 constexpr std::string_view kSessionKeyEntry = "k";
@@ -27,15 +29,31 @@ std::string make_login_key(std::string_view key_prefix, std::string_view name) {
 }
 
 template <typename Message>
-Message decode_message(std::string_view bytes) {
+Message decode_message(std::string_view bytes, std::uint32_t max_version = kFormatVersion) {
   Message message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      message.format_version() != kFormatVersion) {
+      message.format_version() == 0 || message.format_version() > max_version) {
     throw_error(ErrorNumber::kStorageError,
                 "A record of the system database is malformed: format_version={}",
                 message.format_version());
   }
   return message;
+}
+
+stored::Limits decode_stored_limits(std::string_view bytes) {
+  auto stored = decode_message<stored::Limits>(bytes, kLimitsFormatVersion);
+  if (stored.format_version() == 1) {
+    if (stored.has_max_statement_nanoseconds() && stored.max_statement_nanoseconds() == 0) {
+      stored.set_max_statement_nanoseconds(Duration::max().count());
+    }
+    if (stored.has_max_storage_bytes() && stored.max_storage_bytes() == 0) {
+      stored.set_max_storage_bytes(txn::CommitLimits::kUnlimited);
+    }
+    if (stored.has_max_commits_per_second() && stored.max_commits_per_second() == 0) {
+      stored.set_max_commits_per_second(txn::CommitLimits::kUnlimited);
+    }
+  }
+  return stored;
 }
 
 PasswordHash to_password_hash(std::string_view bytes) {
@@ -206,7 +224,7 @@ AccountLimits LoginStore::get_limits() {
   if (!value) {
     return {};
   }
-  const auto stored = decode_message<stored::Limits>(*value);
+  const stored::Limits stored = decode_stored_limits(*value);
   const auto read_limit = [](bool is_present, auto limit) {
     return is_present ? std::optional(limit) : std::nullopt;
   };
@@ -222,7 +240,7 @@ AccountLimits LoginStore::get_limits() {
 
 void LoginStore::put_limits(const AccountLimits& limits) {
   stored::Limits stored;
-  stored.set_format_version(kFormatVersion);
+  stored.set_format_version(kLimitsFormatVersion);
   if (limits.max_connections) {
     stored.set_max_connections(*limits.max_connections);
   }

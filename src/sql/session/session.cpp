@@ -319,6 +319,9 @@ class LocalSession final : public Session {
     sink_.start_statement(sink);
     try {
       context_.start_statement();
+      if (text && context_.get_limits().max_statement_time == Duration::zero()) [[unlikely]] {
+        throw_error(ErrorNumber::kStatementTimeout, "The account's limit on statement time is 0");
+      }
       admit_input(text.value_or("").size());
       if (!text || !try_answer_from_recovery(*text)) {
         finish_statement(body());

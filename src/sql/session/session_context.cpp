@@ -114,8 +114,9 @@ void SessionContext::load_catalog() {
   std::shared_ptr<CatalogCache> catalog = CatalogCache::get_current(transactions_.get_manager());
   const Login* login = find_cached_login(*catalog, identity_.login_name, identity_.client_host);
   limits_ = &get_cached_limits(*catalog);
-  transactions_.set_commit_limits({limits_->max_storage_bytes.value_or(options_.max_storage_bytes),
-                                   limits_->max_commits_per_second.value_or(0)});
+  transactions_.set_commit_limits(
+      {limits_->max_storage_bytes.value_or(options_.max_storage_bytes),
+       limits_->max_commits_per_second.value_or(txn::CommitLimits::kUnlimited)});
   login_ = login;
   catalog_ = std::move(catalog);
 }
@@ -130,7 +131,8 @@ void SessionContext::apply_limits() {
 }
 
 TimePoint SessionContext::compute_deadline(Duration limit) const {
-  return limit != Duration::zero() ? runtime_.now() + limit : kNoDeadline;
+  return limit != Duration::zero() && limit != Duration::max() ? runtime_.now() + limit
+                                                               : kNoDeadline;
 }
 
 void SessionContext::restart_account_time_limit() {

@@ -62,7 +62,7 @@ void OwnerPolicy::throttle_commit(std::uint64_t byte_count, const Term& term) {
 }
 
 void OwnerPolicy::limit_commit_rate(std::uint64_t commits_per_second, const Term& term) {
-  if (commits_per_second == 0) {
+  if (commits_per_second == CommitLimits::kUnlimited) {
     return;
   }
   const Duration interval(Duration(1s).count() / commits_per_second);

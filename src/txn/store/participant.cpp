@@ -11,7 +11,7 @@ namespace tenantdb::txn {
 Result<void> EngineParticipant::prepare(const PrepareRequest& request) {
   const std::int64_t growth = request.summary.data_byte_change;
   // A commit with a drop passes, so that ALTER TABLE can replace a table at the quota.
-  if (request.data_quota != 0 && growth > 0 && !request.summary.has_drops &&
+  if (growth > 0 && !request.summary.has_drops &&
       request.data_bytes + growth > request.data_quota) {
     return make_error(ErrorCode::kResourceExhausted,
                       "the account's disk quota is exceeded: data_bytes={} added_bytes={} "

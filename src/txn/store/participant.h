@@ -14,7 +14,7 @@ namespace tenantdb::txn {
 struct PrepareRequest {
   const CommitSummary& summary;
   std::uint64_t data_bytes = 0;  // The account's, before the commit.
-  std::uint64_t data_quota = 0;  // 0 for none.
+  std::uint64_t data_quota = UINT64_MAX;
 };
 
 // A participant in two-phase commit. The coordinator's WAL record is its redo, so it syncs nothing

@@ -99,6 +99,10 @@ Result<void> Sequencer::check_term(bool is_confirmed) const {
 
 Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
                                      std::uint64_t max_commits_per_second) {
+  if (max_commits_per_second == 0) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the account may not commit: commits_per_second=0");
+  }
   policy_.limit_commit_rate(max_commits_per_second, *term_);
   policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, *term_);
   policy_.limit_large_commits(byte_count, *term_);
