@@ -22,6 +22,13 @@ using server::get_text;
 
 using OutputHandler = std::function<Result<void>(std::string_view part)>;
 
+inline OutputHandler append_output(std::string& output) {
+  return [&output](std::string_view part) {
+    output += part;
+    return Result<void>();
+  };
+}
+
 struct AdminRequest {
   std::string_view operation;
   json::object parameters;

@@ -4,6 +4,7 @@
 #include "cli/output.h"
 #include "cluster/directory/placement.h"
 #include "cluster/etcd/directory.h"
+#include "cluster/peer_protocol.h"
 
 namespace tenantdb::cli {
 namespace {
@@ -42,7 +43,23 @@ bool ClusterClient::can_read_from(const std::string& etcd_endpoint) const {
 }
 
 Result<cluster::AccountRecord> ClusterClient::get_account(const std::string& name) const {
-  return get_registry().get_account(name, make_deadline());
+  TDB_ASSIGN(cluster::AccountRecord record, get_registry().get_account(name, make_deadline()));
+  if (!cluster::allows_handover(record)) {
+    return record;
+  }
+  // The destination may be the owner already, and not have told the directory yet.
+  std::string bytes;
+  cluster::wire::Record message;
+  if (call_server(record.standby->server, {.operation = "account/record",
+                                           .parameters = {{"account", name}},
+                                           .on_output = append_output(bytes)}) &&
+      message.ParseFromString(bytes)) {
+    if (auto current = cluster::from_wire(message);
+        current && current->id == record.id && cluster::is_newer(*current, record)) {
+      return current;
+    }
+  }
+  return record;
 }
 
 Result<cluster::ServerRecord> ClusterClient::get_server(const std::string& name) const {

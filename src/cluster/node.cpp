@@ -103,8 +103,9 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       writer(membership.get_writer()),
       registration(membership.get_registration()),
       peers(runtime, directory, identity, options),
-      routes(runtime, directory, rpc, identity.name),
-      route_publisher(runtime, rpc, routes.get_addresses()),
+      routes(runtime, directory, rpc, identity.name,
+             [this](const AccountRecord& record) { route_publisher.publish_owner(record); }),
+      route_publisher(runtime, rpc, routes),
       moves(runtime),
       transfers(runtime, store, options),
       tasks(runtime),
@@ -129,11 +130,6 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
   routes.get_addresses().remember_address(identity.name, identity.peer_address);
   rpc.register_stream_handler(kRecordHintMethod,
                               std::bind_front(&Implementation::handle_hint, this));
-  for (const net::PeerRole caller : {net::PeerRole::kServer, net::PeerRole::kGateway}) {
-    rpc.register_stream_handler(kRouteWatchMethod,
-                                std::bind_front(&RoutePublisher::serve_watcher, &route_publisher),
-                                caller);
-  }
 }
 
 Result<void> Node::Implementation::start(TimePoint deadline) {

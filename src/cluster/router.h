@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -23,7 +24,7 @@ struct Route {
   // Rises whenever the account's route is replaced; meaningful only within one AccountRoute.
   std::uint64_t version = 0;
   std::string server;
-  std::string peer_address;
+  std::string peer_address;  // A relayed one while this process cannot reach `server` itself.
   // Set if and only if `server` is this process.
   std::shared_ptr<txn::Account> local_account;
 };
@@ -48,8 +49,8 @@ class AccountRoute {
   // dropped, and with kUnavailable at `deadline`.
   virtual Result<std::shared_ptr<const Route>> get_route(TimePoint deadline) = 0;
   // Call this after `failed_route` answered kNotOwner or was unreachable. Returns as soon as there
-  // is a newer route. Otherwise it consults the directory, and after a short back-off returns the
-  // same owner for another attempt. Errors are those of get_route().
+  // is a newer route. Otherwise it asks the account's servers and the directory, and after a short
+  // back-off returns the same owner for another attempt. Errors are those of get_route().
   virtual Result<std::shared_ptr<const Route>> get_next_route(const Route& failed_route,
                                                               TimePoint deadline) = 0;
   // The version of the current route. One atomic load.
@@ -69,8 +70,8 @@ enum class LoginLookup : std::uint8_t {
 };
 
 // Maps logins to accounts and accounts to owners. Lookups are cached, so known logins cost no
-// directory read and work while the directory is down. The router follows the owners of the
-// accounts in use: it learns of a move from the source and opens Lane::kSession connections to the
+// directory read and work while the directory is down. The router follows the servers of the
+// accounts in use: they push moves and failovers, and it opens Lane::kSession connections to the
 // destination before the fence. Thread-safe.
 class Router {
  public:
@@ -81,12 +82,14 @@ class Router {
   virtual Result<std::shared_ptr<AccountRoute>> resolve_login(const std::string& login,
                                                               LoginLookup lookup,
                                                               TimePoint deadline) = 0;
-  virtual Result<std::shared_ptr<AccountRoute>> resolve_account(const std::string& account_name,
-                                                                TimePoint deadline) = 0;
   // For the serving end of a forwarded session. Waits while this process is about to become the
   // owner, and fails with kNotOwner if it is not. Never reads the directory.
   virtual Result<std::shared_ptr<txn::Account>> get_local_account(AccountId account_id,
                                                                   TimePoint deadline) = 0;
+  // `fallback` finds a login's account while the directory is unavailable, and may suspend. Call
+  // this before the first lookup.
+  using LoginFallback = std::function<std::optional<AccountId>(const std::string& login)>;
+  virtual void set_login_fallback(LoginFallback fallback) = 0;
   // Fails waiting and later calls, and joins the router's tasks.
   virtual void stop() = 0;
 };

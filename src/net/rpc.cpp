@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/task_group.h"
 #include "net/rpc_connection.h"
+#include "net/rpc_relay.h"
 #include "net/stream_server.h"
 
 namespace tenantdb::net {
@@ -75,6 +76,10 @@ class RpcNode::Implementation {
     const std::lock_guard guard(mutex_);
     TDB_CHECK(handlers_.emplace(std::pair(method, caller), std::move(handler)).second,
               "duplicate method={}", method);
+  }
+
+  void enable_relaying(std::function<bool(const std::string&)> is_allowed) {
+    is_relay_target_ = std::move(is_allowed);
   }
 
   Result<std::string> listen(const std::string& address) {
@@ -213,8 +218,9 @@ class RpcNode::Implementation {
           ->serve_transport(transport, Duration::max(), [&](std::string method, auto stream) {
             tasks_.spawn(
                 "rpc handler",
-                [this, caller, method = std::move(method), stream = std::move(stream)] {
-                  stream->close_with_result(run_handler(method, caller, *stream));
+                [this, caller, lane = greeting.lane, method = std::move(method),
+                 stream = std::move(stream)] {
+                  stream->close_with_result(run_handler(method, caller, lane, *stream));
                 },
                 Placement::kCurrentLoop);
           });
@@ -222,7 +228,14 @@ class RpcNode::Implementation {
     return {};
   }
 
-  Result<void> run_handler(const std::string& method, PeerRole caller, RpcStream& stream) {
+  Result<void> run_handler(std::string method, PeerRole caller, Lane lane, RpcStream& stream) {
+    if (const std::optional<StreamTarget> hop = find_next_hop(method, caller)) {
+      if (!is_relay_target_ || !is_relay_target_(hop->address)) {
+        return make_error(ErrorCode::kUnavailable, "not a relay for address={}", hop->address);
+      }
+      return relay_messages(runtime_, stream, *open_stream(hop->address, lane, hop->method));
+    }
+    caller = take_caller_role(method, caller);
     std::unique_lock lock(mutex_);
     const auto entry = handlers_.find({method, caller});
     if (entry == handlers_.end()) {
@@ -236,6 +249,7 @@ class RpcNode::Implementation {
 
   Runtime& runtime_;
   Network& network_;
+  std::function<bool(const std::string&)> is_relay_target_;
   std::unique_ptr<StreamServer> server_;
   std::mutex mutex_;  // Guards the members below, except `tasks_`.
   std::map<std::pair<std::string, PeerRole>, StreamHandler> handlers_;
@@ -271,6 +285,10 @@ void RpcNode::register_call_handler(const std::string& method, CallHandler handl
       caller);
 }
 
+void RpcNode::enable_relaying(std::function<bool(const std::string&)> is_allowed) {
+  implementation_->enable_relaying(std::move(is_allowed));
+}
+
 Result<std::string> RpcNode::listen(const std::string& address) {
   return implementation_->listen(address);
 }
@@ -281,7 +299,8 @@ void RpcNode::stop() {
 
 std::unique_ptr<RpcStream> RpcNode::open_stream(const std::string& address, Lane lane,
                                                 std::string_view method) {
-  return implementation_->open_stream(address, lane, method);
+  const StreamTarget hop = get_first_hop(address, method);
+  return implementation_->open_stream(hop.address, lane, hop.method);
 }
 
 Result<std::string> RpcNode::call(const std::string& address, Lane lane, std::string_view method,

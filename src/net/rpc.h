@@ -72,6 +72,9 @@ class RpcNode {
                                PeerRole caller = PeerRole::kServer);
   void register_call_handler(const std::string& method, CallHandler handler,
                              PeerRole caller = PeerRole::kServer);
+  // Lets peers reach the addresses that `is_allowed` accepts through this node; see rpc_relay.h.
+  // Call it before listen().
+  void enable_relaying(std::function<bool(const std::string& address)> is_allowed);
 
   // Returns the bound address.
   Result<std::string> listen(const std::string& address);

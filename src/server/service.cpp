@@ -107,6 +107,8 @@ Result<void> Service::open_storage() {
   node_ = std::make_unique<cluster::Node>(runtime_, file_system, access_->get_directory(), *rpc_,
                                           *store_, make_identity(configuration_),
                                           configuration_.cluster);
+  node_->get_router().set_login_fallback(std::bind_front(
+      &LocalLogins::find_account, std::make_shared<LocalLogins>(runtime_, *store_)));
   parts_.emplace(
       ServerParts{runtime_, file_system, *store_, *node_, configuration_.name, upload_directory});
   return {};

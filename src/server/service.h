@@ -9,6 +9,7 @@
 #include "server/admin/operations.h"
 #include "server/configuration.h"
 #include "server/directory_monitor.h"
+#include "server/local_logins.h"
 
 namespace tenantdb::server {
 

@@ -96,17 +96,17 @@ def test_gateway_and_etcd_peer_ports_require_the_clusters_credentials(
 def test_peer_rpc_requires_the_clusters_credentials(
     cluster: Cluster, foreign_certificates: Path
 ) -> None:
-    def read_from_peer_port(context: ssl.SSLContext, timeout: float) -> None:
+    def read_from_peer_port(context: ssl.SSLContext, timeout: float) -> bytes:
         address = ("127.0.0.1", cluster.servers[0].get_port("rpc.listen"))
         with context.wrap_socket(socket.create_connection(address)) as peer:
             peer.settimeout(timeout)
-            peer.recv(1)
+            return peer.recv(4)
 
     for certificates in (None, foreign_certificates):
         with pytest.raises((ssl.SSLError, ConnectionError)):
             read_from_peer_port(make_tls_context(certificates), 60)
-    with pytest.raises(TimeoutError):  # The server waits for the caller's first frame.
-        read_from_peer_port(make_tls_context(cluster.directory / "certificates", "s1"), 0.5)
+    context = make_tls_context(cluster.directory / "certificates", "s1")
+    assert read_from_peer_port(context, 60) == b"TDBR"
 
 
 def test_other_users_cannot_read_keys_or_data(cluster: Cluster) -> None:

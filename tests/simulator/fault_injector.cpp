@@ -246,7 +246,7 @@ void FaultInjector::cut_all_power() {
 
 void FaultInjector::partition_machine(Machine& machine) {
   TDB_PROBE("fault.partition");
-  std::vector<std::string> hosts = {kDirectoryHost};
+  std::vector<std::string> hosts = {kDirectoryHost, kGatewayHost};
   for (const Machine& other : world_.machines) {
     hosts.push_back(other.get_name());
   }

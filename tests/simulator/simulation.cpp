@@ -14,6 +14,7 @@ namespace tenantdb::simulator {
 namespace {
 
 constexpr Duration kConvergenceTimeout = 120s;
+constexpr Duration kRouteTimeout = 10s;
 
 // Prefixes each message with the virtual time and the simulated process.
 class SimulationSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -64,6 +65,21 @@ void check_accounts(World& world) {
   }
 }
 
+// No session fails here, so the gateway depends on what servers push and on its own lookups.
+void check_routes(World& world) {
+  const TimePoint deadline = world.root.now() + kRouteTimeout;
+  for (const SimulatedAccount& account : world.accounts) {
+    const auto routes =
+        world.gateway->router->resolve_login(account.name, cluster::LoginLookup::kCached, deadline);
+    while ((*routes)->get_route(deadline).value()->server !=
+           world.get_record(account).owner.server) {
+      TDB_CHECK(world.root.now() < deadline, "the gateway's route is stale: account={}",
+                account.name);
+      world.root.sleep_for(100ms);
+    }
+  }
+}
+
 void run_phases(World& world) {
   log_info("scenario: {}", world.scenario.describe());
   for (Machine& machine : world.machines) {
@@ -71,6 +87,7 @@ void run_phases(World& world) {
   }
   require_converged(world);
   create_accounts(world);
+  world.gateway.emplace(world.root, world.fabric, world.directory);
 
   const TimePoint end = world.root.now() + world.scenario.duration;
   Clients clients(world);
@@ -85,6 +102,8 @@ void run_phases(World& world) {
     }
   }
   check_accounts(world);
+  check_routes(world);
+  world.gateway.reset();
   for (Machine& machine : world.machines) {
     machine.stop(/*hands_over_accounts=*/false);
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/directory/registry.h"
+#include "simulator/gateway.h"
 #include "simulator/machine.h"
 #include "simulator/workload/history.h"
 
@@ -37,6 +38,7 @@ struct World {
   Fabric fabric;
   DirectoryService directory;
   std::deque<Machine> machines;
+  std::optional<Gateway> gateway;
   std::deque<SimulatedAccount> accounts;
 };
 

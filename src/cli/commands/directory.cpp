@@ -37,16 +37,13 @@ class SurveyCollector {
     });
     std::vector<std::string> outputs(servers.size());
     std::vector<Result<json::object>> results(servers.size(), json::object());
-    run_in_parallel(
-        cluster_.get_runtime(), servers.size(), kMaxParallelCalls, [&](std::size_t index) {
-          const cluster::ServerIdentity& identity = servers[index].identity;
-          results[index] =
-              cluster_.make_client(identity.name, identity.admin_address)
-                  .call({.operation = "directory/survey", .on_output = [&](std::string_view part) {
-                           outputs[index] += part;
-                           return Result<void>();
-                         }});
-        });
+    run_in_parallel(cluster_.get_runtime(), servers.size(), kMaxParallelCalls,
+                    [&](std::size_t index) {
+                      const cluster::ServerIdentity& identity = servers[index].identity;
+                      results[index] = cluster_.make_client(identity.name, identity.admin_address)
+                                           .call({.operation = "directory/survey",
+                                                  .on_output = append_output(outputs[index])});
+                    });
     for (std::size_t index = 0; index < servers.size(); ++index) {
       if (results[index].ok()) {
         TDB_TRY(add_survey(outputs[index]));

@@ -1,11 +1,19 @@
 #include "cluster/directory/address_book.h"
 
+#include <algorithm>
+
 namespace tenantdb::cluster {
 
 std::optional<std::string> AddressBook::find_address(const std::string& server) const {
   const std::lock_guard guard(mutex_);
   const auto entry = addresses_.find(server);
   return entry == addresses_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+bool AddressBook::has_address(const std::string& address) const {
+  const std::lock_guard guard(mutex_);
+  return std::ranges::any_of(addresses_,
+                             [&](const auto& entry) { return entry.second == address; });
 }
 
 void AddressBook::remember_address(const std::string& server, const std::string& address) {

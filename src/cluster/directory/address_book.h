@@ -17,6 +17,7 @@ class AddressBook {
 
   // Never suspends.
   std::optional<std::string> find_address(const std::string& server) const;
+  bool has_address(const std::string& address) const;
   void remember_address(const std::string& server, const std::string& address);
   // Reads the directory unless the address is cached.
   Result<std::string> resolve_address(const std::string& server, TimePoint deadline);

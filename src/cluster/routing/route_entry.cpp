@@ -2,19 +2,48 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
 #include "base/wake_batch.h"
+#include "cluster/routing/route_watcher.h"
+#include "net/rpc_relay.h"
 
 namespace tenantdb::cluster {
 namespace {
 
 // After a move, the source's notification arrives within this time of its kNotOwner.
 constexpr Duration kNotificationDelay = 2ms;
-// The least time between two directory reads for one account, and between two attempts of a caller.
+// The account's servers get this long to answer before the directory is read as well.
+constexpr Duration kQueryDelay = 10ms;
+// The least time between two lookups for one account, and between two attempts of a caller.
 constexpr Duration kRefreshInterval = 40ms;
 // A source redirects sessions as it sends the hand-over, so they may reach the destination first.
 constexpr Duration kHandoverWaitTimeout = 100ms;
 
+// The servers that own the account or may do so next.
+std::vector<std::string> list_possible_owners(const AccountRecord& record) {
+  std::vector<std::string> servers{record.owner.server};
+  if (record.standby) {
+    servers.push_back(record.standby->server);
+  }
+  if (record.move && std::ranges::count(servers, record.move->destination) == 0) {
+    servers.push_back(record.move->destination);
+  }
+  return servers;
+}
+
 }  // namespace
+
+Result<std::string> RoutingContext::resolve_address(const std::string& server,
+                                                    const std::string& relay,
+                                                    TimePoint deadline) const {
+  TDB_ASSIGN(std::string address, addresses.resolve_address(server, get_read_deadline(deadline)));
+  if (relay.empty()) {
+    return address;
+  }
+  TDB_ASSIGN(const std::string relay_address,
+             addresses.resolve_address(relay, get_read_deadline(deadline)));
+  return net::make_relayed_address(address, relay_address);
+}
 
 class RouteEntry::Subscription final : public RouteSubscription {
  public:
@@ -35,24 +64,23 @@ class RouteEntry::Subscription final : public RouteSubscription {
 };
 
 RouteEntry::RouteEntry(RoutingContext& context, const AccountRecord& record)
-    : context_(context),
-      name_(record.name),
-      id_(record.id),
-      record_order_(record.is_undecided ? kAbsent : record.revision, record.epoch),
-      owner_(record.owner.server) {}
+    : context_(context), name_(record.name), id_(record.id), record_(record) {
+  if (record.is_undecided) {
+    record_.revision = kAbsent;  // It is only a guess, which any running server's record replaces.
+  }
+}
 
 Result<std::shared_ptr<const Route>> RouteEntry::get_route(TimePoint deadline) {
   Lock lock(lock_);
-  was_used_ = true;
   while (!route_) {
     TDB_TRY(wait_for_local_service(lock, deadline));
-    Route route{.version = version_, .server = owner_};
-    if (owner_ == context_.local_server) {
+    Route route{.version = version_, .server = get_owner()};
+    if (route.server == context_.local_server) {
       route.local_account = local_.account;
     }
+    const std::string relay = relay_;
     lock.unlock();
-    TDB_ASSIGN(route.peer_address, context_.addresses.resolve_address(
-                                       route.server, context_.get_read_deadline(deadline)));
+    TDB_ASSIGN(route.peer_address, context_.resolve_address(route.server, relay, deadline));
     auto shared_route = std::make_shared<const Route>(std::move(route));
     lock.lock();
     if (shared_route->version == version_) {
@@ -60,10 +88,11 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_route(TimePoint deadline) {
     }
   }
   std::shared_ptr<const Route> route = route_;
-  if (!route->local_account && watched_server_ != route->server) {
-    watched_server_ = route->server;
-    lock.unlock();
-    context_.watch_owner(route->server, shared_from_this());
+  if (!route->local_account) {
+    use_time_ = context_.runtime.now();
+    if (watched_owner_ != route->server) {
+      update_watches(lock);
+    }
   }
   return route;
 }
@@ -75,37 +104,34 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_next_route(const Route& fai
     return changed_.wait_until(lock, std::min(deadline, context_.runtime.now() + timeout),
                                [&] { return version_ != failed_route.version; });
   };
-  if (!wait_for_change(kNotificationDelay)) {
-    refresh_route(failed_route, deadline);
-    if (!wait_for_change(kRefreshInterval) && context_.runtime.now() >= deadline) {
-      return make_error(ErrorCode::kUnavailable, "the owner does not serve: account={} server={}",
-                        name_, failed_route.server);
+  if (wait_for_change(kNotificationDelay)) {
+    return get_route(deadline);
+  }
+  if (take_lookup_turn(next_query_time_)) {
+    for (const std::string& server : list_possible_owners(get_record())) {
+      if (server != context_.local_server) {
+        context_.lookup.ask_server(server, shared_from_this());
+      }
     }
+  }
+  if (!wait_for_change(kQueryDelay) && take_lookup_turn(next_read_time_)) {
+    context_.lookup.read_directory(shared_from_this());
+  }
+  if (!wait_for_change(kRefreshInterval - kQueryDelay) && context_.runtime.now() >= deadline) {
+    return make_error(ErrorCode::kUnavailable, "the owner does not serve: account={} server={}",
+                      name_, failed_route.server);
   }
   return get_route(deadline);
 }
 
-void RouteEntry::refresh_route(const Route& failed_route, TimePoint deadline) {
-  Lock lock(lock_);
-  if (context_.runtime.now() < next_refresh_time_) {
-    return;
+bool RouteEntry::take_lookup_turn(TimePoint& next_time) {
+  const TimePoint now = context_.runtime.now();
+  const Lock lock(lock_);
+  if (now < next_time) {
+    return false;
   }
-  next_refresh_time_ = kNoDeadline;
-  lock.unlock();
-  const TimePoint read_deadline = context_.get_read_deadline(deadline);
-  bool has_new_address = false;
-  if (const auto records = context_.registry.get_accounts({name_}, read_deadline); records.ok()) {
-    observe_lookup(records->front());
-  }
-  if (get_version() == failed_route.version && !failed_route.local_account) {
-    const auto address = context_.addresses.refresh_address(failed_route.server, read_deadline);
-    has_new_address = address.ok() && *address != failed_route.peer_address;
-  }
-  lock.lock();
-  next_refresh_time_ = context_.runtime.now() + kRefreshInterval;
-  if (has_new_address) {
-    raise_version(lock);
-  }
+  next_time = now + kRefreshInterval;
+  return true;
 }
 
 std::unique_ptr<RouteSubscription> RouteEntry::subscribe(std::function<void()> callback) {
@@ -114,29 +140,34 @@ std::unique_ptr<RouteSubscription> RouteEntry::subscribe(std::function<void()> c
 
 Result<std::shared_ptr<txn::Account>> RouteEntry::get_local_account(TimePoint deadline) {
   Lock lock(lock_);
-  if (expects_handover_) {
+  const auto is_settled = [&] {
+    return !allows_handover(record_) || record_.standby->server != context_.local_server ||
+           close_reason_;
+  };
+  if (!is_settled()) {
     changed_.wait_until(lock, std::min(deadline, context_.runtime.now() + kHandoverWaitTimeout),
-                        [&] { return !expects_handover_ || close_reason_; });
+                        is_settled);
   }
   TDB_TRY(wait_for_local_service(lock, deadline));
-  if (owner_ != context_.local_server) {
-    return make_error(ErrorCode::kNotOwner, "not the owner: account={} owner={}", name_, owner_);
+  if (get_owner() != context_.local_server) {
+    return make_error(ErrorCode::kNotOwner, "not the owner: account={} owner={}", name_,
+                      get_owner());
   }
   return local_.account;
 }
 
 Result<void> RouteEntry::wait_for_local_service(Lock& lock, TimePoint deadline) {
   const bool is_decided = changed_.wait_until(lock, deadline, [&] {
-    return close_reason_ || owner_ != context_.local_server || local_.account || local_.error;
+    return close_reason_ || get_owner() != context_.local_server || local_.account || local_.error;
   });
   if (close_reason_) {
     return *close_reason_;
   }
   if (!is_decided) {
     return make_error(ErrorCode::kUnavailable, "the owner does not serve yet: account={} server={}",
-                      name_, owner_);
+                      name_, get_owner());
   }
-  if (owner_ == context_.local_server && local_.error) {
+  if (get_owner() == context_.local_server && local_.error) {
     return *local_.error;
   }
   return {};
@@ -150,6 +181,10 @@ void RouteEntry::observe_record(const std::optional<AccountRecord>& record) {
   Lock lock(lock_);
   if (apply_record(*record)) {
     raise_version(lock);
+    lock.lock();
+  }
+  if (!watched_owner_.empty()) {
+    update_watches(lock);
   }
 }
 
@@ -164,22 +199,54 @@ void RouteEntry::observe_lookup(const std::optional<AccountRecord>& record) {
 }
 
 void RouteEntry::set_local_service(const AccountRecord& record, LocalService service) {
+  const std::vector<std::string> servers = list_possible_owners(record);
   Lock lock(lock_);
+  const bool has_new_servers = std::exchange(published_servers_, servers) != servers;
   std::swap(local_, service);
   if (apply_record(record) || local_.account != service.account ||
       local_.error.has_value() != service.error.has_value()) {
     raise_version(lock);
+  } else {
+    lock.unlock();
+  }
+  if (has_new_servers) {
+    context_.publish_record(record);
+    observe_record(record);
   }
 }
 
 bool RouteEntry::apply_record(const AccountRecord& record) {
-  const std::pair order(record.revision, record.epoch);
-  if (record.is_undecided || order <= record_order_) {
+  if (record.is_undecided || !is_newer(record, record_)) {
     return false;
   }
-  record_order_ = order;
-  expects_handover_ = allows_handover(record) && record.standby->server == context_.local_server;
-  return std::exchange(owner_, record.owner.server) != record.owner.server;
+  const bool has_new_owner = record.owner.server != get_owner();
+  if (has_new_owner) {
+    former_owner_ = get_owner();
+    is_owner_unreachable_ = false;
+    relay_.clear();
+  }
+  record_ = record;
+  return has_new_owner;
+}
+
+std::vector<std::string> RouteEntry::list_remote_servers() const {
+  std::vector<std::string> servers = list_possible_owners(record_);
+  std::erase(servers, context_.local_server);
+  return servers;
+}
+
+void RouteEntry::update_watches(Lock& lock) {
+  std::vector<std::string> servers = list_remote_servers();
+  const std::vector<std::string> previous_servers = std::exchange(watched_servers_, servers);
+  const bool has_new_owner = std::exchange(watched_owner_, get_owner()) != get_owner();
+  std::erase_if(servers, [&](const std::string& server) {
+    return std::ranges::count(previous_servers, server) != 0 &&
+           !(has_new_owner && server == watched_owner_);
+  });
+  lock.unlock();
+  for (const std::string& server : servers) {
+    context_.watcher.watch_server(server, shared_from_this());
+  }
 }
 
 void RouteEntry::close(Error error) {
@@ -208,23 +275,72 @@ void RouteEntry::raise_version(Lock& lock) {
   }
 }
 
-bool RouteEntry::renew_watch(const std::string& server) {
-  // The route table and the watcher hold one reference each.
-  const bool has_sessions = weak_from_this().use_count() > 2;
+bool RouteEntry::renew_watch(const std::string& server, bool has_sessions) {
   const Lock lock(lock_);
-  if (watched_server_ != server) {
+  if (std::ranges::count(watched_servers_, server) == 0) {
     return false;
   }
-  if (owner_ == server && !close_reason_ && (std::exchange(was_used_, false) || has_sessions)) {
+  if (!close_reason_ && get_owner() != context_.local_server &&
+      (has_sessions || context_.runtime.now() - use_time_ < kRouteIdleTimeout)) {
     return true;
   }
-  watched_server_.clear();
+  watched_servers_.clear();
+  watched_owner_.clear();
   return false;
+}
+
+void RouteEntry::check_address() {
+  Lock lock(lock_);
+  const std::shared_ptr<const Route> route = relay_.empty() ? route_ : nullptr;
+  lock.unlock();
+  if (route && context_.addresses.find_address(route->server) != route->peer_address) {
+    lock.lock();
+    raise_version(lock);
+  }
+}
+
+std::vector<std::string> RouteEntry::list_possible_relays() const {
+  const Lock lock(lock_);
+  std::vector<std::string> servers = list_remote_servers();
+  if (!former_owner_.empty() && former_owner_ != context_.local_server) {
+    servers.push_back(former_owner_);
+  }
+  if (!relay_.empty()) {
+    servers.push_back(relay_);
+  }
+  std::erase(servers, get_owner());
+  return servers;
+}
+
+void RouteEntry::set_unreachable(const std::string& owner, bool is_unreachable) {
+  Lock lock(lock_);
+  if (owner == get_owner()) {
+    is_owner_unreachable_ = is_unreachable;
+    if (!is_unreachable && !std::exchange(relay_, "").empty()) {
+      raise_version(lock);
+    }
+  }
+}
+
+void RouteEntry::observe_relay(const std::string& owner, const std::string& relay,
+                               bool has_delivered) {
+  Lock lock(lock_);
+  if (owner == get_owner() && is_owner_unreachable_ &&
+      (has_delivered ? relay_.empty() : relay_ == relay)) {
+    TDB_PROBE("cluster.route_relayed");
+    relay_ = has_delivered ? relay : "";
+    raise_version(lock);
+  }
+}
+
+AccountRecord RouteEntry::get_record() const {
+  const Lock lock(lock_);
+  return record_;
 }
 
 bool RouteEntry::is_owned_by(const std::string& server) const {
   const Lock lock(lock_);
-  return owner_ == server && !close_reason_;
+  return get_owner() == server && !close_reason_;
 }
 
 }  // namespace tenantdb::cluster

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/sync.h"
 #include "cluster/directory/address_book.h"
@@ -17,6 +18,11 @@
 namespace tenantdb::cluster {
 
 class RouteEntry;
+class RouteLookup;
+class RouteWatcher;
+
+// A router stops following an account that has had no session for this long.
+inline constexpr Duration kRouteIdleTimeout = 30s;
 
 // What the entries of one router share.
 struct RoutingContext {
@@ -24,13 +30,18 @@ struct RoutingContext {
   Registry registry;
   AddressBook& addresses;
   std::string local_server;  // Empty in a gateway.
-  // Starts following the entry's remote owner. Never suspends.
-  std::function<void(const std::string& server, std::shared_ptr<RouteEntry>)> watch_owner;
+  RouteWatcher& watcher;
+  RouteLookup& lookup;
+  // In a server, receives each new placement of a local copy's account. It must not suspend.
+  std::function<void(const AccountRecord&)> publish_record;
 
   // The deadline of a directory read for a caller with `deadline`.
   TimePoint get_read_deadline(TimePoint deadline = kNoDeadline) const {
     return std::min<TimePoint>(deadline, runtime.now() + registry.get_timeout(500ms));
   }
+  // The address of `server` by way of the server `relay`, or directly if that is empty.
+  Result<std::string> resolve_address(const std::string& server, const std::string& relay,
+                                      TimePoint deadline = kNoDeadline) const;
 };
 
 // The state of an account on the server that the record names as its owner. With neither member
@@ -66,21 +77,38 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   void close(Error error);
   bool is_closed() const;
 
-  // For the watcher of `server`. Returns false, and ends the watch, if the account has another
-  // owner or has not been in use since the previous call.
-  bool renew_watch(const std::string& server);
+  AccountRecord get_record() const;
   bool is_owned_by(const std::string& server) const;
+  // For the watcher of `server`. Returns false, and ends the watch, if that server cannot become
+  // the owner or the account is not in use.
+  bool renew_watch(const std::string& server, bool has_sessions);
+  // Replaces the route if its owner's cached address has changed.
+  void check_address();
+
+  // The other servers of the account, and its former owner.
+  std::vector<std::string> list_possible_relays() const;
+  // Says whether `owner` is silent towards this process. Only then does its route use a relay.
+  void set_unreachable(const std::string& owner, bool is_unreachable);
+  void observe_relay(const std::string& owner, const std::string& relay, bool has_delivered);
 
  private:
   class Subscription;
   using Lock = std::unique_lock<SpinLock>;
 
-  // Returns whether the owner has changed. Requires: `lock_` is held.
+  // These require: `lock_` is held.
+  const std::string& get_owner() const { return record_.owner.server; }
+  // The owner, the standby and the move's destination, except for this process.
+  std::vector<std::string> list_remote_servers() const;
+  // Returns whether the owner has changed.
   bool apply_record(const AccountRecord& record);
+
+  // Starts the watches that a used route lacks. Releases `lock`.
+  void update_watches(Lock& lock);
   // Discards the route and tells waiters and subscribers. Releases `lock`.
   void raise_version(Lock& lock);
   Result<void> wait_for_local_service(Lock& lock, TimePoint deadline);
-  void refresh_route(const Route& failed_route, TimePoint deadline);
+  // Returns whether `next_time` has come, and then advances it.
+  bool take_lookup_turn(TimePoint& next_time);
 
   RoutingContext& context_;
   const std::string name_;
@@ -89,15 +117,19 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
 
   mutable SpinLock lock_;  // Guards the members below, except `callbacks_`.
   ConditionVariable changed_;
-  std::pair<Revision, Epoch> record_order_;  // As in is_newer().
-  bool expects_handover_ = false;            // This server may become the owner at any moment.
-  std::string owner_;
+  AccountRecord record_;
+  std::string former_owner_;
+  bool is_owner_unreachable_ = false;
+  std::string relay_;
+  std::vector<std::string> published_servers_;
   LocalService local_;
   std::optional<Error> close_reason_;
   std::shared_ptr<const Route> route_;  // Built on demand.
-  std::string watched_server_;
-  bool was_used_ = false;
-  TimePoint next_refresh_time_ = TimePoint::min();
+  std::vector<std::string> watched_servers_;
+  std::string watched_owner_;
+  TimePoint use_time_;
+  TimePoint next_query_time_ = TimePoint::min();
+  TimePoint next_read_time_ = TimePoint::min();
 
   std::mutex callbacks_mutex_;  // Held while the callbacks run.
   std::list<std::function<void()>> callbacks_;

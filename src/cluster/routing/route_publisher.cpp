@@ -13,15 +13,28 @@ constexpr Duration kSendTimeout = 1s;
 
 }  // namespace
 
+RoutePublisher::RoutePublisher(Runtime& runtime, net::RpcNode& rpc, RouteTable& routes)
+    : runtime_(runtime), rpc_(rpc), routes_(routes) {
+  for (const net::PeerRole caller : {net::PeerRole::kServer, net::PeerRole::kGateway}) {
+    rpc.register_stream_handler(kRouteWatchMethod,
+                                std::bind_front(&RoutePublisher::serve_watcher, this), caller);
+    rpc.register_stream_handler(kRouteQueryMethod,
+                                std::bind_front(&RoutePublisher::answer_query, this), caller);
+  }
+  rpc.enable_relaying([&routes](const std::string& address) {
+    return routes.get_addresses().has_address(address);
+  });
+}
+
 void RoutePublisher::announce_move(const AccountRecord& record) {
-  if (const auto address = addresses_.find_address(record.move->destination)) {
+  if (const auto address = routes_.get_addresses().find_address(record.move->destination)) {
     rpc_.warm_up(*address, net::Lane::kSession);
   }
-  broadcast_event(record, record.move->destination, /*is_announcement=*/true);
+  broadcast_event(record, /*is_announcement=*/true);
 }
 
 void RoutePublisher::publish_owner(const AccountRecord& record) {
-  broadcast_event(record, record.owner.server, /*is_announcement=*/false);
+  broadcast_event(record, /*is_announcement=*/false);
 }
 
 void RoutePublisher::report_isolation() {
@@ -29,11 +42,37 @@ void RoutePublisher::report_isolation() {
   isolated_until_ = runtime_.now() + kIsolationDuration;
 }
 
-void RoutePublisher::broadcast_event(const AccountRecord& record, const std::string& server,
-                                     bool is_announcement) {
+wire::RouteEvent RoutePublisher::make_event(const AccountRecord& record) const {
   wire::RouteEvent event;
   *event.mutable_record() = to_wire(record);
-  event.set_address(addresses_.find_address(server).value_or(""));
+  for (const std::string& server : get_copy_servers(record)) {
+    if (const auto address = routes_.get_addresses().find_address(server)) {
+      wire::ServerAddress& element = *event.add_addresses();
+      element.set_name(server);
+      element.set_address(*address);
+    }
+  }
+  return event;
+}
+
+Result<void> RoutePublisher::answer_query(net::RpcStream& stream) const {
+  const TimePoint deadline = runtime_.now() + kSendTimeout;
+  wire::RouteQuery query;
+  TDB_TRY(receive_message(stream, query, deadline));
+  wire::RouteAnswer answer;
+  for (const std::uint64_t account_id : query.account_ids()) {
+    if (const std::shared_ptr<RouteEntry> entry = routes_.find_entry(AccountId{account_id})) {
+      if (const AccountRecord record = entry->get_record(); !record.is_undecided) {
+        *answer.add_events() = make_event(record);
+      }
+    }
+    yield_if_due();
+  }
+  return send_message(stream, answer, deadline);
+}
+
+void RoutePublisher::broadcast_event(const AccountRecord& record, bool is_announcement) {
+  wire::RouteEvent event = make_event(record);
   event.set_is_announcement(is_announcement);
   const std::string bytes = event.SerializeAsString();
   {

@@ -15,6 +15,7 @@ constexpr std::size_t kMinEvictionSize = 250'000;
 // stay open and displace those of known logins.
 constexpr Duration kLoginLookupTimeout = 5s;
 constexpr Duration kLoginRetryInterval = 50ms;
+constexpr Duration kDirectoryRetryInterval = 1s;
 
 Error make_stop_error() {
   return {ErrorCode::kUnavailable, "the router has stopped"};
@@ -30,14 +31,18 @@ Error make_unavailable(const Error& error) {
 }  // namespace
 
 RouteTable::RouteTable(Runtime& runtime, Directory& directory, net::RpcNode& rpc,
-                       std::string local_server)
+                       std::string local_server,
+                       std::function<void(const AccountRecord&)> publish_record)
     : addresses_(directory),
       context_{.runtime = runtime,
                .registry = Registry(directory),
                .addresses = addresses_,
                .local_server = std::move(local_server),
-               .watch_owner = std::bind_front(&OwnerWatcher::watch_owner, &watcher_)},
-      watcher_(context_, rpc),
+               .watcher = watcher_,
+               .lookup = lookup_,
+               .publish_record = std::move(publish_record)},
+      lookup_(context_, rpc),
+      watcher_(context_, rpc, lookup_),
       read_permits_(kMaxConcurrentReads),
       eviction_size_(kMinEvictionSize) {}
 
@@ -62,6 +67,11 @@ Result<std::shared_ptr<AccountRoute>> RouteTable::try_resolve_login(const std::s
   if (cached && lookup == LoginLookup::kCached) {
     return cached;
   }
+  if (context_.runtime.now() < directory_retry_time_.load()) {
+    if (std::shared_ptr<RouteEntry> local = find_login_locally(login)) {
+      return local;
+    }
+  }
   auto entry = read_login(login, lookup, deadline);
   if (entry.ok()) {
     return std::move(*entry);
@@ -71,16 +81,32 @@ Result<std::shared_ptr<AccountRoute>> RouteTable::try_resolve_login(const std::s
     accounts_by_login_.erase(login);
     return entry.error();
   }
-  // An account's main login has its name, so it needs no earlier lookup.
-  if (cached || (cached = find_entry(accounts_by_name_, login))) {
-    return cached;
+  directory_retry_time_ = context_.runtime.now() + kDirectoryRetryInterval;
+  if (std::shared_ptr<RouteEntry> local = find_login_locally(login)) {
+    return local;
   }
   return make_unavailable(entry.error());
 }
 
+std::shared_ptr<RouteEntry> RouteTable::find_login_locally(const std::string& login) {
+  // An account's main login has its name.
+  std::shared_ptr<RouteEntry> entry = find_entry(accounts_by_name_, login);
+  if (!entry && login_fallback_) {
+    if (const std::optional<AccountId> account_id = login_fallback_(login)) {
+      entry = find_entry(*account_id);
+    }
+  }
+  if (!entry) {
+    return find_entry(accounts_by_login_, login);
+  }
+  const std::lock_guard guard(mutex_);
+  accounts_by_login_[login] = entry->get_account_id();
+  return entry;
+}
+
 Result<std::shared_ptr<RouteEntry>> RouteTable::read_login(const std::string& login,
                                                            LoginLookup lookup, TimePoint deadline) {
-  if (!read_permits_.acquire_until(deadline)) {
+  if (!read_permits_.acquire_until(context_.get_read_deadline(deadline))) {
     return make_error(ErrorCode::kTimeout, "too many lookups: limit={}", kMaxConcurrentReads);
   }
   const absl::Cleanup release_permit = [&] { read_permits_.release(); };
@@ -104,31 +130,20 @@ Result<std::shared_ptr<RouteEntry>> RouteTable::read_login(const std::string& lo
   return entry;
 }
 
-Result<std::shared_ptr<AccountRoute>> RouteTable::resolve_account(const std::string& account_name,
-                                                                  TimePoint deadline) {
-  const auto record =
-      context_.registry.get_account(account_name, context_.get_read_deadline(deadline));
-  if (record.ok()) {
-    return observe_record(*record);
-  }
-  if (auto cached = find_entry(accounts_by_name_, account_name);
-      cached && !record.has_error(ErrorCode::kNotFound)) {
-    return cached;
-  }
-  return make_unavailable(record.error());
-}
-
 Result<std::shared_ptr<txn::Account>> RouteTable::get_local_account(AccountId account_id,
                                                                     TimePoint deadline) {
-  std::unique_lock lock(mutex_);
-  const auto position = entries_.find(account_id);
-  if (position == entries_.end() || position->second->is_closed()) {
+  const std::shared_ptr<RouteEntry> entry = find_entry(account_id);
+  if (!entry) {
     return make_error(ErrorCode::kNotOwner, "not the owner: account_id={:016x}",
                       to_number(account_id));
   }
-  const std::shared_ptr<RouteEntry> entry = position->second;
-  lock.unlock();
   return entry->get_local_account(deadline);
+}
+
+std::shared_ptr<RouteEntry> RouteTable::find_entry(AccountId account_id) const {
+  const std::lock_guard guard(mutex_);
+  const auto entry = entries_.find(account_id);
+  return entry == entries_.end() || entry->second->is_closed() ? nullptr : entry->second;
 }
 
 void RouteTable::stop() {
@@ -140,6 +155,7 @@ void RouteTable::stop() {
     entry->close(make_stop_error());
   }
   watcher_.stop();
+  lookup_.stop();
 }
 
 std::shared_ptr<RouteEntry> RouteTable::observe_record(const AccountRecord& record) {

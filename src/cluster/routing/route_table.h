@@ -11,28 +11,32 @@
 #include "base/sync.h"
 #include "cluster/directory/address_book.h"
 #include "cluster/router.h"
-#include "cluster/routing/owner_watcher.h"
 #include "cluster/routing/route_entry.h"
+#include "cluster/routing/route_watcher.h"
 
 namespace tenantdb::cluster {
 
 // The Router of a server or a gateway.
 class RouteTable final : public Router {
  public:
-  // `local_server` is empty in a gateway.
-  RouteTable(Runtime& runtime, Directory& directory, net::RpcNode& rpc, std::string local_server);
+  // The last two parameters are those of RoutingContext.
+  RouteTable(Runtime& runtime, Directory& directory, net::RpcNode& rpc, std::string local_server,
+             std::function<void(const AccountRecord&)> publish_record = nullptr);
   ~RouteTable() override { stop(); }
 
   Result<std::shared_ptr<AccountRoute>> resolve_login(const std::string& login, LoginLookup lookup,
                                                       TimePoint deadline) override;
-  Result<std::shared_ptr<AccountRoute>> resolve_account(const std::string& account_name,
-                                                        TimePoint deadline) override;
   Result<std::shared_ptr<txn::Account>> get_local_account(AccountId account_id,
                                                           TimePoint deadline) override;
+  void set_login_fallback(LoginFallback fallback) override {
+    login_fallback_ = std::move(fallback);
+  }
   void stop() override;
 
   // Returns the account's entry, after showing it `record`. Never suspends.
   std::shared_ptr<RouteEntry> observe_record(const AccountRecord& record);
+  // nullptr if the account is unknown or was dropped. Never suspends.
+  std::shared_ptr<RouteEntry> find_entry(AccountId account_id) const;
   AddressBook& get_addresses() { return addresses_; }
 
  private:
@@ -44,12 +48,18 @@ class RouteTable final : public Router {
                                                           LoginLookup lookup, TimePoint deadline);
   Result<std::shared_ptr<RouteEntry>> read_login(const std::string& login, LoginLookup lookup,
                                                  TimePoint deadline);
+  // Without the directory. nullptr if the login is unknown.
+  std::shared_ptr<RouteEntry> find_login_locally(const std::string& login);
   // Requires: `mutex_` is held.
   void evict_unused_entries();
 
   AddressBook addresses_;
   RoutingContext context_;
-  OwnerWatcher watcher_;
+  RouteLookup lookup_;
+  RouteWatcher watcher_;
+  LoginFallback login_fallback_;
+  // After a failed read, logins that are known locally do not wait for the directory until then.
+  std::atomic<TimePoint> directory_retry_time_ = TimePoint::min();
   Semaphore read_permits_;
   mutable std::mutex mutex_;  // Guards the members below.
   std::map<AccountId, std::shared_ptr<RouteEntry>> entries_;

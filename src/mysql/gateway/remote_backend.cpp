@@ -10,6 +10,7 @@ constexpr Duration kCheckInterval = 50ms;
 // A lost request's outcome is searched from the session's known sequence on. A session that has
 // been idle for longer than this renews that first.
 constexpr Duration kMaxKnownSequenceAge = 2s;
+constexpr Duration kPathRecoveryTimeout = 600ms;
 
 }  // namespace
 
@@ -103,9 +104,19 @@ bool RemoteBackend::is_owner_lost() {
   }
   const TimePoint now = context_.runtime.now();
   if (const auto route = account_.get_route(now); route && (*route)->server == route_->server) {
-    return false;
-  }
-  if (handover_.takeover_version > route_->version) {
+    if ((*route)->peer_address == route_->peer_address) {
+      return false;
+    }
+    // The owner is now reached on another path. Leaving costs a session its locks and temporary
+    // tables, so an established one first gives its own path time to recover.
+    if (reply_time_ == kNoDeadline) {
+      return true;
+    }
+    path_change_time_ = std::min(path_change_time_, now);
+    if (now - path_change_time_ < kPathRecoveryTimeout) {
+      return false;
+    }
+  } else if (handover_.takeover_version > route_->version) {
     return true;
   }
   std::string request;
@@ -131,6 +142,7 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
               .trace = partial_trace_};
     }
     reply_ = std::move(*reply);
+    path_change_time_ = kNoDeadline;
     channel.get_writer().append_packets(reply_.packets, reply_.next_sequence_id);
     if (reply_.response) {
       Response response = *reply_.response;

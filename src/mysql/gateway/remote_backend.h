@@ -54,6 +54,7 @@ class RemoteBackend final : public Backend {
   std::string reply_message_;
   ForwardedReply reply_;  // The last one. It points into `reply_message_`.
   TimePoint reply_time_ = kNoDeadline;
+  TimePoint path_change_time_ = kNoDeadline;  // When the current wait first saw another address.
   std::string partial_trace_;
   std::string_view remaining_text_;             // Of the last request, which the owner has kept.
   const Request* pipelined_request_ = nullptr;  // Not sent yet.

@@ -20,6 +20,7 @@ constexpr Operation kOperations[] = {
     {"account/discard", discard_copies, true},
     {"account/drop", drop_account, true},
     {"account/limits", update_account_limits, true},
+    {"account/record", read_record},
     {"account/recover", recover_account, true},
     {"account/restore", restore_account, true},
     {"account/show", show_account},

@@ -1,7 +1,8 @@
 #include "base/task_group.h"
 #include "cluster/directory/membership.h"
+#include "cluster/peer_protocol.h"
 #include "server/admin/operations.h"
-#include "sql/inspect.h"
+#include "server/local_logins.h"
 
 namespace tenantdb::server {
 namespace {
@@ -9,11 +10,6 @@ namespace {
 constexpr std::size_t kMaxParallelAccounts = 16;
 constexpr Duration kRejoinTimeout = 30s;
 constexpr Duration kRetryInterval = 50ms;
-
-Result<std::vector<std::string>> list_logins(txn::Account& account) {
-  TDB_ASSIGN(const engine::Snapshot snapshot, account.get_snapshot());
-  return sql::list_login_names(snapshot);
-}
 
 }  // namespace
 
@@ -82,6 +78,13 @@ OperationResult rejoin_cluster(const ServerParts& server, Request& /*request*/) 
     }
   }
   return json::object{{"warnings", std::move(warnings)}};
+}
+
+OperationResult read_record(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(const cluster::CopyStatus copy,
+             server.node.get_copy_status(get_text(request.get_parameters(), "account")));
+  TDB_TRY(request.write_output(cluster::to_wire(copy.record).SerializeAsString()));
+  return json::object();
 }
 
 OperationResult discard_copies(const ServerParts& server, Request& request) {

@@ -25,6 +25,7 @@ OperationResult list_copies(const ServerParts& server, Request& request);
 
 OperationResult survey_disk(const ServerParts& server, Request& request);
 OperationResult rejoin_cluster(const ServerParts& server, Request& request);
+OperationResult read_record(const ServerParts& server, Request& request);
 OperationResult discard_copies(const ServerParts& server, Request& request);
 
 // Claims every login of an account that this server serves, and returns the first error.

@@ -12,7 +12,6 @@ namespace {
 constexpr txn::Space kSpace{kSystemDatabase, SpaceId{9}};
 constexpr std::size_t kFillValueBytes = 32 << 10;
 constexpr Duration kRoutingTimeout = 5s;
-const std::string kGatewayHost = "gateway";
 
 Result<void> run_on_owner(Server& server, AccountId account_id,
                           const std::function<Result<void>(txn::Transaction&)>& statement) {
@@ -54,11 +53,8 @@ void ScriptedCluster::run(const Scenario& scenario,
   ScriptedCluster cluster(scenario, seed);
   cluster.scheduler.run(
       [&] {
-        const auto network = cluster.fabric.create_network(kGatewayHost, [] {});
-        const auto directory = cluster.directory.create_client(kGatewayHost, [] {});
-        net::RpcNode rpc(cluster.root, *network);
-        cluster::CheckedDirectory checked_directory(cluster.root, *directory);
-        cluster.gateway = cluster::make_gateway_router(cluster.root, checked_directory, rpc);
+        const Gateway gateway(cluster.root, cluster.fabric, cluster.directory);
+        cluster.gateway = gateway.router.get();
         for (Machine& machine : cluster.machines) {
           machine.start();
         }
@@ -66,7 +62,7 @@ void ScriptedCluster::run(const Scenario& scenario,
                       [&] { return std::ranges::all_of(cluster.machines, &Machine::is_ready); }),
                   "the servers did not start");
         script(cluster);
-        cluster.gateway.reset();
+        cluster.gateway->stop();
         cluster.fabric.unblock_all_links();
         for (Machine& machine : cluster.machines) {
           machine.clear_trigger();

@@ -9,6 +9,7 @@
 
 #include "base/task_group.h"
 #include "cluster/directory/registry.h"
+#include "simulator/gateway.h"
 #include "simulator/machine.h"
 
 namespace tenantdb::simulator {
@@ -66,7 +67,7 @@ class ScriptedCluster {
   Fabric fabric;
   DirectoryService directory;
   std::deque<Machine> machines;
-  std::unique_ptr<cluster::Router> gateway;
+  cluster::Router* gateway = nullptr;
 
  private:
   ScriptedCluster(const Scenario& scenario, std::uint64_t seed);

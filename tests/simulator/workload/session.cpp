@@ -18,23 +18,28 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   Result<void> run() {
+    if (world_.random.draw_chance(0.3)) {
+      return run_through_gateway(*world_.gateway->router, nullptr);
+    }
     Result<void> status = Error{ErrorCode::kUnavailable, "gateway is down"};
     world_.random.pick(world_.machines).call("gateway", [&](Server& gateway) {
-      status = run_through_gateway(gateway);
+      status = run_through_gateway(gateway.node->get_router(), &gateway);
     });
     return status;
   }
 
  private:
-  Result<void> run_through_gateway(Server& gateway) {
-    const auto get_deadline = [&] { return gateway.process.now() + kRoutingTimeout; };
+  // `gateway` is the server that `router` belongs to, if any.
+  Result<void> run_through_gateway(cluster::Router& router, Server* gateway) {
+    const Process& process = gateway != nullptr ? gateway->process : world_.root;
+    const auto get_deadline = [&] { return process.now() + kRoutingTimeout; };
     TDB_ASSIGN(const auto routes,
-               gateway.node->get_router().resolve_account(account_.name, get_deadline()));
+               router.resolve_login(account_.name, cluster::LoginLookup::kCached, get_deadline()));
     TDB_ASSIGN(auto route, routes->get_route(get_deadline()));
     for (TimePoint deadline = get_deadline();;) {
       const std::size_t statement_index = next_statement_;
       const Result<void> status = route->local_account
-                                      ? run_on_owner(gateway, *route->local_account)
+                                      ? run_on_owner(*gateway, *route->local_account)
                                       : forward_to_owner(route->server);
       if (!status.has_error(ErrorCode::kNotOwner)) {
         return status;

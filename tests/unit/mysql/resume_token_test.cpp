@@ -21,10 +21,7 @@ class LocalRouter final : public cluster::Router {
                                                                TimePoint) override {
     return Error{ErrorCode::kNotFound, "no routes"};
   }
-  Result<std::shared_ptr<cluster::AccountRoute>> resolve_account(const std::string&,
-                                                                 TimePoint) override {
-    return Error{ErrorCode::kNotFound, "no routes"};
-  }
+  void set_login_fallback(LoginFallback) override {}
   Result<std::shared_ptr<txn::Account>> get_local_account(AccountId id, TimePoint) override {
     return store_.find_copy({id, CopyId{1}});
   }

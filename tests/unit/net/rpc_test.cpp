@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/task_group.h"
+#include "net/rpc_relay.h"
 #include "net/socket_network.h"
 #include "net/stream_server.h"
 #include "unit/net/test_tls.h"
@@ -108,6 +109,35 @@ TEST_F(RpcTest, MethodsServeOnlyTheirRoles) {
        {PeerRole::kNone, PeerRole::kOperator, PeerRole::kMonitor, PeerRole::kEtcd}) {
     EXPECT_TRUE(call_as(role, "echo").has_error(ErrorCode::kUnavailable));
   }
+}
+
+TEST_F(RpcTest, RelayKeepsTheCallersRoleAndReachesOnlyAllowedAddresses) {
+  server_.register_stream_handler(
+      "route",
+      [](RpcStream& stream) -> Result<void> {
+        TDB_TRY(stream.send("last"));
+        return Error{ErrorCode::kStaleEpoch, "epoch=3"};
+      },
+      PeerRole::kGateway);
+  RpcNode relay(runtime_, *network_);
+  relay.enable_relaying([&](const std::string& address) { return address == address_; });
+  const std::string relay_address = relay.listen("127.0.0.1:0").value();
+  const std::string relayed = make_relayed_address(address_, relay_address);
+  const std::string request(3'000'000, 'x');
+  EXPECT_TRUE(client_.call(relayed, Lane::kSession, "echo", request, get_deadline()).value() ==
+              request);
+  const auto refused = client_.call(make_relayed_address(relay_address, relay_address),
+                                    Lane::kControl, "echo", "", get_deadline());
+  EXPECT_NE(refused.error().message.find("not a relay"), std::string::npos);
+
+  const auto network =
+      make_tls_network(*sockets_, create_tls_context(authority_, PeerRole::kGateway));
+  RpcNode gateway(runtime_, *network);
+  EXPECT_TRUE(gateway.call(relayed, Lane::kControl, "echo", "", get_deadline())
+                  .has_error(ErrorCode::kPermissionDenied));
+  const auto stream = gateway.open_stream(relayed, Lane::kSession, "route");
+  EXPECT_EQ(stream->receive().value(), "last");
+  EXPECT_TRUE(stream->receive().has_error(ErrorCode::kStaleEpoch));
 }
 
 TEST_F(RpcTest, PeerWithAnotherProtocolVersionIsRefused) {

@@ -1,0 +1,129 @@
+#include "cluster/routing/route_lookup.h"
+
+#include <set>
+
+#include "base/probe.h"
+#include "cluster/peer_protocol.h"
+#include "net/rpc_relay.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr Duration kQueryTimeout = 1s;
+
+}  // namespace
+
+// The sender's cache may be older than this process's, which a failed route refreshes.
+void remember_addresses(RoutingContext& context, const wire::RouteEvent& event) {
+  for (const wire::ServerAddress& server : event.addresses()) {
+    if (!context.addresses.find_address(server.name())) {
+      context.addresses.remember_address(server.name(), server.address());
+    }
+  }
+}
+
+void RouteLookup::ask_server(const std::string& server, const std::shared_ptr<RouteEntry>& entry) {
+  queue_lookup({.server = server}, entry);
+}
+
+void RouteLookup::find_relay(const std::string& owner, const std::shared_ptr<RouteEntry>& entry) {
+  entry->set_unreachable(owner, true);
+  for (const std::string& relay : entry->list_possible_relays()) {
+    queue_lookup({owner, relay}, entry);
+  }
+}
+
+void RouteLookup::read_directory(const std::shared_ptr<RouteEntry>& entry) {
+  queue_lookup({}, entry);
+}
+
+void RouteLookup::stop() {
+  {
+    const std::lock_guard guard(mutex_);
+    is_stopped_ = true;
+  }
+  tasks_.join();
+}
+
+void RouteLookup::queue_lookup(const Source& source, const std::shared_ptr<RouteEntry>& entry) {
+  const std::lock_guard guard(mutex_);
+  if (is_stopped_) {
+    return;
+  }
+  const auto [queue, is_new] = queues_.try_emplace(source);
+  queue->second.emplace(entry->get_account_id(), entry);
+  if (!is_new) {
+    return;
+  }
+  const auto run_queries = [this, source] {
+    for (Entries entries = take_batch(source); !entries.empty(); entries = take_batch(source)) {
+      // Whoever still lacks an answer asks again.
+      const Result<void> result =
+          source.server.empty() ? query_directory(entries) : query_server(source, entries);
+      if (!source.relay.empty()) {
+        for (const auto& [account_id, entry] : entries) {
+          entry->observe_relay(source.server, source.relay, result.ok());
+        }
+      }
+    }
+  };
+  tasks_.spawn("route lookup", run_queries, Placement::kControlLoop);
+}
+
+RouteLookup::Entries RouteLookup::take_batch(const Source& source) {
+  const std::lock_guard guard(mutex_);
+  Entries entries = std::exchange(queues_.at(source), {});
+  if (entries.empty() || is_stopped_) {
+    queues_.erase(source);
+    return {};
+  }
+  return entries;
+}
+
+Result<void> RouteLookup::query_server(const Source& source, const Entries& entries) {
+  TDB_ASSIGN(const std::string address, context_.resolve_address(source.server, source.relay));
+  wire::RouteQuery query;
+  for (const auto& [account_id, entry] : entries) {
+    query.add_account_ids(to_number(account_id));
+  }
+  const TimePoint deadline = context_.runtime.now() + kQueryTimeout;
+  const auto stream = rpc_.open_stream(address, net::Lane::kControl, kRouteQueryMethod);
+  TDB_TRY(send_message(*stream, query, deadline));
+  wire::RouteAnswer answer;
+  TDB_TRY(receive_message(*stream, answer, deadline));
+  for (const wire::RouteEvent& event : answer.events()) {
+    TDB_ASSIGN(const AccountRecord record, from_wire(event.record()));
+    if (const auto entry = entries.find(record.id); entry != entries.end()) {
+      remember_addresses(context_, event);
+      entry->second->observe_record(record);
+    }
+  }
+  return {};
+}
+
+Result<void> RouteLookup::query_directory(const Entries& entries) {
+  TDB_PROBE("cluster.route_poll");
+  std::vector<std::string> names;
+  for (const auto& [account_id, entry] : entries) {
+    names.push_back(entry->get_account_name());
+  }
+  TDB_ASSIGN(const auto records,
+             context_.registry.get_accounts(names, context_.get_read_deadline()));
+  std::set<std::string> owners;
+  for (std::size_t index = 0; const auto& [account_id, entry] : entries) {
+    const std::optional<AccountRecord>& record = records[index++];
+    entry->observe_lookup(record);
+    if (record && record->owner.server != context_.local_server) {
+      owners.insert(record->owner.server);
+    }
+  }
+  for (const std::string& owner : owners) {
+    std::ignore = context_.addresses.refresh_address(owner, context_.get_read_deadline());
+  }
+  for (const auto& [account_id, entry] : entries) {
+    entry->check_address();
+  }
+  return {};
+}
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/task_group.h"
+#include "cluster/routing/route_entry.h"
+#include "net/rpc.h"
+
+namespace tenantdb::cluster {
+
+namespace wire {
+class RouteEvent;
+}
+
+void remember_addresses(RoutingContext& context, const wire::RouteEvent& event);
+
+// Fetches records in the background and shows them to their entries, so that a silent source delays
+// no session. Each source has one request at a time, for all entries that are waiting for it.
+// Thread-safe. Only stop() suspends.
+class RouteLookup {
+ public:
+  RouteLookup(RoutingContext& context, net::RpcNode& rpc)
+      : context_(context), rpc_(rpc), tasks_(context.runtime) {}
+
+  // A server knows of a hand-over before the directory does.
+  void ask_server(const std::string& server, const std::shared_ptr<RouteEntry>& entry);
+  // Asks `owner` through each of the entry's other servers. One that delivers becomes its relay.
+  void find_relay(const std::string& owner, const std::shared_ptr<RouteEntry>& entry);
+  // Reads the account's record and its owner's address.
+  void read_directory(const std::shared_ptr<RouteEntry>& entry);
+  void stop();
+
+ private:
+  struct Source {
+    std::string server;  // Empty for the directory.
+    std::string relay;
+
+    auto operator<=>(const Source&) const = default;
+  };
+  using Entries = std::map<AccountId, std::shared_ptr<RouteEntry>>;
+
+  void queue_lookup(const Source& source, const std::shared_ptr<RouteEntry>& entry);
+  // Returns no entries, and removes the queue, if it is empty.
+  Entries take_batch(const Source& source);
+  Result<void> query_server(const Source& source, const Entries& entries);
+  Result<void> query_directory(const Entries& entries);
+
+  RoutingContext& context_;
+  net::RpcNode& rpc_;
+  std::mutex mutex_;                  // Guards the two members below.
+  std::map<Source, Entries> queues_;  // Each has a task.
+  bool is_stopped_ = false;
+  TaskGroup tasks_;
+};
+
+}  // namespace tenantdb::cluster
