@@ -15,4 +15,19 @@ Checksum hash_entry(SpaceId space, std::string_view key, std::string_view value)
   return {hash.low, hash.high};
 }
 
+void SpaceTotals::apply_write(SpaceId space, std::string_view key,
+                              std::optional<std::string_view> before,
+                              std::optional<std::string_view> after) {
+  if (before) {
+    checksum -= hash_entry(space, key, *before);
+    --key_count;
+    byte_count -= key.size() + before->size();
+  }
+  if (after) {
+    checksum += hash_entry(space, key, *after);
+    ++key_count;
+    byte_count += key.size() + after->size();
+  }
+}
+
 }  // namespace tenantdb::changelog

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -31,5 +32,17 @@ struct Checksum {
 
 // Part of the stored format.
 Checksum hash_entry(SpaceId space, std::string_view key, std::string_view value);
+
+// Describes the entries of one space. Part of the stored format.
+struct SpaceTotals {
+  Checksum checksum;
+  std::uint64_t key_count = 0;
+  std::uint64_t byte_count = 0;
+
+  // nullopt means absent.
+  void apply_write(SpaceId space, std::string_view key, std::optional<std::string_view> before,
+                   std::optional<std::string_view> after);
+  bool operator==(const SpaceTotals&) const = default;
+};
 
 }  // namespace tenantdb::changelog

@@ -16,8 +16,9 @@ void DatabaseLog::append(const Record& record, const SegmentLimits& limits) {
             "database_id={} last_position={} position={}", to_number(header.database),
             to_number(last_position_), to_number(header.position));
 
+  // A staged commit's fragments count towards its segment, so each one starts a new segment.
   if (segments_.empty() ||
-      (starts_commit && (segments_.back().size >= limits.max_bytes ||
+      (starts_commit && (header.is_staged() || segments_.back().size >= limits.max_bytes ||
                          header.time - segments_.back().first_time >= limits.max_age))) {
     freeze_tail();
     segments_.push_back({.offset = end_,

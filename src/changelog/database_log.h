@@ -29,6 +29,11 @@ struct Segment {
   LogOffset get_end() const { return offset + size; }
 };
 
+struct SegmentFile {
+  std::string name;
+  std::uint64_t size = 0;
+};
+
 struct SegmentLimits {
   std::uint64_t max_bytes = 0;
   Duration max_age{};  // Between its first and last record, so that slow logs can expire too.

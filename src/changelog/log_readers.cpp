@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "base/coding.h"
+#include "base/probe.h"
 #include "base/task.h"
+#include "changelog/staged_readers.h"
 
 namespace tenantdb::changelog {
 namespace {
@@ -146,6 +148,34 @@ class DatabaseReader final : public Reader {
   bool is_record_pending_ = false;  // The cursor's record has not been returned yet.
 };
 
+// Adds the writes of staged commits to the records of `stored`.
+class ExpandingReader final : public Reader {
+ public:
+  // `stored` keeps `fragments` alive.
+  ExpandingReader(std::unique_ptr<Reader> stored, const FragmentStore& fragments)
+      : stored_(std::move(stored)), fragments_(fragments) {}
+
+  Result<std::optional<Record>> read_next() override {
+    if (staged_) {
+      if (Result<std::optional<Record>> part = staged_->read_next(); !part.ok() || *part) {
+        return part;
+      }
+      staged_.reset();
+    }
+    TDB_ASSIGN(const std::optional<Record> record, stored_->read_next());
+    if (!record || !record->header.is_staged()) {
+      return record;
+    }
+    TDB_ASSIGN(const StagedWrites writes, decode_staged_writes(*record));
+    return staged_.emplace(fragments_, *record, writes).read_next();
+  }
+
+ private:
+  const std::unique_ptr<Reader> stored_;
+  const FragmentStore& fragments_;
+  std::optional<StagedCommitReader> staged_;
+};
+
 // Merges in rounds, each through the commit that was published when it began.
 class MergedReader final : public Reader {
  public:
@@ -224,8 +254,32 @@ class MergedReader final : public Reader {
 
 }  // namespace
 
-Result<std::unique_ptr<Reader>> open_database_reader(std::shared_ptr<const LogSet> logs,
+Result<std::unique_ptr<Reader>> open_database_reader(const std::shared_ptr<const LogSet>& logs,
                                                      DatabaseId database, LogPosition first) {
+  TDB_ASSIGN(auto stored, open_segment_reader(logs, database, first));
+  return std::make_unique<ExpandingReader>(std::move(stored), logs->get_fragments());
+}
+
+Result<Record> attach_payload(const LogSet& logs, const Record& record,
+                              std::shared_ptr<const std::string>& buffer) {
+  if (!record.header.is_fragment()) {
+    return record;
+  }
+  const FragmentHeader header = get_fragment_header(record.bytes);
+  auto fragment = logs.get_fragments().read_fragment(header.staging, header.offset);
+  // A fragment that retention has not removed is missing only if it is abandoned.
+  if (fragment.has_error(ErrorCode::kNotFound) &&
+      record.header.sequence > logs.get_removed_sequence()) {
+    TDB_PROBE("changelog.stub_sent");
+    return record;
+  }
+  TDB_ASSIGN(buffer, std::move(fragment));
+  std::string_view bytes = *buffer;
+  return take_record(bytes);
+}
+
+Result<std::unique_ptr<Reader>> open_segment_reader(std::shared_ptr<const LogSet> logs,
+                                                    DatabaseId database, LogPosition first) {
   TDB_ASSIGN(const LogOffset offset, logs->seek_position(database, first));
   return std::make_unique<DatabaseReader>(std::move(logs), database, offset, first);
 }
@@ -253,6 +307,11 @@ Result<LogPosition> verify_segment_file(FileSystem& file_system, const std::stri
                                         const std::string& name) {
   const std::string path = directory + "/" + name;
   TDB_ASSIGN(const auto file, file_system.open_file(path, {}));
+  if (name.ends_with(kFragmentFileSuffix)) {
+    TDB_ASSIGN(const std::uint64_t size, file->get_size());
+    TDB_TRY(verify_fragment_file(file_system, path, size));
+    return LogPosition{0};
+  }
   const SegmentSource source{*file, path};
   std::string first_bytes;
   TDB_TRY(source.read_bytes({}, 0, kRecordHeaderBytes, first_bytes));

@@ -11,15 +11,24 @@
 // Readers check every record's hash and order, and see published commits only.
 namespace tenantdb::changelog {
 
-Result<std::unique_ptr<Reader>> open_database_reader(std::shared_ptr<const LogSet> logs,
+// Returns staged commits with their writes, as a StagedCommitReader does.
+Result<std::unique_ptr<Reader>> open_database_reader(const std::shared_ptr<const LogSet>& logs,
                                                      DatabaseId database, LogPosition first);
-// All databases' records in the account's order, from the commit after `after`.
+// Returns the records as they are stored.
+Result<std::unique_ptr<Reader>> open_segment_reader(std::shared_ptr<const LogSet> logs,
+                                                    DatabaseId database, LogPosition first);
+// All stored records and fragment stubs in the account's order, from the commit after `after`.
 std::unique_ptr<Reader> open_merged_reader(std::shared_ptr<const LogSet> logs, Sequence after);
 // Visits the records of the published commits in (`after`, `through`].
 Result<void> visit_merged(std::shared_ptr<const LogSet> logs, Sequence after, Sequence through,
                           RecordVisitor visitor);
+// Returns a record of a merged reader in the form that another copy needs: a stub becomes its
+// fragment, unless the transaction is abandoned. `buffer` then holds the bytes. Suspends.
+Result<Record> attach_payload(const LogSet& logs, const Record& record,
+                              std::shared_ptr<const std::string>& buffer);
 
-// Checks a segment file by itself, and returns the position of its last record. Blocks.
+// Checks a segment file by itself, and returns the position of its last record; for a fragment
+// file, that is 0. Blocks.
 Result<LogPosition> verify_segment_file(FileSystem& file_system, const std::string& directory,
                                         const std::string& name);
 

@@ -5,28 +5,13 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "changelog/block_writer.h"
 
 namespace tenantdb::changelog {
 namespace {
 
-// Bounds the dirty pages that a WAL sync can find queued ahead of it on the device.
-constexpr std::uint64_t kWriteBackBytes = std::uint64_t{1} << 20;
 // This many files are written before any of them is synced, so that they share a journal commit.
 constexpr std::size_t kMaxOpenFiles = 32;
-
-Result<void> write_blocks(File& file, const LogFlush::Write& write) {
-  std::uint64_t dirty_offset = write.blocks.front().offset - write.segment.offset;
-  for (const Block& block : write.blocks) {
-    const std::uint64_t offset = block.offset - write.segment.offset;
-    const std::uint64_t end = offset + block.bytes->size();
-    TDB_TRY(file.write_at(offset, *block.bytes));
-    if (end - dirty_offset >= kWriteBackBytes || end == write.segment.size) {
-      TDB_TRY(file.write_back(dirty_offset, end - dirty_offset));
-      dirty_offset = end;
-    }
-  }
-  return {};
-}
 
 }  // namespace
 
@@ -50,7 +35,8 @@ LogSet::LogSet(Runtime& runtime, FileSystem& file_system, std::string directory,
     : runtime_(runtime),
       file_system_(file_system),
       directory_(std::move(directory)),
-      limits_(limits) {}
+      limits_(limits),
+      fragments_(runtime, file_system, directory_) {}
 
 LogSet::~LogSet() {
   set_pending_file_count(0);
@@ -75,6 +61,9 @@ Result<void> LogSet::decode_manifest(std::string_view manifest) {
   while (!reader.empty()) {
     const auto database = static_cast<DatabaseId>(reader.read_varint());
     logs_[database] = DatabaseLog::decode(reader);
+    if (database == kFragmentStubLog) {
+      fragments_.decode_manifest(reader);
+    }
   }
   if (!reader.ok()) {
     return make_error(ErrorCode::kCorruption, "malformed change log manifest: directory={}",
@@ -91,10 +80,18 @@ void LogSet::append(std::string_view records) {
   const std::lock_guard guard(mutex_);
   std::uint64_t byte_count = 0;
   while (!records.empty()) {
-    const Record record = take_record(records);
+    Record record = take_record(records);
     DatabaseLog& log = logs_[record.header.database];
     if (record.header.get_index() > log.get_last_index()) {
       const std::size_t segment_count = log.get_segments().size();
+      std::string stub;
+      if (record.header.is_fragment()) {
+        fragments_.add_fragment(record);
+        stub = make_fragment_stub(record);
+        record.bytes = stub;
+      } else if (record.header.is_staged()) {
+        fragments_.add_commit(record);
+      }
       log.append(record, limits_);
       if (log.get_segments().size() != segment_count) {
         ++segment_count_;
@@ -108,7 +105,7 @@ void LogSet::append(std::string_view records) {
 
 std::uint64_t LogSet::get_bytes_after(Sequence sequence) const {
   const std::lock_guard guard(mutex_);
-  std::uint64_t byte_count = 0;
+  std::uint64_t byte_count = fragments_.get_bytes_after(sequence);
   for (const auto& [database, log] : logs_) {
     byte_count += log.get_end() - log.seek_sequence(get_successor(sequence));
   }
@@ -117,10 +114,10 @@ std::uint64_t LogSet::get_bytes_after(Sequence sequence) const {
 
 LogTotals LogSet::get_totals() const {
   const std::lock_guard guard(mutex_);
-  LogTotals totals;
+  LogTotals totals{.byte_count = fragments_.get_uncommitted_bytes()};
   for (const auto& [database, log] : logs_) {
     if (!log.get_segments().empty()) {
-      const std::uint64_t byte_count = log.get_end() - log.get_start();
+      const std::uint64_t byte_count = get_log_bytes(database, log);
       totals.byte_count += byte_count;
       totals.largest_byte_count = std::max(totals.largest_byte_count, byte_count);
       totals.oldest_time = std::min(totals.oldest_time, log.get_segments().front().last_time);
@@ -136,12 +133,12 @@ LogExtent LogSet::get_extent(DatabaseId database) const {
     return {};
   }
   const DatabaseLog& log = entry->second;
-  return {log.get_oldest_position(), log.get_end() - log.get_start()};
+  return {log.get_oldest_position(), get_log_bytes(database, log), log.get_last_position()};
 }
 
 std::vector<SegmentFile> LogSet::list_files() const {
   const std::lock_guard guard(mutex_);
-  std::vector<SegmentFile> files;
+  std::vector<SegmentFile> files = fragments_.list_files();
   for (const auto& [database, log] : logs_) {
     const LogOffset synced_end = log.get_synced_end();
     for (const Segment& segment : log.get_segments()) {
@@ -164,8 +161,8 @@ RemovedHistory LogSet::apply_retention(const RetentionPolicy& policy) {
   const auto is_removable = [&](const Segment& segment) {
     return segment.last_sequence <= last_removable;
   };
-  const auto exceeds_limit = [&](const DatabaseLog& log) {
-    const std::uint64_t byte_count = log.get_end() - log.get_start();
+  const auto exceeds_limit = [&](DatabaseId database, const DatabaseLog& log) {
+    const std::uint64_t byte_count = get_log_bytes(database, log);
     const Segment& first = log.get_segments().front();
     return byte_count > policy.max_database_bytes ||
            (first.last_sequence <= policy.recent_after &&
@@ -177,35 +174,47 @@ RemovedHistory LogSet::apply_retention(const RetentionPolicy& policy) {
   RemovedHistory removed;
   std::vector<std::pair<Sequence, DatabaseId>> candidates;
   for (auto& [database, log] : logs_) {
+    total_bytes += get_log_bytes(database, log);
     const std::vector<Segment>& segments = log.get_segments();
-    while (!segments.empty() && is_removable(segments.front()) && exceeds_limit(log)) {
-      expire_first_segment(log, policy.recent_after, removed);
+    while (!segments.empty() && is_removable(segments.front()) && exceeds_limit(database, log)) {
+      expire_first_segment(database, policy.recent_after, removed);
     }
-    total_bytes += log.get_end() - log.get_start();
     for (std::size_t index = 0; index < segments.size() && is_removable(segments[index]); ++index) {
       candidates.emplace_back(segments[index].last_sequence, database);
     }
   }
   std::ranges::sort(candidates);
   for (auto candidate = candidates.begin();
-       candidate != candidates.end() && total_bytes > policy.max_total_bytes; ++candidate) {
-    DatabaseLog& log = logs_[candidate->second];
-    total_bytes -= log.get_segments().front().size;
-    expire_first_segment(log, policy.recent_after, removed);
+       candidate != candidates.end() && total_bytes - removed.byte_count > policy.max_total_bytes;
+       ++candidate) {
+    expire_first_segment(candidate->second, policy.recent_after, removed);
   }
   recount_totals();
   return removed;
 }
 
-void LogSet::expire_first_segment(DatabaseLog& log, Sequence recent_after,
+void LogSet::expire_first_segment(DatabaseId database, Sequence recent_after,
                                   RemovedHistory& removed) {
   TDB_PROBE("changelog.segment_expired");
+  DatabaseLog& log = logs_.at(database);
   const Segment& segment = log.get_segments().front();
+  const std::uint64_t byte_count =
+      segment.size + fragments_.release_commits(database, segment.last_sequence);
   removed_sequence_ = std::max(removed_sequence_, segment.last_sequence);
-  removed.byte_count += segment.size;
-  removed.recent_byte_count += segment.last_sequence > recent_after ? segment.size : 0;
+  removed.byte_count += byte_count;
+  removed.recent_byte_count += segment.last_sequence > recent_after ? byte_count : 0;
   may_have_unlisted_files_ = true;
   log.remove_first_segment();
+}
+
+bool LogSet::release_abandoned_fragments() {
+  const bool has_released = fragments_.release_abandoned();
+  may_have_unlisted_files_ |= has_released;
+  return has_released;
+}
+
+std::uint64_t LogSet::get_log_bytes(DatabaseId database, const DatabaseLog& log) const {
+  return log.get_end() - log.get_start() + fragments_.get_database_bytes(database);
 }
 
 void LogSet::recount_totals() {
@@ -240,10 +249,22 @@ LogFlush LogSet::begin_flush() {
       flush.writes.back().blocks.push_back(block);
     }
   }
+  // The stubs' log is the last one, and exists if there has been any fragment.
+  fragments_.encode_manifest(flush.manifest);
   return flush;
 }
 
-Result<void> LogSet::write_flush(const LogFlush& flush) {
+Result<void> LogSet::write_flush(LogFlush flush) {
+  TDB_TRY(fragments_.sync_files());
+  {
+    // An earlier flush may have been running when this one began.
+    const std::lock_guard guard(mutex_);
+    for (LogFlush::Write& write : flush.writes) {
+      const LogOffset synced_end = logs_[write.database].get_synced_end();
+      std::erase_if(write.blocks, [&](const Block& block) { return block.offset < synced_end; });
+    }
+  }
+  std::erase_if(flush.writes, [](const LogFlush::Write& write) { return write.blocks.empty(); });
   if (flush.writes.empty()) {
     return {};
   }
@@ -267,7 +288,7 @@ Result<void> LogSet::write_segments(const LogFlush& flush) {
   for (const LogFlush::Write& write : flush.writes) {
     TDB_ASSIGN(files.emplace_back(), file_system_.open_file(get_path(write.database, write.segment),
                                                             {.mode = OpenMode::kOpenOrCreate}));
-    TDB_TRY(write_blocks(*files.back(), write));
+    TDB_TRY(write_blocks(*files.back(), write.segment.offset, write.blocks));
     if (files.size() == kMaxOpenFiles || &write == &flush.writes.back()) {
       for (const std::unique_ptr<File>& file : files) {
         TDB_TRY(file->sync());
@@ -275,17 +296,15 @@ Result<void> LogSet::write_segments(const LogFlush& flush) {
       files.clear();
     }
   }
-  if (creates_file) {
-    TDB_TRY(file_system_.sync_directory(directory_));
-    TDB_TRY(file_system_.sync_directory(get_parent_path(directory_)));
-  }
-  return {};
+  return creates_file ? sync_log_directory(file_system_, directory_) : Result<void>();
 }
 
-Result<void> LogSet::remove_unlisted_files() {
+Result<void> LogSet::remove_unlisted_files(
+    absl::FunctionRef<Result<void>(const std::string& path)> remove_file) {
   if (!may_have_unlisted_files_) {
     return {};
   }
+  const std::unique_lock fragment_lock = fragments_.lock_files();
   absl::flat_hash_set<std::string> listed_names;
   for (SegmentFile& file : list_files()) {
     listed_names.insert(std::move(file.name));
@@ -294,7 +313,7 @@ Result<void> LogSet::remove_unlisted_files() {
     TDB_ASSIGN(const auto names, file_system_.list_directory(directory_));
     for (const std::string& name : names) {
       if (!listed_names.contains(name)) {
-        TDB_TRY(file_system_.remove_path(directory_ + "/" + name));
+        TDB_TRY(remove_file(directory_ + "/" + name));
       }
     }
     return {};

@@ -15,6 +15,7 @@
 #include "base/runtime.h"
 #include "base/sync.h"
 #include "changelog/database_log.h"
+#include "changelog/fragment_store.h"
 #include "changelog/record.h"
 
 namespace tenantdb::changelog {
@@ -40,6 +41,7 @@ struct RemovedHistory {
 struct LogExtent {
   LogPosition oldest_position{1};
   std::uint64_t byte_count = 0;
+  LogPosition last_position{};
 };
 
 struct LogTotals {
@@ -49,11 +51,6 @@ struct LogTotals {
 };
 
 std::string get_segment_name(DatabaseId database, LogPosition first_position);
-
-struct SegmentFile {
-  std::string name;
-  std::uint64_t size = 0;
-};
 
 // The logs' contents at one moment, to be made durable.
 struct LogFlush {
@@ -91,6 +88,10 @@ class LogSet {
   void publish(Sequence sequence) { published_.store(sequence, std::memory_order_release); }
   Sequence get_published_sequence() const { return published_.load(std::memory_order_acquire); }
 
+  FragmentStore& get_fragments() { return fragments_; }
+  const FragmentStore& get_fragments() const { return fragments_; }
+
+  // Without the fragments.
   std::uint64_t get_unsynced_bytes() const { return unsynced_bytes_; }
   LogTotals get_totals() const;
   std::uint64_t get_segment_count() const { return segment_count_; }
@@ -103,11 +104,15 @@ class LogSet {
 
   // The files stay until remove_unlisted_files().
   RemovedHistory apply_retention(const RetentionPolicy& policy);
+  // The same for the fragments of abandoned transactions. Returns whether there were any.
+  bool release_abandoned_fragments();
   LogFlush begin_flush();
   // Suspends. After an error, the next flush writes the same records again.
-  Result<void> write_flush(const LogFlush& flush);
-  // Requires: the last flush has succeeded and its manifest is durable. Suspends.
-  Result<void> remove_unlisted_files();
+  Result<void> write_flush(LogFlush flush);
+  // Requires: a manifest from after the last release of any file is durable. `remove_file` may
+  // block. Suspends.
+  Result<void> remove_unlisted_files(
+      absl::FunctionRef<Result<void>(const std::string& path)> remove_file);
 
   // For readers.
 
@@ -124,16 +129,18 @@ class LogSet {
   std::string get_path(DatabaseId database, const Segment& segment) const;
   Result<void> decode_manifest(std::string_view manifest);
   Result<void> write_segments(const LogFlush& flush);
-  void expire_first_segment(DatabaseLog& log, Sequence recent_after, RemovedHistory& removed);
-  // These two require `mutex_`.
+  // These require `mutex_`.
   void recount_totals();
   void set_pending_file_count(std::int64_t count);
+  void expire_first_segment(DatabaseId database, Sequence recent_after, RemovedHistory& removed);
+  std::uint64_t get_log_bytes(DatabaseId database, const DatabaseLog& log) const;
   Error make_removed_error(DatabaseId database, const DatabaseLog& log) const;
 
   Runtime& runtime_;
   FileSystem& file_system_;
   const std::string directory_;
   const SegmentLimits limits_;
+  FragmentStore fragments_;
   std::atomic<Sequence> published_{};
   std::atomic<std::uint64_t> unsynced_bytes_ = 0;
   std::atomic<std::uint64_t> segment_count_ = 0;

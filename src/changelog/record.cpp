@@ -2,20 +2,36 @@
 
 #include "base/coding.h"
 #include "base/hash.h"
+#include "changelog/fragment.h"
 
 namespace tenantdb::changelog {
 namespace {
 
-constexpr std::uint16_t kRecordVersion = 1;
+// Version 2 adds receipts, fragments and staged commits to the same layout.
+constexpr std::uint16_t kRecordVersion = 2;
 
 // A mutation starts with one byte: its kind, and for a write, which images follow.
 constexpr std::uint8_t kKindMask = 0x3f;
 constexpr std::uint8_t kHasBefore = 0x40;
 constexpr std::uint8_t kHasAfter = 0x80;
 
-std::uint64_t compute_record_hash(const char* header, std::uint64_t body_hash) {
-  const std::string_view bytes(header, kRecordHeaderBytes);
+std::uint64_t compute_record_hash(RecordHeader header, std::uint64_t body_hash) {
+  if (header.is_fragment()) {
+    header.size = kFragmentStubBytes;
+  }
+  const std::string_view bytes(reinterpret_cast<const char*>(&header), sizeof header);
   return compute_hash64(bytes.substr(sizeof RecordHeader::hash), body_hash);
+}
+
+bool has_valid_hash(const RecordHeader& header, std::string_view bytes) {
+  if (header.is_fragment() && bytes.size() != kFragmentStubBytes) {
+    if (bytes.size() < kFragmentStubBytes || get_fragment_header(bytes).payload_hash !=
+                                                 compute_hash64(bytes.substr(kFragmentStubBytes))) {
+      return false;
+    }
+    bytes = bytes.substr(0, kFragmentStubBytes);
+  }
+  return header.hash == compute_record_hash(header, hash_record_body(bytes));
 }
 
 template <typename Visitor>
@@ -50,6 +66,7 @@ Mutation read_mutation(ByteReader& reader) {
       break;
     case Mutation::Kind::kAnnotation:
     case Mutation::Kind::kReceipt:
+    case Mutation::Kind::kStagedWrites:
       mutation.annotation = reader.read_length_prefixed();
       break;
     default:
@@ -69,6 +86,9 @@ std::vector<DatabaseId> Record::get_databases() const {
 
 Result<void> Record::visit_mutations(
     absl::FunctionRef<Result<void>(const Mutation&)> visitor) const {
+  if (header.is_fragment()) {
+    return {};
+  }
   ByteReader reader(bytes.substr(kRecordHeaderBytes));
   read_databases(reader, [](DatabaseId) {});
   while (!reader.empty()) {
@@ -92,7 +112,7 @@ Result<Record> parse_record(std::string_view& input) {
                       input.size());
   }
   const std::string_view bytes = input.substr(0, header.size);
-  if (header.hash != compute_record_hash(bytes.data(), hash_record_body(bytes))) {
+  if (!has_valid_hash(header, bytes)) {
     return make_error(ErrorCode::kCorruption, "change record hash mismatch: sequence={} size={}",
                       to_number(header.sequence), header.size);
   }
@@ -101,9 +121,9 @@ Result<Record> parse_record(std::string_view& input) {
 }
 
 Result<void> check_record_version(const RecordHeader& header) {
-  if (header.version != kRecordVersion) {
+  if (header.version == 0 || header.version > kRecordVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "unknown change record format: sequence={} version={} expected_version={}",
+                      "unknown change record format: sequence={} version={} max_version={}",
                       to_number(header.sequence), header.version, kRecordVersion);
   }
   return {};
@@ -149,6 +169,7 @@ void append_mutation(std::string& output, const Mutation& mutation) {
       break;
     case Mutation::Kind::kAnnotation:
     case Mutation::Kind::kReceipt:
+    case Mutation::Kind::kStagedWrites:
       append_length_prefixed(output, mutation.annotation);
       break;
   }
@@ -161,9 +182,8 @@ std::uint64_t hash_record_body(std::string_view record) {
 void seal_record(std::span<char> record, RecordHeader& header, std::uint64_t body_hash) {
   header.size = record.size();
   header.version = kRecordVersion;
+  header.hash = compute_record_hash(header, body_hash);
   store_fixed(record.data(), header);
-  header.hash = compute_record_hash(record.data(), body_hash);
-  store_fixed(record.data(), header.hash);
 }
 
 }  // namespace tenantdb::changelog

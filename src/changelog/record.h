@@ -48,7 +48,9 @@ struct Head {
 struct RecordHeader {
   enum Flag : std::uint8_t {
     kLastPart = 1,
-    kBulk = 2,  // The commit may not fit in memory.
+    kBulk = 2,      // The commit may not fit in memory. Only version 1 has such commits.
+    kFragment = 4,  // See fragment.h. It has neither databases nor mutations.
+    kStaged = 8,    // The commit's writes are in fragments. It has one record for each database.
   };
 
   std::uint64_t hash = 0;  // Of all other bytes of the record, and so of the account's history.
@@ -67,6 +69,9 @@ struct RecordHeader {
 
   bool is_last_part() const { return (flags & kLastPart) != 0; }
   bool is_bulk() const { return (flags & kBulk) != 0; }
+  bool is_fragment() const { return (flags & kFragment) != 0; }
+  bool is_staged() const { return (flags & kStaged) != 0; }
+  bool ends_commit() const { return is_last_part() && !is_fragment(); }
   RecordIndex get_index() const { return {sequence, part}; }
   RecordIndex get_next_index() const {
     return is_last_part() ? RecordIndex::get_first_after(sequence)
@@ -83,6 +88,7 @@ struct Mutation {
     kRaiseCounter,  // Uses space and counter.
     kAnnotation,    // Uses annotation.
     kReceipt,       // Uses annotation. It describes the whole commit, not this database.
+    kStagedWrites,  // Uses annotation, which holds encoded StagedWrites.
   };
 
   Kind kind = Kind::kWrite;

@@ -9,6 +9,8 @@
 #include "base/probe.h"
 #include "base/sync.h"
 #include "engine/generation.h"
+#include "engine/pending_ingestion.h"
+#include "engine/prepared_files.h"
 #include "engine/rocksdb/instance.h"
 #include "engine/rocksdb/sst_builder.h"
 
@@ -56,6 +58,7 @@ class LayeredEngine final : public Engine {
       : resources_(resources), directory_(std::move(directory)) {}
 
   ~LayeredEngine() override {
+    fail_pending_reads({ErrorCode::kNotOwner, "the engine has closed: directory=" + directory_});
     if (instance_ != nullptr) {
       instance_->retire();
     }
@@ -106,27 +109,35 @@ class LayeredEngine final : public Engine {
     generation_->layers.active->truncate(to_number(staged_sequence_.load()));
   }
 
-  Result<void> ingest(Sequence sequence, std::string_view metadata,
-                      absl::FunctionRef<Result<void>(Writer&)> fill) override {
-    const std::lock_guard guard(flush_mutex_);
-    Generation::Layers layers = generation_->layers;
-    TDB_CHECK(sequence > staged_sequence_ && staged_sequence_ == layers.disk_sequence,
-              "sequence={} staged_sequence={} flushed_sequence={}", to_number(sequence),
-              to_number(staged_sequence_.load()), to_number(layers.disk_sequence));
-    TDB_ASSIGN(layers.disk, write_to_disk(sequence, metadata, fill));
-    layers.disk_sequence = sequence;
-    layers.cache_owner = resources_.row_cache.create_owner();
-    install_generation(std::move(layers));
-    return {};
+  void stage_files(Sequence sequence, const PreparedFiles& files) override {
+    auto pending = std::make_shared<PendingIngestion>(sequence, files.get_written_ranges());
+    {
+      const std::lock_guard guard(generation_lock_);
+      TDB_CHECK(pending_ == nullptr, "sequence={} pending_sequence={}", to_number(sequence),
+                to_number(pending_->get_sequence()));
+      pending_ = std::move(pending);
+      pending_paths_ = files.get_paths();
+    }
+    stage(sequence, [&](Writer& writer) {
+      for (const OwnedKeyRange& range : files.get_erased_ranges()) {
+        writer.erase_range(range.view());
+      }
+    });
+  }
+
+  void fail_pending_reads(const Error& error) override {
+    if (const auto pending = find_pending_ingestion(staged_sequence_)) {
+      pending->set_outcome(error);
+    }
   }
 
   Snapshot get_snapshot() const override {
     const std::lock_guard guard(generation_lock_);
-    return {generation_, published_sequence_.load(std::memory_order_acquire)};
+    return {generation_, published_sequence_.load(std::memory_order_acquire), pending_};
   }
   Snapshot get_latest() const override {
     const std::lock_guard guard(generation_lock_);
-    return {generation_, staged_sequence_.load(std::memory_order_acquire)};
+    return {generation_, staged_sequence_.load(std::memory_order_acquire), pending_};
   }
   Sequence get_staged_sequence() const override { return staged_sequence_; }
   Sequence get_published_sequence() const override { return published_sequence_; }
@@ -141,16 +152,17 @@ class LayeredEngine final : public Engine {
     TDB_CHECK(through >= get_flushed_sequence() && through <= published_sequence_,
               "through={} flushed_sequence={} published_sequence={}", to_number(through),
               to_number(get_flushed_sequence()), to_number(published_sequence_.load()));
+    // Reads may be waiting for an ingestion, so it does not queue for a permit.
+    if (const std::shared_ptr<PendingIngestion> pending = find_pending_ingestion(through)) {
+      TDB_CHECK(through == pending->get_sequence(), "through={} pending_sequence={}",
+                to_number(through), to_number(pending->get_sequence()));
+      TDB_TRY(flush_memtable(through, metadata, pending_paths_));
+      pending->set_outcome(generation_);
+      return {};
+    }
     resources_.flush_permits.acquire();
     const absl::Cleanup release_permit = [&] { resources_.flush_permits.release(); };
-    TDB_TRY(ensure_writable());
-    freeze_memtable(through);
-    Result<void> status =
-        resources_.runtime.run_blocking([&] { return flush_frozen_memtable(metadata); });
-    if (!status.ok()) {
-      unfreeze_memtable();
-    }
-    return status;
+    return flush_memtable(through, metadata, {});
   }
 
   std::size_t get_unflushed_bytes() const override {
@@ -200,6 +212,12 @@ class LayeredEngine final : public Engine {
   }
 
  private:
+  // Returns null unless a commit up to `through` awaits its ingestion.
+  std::shared_ptr<PendingIngestion> find_pending_ingestion(Sequence through) const {
+    const std::lock_guard guard(generation_lock_);
+    return pending_ != nullptr && pending_->get_sequence() <= through ? pending_ : nullptr;
+  }
+
   // Requires: `write_lock_`.
   void update_unflushed_bytes() {
     const Generation::Layers& layers = generation_->layers;
@@ -231,8 +249,8 @@ class LayeredEngine final : public Engine {
       const std::lock_guard guard(generation_lock_);
       generation_.swap(generation);
       flushed_sequence_ = generation_->layers.disk_sequence;
-      if (flushed_sequence_ > staged_sequence_) {
-        published_sequence_ = staged_sequence_ = flushed_sequence_.load();
+      if (pending_ != nullptr && pending_->get_sequence() <= flushed_sequence_) {
+        pending_.reset();
       }
     }
     update_unflushed_bytes();
@@ -280,21 +298,32 @@ class LayeredEngine final : public Engine {
     install_with_newer_commits(std::move(layers), through);
   }
 
-  Result<void> flush_frozen_memtable(std::string_view metadata) {
+  Result<void> flush_memtable(Sequence through, std::string_view metadata,
+                              std::span<const std::string> prepared_paths) {
+    TDB_TRY(ensure_writable());
+    freeze_memtable(through);
+    Result<void> status = resources_.runtime.run_blocking(
+        [&] { return flush_frozen_memtable(metadata, prepared_paths); });
+    if (!status.ok()) {
+      unfreeze_memtable();
+    }
+    return status;
+  }
+
+  Result<void> flush_frozen_memtable(std::string_view metadata,
+                                     std::span<const std::string> prepared_paths) {
     const Generation::Layers previous = generation_->layers;
     Generation::Layers layers = previous;
-    const bool has_tombstones = layers.frozen->get_newest_tombstone() != nullptr;
-    if (has_tombstones) {
+    const bool invalidates_caches =
+        layers.frozen->get_newest_tombstone() != nullptr || !prepared_paths.empty();
+    if (invalidates_caches) {
       layers.cache_owner = resources_.row_cache.create_owner();
     }
-    TDB_ASSIGN(layers.disk, write_to_disk(layers.frozen_sequence, metadata, [&](Writer& writer) {
-                 write_frozen_memtable(layers, writer);
-                 return Result<void>();
-               }));
+    TDB_ASSIGN(layers.disk, write_to_disk(layers, metadata, prepared_paths));
     layers.disk_sequence = layers.frozen_sequence;
     layers.frozen.reset();
     install_generation(std::move(layers));
-    if (previous.disk != nullptr && !has_tombstones) {
+    if (previous.disk != nullptr && !invalidates_caches) {
       keep_unchanged_pages(previous);
     }
     return {};
@@ -336,11 +365,13 @@ class LayeredEngine final : public Engine {
   }
 
   Result<std::shared_ptr<const DiskSnapshot>> write_to_disk(
-      Sequence sequence, std::string_view metadata, absl::FunctionRef<Result<void>(Writer&)> fill) {
+      const Generation::Layers& layers, std::string_view metadata,
+      std::span<const std::string> prepared_paths) {
     TDB_TRY(ensure_writable());
-    SstBuilder builder(*instance_, sequence, metadata);
-    TDB_TRY(fill(builder));
-    if (const Result<void> status = builder.finish(); !status.ok()) {
+    SstBuilder builder(*instance_);
+    builder.write_state(layers.frozen_sequence, metadata);
+    write_frozen_memtable(layers, builder);
+    if (const Result<void> status = builder.ingest_files(prepared_paths); !status.ok()) {
       // The MANIFEST may hold a record whose sync failed. A new instance will rewrite it.
       TDB_PROBE("engine.flush_failed");
       instance_->retire();
@@ -377,6 +408,8 @@ class LayeredEngine final : public Engine {
   std::atomic<std::size_t> unflushed_bytes_ = 0;
   alignas(64) mutable SpinLock generation_lock_;
   std::shared_ptr<const Generation> generation_;
+  std::shared_ptr<PendingIngestion> pending_;   // Guarded by `generation_lock_`.
+  std::span<const std::string> pending_paths_;  // Constant while `pending_` is set.
   std::atomic<Sequence> staged_sequence_{};
   std::atomic<Sequence> published_sequence_{};
 

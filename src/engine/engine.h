@@ -18,6 +18,8 @@
 
 namespace tenantdb::engine {
 
+class PreparedFiles;
+
 // Receives the writes of one commit. Keys must not be empty.
 class Writer {
  public:
@@ -51,7 +53,7 @@ using FileFilter = absl::FunctionRef<bool(std::string_view name)>;
 // The engine never flushes by itself: the caller watches get_unflushed_bytes(), and stores a blob
 // of its own metadata with each flush.
 //
-// Thread-safe, but the caller orders stage(), ingest() and discard_staged() among themselves.
+// Thread-safe, but the caller orders stage(), stage_files() and discard_staged() among themselves.
 // Functions that touch the disk suspend the calling task and never block its thread.
 class Engine {
  public:
@@ -68,11 +70,14 @@ class Engine {
   virtual void publish(Sequence sequence) = 0;
   // Removes the commits that are staged and not published.
   virtual void discard_staged() = 0;
-  // Writes a commit of any size straight to SST files, in bounded memory, and makes it durable and
-  // published atomically. `fill` may suspend; it writes keys in ascending order. After an error the
-  // commit is not visible, may be on disk, and may be repeated. Requires: all commits are flushed.
-  virtual Result<void> ingest(Sequence sequence, std::string_view metadata,
-                              absl::FunctionRef<Result<void>(Writer&)> fill) = 0;
+  // As stage(), in constant time, for a commit whose files are finished. The caller must next flush
+  // through exactly `sequence`, which ingests the files; reads of their key ranges wait for that.
+  // The caller keeps `files` until then. Requires: no other ingestion is pending, and the commit is
+  // never discarded.
+  virtual void stage_files(Sequence sequence, const PreparedFiles& files) = 0;
+  // Makes the reads that need a pending ingestion fail with `error`, until it succeeds.
+  // Requires: no flush is running.
+  virtual void fail_pending_reads(const Error& error) = 0;
 
   virtual Snapshot get_snapshot() const = 0;
   virtual Snapshot get_latest() const = 0;

@@ -7,6 +7,7 @@
 
 #include "base/task.h"
 #include "engine/generation.h"
+#include "engine/pending_ingestion.h"
 #include "engine/rocksdb/disk_cursor.h"
 
 namespace tenantdb::engine {
@@ -145,6 +146,48 @@ class MergingCursor final : public Cursor {
   std::uint64_t step_count_ = 0;
 };
 
+// Moves to the generation after a pending ingestion once a range needs that commit's files.
+class IngestionAwareCursor final : public Cursor {
+ public:
+  IngestionAwareCursor(std::shared_ptr<const Generation> generation, Sequence sequence,
+                       ScanKind kind, std::shared_ptr<PendingIngestion> pending)
+      : sequence_(sequence),
+        kind_(kind),
+        pending_(std::move(pending)),
+        cursor_(std::in_place, std::move(generation), sequence, kind) {}
+
+  void reset(KeyRange range, Direction direction) override {
+    must_wait_ = pending_ != nullptr && pending_->overlaps_range(range);
+    range_ = {std::string(range.lower), std::string(range.upper)};
+    direction_ = direction;
+    cursor_->reset(range_.view(), direction);
+  }
+
+  Result<bool> next() override {
+    if (must_wait_) {
+      TDB_ASSIGN(auto generation, pending_->wait_for_generation());
+      cursor_.emplace(std::move(generation), sequence_, kind_).reset(range_.view(), direction_);
+      pending_.reset();
+      must_wait_ = false;
+    }
+    Result<bool> has_key = cursor_->next();
+    key_ = cursor_->key();
+    value_ = cursor_->value();
+    return has_key;
+  }
+
+  Sequence get_newest_sequence() const override { return cursor_->get_newest_sequence(); }
+
+ private:
+  const Sequence sequence_;
+  const ScanKind kind_;
+  std::shared_ptr<PendingIngestion> pending_;
+  std::optional<MergingCursor> cursor_;
+  OwnedKeyRange range_;
+  Direction direction_ = Direction::kForward;
+  bool must_wait_ = false;
+};
+
 // Copies the rows around `key` into the row cache. Each costs a small fraction of a point read, so
 // an account that has just been opened warms up sooner.
 Result<void> read_ahead(const Generation& generation, std::string_view key,
@@ -228,6 +271,12 @@ Result<Snapshot::Lookup> get_from_disk(const Generation& generation, HashedKey k
 
 }  // namespace
 
+Snapshot::Snapshot(std::shared_ptr<const Generation> generation, Sequence sequence,
+                   const std::shared_ptr<PendingIngestion>& pending)
+    : generation_(std::move(generation)),
+      sequence_(sequence),
+      pending_(pending != nullptr && pending->get_sequence() <= sequence ? pending : nullptr) {}
+
 Sequence Snapshot::get_flushed_sequence() const {
   return generation_->layers.disk_sequence;
 }
@@ -238,6 +287,10 @@ std::size_t Snapshot::get_memtable_bytes() const {
 
 Result<Snapshot::Lookup> Snapshot::get(std::string_view key, std::string& buffer,
                                        std::size_t table_prefix_size) const {
+  if (pending_ != nullptr && pending_->contains_key(key)) [[unlikely]] {
+    TDB_ASSIGN(auto generation, pending_->wait_for_generation());
+    return Snapshot(std::move(generation), sequence_).get(key, buffer, table_prefix_size);
+  }
   const HashedKey hashed_key = hash_key(key, generation_->resources.hash_seed);
   generation_->resources.row_cache.prefetch_set(generation_->layers.cache_owner.id, hashed_key);
   bool is_in_memory = false;
@@ -260,6 +313,9 @@ Result<Snapshot::Lookup> Snapshot::get(std::string_view key, std::string& buffer
 }
 
 std::unique_ptr<Cursor> Snapshot::create_cursor(ScanKind kind) const {
+  if (pending_ != nullptr) {
+    return std::make_unique<IngestionAwareCursor>(generation_, sequence_, kind, pending_);
+  }
   return std::make_unique<MergingCursor>(generation_, sequence_, kind);
 }
 
@@ -274,14 +330,14 @@ std::optional<Snapshot> Snapshot::rewind(Sequence sequence) const {
   if (sequence < generation_->layers.disk_sequence || sequence > sequence_) {
     return std::nullopt;
   }
-  return Snapshot(generation_, sequence);
+  return Snapshot(generation_, sequence, pending_);
 }
 
 bool Snapshot::may_differ_from(const Snapshot& earlier, KeyRange range) const {
   if (sequence_ == earlier.sequence_) {
     return false;
   }
-  if (generation_ != earlier.generation_) {
+  if (generation_ != earlier.generation_ || pending_ != earlier.pending_) {
     return true;
   }
   const MemoryLayer active = get_memory_layers(*generation_, sequence_).front();

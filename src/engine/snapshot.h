@@ -16,6 +16,7 @@
 namespace tenantdb::engine {
 
 struct Generation;
+class PendingIngestion;
 
 enum class ScanKind : std::uint8_t {
   // Reads SST files in large batches outside the event loop, and leaves the block cache as it is.
@@ -59,8 +60,9 @@ class Snapshot {
   };
 
   Snapshot() = default;
-  Snapshot(std::shared_ptr<const Generation> generation, Sequence sequence)
-      : generation_(std::move(generation)), sequence_(sequence) {}
+  // `pending` is a commit that `generation` lacks, or null.
+  Snapshot(std::shared_ptr<const Generation> generation, Sequence sequence,
+           const std::shared_ptr<PendingIngestion>& pending = nullptr);
 
   explicit operator bool() const { return generation_ != nullptr; }
   Sequence get_sequence() const { return sequence_; }
@@ -91,6 +93,7 @@ class Snapshot {
  private:
   std::shared_ptr<const Generation> generation_;
   Sequence sequence_{};
+  std::shared_ptr<PendingIngestion> pending_;  // Null unless the snapshot includes that commit.
 };
 
 }  // namespace tenantdb::engine

@@ -36,7 +36,8 @@ struct CopyKey {
   }
 };
 
-// sequenced >= durable >= committed >= applied. All count complete commits only.
+// sequenced >= durable >= committed >= applied. All count complete commits, and fragments
+// (changelog/fragment.h).
 struct Progress {
   Head sequenced;        // The end of this copy's log.
   Sequence durable{};    // Synced on this server.
@@ -226,6 +227,10 @@ class Account {
   // One database's change log, from `first` on. Keeps the account open.
   virtual Result<std::unique_ptr<changelog::Reader>> open_log(DatabaseId database,
                                                               LogPosition first) = 0;
+  // Visits an applied record of a CommitStream as open_log() returns it: a staged commit's record
+  // is followed by parts with its writes.
+  virtual Result<void> visit_expanded(const changelog::Record& record,
+                                      changelog::RecordVisitor visitor) = 0;
   virtual std::unique_ptr<RetentionPin> pin_history(Sequence after) = 0;
   // As of the applied commit. Both open the account.
   virtual Result<AccountContents> get_contents() = 0;

@@ -38,6 +38,15 @@ struct Annotation {
   std::string bytes;
 };
 
+class Gate;
+
+// A transaction's changes after CommitPipeline::stage_changes().
+class StagedChanges {
+ public:
+  // Abandons them unless their commit has been sequenced. That passes the gate, and may suspend.
+  virtual ~StagedChanges() = default;
+};
+
 // What a transaction commits. It has a change, a drop or an annotation, or it raises a counter. No
 // change, counter or dropped space lies in a dropped space or database. All spans are sorted.
 struct CommitRequest {
@@ -57,6 +66,7 @@ struct CommitRequest {
   // published. It never suspends.
   absl::FunctionRef<void(Sequence)> on_sequenced;
   std::uint64_t max_data_bytes = UINT64_MAX;  // See CommitLimits.
+  StagedChanges* staged = nullptr;            // The result of stage_changes() for this request.
 };
 
 // What transactions need from the layer that orders, logs and applies an account's commits.
@@ -72,8 +82,13 @@ class CommitPipeline {
   // for it.
   virtual Result<void> admit_commit(std::uint64_t byte_count,
                                     std::uint64_t max_commits_per_second) = 0;
-  // Prepares and sequences the commit, and stages it in the engine unless it is spilled. After an
-  // error nothing has been sequenced. A fence waits for this call.
+  // Makes a large transaction's changes durable on all copies, without any effect, while other
+  // commits go on. Returns null for a transaction that needs no staging. A fence of `gate` waits
+  // only for one fragment. The request's receipt may be set afterwards.
+  virtual Result<std::unique_ptr<StagedChanges>> stage_changes(const CommitRequest& request,
+                                                               Gate& gate) = 0;
+  // Prepares and sequences the commit, after which locking reads see it. After an error it has not
+  // been sequenced. A fence waits for this call.
   virtual Result<Sequence> sequence_commit(const CommitRequest& request) = 0;
   // Returns once the commit is durable and published in the engine, or with kOutcomeUnknown.
   virtual Result<void> wait_until_applied(Sequence sequence) = 0;

@@ -32,6 +32,10 @@ struct StoreOptions {
   std::uint64_t account_flush_bytes = std::uint64_t{64} << 20;
   // An account's unapplied records beyond this size overflow to disk.
   std::uint64_t account_queue_bytes = std::uint64_t{16} << 20;
+  // A transaction of this size is staged ahead of its commit, as is every spilled one.
+  std::uint64_t min_staged_bytes = std::uint64_t{4} << 20;
+  // The largest payload of a fragment; at most changelog::kPartBytes.
+  std::size_t fragment_bytes = changelog::kPartBytes;
   // Bytes per second of one account's large commits, while other accounts commit small ones. 0
   // removes the limit.
   std::uint64_t large_commit_rate = std::uint64_t{32} << 20;
@@ -140,8 +144,10 @@ class Store {
                                                                 std::uint64_t file_count) = 0;
 
   // Starts a replay (txn/replay.h) in scratch space, from a directory with a snapshot's files,
-  // which it does not change, or from the empty account if `snapshot_directory` is empty.
-  virtual Result<std::unique_ptr<Replay>> open_replay(const std::string& snapshot_directory) = 0;
+  // which it does not change, or from the empty account if `snapshot_directory` is empty. `source`
+  // supplies the writes of staged commits, and must outlive the result.
+  virtual Result<std::unique_ptr<Replay>> open_replay(Account& source,
+                                                      const std::string& snapshot_directory) = 0;
 };
 
 }  // namespace tenantdb::txn

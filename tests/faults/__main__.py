@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--fault-seconds", type=float, default=3, help="how long each fault lasts")
     add("--servers", type=int, default=3)
     add("--copies", type=int, choices=[1, 2], default=2)
+    add("--stage-all", action="store_true", help="stage every transaction as if it were large")
     add("--max-stall", type=float, help="fail if a client stalls longer, except in multiple faults")
     add("--cluster", type=Path, help="use this running cluster, whose faults come from elsewhere")
     add("--server-names", nargs="+", default=[], help="use only these; the first must survive")
@@ -74,7 +75,8 @@ def run_on_local_cluster(arguments: argparse.Namespace) -> list[str]:
     if use_firewall := any(kind in NETWORK_FAULTS for kind in kinds):
         enable_private_loopback()
     with closing(Cluster(
-        arguments.directory / "cluster", arguments.servers, arguments.copies, etcd_member_count=3
+        arguments.directory / "cluster", arguments.servers, arguments.copies, etcd_member_count=3,
+        settings={"storage.min_staged_size": 0} if arguments.stage_all else None,
     )) as cluster:
         injector = FaultInjector(cluster, arguments.seed, use_firewall)
         injector.start_members()

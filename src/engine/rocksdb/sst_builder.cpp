@@ -16,8 +16,9 @@ constexpr std::size_t kStepsPerYield = 64;
 
 }  // namespace
 
-SstBuilder::SstBuilder(Instance& instance, Sequence sequence, std::string_view metadata)
-    : instance_(instance) {
+SstBuilder::SstBuilder(Instance& instance) : instance_(instance) {}
+
+void SstBuilder::write_state(Sequence sequence, std::string_view metadata) {
   std::string value;
   append_fixed(value, sequence);
   write(kStateKey, value.append(metadata));
@@ -54,9 +55,17 @@ void SstBuilder::erase_range(KeyRange range) {
   erased_ranges_.push_back({std::string(range.lower), std::string(range.upper)});
 }
 
-Result<void> SstBuilder::finish() {
+Result<void> SstBuilder::finish_files() {
   TDB_TRY(status_);
-  return instance_.get_resources().runtime.run_blocking([&] { return ingest_files(); });
+  return instance_.get_resources().runtime.run_blocking([&]() -> Result<void> {
+    TDB_TRY(write_buffer());
+    return finish_file();
+  });
+}
+
+Result<void> SstBuilder::ingest_files(std::span<const std::string> newer_paths) {
+  return instance_.get_resources().runtime.run_blocking(
+      [&] { return link_and_ingest(newer_paths); });
 }
 
 void SstBuilder::yield_thread_periodically() {
@@ -65,14 +74,17 @@ void SstBuilder::yield_thread_periodically() {
   }
 }
 
-Result<void> SstBuilder::open_file() {
+const std::string& SstBuilder::add_path() {
   // A unique name, because a leftover file may be a hard link to a live one.
-  paths_.push_back(fmt::format("{}/{:016x}{}", instance_.get_directory(),
-                               instance_.get_resources().runtime.generate_random(),
-                               kStagingSuffix));
+  return paths_.emplace_back(fmt::format("{}/{:016x}{}", instance_.get_directory(),
+                                         instance_.get_resources().runtime.generate_random(),
+                                         kStagingSuffix));
+}
+
+Result<void> SstBuilder::open_file() {
   file_ = std::make_unique<rocksdb::SstFileWriter>(rocksdb::EnvOptions(), instance_.get_options(),
                                                    nullptr, /*invalidate_page_cache=*/false);
-  return instance_.check(file_->Open(paths_.back()));
+  return instance_.check(file_->Open(add_path()));
 }
 
 Result<void> SstBuilder::finish_file() {
@@ -109,11 +121,13 @@ Result<void> SstBuilder::write_tombstone_file() {
   return finish_file();
 }
 
-Result<void> SstBuilder::ingest_files() {
-  TDB_TRY(write_buffer());
-  TDB_TRY(finish_file());
+Result<void> SstBuilder::link_and_ingest(std::span<const std::string> newer_paths) {
+  TDB_TRY(finish_files());
   if (!erased_ranges_.empty()) {
     TDB_TRY(write_tombstone_file());
+  }
+  for (const std::string& path : newer_paths) {
+    TDB_TRY(instance_.get_resources().file_system.link_file(path, add_path()));
   }
   TDB_TRY(instance_.ingest_files(paths_));
   paths_.clear();

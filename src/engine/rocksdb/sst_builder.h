@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,26 +20,35 @@ namespace tenantdb::engine {
 class Instance;
 
 // Writes an ascending stream of keys to new SST files and ingests them as one atomic change. It
-// buffers the stream and suspends while it writes a buffer. finish() reports the first error.
+// buffers the stream and suspends while it writes a buffer. Finishing or
+// ingesting reports the first error.
 class SstBuilder final : public Writer {
  public:
-  SstBuilder(Instance& instance, Sequence sequence, std::string_view metadata);
+  explicit SstBuilder(Instance& instance);
   // Removes files that were not ingested. Suspends.
   ~SstBuilder();
 
   void write(std::string_view key, std::optional<std::string_view> value) override;
   void erase_range(KeyRange range) override;
-  // After an error, the instance may or may not contain the change.
-  Result<void> finish();
+  // Requires: no key has been written.
+  void write_state(Sequence sequence, std::string_view metadata);
+  // Completes and syncs the files.
+  Result<void> finish_files();
+  const std::vector<std::string>& get_paths() const { return paths_; }
+  // Ingests the files together with links to `newer_paths`, whose keys override theirs. After an
+  // error, the instance may or may not contain the change.
+  Result<void> ingest_files(std::span<const std::string> newer_paths);
 
  private:
+  const std::string& add_path();
+
   // These block.
   void yield_thread_periodically();
   Result<void> open_file();
   Result<void> finish_file();
   Result<void> write_buffer();
   Result<void> write_tombstone_file();
-  Result<void> ingest_files();
+  Result<void> link_and_ingest(std::span<const std::string> newer_paths);
 
   Instance& instance_;
   std::size_t step_count_ = 0;

@@ -102,7 +102,7 @@ class Restore {
     TDB_TRY(feed.feed_commits(end, [&](std::string_view records) -> Result<void> {
       while (!records.empty()) {
         const changelog::Record record = changelog::take_record(records);
-        if (record.header.is_last_part()) {
+        if (record.header.ends_commit()) {
           TDB_ASSIGN(const bool is_restore, sql::is_restore_record(record));
           TDB_TRY(search.add_commit({record.header.sequence, record.header.time}, is_restore));
         }

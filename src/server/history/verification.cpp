@@ -99,7 +99,7 @@ class Verification {
   }
 
   void count_commit(const changelog::RecordHeader& header) {
-    commit_count_ += header.is_last_part() ? 1 : 0;
+    commit_count_ += header.ends_commit() ? 1 : 0;
   }
 
   // Returns the copy's contents, which a full scan has confirmed, with the replay at that sequence.
@@ -165,7 +165,7 @@ class Verification {
 
   Result<void> open_replay(const std::string& snapshot_directory, Sequence sequence) {
     TDB_ASSIGN(feed_, CommitFeed::open(*copy_.account, sequence));
-    TDB_ASSIGN(replay_, server_.store.open_replay(snapshot_directory));
+    TDB_ASSIGN(replay_, server_.store.open_replay(*copy_.account, snapshot_directory));
     return {};
   }
 

@@ -185,7 +185,7 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::start_sequencer(
     return Error{ErrorCode::kUnavailable, "the account is recovering: " + redone.error().message};
   }
   TDB_TRY(redone);
-  sequencer->begin_term(term);
+  TDB_TRY(sequencer->begin_term(term));
   sequencer->get_transactions().get_replay_barrier().set_ownership_start(ownership_start_time_);
   return sequencer;
 }
@@ -351,6 +351,10 @@ Result<std::unique_ptr<CommitStream>> AccountCopy::open_stream(Sequence after, S
 Result<std::unique_ptr<changelog::Reader>> AccountCopy::open_log(DatabaseId database,
                                                                  LogPosition first) {
   return txn::open_log(get_history(), database, first);
+}
+
+Result<void> AccountCopy::visit_expanded(const changelog::Record& record, RecordVisitor visitor) {
+  return txn::visit_expanded(get_history(), record, visitor);
 }
 
 std::unique_ptr<RetentionPin> AccountCopy::pin_history(Sequence after) {

@@ -71,6 +71,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Result<std::unique_ptr<CommitStream>> open_stream(Sequence after, StreamEnd end) override;
   Result<std::unique_ptr<changelog::Reader>> open_log(DatabaseId database,
                                                       LogPosition first) override;
+  Result<void> visit_expanded(const changelog::Record& record, RecordVisitor visitor) override;
   std::unique_ptr<RetentionPin> pin_history(Sequence after) override;
   Result<AccountContents> get_contents() override;
   Result<engine::Snapshot> get_snapshot() override;

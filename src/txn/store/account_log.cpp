@@ -129,7 +129,9 @@ Result<void> AccountLog::append(std::string records, const LogEnd& new_end, cons
   TDB_CHECK(chunk.first == end_.get_next_index(), "sequence={} last_sequence={}",
             to_number(chunk.first.sequence), to_number(end_.head.sequence));
   if (term != nullptr) {
-    owner_commit_count_ += to_number(new_end.head.sequence) - to_number(end_.head.sequence);
+    if (!load_fixed<changelog::RecordHeader>(chunk.bytes->data()).is_fragment()) {
+      owner_commit_count_ += to_number(new_end.head.sequence) - to_number(end_.head.sequence);
+    }
     if (!requires_acknowledgement_) {
       decided_ = new_end.head.sequence;
     }

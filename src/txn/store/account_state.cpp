@@ -8,7 +8,8 @@ namespace {
 
 using changelog::Mutation;
 
-constexpr std::uint64_t kMetadataVersion = 1;
+// Version 2 adds the fragment files to the change logs' manifest.
+constexpr std::uint64_t kMetadataVersion = 2;
 constexpr std::uint64_t kKeysPerYield = 256;
 
 Result<absl::btree_map<Space, SpaceTotals>> scan_totals(const engine::Snapshot& snapshot,
@@ -27,7 +28,8 @@ Result<absl::btree_map<Space, SpaceTotals>> scan_totals(const engine::Snapshot& 
                         cursor->key().size());
     }
     const Space space = get_key_space(cursor->key());
-    totals[space].add_entry(space.id, cursor->key().substr(kSpacePrefixBytes), cursor->value());
+    totals[space].apply_write(space.id, cursor->key().substr(kSpacePrefixBytes), std::nullopt,
+                              cursor->value());
     if (key_count % kKeysPerYield == 0) {
       yield_if_due();
     }
@@ -53,18 +55,6 @@ Result<void> LogEnd::advance(const changelog::RecordHeader& header, ErrorCode co
   return {};
 }
 
-void SpaceTotals::add_entry(SpaceId space, std::string_view key, std::string_view value) {
-  checksum += changelog::hash_entry(space, key, value);
-  ++key_count;
-  byte_count += key.size() + value.size();
-}
-
-void SpaceTotals::remove_entry(SpaceId space, std::string_view key, std::string_view value) {
-  checksum -= changelog::hash_entry(space, key, value);
-  --key_count;
-  byte_count -= key.size() + value.size();
-}
-
 Result<void> AccountState::apply_record(const changelog::Record& record) {
   const changelog::RecordHeader& header = record.header;
   const bool continues_database = end_.part_count > 0 && header.database == last_database_;
@@ -74,6 +64,9 @@ Result<void> AccountState::apply_record(const changelog::Record& record) {
   }
   TDB_TRY(end_.advance(header, ErrorCode::kCorruption));
   last_database_ = header.database;
+  if (header.is_fragment()) {
+    return {};
+  }
 
   DatabaseState& database = databases_[header.database];
   if (!continues_database) {
@@ -83,6 +76,10 @@ Result<void> AccountState::apply_record(const changelog::Record& record) {
     apply_mutation(database, mutation);
     return Result<void>();
   }));
+  if (header.is_staged()) {
+    TDB_ASSIGN(const changelog::StagedWrites writes, changelog::decode_staged_writes(record));
+    apply_staged_writes(database, writes);
+  }
   if (header.position != database.position || header.checksum != database.checksum) {
     return make_error(ErrorCode::kCorruption,
                       "replay differs from the record: database_id={} position={} checksum={} "
@@ -100,12 +97,7 @@ void AccountState::apply_mutation(DatabaseState& database, const Mutation& mutat
       SpaceTotals& totals = database.spaces[mutation.space].totals;
       database.checksum -= totals.checksum;
       data_bytes_ -= totals.byte_count;
-      if (mutation.before) {
-        totals.remove_entry(mutation.space, mutation.key, *mutation.before);
-      }
-      if (mutation.after) {
-        totals.add_entry(mutation.space, mutation.key, *mutation.after);
-      }
+      totals.apply_write(mutation.space, mutation.key, mutation.before, mutation.after);
       database.checksum += totals.checksum;
       data_bytes_ += totals.byte_count;
       break;
@@ -126,7 +118,20 @@ void AccountState::apply_mutation(DatabaseState& database, const Mutation& mutat
     }
     case Mutation::Kind::kAnnotation:
     case Mutation::Kind::kReceipt:
+    case Mutation::Kind::kStagedWrites:
       break;
+  }
+}
+
+void AccountState::apply_staged_writes(DatabaseState& database,
+                                       const changelog::StagedWrites& writes) {
+  for (const changelog::SpaceChange& change : writes.spaces) {
+    SpaceTotals& totals = database.spaces[change.space].totals;
+    totals.checksum += change.totals.checksum;
+    totals.key_count += change.totals.key_count;
+    totals.byte_count += change.totals.byte_count;
+    database.checksum += change.totals.checksum;
+    data_bytes_ += change.totals.byte_count;
   }
 }
 
@@ -219,9 +224,10 @@ Result<AccountState> AccountState::decode_metadata(std::string_view metadata,
     return state;
   }
   ByteReader reader(metadata);
-  if (const std::uint64_t version = reader.read_varint(); version != kMetadataVersion) {
+  if (const std::uint64_t version = reader.read_varint();
+      version == 0 || version > kMetadataVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "unknown account metadata format: version={} expected_version={}", version,
+                      "unknown account metadata format: version={} max_version={}", version,
                       kMetadataVersion);
   }
   state.end_.rewind_to(reader.read_fixed<Head>());

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "changelog/fragment.h"
 #include "changelog/record.h"
 #include "engine/engine.h"
 #include "txn/account.h"
@@ -29,15 +30,7 @@ struct LogEnd {
   Result<void> advance(const changelog::RecordHeader& header, ErrorCode code);
 };
 
-struct SpaceTotals {
-  Checksum checksum;
-  std::uint64_t key_count = 0;
-  std::uint64_t byte_count = 0;
-
-  void add_entry(SpaceId space, std::string_view key, std::string_view value);
-  void remove_entry(SpaceId space, std::string_view key, std::string_view value);
-  bool operator==(const SpaceTotals&) const = default;
-};
+using changelog::SpaceTotals;
 
 struct SpaceState {
   SpaceTotals totals;
@@ -78,6 +71,7 @@ class AccountState {
 
  private:
   void apply_mutation(DatabaseState& database, const changelog::Mutation& mutation);
+  void apply_staged_writes(DatabaseState& database, const changelog::StagedWrites& writes);
   void drop_space(DatabaseState& database, SpaceId space);
 
   LogEnd end_;

@@ -24,7 +24,7 @@ Result<void> verify_log(const std::shared_ptr<const changelog::LogSet>& logs,
     position = segment->second;
   }
   TDB_ASSIGN(auto reader,
-             changelog::open_database_reader(logs, database.id, get_successor(position)));
+             changelog::open_segment_reader(logs, database.id, get_successor(position)));
   while (position <= database.position) {
     TDB_ASSIGN(const std::optional<changelog::Record> record, reader->read_next());
     if (!record.has_value()) {
@@ -95,6 +95,7 @@ AccountStorage::AccountStorage(StoreContext& context, std::string directory,
       directory_(std::move(directory)),
       engine_(std::move(engine)),
       logs_(std::move(logs)),
+      preparer_(context, logs_->get_fragments()),
       log_participant_(*logs_, context.disk_budget),
       engine_participant_(*engine_),
       data_bytes_(state.get_data_bytes()),
@@ -121,21 +122,35 @@ void AccountStorage::stage(std::string_view records) {
 
 Result<Head> AccountStorage::commit(std::string_view records) {
   const std::lock_guard guard(mutex_);
-  for (std::string_view rest = records; health_.ok() && !rest.empty();) {
-    health_ = state_.apply_record(changelog::take_record(rest));
+  TDB_TRY(apply_to_state(records));
+  return publish_state(records, nullptr);
+}
+
+Result<void> AccountStorage::prepare_staged(changelog::StagingId staging) {
+  TDB_TRY(sync_fragments());
+  return preparer_.advance_transaction(staging);
+}
+
+Result<Head> AccountStorage::commit_staged(std::string_view records) {
+  TDB_PROBE("store.staged_commit_applied");
+  std::string_view first_record = records;
+  TDB_ASSIGN(const changelog::StagedWrites writes,
+             changelog::decode_staged_writes(changelog::take_record(first_record)));
+  if (!logs_->get_fragments().is_synced(writes.staging)) {
+    TDB_TRY(sync_fragments());
   }
-  TDB_TRY(health_);
-  const Head head = state_.get_end().head;
-  for (Participant* participant : participants_) {
-    participant->commit(records, head.sequence);
+  TDB_TRY(complete_ingestion());
+  TDB_ASSIGN(auto files, preparer_.take_files(writes.staging));
+  const std::lock_guard guard(mutex_);
+  TDB_TRY(apply_to_state(records));
+  for (std::string_view rest = records; !rest.empty();) {
+    write_to_engine(changelog::take_record(rest), *files).value();  // They hold only the drops.
   }
-  data_bytes_.store(state_.get_data_bytes(), std::memory_order_relaxed);
-  return head;
+  return publish_state(records, std::move(files));
 }
 
 Result<Head> AccountStorage::commit_bulk(
     absl::FunctionRef<Result<void>(RecordVisitor)> visit_parts) {
-  TDB_PROBE("store.bulk_commit_applied");
   TDB_TRY(flush({}));
   const std::lock_guard flush_guard(flush_mutex_);
   std::unique_lock lock(mutex_);
@@ -143,30 +158,42 @@ Result<Head> AccountStorage::commit_bulk(
   lock.unlock();
 
   // Readers see none of these records before the commit is published.
+  auto files = std::make_unique<engine::PreparedFiles>(
+      context_.engine_environment, context_.scratch.get_directory(), kSpacePrefixBytes);
   TDB_TRY(visit_parts([&](const changelog::Record& record) -> Result<void> {
     TDB_TRY(state.apply_record(record));
+    TDB_TRY(write_to_engine(record, *files));
     logs_->append(record.bytes);
     yield_if_due();
     return logs_->get_unsynced_bytes() < kBulkLogBytes ? Result<void>()
-                                                       : write_flush(logs_->begin_flush());
+                                                       : write_logs(logs_->begin_flush());
   }));
-  const changelog::LogFlush log_flush = logs_->begin_flush();
-  TDB_TRY(write_flush(log_flush));
-
-  const Head head = state.get_end().head;
-  TDB_TRY(engine_->ingest(head.sequence, state.encode_metadata(log_flush.manifest),
-                          [&](engine::Writer& writer) {
-                            return visit_parts([&](const changelog::Record& record) {
-                              yield_if_due();
-                              return write_to_engine(record, writer);
-                            });
-                          }));
+  TDB_TRY(files->finish_files());
   lock.lock();
   state_ = std::move(state);
-  data_bytes_ = state_.get_data_bytes();
-  logs_->publish(head.sequence);
-  lock.unlock();
-  finish_flush(head);
+  return publish_state({}, std::move(files));
+}
+
+Result<void> AccountStorage::apply_to_state(std::string_view records) {
+  while (health_.ok() && !records.empty()) {
+    health_ = state_.apply_record(changelog::take_record(records));
+  }
+  return health_;
+}
+
+Head AccountStorage::publish_state(std::string_view records,
+                                   std::unique_ptr<engine::PreparedFiles> files) {
+  const Head head = state_.get_end().head;
+  if (files != nullptr) {
+    engine_->stage_files(head.sequence, *files);
+  }
+  for (Participant* participant : participants_) {
+    participant->commit(records, head.sequence);
+  }
+  data_bytes_.store(state_.get_data_bytes(), std::memory_order_relaxed);
+  if (files != nullptr) {
+    ingestion_ = std::make_shared<const Ingestion>(Ingestion{capture_flush(), std::move(files)});
+  }
   return head;
 }
 
@@ -241,44 +268,91 @@ Result<void> AccountStorage::flush(changelog::RetentionPolicy retention) {
         directory_, removed.recent_byte_count, to_number(logs_->get_removed_sequence()) + 1,
         retention.max_database_bytes, retention.max_total_bytes);
   }
-  has_unflushed_retention_ |= removed.byte_count > 0;
+  has_unflushed_retention_ |= logs_->release_abandoned_fragments() || removed.byte_count > 0;
   return has_unflushed_retention_ || !is_flushed() ? flush_locked() : Result<void>();
 }
 
 Result<void> AccountStorage::flush_locked(AccountContents* contents) {
   std::unique_lock lock(mutex_);
+  while (ingestion_ != nullptr) {
+    lock.unlock();
+    TDB_TRY(complete_ingestion_locked());
+    lock.lock();
+  }
   TDB_TRY(health_);
-  const changelog::LogFlush log_flush = logs_->begin_flush();
-  const std::string metadata = state_.encode_metadata(log_flush.manifest);
-  const Head head = state_.get_end().head;
+  logs_->release_abandoned_fragments();
+  const CapturedFlush flush = capture_flush();
   if (contents != nullptr) {
     *contents = get_contents_locked();
   }
   lock.unlock();
 
-  TDB_TRY(write_flush(log_flush));
-  TDB_TRY(engine_->flush(head.sequence, metadata));
-  finish_flush(head);
+  TDB_TRY(write_flush(flush));
+  has_unflushed_retention_ = false;
+  remove_unlisted_files();
   return {};
 }
 
-Result<void> AccountStorage::write_flush(const changelog::LogFlush& log_flush) {
+std::shared_ptr<const AccountStorage::Ingestion> AccountStorage::get_ingestion() const {
+  const std::lock_guard guard(mutex_);
+  return ingestion_;
+}
+
+Result<void> AccountStorage::complete_ingestion() {
+  if (get_ingestion() == nullptr) {
+    return {};
+  }
+  const std::lock_guard flush_guard(flush_mutex_);
+  return complete_ingestion_locked();
+}
+
+Result<void> AccountStorage::complete_ingestion_locked() {
+  const std::shared_ptr<const Ingestion> ingestion = get_ingestion();
+  if (ingestion == nullptr) {
+    return {};
+  }
+  if (Result<void> result = write_flush(ingestion->flush); !result.ok()) {
+    TDB_PROBE("store.ingestion_failed");
+    engine_->fail_pending_reads(result.error());
+    return result;
+  }
+  const std::lock_guard guard(mutex_);
+  ingestion_ = nullptr;
+  return {};
+}
+
+AccountStorage::CapturedFlush AccountStorage::capture_flush() {
+  CapturedFlush flush{.head = state_.get_end().head, .logs = logs_->begin_flush()};
+  flush.metadata = state_.encode_metadata(flush.logs.manifest);
+  return flush;
+}
+
+Result<void> AccountStorage::write_flush(const CapturedFlush& flush) {
+  TDB_TRY(write_logs(flush.logs));
+  TDB_TRY(engine_->flush(flush.head.sequence, flush.metadata));
+  const std::lock_guard guard(mutex_);
+  flushed_head_ = flush.head;
+  flushed_sequence_ = flush.head.sequence;
+  return {};
+}
+
+Result<void> AccountStorage::write_logs(changelog::LogFlush log_flush) {
   if (!is_directory_durable_) {
     TDB_TRY(context_.runtime.run_blocking(
         [&] { return context_.file_system.sync_directory(get_parent_path(directory_)); }));
     is_directory_durable_ = true;
   }
-  return logs_->write_flush(log_flush);
+  return logs_->write_flush(std::move(log_flush));
 }
 
-void AccountStorage::finish_flush(Head head) {
-  {
-    const std::lock_guard guard(mutex_);
-    flushed_head_ = head;
-    flushed_sequence_ = head.sequence;
-  }
-  has_unflushed_retention_ = false;
-  if (const Result<void> result = logs_->remove_unlisted_files(); !result.ok()) {
+// Freeing a large file takes long, and an ingestion may be waiting for `flush_mutex_`.
+void AccountStorage::remove_unlisted_files() {
+  const Result<void> result =
+      logs_->remove_unlisted_files([this](const std::string& path) -> Result<void> {
+        const ScratchSpace::Path new_path = context_.scratch.allocate_path();
+        return context_.file_system.rename_path(path, *new_path);
+      });
+  if (!result.ok()) {
     log_warning("cannot remove expired change log segments: {}", result.error().message);
   }
 }
@@ -332,29 +406,38 @@ Result<std::optional<Error>> AccountStorage::restore_segment_sizes() {
 }
 
 Result<AccountContents> AccountStorage::verify_checksums() {
-  // The flush mutex excludes a bulk commit, which the engine publishes before the state has it.
-  std::unique_lock flush_lock(flush_mutex_);
   std::unique_lock lock(mutex_);
   TDB_TRY(health_);
   const AccountState state = state_;
   const engine::Snapshot snapshot = engine_->get_snapshot();
   AccountContents contents = get_contents_locked();
   lock.unlock();
-  flush_lock.unlock();
   TDB_TRY(state.check_against(snapshot));
   return contents;
 }
 
 Result<void> AccountStorage::verify_logs(const VerifiedSegments& verified) {
   const std::shared_ptr<const changelog::LogSet> logs = share_logs();
-  const std::vector<DatabaseStatus> databases = get_contents().databases;
-  std::vector<Result<void>> results(databases.size());
+  std::vector<std::function<Result<void>()>> checks;
+  std::unique_lock lock(mutex_);
+  std::vector<DatabaseStatus> databases = get_contents_locked().databases;
+  const changelog::LogExtent stubs = logs->get_extent(changelog::kFragmentStubLog);
+  lock.unlock();
+  databases.push_back({.id = changelog::kFragmentStubLog,
+                       .position = stubs.last_position,
+                       .oldest_position = stubs.oldest_position});
+  for (const DatabaseStatus& database : databases) {
+    checks.emplace_back([&] { return verify_log(logs, database, verified); });
+  }
+  for (const changelog::StagingId staging : logs->get_fragments().list_stored()) {
+    if (!verified.contains(changelog::get_fragment_file_name(staging))) {
+      checks.emplace_back([&, staging] { return logs->get_fragments().verify_fragments(staging); });
+    }
+  }
+  std::vector<Result<void>> results(checks.size());
   run_in_parallel(
-      context_.runtime, databases.size(), kVerifyConcurrency,
-      [&](std::size_t index) {
-        results[index] = context_.runtime.run_blocking(
-            [&] { return verify_log(logs, databases[index], verified); });
-      },
+      context_.runtime, checks.size(), kVerifyConcurrency,
+      [&](std::size_t index) { results[index] = context_.runtime.run_blocking(checks[index]); },
       Placement::kBulkLoop);
   for (const Result<void>& result : results) {
     TDB_TRY(result);

@@ -16,6 +16,7 @@
 #include "txn/account.h"
 #include "txn/store/account_state.h"
 #include "txn/store/checkpoint_file.h"
+#include "txn/store/file_preparer.h"
 #include "txn/store/participant.h"
 #include "txn/store/store_context.h"
 
@@ -58,16 +59,27 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   std::shared_ptr<const changelog::LogSet> share_logs() const;
 
   // Two-phase commit, across all participants. The caller orders stage() and rollback() among
-  // themselves, and commit() and commit_bulk() among themselves.
+  // themselves, and the three kinds of commit among themselves.
 
   Result<void> prepare(const CommitSummary& summary, std::uint64_t data_quota);
   void stage(std::string_view records);
   // Applies whole commits. After kCorruption nothing more is applied or flushed.
   Result<Head> commit(std::string_view records);
-  // Applies and flushes one commit in bounded memory; `visit_parts` is called twice. It may be
-  // repeated after an error. Suspends.
+  // Both apply one commit, whose engine files complete_ingestion() must then ingest. They may be
+  // repeated after an error. The first suspends only for work that prepare_staged() has not done.
+  Result<Head> commit_staged(std::string_view records);
   Result<Head> commit_bulk(absl::FunctionRef<Result<void>(RecordVisitor)> visit_parts);
   void rollback();
+
+  // Staged transactions. These suspend.
+
+  FilePreparer& get_preparer() { return preparer_; }
+  Result<void> sync_fragments() { return logs_->get_fragments().sync_files(); }
+  // Does all work of commit_staged() that grows with the transaction. Requires: all of its
+  // fragments are applied.
+  Result<void> prepare_staged(changelog::StagingId staging);
+  // Flushes through the last staged or bulk commit, unless that has been done.
+  Result<void> complete_ingestion();
 
   // As of the applied commit.
 
@@ -94,18 +106,39 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   Result<void> verify_logs(const VerifiedSegments& verified = {});
 
  private:
+  // The state at one commit, to be made durable.
+  struct CapturedFlush {
+    Head head;
+    changelog::LogFlush logs;
+    std::string metadata;
+  };
+
+  struct Ingestion {
+    CapturedFlush flush;
+    std::unique_ptr<engine::PreparedFiles> files;
+  };
+
+  std::shared_ptr<const Ingestion> get_ingestion() const;
+
   // These require `flush_mutex_`.
   Result<void> flush_locked(AccountContents* contents = nullptr);
-  Result<void> write_flush(const changelog::LogFlush& log_flush);
-  void finish_flush(Head head);
+  Result<void> complete_ingestion_locked();
+  Result<void> write_flush(const CapturedFlush& flush);
+  Result<void> write_logs(changelog::LogFlush log_flush);
+  void remove_unlisted_files();
 
-  // Requires: `mutex_`.
+  // These require `mutex_`.
+  Result<void> apply_to_state(std::string_view records);
+  // `files` may be null.
+  Head publish_state(std::string_view records, std::unique_ptr<engine::PreparedFiles> files);
+  CapturedFlush capture_flush();
   AccountContents get_contents_locked() const;
 
   StoreContext& context_;
   const std::string directory_;
   const std::unique_ptr<engine::Engine> engine_;
   const std::unique_ptr<changelog::LogSet> logs_;
+  FilePreparer preparer_;
   ChangeLogParticipant log_participant_;
   EngineParticipant engine_participant_;
   // The change logs commit first, so that they hold every commit that a snapshot can see.
@@ -123,6 +156,7 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   AccountState state_;
   Head flushed_head_;
   Result<void> health_;
+  std::shared_ptr<const Ingestion> ingestion_;  // The next flush, if it is set.
 };
 
 }  // namespace tenantdb::txn

@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kBatchBytes = std::size_t{32} << 10;
 // Longer redo or replay leaves the event loops, where short requests would starve it.
 constexpr std::uint64_t kOwnThreadBytes = std::uint64_t{256} << 10;
+// Fragments are synced in the background at this fraction of the size at which an account flushes.
+constexpr std::uint64_t kFragmentSyncsPerFlush = 16;
 constexpr Duration kRetryInterval = 200ms;
 
 // Committed records are in the queue until they are applied, so a missing one is damage.
@@ -39,19 +41,24 @@ void CommitApplier::apply_in_background() {
 
 void CommitApplier::run_background() {
   log_.wait_for_batch();
-  while (true) {
+  retry_while_healthy([this] {
     const auto apply = [this] { return apply_committed(true); };
-    const Result<void> result = storage_manager_.report_corruption(
-        log_.get_unapplied_bytes() < kOwnThreadBytes ? apply()
-                                                     : context_.runtime.run_blocking(apply));
+    return log_.get_unapplied_bytes() < kOwnThreadBytes ? apply()
+                                                        : context_.runtime.run_blocking(apply);
+  });
+  log_.finish_applying();
+}
+
+void CommitApplier::retry_while_healthy(absl::FunctionRef<Result<void>()> step) {
+  while (true) {
+    const Result<void> result = storage_manager_.report_corruption(step());
     if (result.ok() || !log_.check_health().ok()) {
-      break;
+      return;
     }
     TDB_PROBE("store.apply_retried");
     log_warning("cannot apply commits, will retry: {}", result.error().message);
     context_.runtime.sleep_for(kRetryInterval);
   }
-  log_.finish_applying();
 }
 
 Result<void> CommitApplier::apply_committed(bool may_wait) {
@@ -70,12 +77,15 @@ Result<void> CommitApplier::apply_committed(bool may_wait) {
     if (!record.has_value()) {
       return apply_batch(*storage, batch);
     }
-    if (record->header.is_bulk() && record->header.part == 0) {
+    if (record->header.is_staged() || record->header.is_bulk()) {
       TDB_TRY(apply_batch(*storage, batch));
-      return apply_bulk(*storage, record->header.sequence);
+      return apply_large_commit(storage, record->header);
     }
     batch.append(record->bytes);
-    if (record->header.is_last_part() && batch.size() >= kBatchBytes) {
+    if (record->header.is_fragment()) {
+      TDB_TRY(apply_batch(*storage, batch));
+      TDB_TRY(process_fragments(storage));
+    } else if (record->header.is_last_part() && batch.size() >= kBatchBytes) {
       TDB_TRY(apply_batch(*storage, batch));
     }
   }
@@ -94,18 +104,53 @@ Result<void> CommitApplier::apply_batch(AccountStorage& storage, std::string& ba
   return {};
 }
 
-Result<void> CommitApplier::apply_bulk(AccountStorage& storage, Sequence sequence) {
-  TDB_ASSIGN(const Head head, storage.commit_bulk([&](RecordVisitor visitor) -> Result<void> {
-    QueueReader reader(context_, log_, {sequence, 0});
+Result<void> CommitApplier::process_fragments(const std::shared_ptr<AccountStorage>& storage) {
+  has_unprepared_fragments_ = true;
+  start_once(
+      is_preparing_, "prepare-files",
+      [this, storage]() -> Result<void> {
+        while (has_unprepared_fragments_.exchange(false)) {
+          TDB_TRY(storage->get_preparer().advance_all());
+        }
+        return {};
+      },
+      Placement::kBulkLoop);
+  const std::uint64_t unsynced_bytes = storage->get_logs().get_fragments().get_unsynced_bytes();
+  if (unsynced_bytes >= context_.options.account_flush_bytes) {
+    return storage->sync_fragments();
+  }
+  if (unsynced_bytes >= context_.options.account_flush_bytes / kFragmentSyncsPerFlush) {
+    start_once(is_syncing_fragments_, "sync-fragments",
+               [storage] { return storage->sync_fragments(); });
+  }
+  return {};
+}
+
+Result<void> CommitApplier::apply_large_commit(const std::shared_ptr<AccountStorage>& storage,
+                                               const changelog::RecordHeader& first) {
+  const auto visit_parts = [&](RecordVisitor visitor) -> Result<void> {
+    QueueReader reader(context_, log_, first.get_index());
     while (true) {
       TDB_TRY(log_.check_health());
-      TDB_ASSIGN(const auto record, read_committed(reader, sequence));
+      TDB_ASSIGN(const auto record, read_committed(reader, first.sequence));
       if (!record.has_value()) {
         return {};
       }
       TDB_TRY(visitor(*record));
     }
-  }));
+  };
+  std::string records;
+  if (first.is_staged()) {
+    TDB_TRY(visit_parts([&](const changelog::Record& record) {
+      records.append(record.bytes);
+      return Result<void>();
+    }));
+  }
+  TDB_ASSIGN(const Head head, first.is_staged() ? storage->commit_staged(records)
+                                                : storage->commit_bulk(visit_parts));
+  context_.tasks.spawn("ingest", [this, storage, owner = owner_.lock()] {
+    retry_while_healthy([&] { return storage->complete_ingestion(); });
+  });
   log_.mark_applied(head, 0);
   return {};
 }
@@ -134,18 +179,20 @@ Result<void> CommitApplier::limit_queue() {
 }
 
 void CommitApplier::start_once(std::atomic<bool>& is_running, const char* name,
-                               absl::AnyInvocable<Result<void>()> work) {
+                               absl::AnyInvocable<Result<void>()> work, Placement placement) {
   if (is_running || context_.is_stopping || is_running.exchange(true)) {
     return;
   }
   context_.tasks.spawn(
-      name, [this, &is_running, name, work = std::move(work), owner = owner_.lock()]() mutable {
+      name,
+      [this, &is_running, name, work = std::move(work), owner = owner_.lock()]() mutable {
         if (const Result<void> result = work(); !result.ok() && !context_.is_stopping) {
           log_warning("background {} failed: {}", name, result.error().message);
           context_.runtime.sleep_for(kRetryInterval);
         }
         is_running = false;
-      });
+      },
+      placement);
 }
 
 }  // namespace tenantdb::txn

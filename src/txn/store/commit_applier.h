@@ -33,10 +33,17 @@ class CommitApplier final : public AccountLog::Applier {
   void run_background();
   Result<void> apply_committed(bool may_wait);
   Result<void> apply_batch(AccountStorage& storage, std::string& batch);
-  Result<void> apply_bulk(AccountStorage& storage, Sequence sequence);
+  // Has applied fragments synced and turned into engine files, in the background. Suspends only
+  // while the syncs lag far behind.
+  Result<void> process_fragments(const std::shared_ptr<AccountStorage>& storage);
+  // Applies the staged or bulk commit that starts with `first`, and starts its ingestion.
+  Result<void> apply_large_commit(const std::shared_ptr<AccountStorage>& storage,
+                                  const changelog::RecordHeader& first);
+  void retry_while_healthy(absl::FunctionRef<Result<void>()> step);
   // Runs `work` on a task of its own, unless `is_running` says that one is at it.
   void start_once(std::atomic<bool>& is_running, const char* name,
-                  absl::AnyInvocable<Result<void>()> work);
+                  absl::AnyInvocable<Result<void>()> work,
+                  Placement placement = Placement::kAnyLoop);
 
   StoreContext& context_;
   AccountLog& log_;
@@ -45,6 +52,9 @@ class CommitApplier final : public AccountLog::Applier {
   Mutex flush_waiters_mutex_;  // Lets one flush release all writers that wait.
   std::atomic<bool> is_flushing_ = false;
   std::atomic<bool> is_spilling_ = false;
+  std::atomic<bool> is_syncing_fragments_ = false;
+  std::atomic<bool> is_preparing_ = false;
+  std::atomic<bool> has_unprepared_fragments_ = false;
 };
 
 }  // namespace tenantdb::txn

@@ -18,19 +18,23 @@ std::size_t get_entry_bytes(std::string_view key, std::optional<std::string_view
 
 class PartBuilder {
  public:
-  PartBuilder(const CommitRequest& request, const CommitSummary& summary, std::string& output,
-              absl::FunctionRef<Result<void>(const UnsealedPart&)> on_part)
-      : request_(request), databases_(summary.databases), output_(output), on_part_(on_part) {}
+  PartBuilder(const CommitRequest& request, const CommitSummary& summary,
+              const StagedWritesByDatabase* staged, std::string& output)
+      : request_(request), databases_(summary.databases), staged_(staged), output_(output) {}
 
-  Result<void> run() {
+  Result<UnsealedParts> run() {
     begin_database();
     if (!request_.receipt.empty()) {
       add_mutation({.kind = Mutation::Kind::kReceipt, .annotation = request_.receipt});
     }
-    TDB_TRY(request_.visit_changes([this](const KeyChange& change) { return add_change(change); }));
+    if (staged_ == nullptr) {
+      TDB_TRY(
+          request_.visit_changes([this](const KeyChange& change) { return add_change(change); }));
+    }
     TDB_TRY(advance_to(databases_.back()));
     part_.is_last = true;
-    return end_part();
+    TDB_TRY(end_part());
+    return std::move(parts_);
   }
 
  private:
@@ -42,13 +46,11 @@ class PartBuilder {
 
   Result<void> end_part() {
     const std::string_view record = std::string_view(output_).substr(part_offset_);
-    if (record.size() > changelog::kMaxRecordBytes) {
-      return make_error(ErrorCode::kResourceExhausted, "a change is too large: bytes={} limit={}",
-                        record.size(), changelog::kMaxRecordBytes);
-    }
+    TDB_TRY(check_part_size(record.size()));
     part_.size = record.size();
     part_.body_hash = changelog::hash_record_body(record);
-    return on_part_(part_);
+    parts_.push_back(part_);
+    return {};
   }
 
   void add_mutation(const Mutation& mutation) { changelog::append_mutation(output_, mutation); }
@@ -77,6 +79,17 @@ class PartBuilder {
       if (annotation.database == database) {
         add_mutation({.kind = Mutation::Kind::kAnnotation, .annotation = annotation.bytes});
       }
+    }
+    if (staged_ != nullptr) {
+      add_staged_writes(staged_->at(database));
+    }
+  }
+
+  void add_staged_writes(const changelog::StagedWrites& writes) {
+    add_mutation({.kind = Mutation::Kind::kStagedWrites,
+                  .annotation = changelog::encode_staged_writes(writes)});
+    for (const changelog::SpaceChange& change : writes.spaces) {
+      part_.checksum_change += change.totals.checksum;
     }
   }
 
@@ -108,14 +121,23 @@ class PartBuilder {
 
   const CommitRequest& request_;
   const std::span<const DatabaseId> databases_;
+  const StagedWritesByDatabase* const staged_;
   std::string& output_;
-  const absl::FunctionRef<Result<void>(const UnsealedPart&)> on_part_;
+  UnsealedParts parts_;
   std::size_t database_count_ = 0;  // Begun so far.
   UnsealedPart part_;
   std::size_t part_offset_ = 0;
 };
 
 }  // namespace
+
+Result<void> check_part_size(std::size_t byte_count) {
+  if (byte_count > changelog::kMaxRecordBytes) {
+    return make_error(ErrorCode::kResourceExhausted, "a change is too large: bytes={} limit={}",
+                      byte_count, changelog::kMaxRecordBytes);
+  }
+  return {};
+}
 
 Result<CommitSummary> summarize_commit(const CommitRequest& request) {
   CommitSummary summary{.record_bytes = request.receipt.size()};
@@ -132,6 +154,7 @@ Result<CommitSummary> summarize_commit(const CommitRequest& request) {
     const std::size_t before_bytes = get_entry_bytes(change.get_key(), change.before);
     const std::size_t after_bytes = get_entry_bytes(change.get_key(), change.after);
     add_mutation(change.get_space().database, before_bytes + after_bytes);
+    summary.has_writes = true;
     summary.data_byte_change += static_cast<std::int64_t>(after_bytes - before_bytes);
     return Result<void>();
   }));
@@ -152,10 +175,9 @@ Result<CommitSummary> summarize_commit(const CommitRequest& request) {
   return summary;
 }
 
-Result<void> build_parts(const CommitRequest& request, const CommitSummary& summary,
-                         std::string& output,
-                         absl::FunctionRef<Result<void>(const UnsealedPart&)> on_part) {
-  return PartBuilder(request, summary, output, on_part).run();
+Result<UnsealedParts> build_parts(const CommitRequest& request, const CommitSummary& summary,
+                                  const StagedWritesByDatabase* staged, std::string& output) {
+  return PartBuilder(request, summary, staged, output).run();
 }
 
 }  // namespace tenantdb::txn

@@ -5,10 +5,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "base/result.h"
 #include "changelog/checksum.h"
+#include "changelog/fragment.h"
 #include "txn/commit_pipeline.h"
 
 // Encodes a transaction's changes as records, up to what only the sequencer can assign.
@@ -19,6 +21,7 @@ struct CommitSummary {
   std::uint64_t record_bytes = 0;                // A close estimate.
   std::int64_t data_byte_change = 0;             // Without the drops.
   bool has_drops = false;
+  bool has_writes = false;
 
   bool frees_space() const { return has_drops || data_byte_change < 0; }
 };
@@ -33,11 +36,15 @@ struct UnsealedPart {
   std::uint64_t body_hash = 0;
 };
 
+using StagedWritesByDatabase = std::map<DatabaseId, changelog::StagedWrites>;
+
+Result<void> check_part_size(std::size_t byte_count);
 Result<CommitSummary> summarize_commit(const CommitRequest& request);
 
-// Appends the parts to `output`, and calls `on_part` after each, which may empty `output`.
-Result<void> build_parts(const CommitRequest& request, const CommitSummary& summary,
-                         std::string& output,
-                         absl::FunctionRef<Result<void>(const UnsealedPart&)> on_part);
+using UnsealedParts = absl::InlinedVector<UnsealedPart, 2>;
+
+// Appends the parts to `output`. With `staged`, they refer to it instead of holding the writes.
+Result<UnsealedParts> build_parts(const CommitRequest& request, const CommitSummary& summary,
+                                  const StagedWritesByDatabase* staged, std::string& output);
 
 }  // namespace tenantdb::txn

@@ -70,7 +70,6 @@ Result<void> CopyCheckpointer::flush_applied() {
     TDB_ASSIGN(const auto storage, storage_manager_.open());
     return storage_manager_.flush();
   }
-  // A needless flush could wait long behind a bulk commit.
   const std::shared_ptr<AccountStorage> storage = storage_manager_.get_if_open();
   return storage == nullptr || storage->is_flushed() ? Result<void>() : storage_manager_.flush();
 }
@@ -90,7 +89,10 @@ Result<std::vector<Chunk>> CopyCheckpointer::copy_from_change_logs(Sequence afte
   std::string records;
   TDB_TRY(changelog::visit_merged(
       storage->share_logs(), after, through, [&](const changelog::Record& record) -> Result<void> {
-        records.append(record.bytes);
+        std::shared_ptr<const std::string> buffer;
+        TDB_ASSIGN(const auto complete,
+                   changelog::attach_payload(storage->get_logs(), record, buffer));
+        records.append(complete.bytes);
         if (records.size() < kBacklogFileBytes &&
             record.header.get_next_index().sequence <= through) {
           return {};

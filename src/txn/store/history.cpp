@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "changelog/log_readers.h"
+#include "changelog/staged_readers.h"
 #include "txn/store/queue_reader.h"
 
 namespace tenantdb::txn {
@@ -58,9 +59,16 @@ class HistoryReader {
                             to_number(queue_.get_next_index().sequence));
         }
       } else if (record->header.get_index() >= queue_.get_next_index()) {
-        log_run_bytes_ -= std::min(log_run_bytes_, record->bytes.size());
+        const Result<changelog::Record> complete = storage_manager_.report_log_damage(
+            changelog::attach_payload(*log_set_, *record, fragment_));
+        if (!complete.ok()) {
+          log_run_bytes_ = 0;  // The next call seeks to this record again.
+          logs_ = nullptr;
+          return complete.error();
+        }
+        log_run_bytes_ -= std::min(log_run_bytes_, complete->bytes.size());
         queue_.skip_to(record->header.get_next_index());
-        return record;
+        return *complete;
       }
     }
   }
@@ -70,6 +78,7 @@ class HistoryReader {
     if (logs_ == nullptr) {
       TDB_PROBE("store.stream_reads_change_logs");
       TDB_ASSIGN(const auto storage, storage_manager_.open());
+      log_set_ = &storage->get_logs();
       logs_ = changelog::open_merged_reader(storage->share_logs(), get_last_complete());
     }
     log_run_bytes_ = kLogRunBytes;
@@ -79,6 +88,8 @@ class HistoryReader {
   StorageManager& storage_manager_;
   QueueReader queue_;
   std::unique_ptr<changelog::Reader> logs_;
+  const changelog::LogSet* log_set_ = nullptr;  // `logs_` keeps it alive.
+  std::shared_ptr<const std::string> fragment_;
   std::size_t log_run_bytes_ = 0;  // To read from `logs_` before the queue is tried again.
 };
 
@@ -222,6 +233,16 @@ Result<std::unique_ptr<changelog::Reader>> open_log(const History& history, Data
   TDB_ASSIGN(const auto storage, history.storage_manager.open());
   TDB_ASSIGN(auto reader, changelog::open_database_reader(storage->share_logs(), database, first));
   return std::make_unique<DamageReportingReader>(history, std::move(reader));
+}
+
+Result<void> visit_expanded(const History& history, const changelog::Record& record,
+                            RecordVisitor visitor) {
+  TDB_ASSIGN(const auto storage, history.storage_manager.open());
+  Result<void> visited;
+  Result<void> result = changelog::visit_expanded(
+      storage->get_logs().get_fragments(), record,
+      [&](const changelog::Record& part) { return visited = visitor(part); });
+  return visited.ok() ? history.storage_manager.report_log_damage(result) : result;
 }
 
 std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after) {

@@ -23,6 +23,8 @@ Result<std::unique_ptr<CommitStream>> open_stream(const History& history, Sequen
                                                   StreamEnd end);
 Result<std::unique_ptr<changelog::Reader>> open_log(const History& history, DatabaseId database,
                                                     LogPosition first);
+Result<void> visit_expanded(const History& history, const changelog::Record& record,
+                            RecordVisitor visitor);
 std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after);
 Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history);
 

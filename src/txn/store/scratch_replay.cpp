@@ -44,12 +44,13 @@ Result<void> clone_engine_files(FileSystem& file_system, const std::string& sour
   return {};
 }
 
-// Each record is a commit of the scratch engine, so that a bulk commit needs no special case.
+// Each record is a commit of the scratch engine, so that a large commit needs no special case.
 class ScratchReplay final : public Replay {
  public:
-  ScratchReplay(StoreContext& context, ScratchSpace::Path directory,
+  ScratchReplay(StoreContext& context, Account& source, ScratchSpace::Path directory,
                 std::unique_ptr<engine::Engine> engine, AccountState state)
       : context_(context),
+        source_(source),
         directory_(std::move(directory)),
         engine_(std::move(engine)),
         state_(std::move(state)) {}
@@ -58,14 +59,11 @@ class ScratchReplay final : public Replay {
   engine::Snapshot get_snapshot() override { return engine_->get_snapshot(); }
 
   Result<void> apply_records(std::string_view records) override {
-    TDB_TRY(context_.disk_budget.check_write(records.size()));
     while (!records.empty()) {
       TDB_ASSIGN(const changelog::Record record, changelog::parse_record(records));
-      TDB_TRY(check_before_images(record));
+      TDB_TRY(
+          source_.visit_expanded(record, [this](const auto& part) { return apply_part(part); }));
       TDB_TRY(state_.apply_record(record));
-      TDB_TRY(commit_to_scratch_engine(context_, *engine_, [&](engine::Writer& writer) {
-        write_to_engine(record, writer).value();
-      }));
     }
     return {};
   }
@@ -85,6 +83,13 @@ class ScratchReplay final : public Replay {
   }
 
  private:
+  Result<void> apply_part(const changelog::Record& part) {
+    TDB_TRY(context_.disk_budget.check_write(part.bytes.size()));
+    TDB_TRY(check_before_images(part));
+    return commit_to_scratch_engine(
+        context_, *engine_, [&](engine::Writer& writer) { write_to_engine(part, writer).value(); });
+  }
+
   // An absent before image needs no lookup: an insert over an existing key leaves its space's key
   // count too high for good, which the scan before the space's drop, or the final one, detects.
   Result<void> check_before_images(const changelog::Record& record) {
@@ -115,6 +120,7 @@ class ScratchReplay final : public Replay {
   }
 
   StoreContext& context_;
+  Account& source_;
   const ScratchSpace::Path directory_;
   const std::unique_ptr<engine::Engine> engine_;
   AccountState state_;
@@ -124,7 +130,7 @@ class ScratchReplay final : public Replay {
 
 }  // namespace
 
-Result<std::unique_ptr<Replay>> open_scratch_replay(StoreContext& context,
+Result<std::unique_ptr<Replay>> open_scratch_replay(StoreContext& context, Account& source,
                                                     const std::string& snapshot_directory) {
   ScratchSpace::Path directory = context.scratch.allocate_path();
   if (!snapshot_directory.empty()) {
@@ -138,7 +144,7 @@ Result<std::unique_ptr<Replay>> open_scratch_replay(StoreContext& context,
   std::string_view log_manifest;
   TDB_ASSIGN(AccountState state,
              AccountState::decode_metadata(engine->get_metadata(), log_manifest));
-  return std::make_unique<ScratchReplay>(context, std::move(directory), std::move(engine),
+  return std::make_unique<ScratchReplay>(context, source, std::move(directory), std::move(engine),
                                          std::move(state));
 }
 

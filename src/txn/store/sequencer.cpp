@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "base/resources/session_meter.h"
 #include "changelog/log_readers.h"
+#include "changelog/staged_readers.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -13,8 +15,9 @@ using changelog::RecordHeader;
 
 // An account with this much in the WAL's next group waits for the group after it.
 constexpr std::size_t kWalShareBytes = std::size_t{128} << 10;
-// A bulk commit is written to a backlog file, the change logs and the engine.
-constexpr std::uint64_t kBulkAmplification = 3;
+// A staged transaction is written to a fragment file and to engine files.
+constexpr std::uint64_t kStagingAmplification = 2;
+constexpr std::uint64_t kMaxIngestionFlushBytes = std::uint64_t{1} << 20;
 
 }  // namespace
 
@@ -34,7 +37,7 @@ struct Sequencer::QueuedCommit {
   const CommitRequest& request;
   bool has_drops = false;
   std::string records;
-  absl::InlinedVector<UnsealedPart, 2> parts;
+  UnsealedParts parts;
   Result<void> status;
   Sequence sequence{};
 };
@@ -66,10 +69,17 @@ Sequencer::Sequencer(Dependencies dependencies)
       order_mutex_(dependencies.order_mutex),
       storage_(std::move(dependencies.storage)) {}
 
-void Sequencer::begin_term(std::shared_ptr<const Term> term) {
+Result<void> Sequencer::begin_term(std::shared_ptr<const Term> term) {
   term_ = std::move(term);
   confirmer_ = policy_.get_confirmer();
   end_ = storage_->get_end();
+  const changelog::LogSet& logs = storage_->get_logs();
+  stub_position_ = logs.get_extent(changelog::kFragmentStubLog).last_position;
+  for (const changelog::StagingId staging : logs.get_fragments().list_uncommitted()) {
+    TDB_PROBE("recovery.staging_abandoned");
+    TDB_TRY(sequence_fragment(changelog::build_abandonment(staging), false));
+  }
+  return {};
 }
 
 Result<void> Sequencer::check_ownership() {
@@ -104,17 +114,51 @@ Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
                       "the account may not commit: commits_per_second=0");
   }
   policy_.limit_commit_rate(max_commits_per_second, *term_);
-  policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, *term_);
+  // A staged transaction is throttled for each fragment.
+  const bool is_staged = byte_count >= context_.options.min_staged_bytes;
+  policy_.throttle_commit(changelog::kRecordHeaderBytes + (is_staged ? 0 : byte_count), *term_);
   policy_.limit_large_commits(byte_count, *term_);
   TDB_TRY(context_.wait_for_wal_capacity(byte_count));
   return applier_.wait_for_flush_capacity(*storage_);
 }
 
-Result<Sequence> Sequencer::sequence_commit(const CommitRequest& request) {
+Result<std::unique_ptr<StagedChanges>> Sequencer::stage_changes(const CommitRequest& request,
+                                                                Gate& gate) {
+  if (!request.is_spilled && request.byte_count < context_.options.min_staged_bytes) [[likely]] {
+    return nullptr;
+  }
+  leave_loop_if_large(request.byte_count);
   TDB_ASSIGN(const CommitSummary summary, summarize_commit(request));
   TDB_TRY(storage_->prepare(summary, request.max_data_bytes));
-  return request.is_spilled ? sequence_bulk(request, summary)
-                            : sequence_in_memory(request, summary);
+  auto reservation = context_.disk_budget.reserve(kStagingAmplification * summary.record_bytes);
+  // Without staging, a commit that fits in memory can still make room on a nearly full disk.
+  if (!summary.has_writes || (!reservation.ok() && !request.is_spilled && summary.frees_space())) {
+    return nullptr;
+  }
+  TDB_TRY(reservation);
+  auto writer = std::make_unique<FragmentWriter>(
+      FragmentWriter::Parameters{context_.runtime, *this, gate, context_.options.fragment_bytes,
+                                 summary, std::move(*reservation)});
+  TDB_ASSIGN(const changelog::StagingId staging, writer->write_changes(request));
+  TDB_TRY(storage_->prepare_staged(staging));
+
+  // The ingestion after the commit needs the previous one to be complete, and includes a flush.
+  // Reads of the transaction's key ranges wait for it, so most of both is done here.
+  writer->lock_until_end(staged_commit_mutex_);
+  if (storage_->get_unflushed_bytes() > kMaxIngestionFlushBytes) {
+    TDB_TRY(storage_manager_.flush());
+  }
+  TDB_TRY(storage_manager_.report_corruption(storage_->complete_ingestion()));
+  return writer;
+}
+
+Result<Sequence> Sequencer::sequence_commit(const CommitRequest& request) {
+  if (request.staged != nullptr) {
+    return sequence_staged(request, static_cast<FragmentWriter&>(*request.staged));
+  }
+  TDB_ASSIGN(const CommitSummary summary, summarize_commit(request));
+  TDB_TRY(storage_->prepare(summary, request.max_data_bytes));
+  return sequence_in_memory(request, summary);
 }
 
 // Encoding and hashing happen before the critical section, which only completes the headers and
@@ -124,10 +168,7 @@ Result<Sequence> Sequencer::sequence_in_memory(const CommitRequest& request,
                                                const CommitSummary& summary) {
   QueuedCommit commit{.request = request, .has_drops = summary.has_drops};
   commit.records.reserve(summary.record_bytes);
-  TDB_TRY(build_parts(request, summary, commit.records, [&commit](const UnsealedPart& part) {
-    commit.parts.push_back(part);
-    return Result<void>();
-  }));
+  TDB_ASSIGN(commit.parts, build_parts(request, summary, nullptr, commit.records));
   combiner_.submit(commit, [this](std::span<QueuedCommit* const> commits) {
     const std::lock_guard guard(order_mutex_);
     while (!commits.empty()) {
@@ -144,16 +185,14 @@ Result<Sequence> Sequencer::sequence_in_memory(const CommitRequest& request,
 }
 
 Result<void> Sequencer::sequence_run(std::span<QueuedCommit* const> commits) {
-  log_.limit_wal_share(kWalShareBytes);
+  // A fragment in the WAL's next group does not use up the commits' share of it.
+  const bool has_fragment = last_fragment_ > storage_->get_logs().get_published_sequence();
+  log_.limit_wal_share(kWalShareBytes + (has_fragment ? context_.options.fragment_bytes : 0));
   TDB_TRY(begin_commits(commits.front()->has_drops));
   const LogEnd previous_end = end_;
   std::string records;
   for (QueuedCommit* commit : commits) {
-    std::span<char> unsealed = commit->records;
-    for (const UnsealedPart& part : commit->parts) {
-      seal_part(commit->request, part, unsealed.first(part.size));
-      unsealed = unsealed.subspan(part.size);
-    }
+    seal_parts(commit->request, commit->parts, commit->records);
     commit->sequence = end_.head.sequence;
     if (records.empty()) {
       records = std::move(commit->records);
@@ -166,32 +205,64 @@ Result<void> Sequencer::sequence_run(std::span<QueuedCommit* const> commits) {
                                                 : append_parts(std::move(records));
 }
 
-// The parts stream through the WAL and overflow to a backlog file. The engine cannot stage such a
-// commit, so the account's later commits wait until it is applied.
-Result<Sequence> Sequencer::sequence_bulk(const CommitRequest& request,
-                                          const CommitSummary& summary) {
-  TDB_PROBE("store.bulk_commit");
-  TDB_ASSIGN(const auto reservation,
-             context_.disk_budget.reserve(kBulkAmplification * summary.record_bytes));
+// Only an applied commit may have engine files, so the account's next commits wait for this one's
+// sync.
+Result<Sequence> Sequencer::sequence_staged(const CommitRequest& request, FragmentWriter& staged) {
+  CommitSummary summary = staged.get_summary();
+  std::string records;
+  TDB_ASSIGN(const UnsealedParts parts,
+             build_parts(request, summary, &staged.get_writes(), records));
+  summary.record_bytes = records.size();
+  TDB_TRY(storage_->prepare(summary, request.max_data_bytes));
+
   const std::lock_guard guard(order_mutex_);
-  TDB_TRY(begin_commits(true));
-  std::string record;
-  const Result<void> result =
-      build_parts(request, summary, record, [&](const UnsealedPart& part) -> Result<void> {
-        TDB_TRY(log_.spill_queue());
-        TDB_TRY(context_.wait_for_wal_capacity(record.size()));
-        log_.limit_wal_share(kWalShareBytes);
-        seal_part(request, part, record);
-        reservation->release(record.size());
-        return append_parts(std::exchange(record, {}));
-      });
-  if (!result.ok()) {
-    abort_commits();
-    return result.error();
-  }
+  TDB_TRY(begin_commits(summary.has_drops));
+  seal_parts(request, parts, records);
+  TDB_TRY(append_parts(std::move(records)));
+  staged.mark_committed();
   // An unknown outcome ends the term, and wait_until_applied() reports it.
   std::ignore = log_.wait_for_commit(end_.head.sequence, *term_);
   return end_.head.sequence;
+}
+
+Result<void> Sequencer::admit_fragment(std::size_t byte_count) {
+  policy_.throttle_commit(byte_count, *term_);
+  TDB_TRY(context_.wait_for_wal_capacity(byte_count));
+  // At twice this size, the sync would hold up the account's other commits.
+  if (storage_->get_logs().get_fragments().get_unsynced_bytes() >=
+      context_.options.account_flush_bytes / 2) {
+    TDB_TRY(storage_->sync_fragments());
+  }
+  log_.limit_wal_share(kWalShareBytes);
+  return {};
+}
+
+Result<Sequence> Sequencer::sequence_fragment(std::string fragment, bool is_first) {
+  const std::lock_guard guard(order_mutex_);
+  TDB_TRY(begin_commits(false));
+  last_fragment_ = get_successor(end_.head.sequence);
+  if (is_first) {
+    changelog::set_staging_id(fragment, changelog::StagingId{to_number(last_fragment_)});
+  }
+  stub_position_ = get_successor(stub_position_);
+  seal_next_record({.flags = RecordHeader::kFragment | RecordHeader::kLastPart,
+                    .database = changelog::kFragmentStubLog,
+                    .position = stub_position_},
+                   fragment,
+                   changelog::hash_record_body({fragment.data(), changelog::kFragmentStubBytes}));
+  // Otherwise the applier would stage this sequence, concurrently with the next commit.
+  storage_->stage(fragment);
+  if (const Result<void> result = append_parts(std::move(fragment)); !result.ok()) {
+    abort_commits();
+    return result.error();
+  }
+  return last_fragment_;
+}
+
+Result<void> Sequencer::wait_for_fragment(Sequence sequence) {
+  return log_.wait_for_progress(&Progress::applied, sequence, kNoDeadline, term_.get()).ok()
+             ? Result<void>()
+             : check_term(true);
 }
 
 Result<void> Sequencer::begin_commits(bool needs_applied_state) {
@@ -205,6 +276,15 @@ Result<void> Sequencer::begin_commits(bool needs_applied_state) {
   end_.time = context_.runtime.get_wall_time();
   epoch_ = policy_.get_epoch();
   return {};
+}
+
+void Sequencer::seal_parts(const CommitRequest& request, const UnsealedParts& parts,
+                           std::span<char> records) {
+  for (const UnsealedPart& part : parts) {
+    seal_part(request, part, records.first(part.size));
+    records = records.subspan(part.size);
+  }
+  request.on_sequenced(end_.head.sequence);
 }
 
 void Sequencer::seal_part(const CommitRequest& request, const UnsealedPart& part,
@@ -227,23 +307,25 @@ void Sequencer::seal_part(const CommitRequest& request, const UnsealedPart& part
   }
   database.checksum += part.checksum_change;
 
-  RecordHeader header{
-      .flags = static_cast<std::uint16_t>((part.is_last ? RecordHeader::kLastPart : 0) |
-                                          (request.is_spilled ? RecordHeader::kBulk : 0)),
-      .previous_hash = end_.hash,
-      .sequence = get_successor(end_.head.sequence),
-      .part = end_.part_count,
-      .database = part.database,
-      .position = database.position,
-      .epoch = epoch_,
-      .time = end_.time,
-      .transaction_id = request.id,
-      .checksum = database.checksum};
-  changelog::seal_record(record, header, part.body_hash);
+  seal_next_record(
+      {.flags = static_cast<std::uint16_t>((part.is_last ? RecordHeader::kLastPart : 0) |
+                                           (request.staged != nullptr ? RecordHeader::kStaged : 0)),
+       .database = part.database,
+       .position = database.position,
+       .transaction_id = request.id,
+       .checksum = database.checksum},
+      record, part.body_hash);
+}
+
+void Sequencer::seal_next_record(RecordHeader header, std::span<char> record,
+                                 std::uint64_t body_hash) {
+  header.previous_hash = end_.hash;
+  header.sequence = get_successor(end_.head.sequence);
+  header.part = end_.part_count;
+  header.epoch = epoch_;
+  header.time = end_.time;
+  changelog::seal_record(record, header, body_hash);
   end_.advance(header, ErrorCode::kInternal).value();
-  if (part.is_last) {
-    request.on_sequenced(header.sequence);
-  }
 }
 
 Result<void> Sequencer::append_parts(std::string records) {
@@ -289,23 +371,25 @@ std::uint64_t Sequencer::get_stored_counter(Space space) {
 
 Result<void> Sequencer::visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
                                       absl::FunctionRef<void(std::string_view)> visit_drop) {
-  // The engine shows a bulk commit a moment before the change logs do.
   TDB_TRY(log_.wait_for_progress(&Progress::applied, through, kNoDeadline, term_.get()));
   std::string key;
+  const auto visit_part = [&](const changelog::Record& record) {
+    const DatabaseId database = record.header.database;
+    return record.visit_mutations([&](const Mutation& mutation) -> Result<void> {
+      if (mutation.is_drop()) {
+        visit_drop(get_dropped_prefix(database, mutation));
+      }
+      if (mutation.kind != Mutation::Kind::kWrite) {
+        return {};
+      }
+      key.clear();
+      append_engine_key(key, {database, mutation.space}, mutation.key);
+      return visit_change({key, mutation.before, mutation.after});
+    });
+  };
   return changelog::visit_merged(
       storage_->share_logs(), after, through, [&](const changelog::Record& record) {
-        const DatabaseId database = record.header.database;
-        return record.visit_mutations([&](const Mutation& mutation) -> Result<void> {
-          if (mutation.is_drop()) {
-            visit_drop(get_dropped_prefix(database, mutation));
-          }
-          if (mutation.kind != Mutation::Kind::kWrite) {
-            return {};
-          }
-          key.clear();
-          append_engine_key(key, {database, mutation.space}, mutation.key);
-          return visit_change({key, mutation.before, mutation.after});
-        });
+        return changelog::visit_expanded(storage_->get_logs().get_fragments(), record, visit_part);
       });
 }
 

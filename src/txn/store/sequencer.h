@@ -12,6 +12,7 @@
 #include "txn/store/combiner.h"
 #include "txn/store/commit_applier.h"
 #include "txn/store/commit_builder.h"
+#include "txn/store/fragment_writer.h"
 #include "txn/store/owner_policy.h"
 #include "txn/transaction_manager.h"
 
@@ -19,7 +20,7 @@ namespace tenantdb::txn {
 
 // The first phase of commit, for one term and while the account stays open: collects the
 // participants' votes, then gives each commit its sequence, positions and checksums. Thread-safe.
-class Sequencer final : public CommitPipeline {
+class Sequencer final : public CommitPipeline, private FragmentWriter::Log {
  public:
   struct Dependencies {
     StoreContext& context;
@@ -35,8 +36,9 @@ class Sequencer final : public CommitPipeline {
   static std::shared_ptr<Sequencer> create(Dependencies dependencies);
   explicit Sequencer(Dependencies dependencies);
 
-  // Requires: all of the log is applied.
-  void begin_term(std::shared_ptr<const Term> term);
+  // Abandons the transactions that earlier owners were staging. Requires: all of the log is
+  // applied.
+  Result<void> begin_term(std::shared_ptr<const Term> term);
 
   TransactionManager& get_transactions() { return *transactions_; }
 
@@ -44,6 +46,8 @@ class Sequencer final : public CommitPipeline {
   Result<void> confirm_ownership() override;
   Result<void> admit_commit(std::uint64_t byte_count,
                             std::uint64_t max_commits_per_second) override;
+  Result<std::unique_ptr<StagedChanges>> stage_changes(const CommitRequest& request,
+                                                       Gate& gate) override;
   Result<Sequence> sequence_commit(const CommitRequest& request) override;
   Result<void> wait_until_applied(Sequence sequence) override;
   SpaceStatistics get_space_statistics(Space space) override;
@@ -59,13 +63,23 @@ class Sequencer final : public CommitPipeline {
   // Fails with kNotOwner if the term has ended or `is_confirmed` is false.
   Result<void> check_term(bool is_confirmed) const;
   Result<Sequence> sequence_in_memory(const CommitRequest& request, const CommitSummary& summary);
-  Result<Sequence> sequence_bulk(const CommitRequest& request, const CommitSummary& summary);
+  Result<Sequence> sequence_staged(const CommitRequest& request, FragmentWriter& staged);
+
+  Result<void> admit_fragment(std::size_t byte_count) override;
+  Result<Sequence> sequence_fragment(std::string fragment, bool is_first) override;
+  Result<void> wait_for_fragment(Sequence sequence) override;
+  Sequence get_applied_sequence() const override { return log_.get_applied_head().sequence; }
 
   // These require `order_mutex_`.
   // After an error, none of `commits` is sequenced.
   Result<void> sequence_run(std::span<QueuedCommit* const> commits);
   Result<void> begin_commits(bool needs_applied_state);
+  void seal_parts(const CommitRequest& request, const UnsealedParts& parts,
+                  std::span<char> records);
   void seal_part(const CommitRequest& request, const UnsealedPart& part, std::span<char> record);
+  // Completes `header` as the log's next record.
+  void seal_next_record(changelog::RecordHeader header, std::span<char> record,
+                        std::uint64_t body_hash);
   Result<void> append_parts(std::string records);
   Result<void> append_paced(std::string_view records, LogEnd end);
   void abort_commits();
@@ -80,10 +94,13 @@ class Sequencer final : public CommitPipeline {
   std::shared_ptr<const Term> term_;
   std::shared_ptr<OwnershipConfirmer> confirmer_;  // Of `term_`. May be nullptr.
   Combiner<QueuedCommit> combiner_;
+  Mutex staged_commit_mutex_;  // Held from a staged transaction's last flush until it is applied.
 
   // Guarded by `order_mutex_`. As of the last sealed record; other databases are as applied.
   LogEnd end_;
   Epoch epoch_{};
+  Sequence last_fragment_{};
+  LogPosition stub_position_{};
   absl::flat_hash_map<DatabaseId, AccountStorage::DatabaseHead> database_heads_;
 
   std::shared_ptr<TransactionManager> transactions_;

@@ -166,8 +166,9 @@ class LocalStore final : public Store {
     return disk_budget_->reserve_for_transfer(byte_count, file_count);
   }
 
-  Result<std::unique_ptr<Replay>> open_replay(const std::string& snapshot_directory) override {
-    return open_scratch_replay(*context_, snapshot_directory);
+  Result<std::unique_ptr<Replay>> open_replay(Account& source,
+                                              const std::string& snapshot_directory) override {
+    return open_scratch_replay(*context_, source, snapshot_directory);
   }
 
  private:

@@ -101,22 +101,25 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
       shared_.catalog_versions.add(sequence);
     }
   };
+  CommitRequest request{.id = id_,
+                        .visit_changes = visit,
+                        .is_spilled = writes_.is_spilled(),
+                        .byte_count = writes_.get_mark(),
+                        .dropped_spaces = effects.dropped_spaces,
+                        .dropped_databases = effects.dropped_databases,
+                        .counters = counters,
+                        .annotations = effects.annotations,
+                        .on_sequenced = on_sequenced,
+                        .max_data_bytes = max_data_bytes};
+  TDB_ASSIGN(const auto staged, shared_.pipeline.stage_changes(request, shared_.gate));
+  request.staged = staged.get();
+
   TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
   stop_being_carried();
   const LockLosses lock_losses = shared_.lock_losses.get_losses();
   const std::string receipt = encode_receipt(options_.session_id, outcome, lock_losses);
-  TDB_ASSIGN(const Sequence sequence,
-             shared_.pipeline.sequence_commit({.id = id_,
-                                               .visit_changes = visit,
-                                               .is_spilled = writes_.is_spilled(),
-                                               .byte_count = writes_.get_mark(),
-                                               .dropped_spaces = effects.dropped_spaces,
-                                               .dropped_databases = effects.dropped_databases,
-                                               .counters = counters,
-                                               .annotations = effects.annotations,
-                                               .receipt = receipt,
-                                               .on_sequenced = on_sequenced,
-                                               .max_data_bytes = max_data_bytes}));
+  request.receipt = receipt;
+  TDB_ASSIGN(const Sequence sequence, shared_.pipeline.sequence_commit(request));
   shared_.lock_losses.remove_losses(lock_losses);
   return sequence;
 }

@@ -19,7 +19,11 @@ Result<void> read_new_commits(txn::Account& copy, std::vector<LoggedCommit>& arc
     TDB_ASSIGN(byte_count, stream->read_records(records, 1 << 20));
     for (std::string_view rest = records; !rest.empty();) {
       TDB_ASSIGN(const Record record, changelog::parse_record(rest));
-      TDB_TRY(add_record(record, commit));
+      commit.is_fragment = record.header.is_fragment();
+      if (!commit.is_fragment) {
+        TDB_TRY(copy.visit_expanded(record,
+                                    [&](const Record& part) { return add_record(part, commit); }));
+      }
       if (record.header.is_last_part()) {
         archive.push_back(std::exchange(commit, {}));
       }

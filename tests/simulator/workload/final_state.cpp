@@ -1,5 +1,6 @@
 #include "simulator/workload/final_state.h"
 
+#include "changelog/fragment.h"
 #include "simulator/workload/archive.h"
 #include "simulator/workload/programs.h"
 #include "txn/replay.h"
@@ -23,11 +24,19 @@ Result<std::vector<LoggedCommit>> read_change_logs(txn::Account& copy,
       TDB_TRY(add_record(*record, log.at(to_number(record->header.sequence) - 1)));
     }
   }
-  return log;
+  TDB_ASSIGN(const auto stubs, copy.open_log(changelog::kFragmentStubLog, LogPosition{1}));
+  while (true) {
+    TDB_ASSIGN(const std::optional<Record> stub, stubs->read_next());
+    if (!stub) {
+      return log;
+    }
+    LoggedCommit& commit = log.at(to_number(stub->header.sequence) - 1);
+    commit.is_fragment = commit.positions.empty();
+  }
 }
 
 Result<void> replay_history(txn::Store& store, txn::Account& copy, txn::Head expected) {
-  TDB_ASSIGN(const auto replay, store.open_replay(""));
+  TDB_ASSIGN(const auto replay, store.open_replay(copy, ""));
   TDB_ASSIGN(const auto stream, copy.open_stream(Sequence{}, txn::StreamEnd::kApplied));
   for (std::size_t byte_count = 1; byte_count > 0;) {
     std::string records;
@@ -44,6 +53,8 @@ Result<void> replay_history(txn::Store& store, txn::Account& copy, txn::Head exp
 
 Result<void> read_owner(txn::Account& copy, bool reads_logs, FinalState& state, txn::Head& head) {
   TDB_ASSIGN(const auto manager, copy.get_transactions());
+  // Opening the account abandons what earlier owners were staging.
+  TDB_TRY(copy.wait_until_applied(copy.get_progress().sequenced.sequence, kNoDeadline));
   const auto transaction = manager->begin();
   TDB_TRY(transaction->begin_statement({}));
   TDB_ASSIGN(state.contents, read_contents(*transaction));

@@ -53,6 +53,9 @@ class HistoryChecker {
 
   Result<void> check() {
     for (StateNumber number = 1; number <= state_.log.size(); ++number) {
+      if (state_.log[number - 1].is_fragment) {
+        continue;
+      }
       TDB_TRY(check_commit(number, state_.log[number - 1]));
       TDB_TRY(replay_commit(number, state_.log[number - 1]));
     }

@@ -77,6 +77,8 @@ struct LoggedCommit {
   Changes changes;
   std::map<DatabaseId, LogPosition> positions;
   std::set<std::uint64_t> record_hashes;
+  bool is_fragment =
+      false;  // The sequence is a fragment's, and no change log has a record with it.
 };
 
 // An account at the end of a simulation.

@@ -125,7 +125,8 @@ class LogSetTest : public testing::Test {
     const LogFlush flush = logs_->begin_flush();
     TDB_TRY(logs_->write_flush(flush));
     manifest_ = flush.manifest;
-    return logs_->remove_unlisted_files();
+    return logs_->remove_unlisted_files(
+        [this](const std::string& path) { return file_system_.remove_path(path); });
   }
 
   static Result<std::vector<std::uint64_t>> read_sequences(Reader& reader) {

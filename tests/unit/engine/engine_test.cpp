@@ -9,6 +9,7 @@
 
 #include "base/system_runtime.h"
 #include "base/task_group.h"
+#include "engine/prepared_files.h"
 #include "engine/shared_resources.h"
 #include "support/temporary_directory.h"
 
@@ -57,7 +58,26 @@ class EngineTest : public testing::Test {
     return sequence;
   }
 
-  void flush_published() { engine_->flush(engine_->get_published_sequence(), "").value(); }
+  void flush_through(Sequence sequence) { engine_->flush(sequence, "").value(); }
+  void flush_published() { flush_through(engine_->get_published_sequence()); }
+
+  std::unique_ptr<PreparedFiles> prepare_files(absl::FunctionRef<void(Writer&)> fill) {
+    auto files = std::make_unique<PreparedFiles>(environment_, root_, 1);
+    fill(*files);
+    files->finish_files().value();
+    return files;
+  }
+
+  void publish_files(const PreparedFiles& files) {
+    engine_->stage_files(get_successor(engine_->get_staged_sequence()), files);
+    engine_->publish(engine_->get_staged_sequence());
+  }
+
+  void ingest_files(absl::FunctionRef<void(Writer&)> fill) {
+    const auto files = prepare_files(fill);
+    publish_files(*files);
+    flush_published();
+  }
 
   TemporaryDirectory directory_;
   const std::string root_ = directory_.get_path();
@@ -223,22 +243,57 @@ TEST_F(EngineTest, ReadAheadDuringAFlushCachesNoRowThatTheFlushReplaces) {
   }
 }
 
-TEST_F(EngineTest, FailedIngestionLeavesNothingVisible) {
+TEST_F(EngineTest, PreparedFilesHaveNoEffectUntilTheyAreStaged) {
   const auto write_rows = [](Writer& writer) {
     for (int index = 0; index < 20'000; ++index) {
       writer.write(fmt::format("{:08}", index), std::string(100, 'x'));
     }
-    return Result<void>();
   };
-  const Result<void> failed = engine_->ingest(Sequence{1}, "", [&](Writer& writer) {
-    write_rows(writer).value();
-    return Result<void>(make_error(ErrorCode::kIoError, "source failed"));
-  });
-  EXPECT_TRUE(failed.has_error(ErrorCode::kIoError));
+  prepare_files(write_rows).reset();
   EXPECT_THAT(read_contents(engine_->get_latest()), testing::IsEmpty());
-  ASSERT_TRUE(engine_->ingest(Sequence{1}, "", write_rows).ok());
+  EXPECT_TRUE(std::filesystem::is_empty(root_));
+  ingest_files(write_rows);
   EXPECT_EQ(read_contents(engine_->get_snapshot()).size(), 20'000);
   EXPECT_NEAR(engine_->get_snapshot().estimate_fraction({"0", "00005000"}, {"0", "1"}), 0.25, 0.05);
+}
+
+TEST_F(EngineTest, OnlyReadsOfItsKeysWaitForAPendingIngestion) {
+  for (const char* key : {"a1", "b1", "b2", "d1"}) {
+    engine_->publish(stage_write(key, "flushed"));
+  }
+  flush_published();
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "b1", 1), "flushed");  // Now it is cached.
+  engine_->publish(stage_write("b3", "earlier"));
+  const Snapshot before = engine_->get_snapshot();
+  const auto files = prepare_files([](Writer& writer) {
+    writer.write("b1", "large");
+    writer.write("b2", std::nullopt);
+    writer.write("b3", "large");
+    writer.erase_range({"d", "e"});
+  });
+  publish_files(*files);
+  const Snapshot at_commit = engine_->get_snapshot();
+  engine_->publish(stage_write("b3", "later"));
+  const Snapshot after = engine_->get_snapshot();
+
+  EXPECT_EQ(read_value(after, "a1"), "flushed");
+  EXPECT_EQ(read_value(after, "d1"), std::nullopt);
+  EXPECT_EQ(scan_range(after, {"a", "b1"}, Direction::kForward, ScanKind::kInteractive).size(), 1);
+  EXPECT_EQ(read_value(*after.rewind(before.get_sequence()), "b3"), "earlier");
+  EXPECT_TRUE(at_commit.may_differ_from(before, {"b", "c"}));
+
+  engine_->fail_pending_reads({ErrorCode::kNoSpace, "injected"});
+  std::string buffer;
+  EXPECT_TRUE(after.get("b1", buffer).has_error(ErrorCode::kNoSpace));
+  flush_through(at_commit.get_sequence());
+  Contents expected{{"a1", "flushed"}, {"b1", "large"}, {"b3", "large"}};
+  EXPECT_EQ(read_contents(at_commit), expected);
+  expected["b3"] = "later";
+  for (const Snapshot& snapshot : {after, engine_->get_snapshot()}) {
+    EXPECT_EQ(read_contents(snapshot), expected);
+    EXPECT_EQ(read_value(snapshot, "b1", 1), "large");
+  }
+  EXPECT_EQ(read_value(before, "b1", 1), "flushed");
 }
 
 TEST_F(EngineTest, DamagedFileIsNamed) {
@@ -341,9 +396,8 @@ TEST_F(EngineTest, BulkScanNeverSkipsADamagedBlock) {
     for (int index = 0; index < 6000; ++index) {
       writer.write(fmt::format("{:08}", index), fmt::format("{:x}", random()));
     }
-    return Result<void>();
   };
-  ASSERT_TRUE(engine_->ingest(Sequence{1}, "", write_rows).ok());
+  ingest_files(write_rows);
   const std::vector<SnapshotFile> files = engine_->create_snapshot_files(root_ + "/copy")->files;
   const auto count_keys = [&](Direction direction) -> Result<std::size_t> {
     reopen_engine();

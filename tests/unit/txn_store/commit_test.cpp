@@ -86,9 +86,11 @@ TEST_F(CommitTest, DropsSpacesAndDatabasesWithTheirChecksums) {
   verify_history(server.get_store(), recovered).value();
 }
 
-// The first size spans several parts in memory; the second spills.
-class LargeCommitTest : public StoreTest, public testing::WithParamInterface<int> {
+// The commit spans several parts, and is too small to be staged.
+class LargeCommitTest : public StoreTest {
  protected:
+  static constexpr int kRowCount = 1200;
+
   static void configure(StoreOptions& options) {
     options.transactions.write_set_memory_bytes = 2 << 20;
     options.account_queue_bytes = 512 << 10;
@@ -96,7 +98,7 @@ class LargeCommitTest : public StoreTest, public testing::WithParamInterface<int
 
   void commit_large(Account& account) {
     run_transaction(account, [&](Transaction& transaction) -> Result<void> {
-      for (int index = 0; index < GetParam(); ++index) {
+      for (int index = 0; index < kRowCount; ++index) {
         TDB_TRY(write_row(transaction, index % 2 == 0 ? kShop : kLedger, std::to_string(index),
                           std::string(1000, 'v')));
       }
@@ -105,7 +107,7 @@ class LargeCommitTest : public StoreTest, public testing::WithParamInterface<int
   }
 };
 
-TEST_P(LargeCommitTest, IsOneCommitOnTheOwnerAndOnAReplica) {
+TEST_F(LargeCommitTest, IsOneCommitOnTheOwnerAndOnAReplica) {
   TestServer server(runtime_, configure);
   TestServer standby(runtime_, configure);
   Account& account = server.create_owner();
@@ -117,13 +119,13 @@ TEST_P(LargeCommitTest, IsOneCommitOnTheOwnerAndOnAReplica) {
   for (TestServer* each : {&server, &standby}) {
     Account& recovered = each->restart_as_owner();
     EXPECT_EQ(recovered.get_progress().applied, Sequence{3});
-    EXPECT_EQ(read_rows(recovered).size(), GetParam() / 2 + 2);
+    EXPECT_EQ(read_rows(recovered).size(), kRowCount / 2 + 2);
     EXPECT_EQ(read_log_positions(recovered, kLedger.database)->back(), 1);
     verify_history(each->get_store(), recovered).value();
   }
 }
 
-TEST_P(LargeCommitTest, LeavesNothingWhenOnlyItsFirstPartsArrive) {
+TEST_F(LargeCommitTest, LeavesNothingWhenOnlyItsFirstPartsArrive) {
   TestServer server(runtime_, configure);
   TestServer standby(runtime_, configure);
   Account& account = server.create_owner();
@@ -142,8 +144,6 @@ TEST_P(LargeCommitTest, LeavesNothingWhenOnlyItsFirstPartsArrive) {
   EXPECT_EQ(read_rows(standby.restart_as_owner()), (Rows{{"key", "v"}}));
 }
 
-INSTANTIATE_TEST_SUITE_P(RowCount, LargeCommitTest, testing::Values(1200, 6000));
-
 TEST_F(CommitTest, ReplayDetectsAWrongBeforeImage) {
   TestServer server(runtime_);
   Account& account = server.create_owner();
@@ -153,7 +153,7 @@ TEST_F(CommitTest, ReplayDetectsAWrongBeforeImage) {
   }).value();
 
   const auto stream = account.open_stream(Sequence{0}, StreamEnd::kApplied).value();
-  const auto replay = server.get_store().open_replay("").value();
+  const auto replay = server.get_store().open_replay(account, "").value();
   const Result<void> replayed = replay->apply_records(read_stream(*stream).value());
   EXPECT_THAT(replayed.error().message, testing::HasSubstr("before image"));
   EXPECT_TRUE(account.verify_contents().has_error(ErrorCode::kCorruption));
@@ -170,7 +170,7 @@ TEST_F(CommitTest, ReplayDetectsAnInsertOverAnExistingKey) {
     return transaction.put(kShop, "key", std::nullopt, "new");
   }).value();
   const auto stream = account.open_stream(Sequence{0}, StreamEnd::kApplied).value();
-  const auto replay = server.get_store().open_replay("").value();
+  const auto replay = server.get_store().open_replay(account, "").value();
   replay->apply_records(read_stream(*stream).value()).value();
   EXPECT_TRUE(replay->verify_contents().has_error(ErrorCode::kCorruption));
 

@@ -182,7 +182,7 @@ TEST_F(ReplicationTest, ReplaysOntoASnapshotInScratchSpace) {
   commit_rows(owner_, "key", 5, 1);
   const auto snapshot = owner_.create_snapshot().value();
   commit_rows(owner_, "key", 5, 2);
-  const auto replay = server_.get_store().open_replay(snapshot->get_directory()).value();
+  const auto replay = server_.get_store().open_replay(owner_, snapshot->get_directory()).value();
   const auto stream =
       owner_.open_stream(replay->get_contents().head.sequence, StreamEnd::kApplied).value();
   replay->apply_records(read_stream(*stream).value()).value();

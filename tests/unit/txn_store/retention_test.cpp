@@ -93,7 +93,7 @@ TEST_F(RetentionTest, ALogWithoutItsStartIsCheckedAgainstTheData) {
   }
   commit_row(account, "other").value();
   const auto snapshot = account.create_snapshot().value();
-  const auto replay = server.get_store().open_replay(snapshot->get_directory()).value();
+  const auto replay = server.get_store().open_replay(account, snapshot->get_directory()).value();
   const auto check_without = [&](std::uint64_t position, bool corrects_checksums) {
     Checksum correction;
     if (corrects_checksums) {

@@ -161,7 +161,7 @@ Result<void> verify_history(Store& store, Account& account) {
   TDB_ASSIGN(const AccountContents contents, account.verify_contents());
   TDB_ASSIGN(const auto stream, account.open_stream(Sequence{0}, StreamEnd::kApplied));
   TDB_ASSIGN(const std::string records, read_stream(*stream));
-  TDB_ASSIGN(const auto replay, store.open_replay(""));
+  TDB_ASSIGN(const auto replay, store.open_replay(account, ""));
   TDB_TRY(replay->apply_records(records));
   TDB_ASSIGN(const AccountContents replayed, replay->verify_contents());
   if (replayed.head != contents.head) {

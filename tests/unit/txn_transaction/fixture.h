@@ -34,6 +34,9 @@ class EnginePipeline final : public CommitPipeline {
   Result<void> check_ownership() override { return {}; }
   Result<void> confirm_ownership() override { return {}; }
   Result<void> admit_commit(std::uint64_t, std::uint64_t) override { return {}; }
+  Result<std::unique_ptr<StagedChanges>> stage_changes(const CommitRequest&, Gate&) override {
+    return nullptr;
+  }
   Result<Sequence> sequence_commit(const CommitRequest& request) override;
   Result<void> wait_until_applied(Sequence sequence) override;
   SpaceStatistics get_space_statistics(Space) override { return {}; }
