@@ -112,6 +112,10 @@ struct Response {
   std::optional<SessionSummary> session;  // After the request, if it reached the session.
 };
 
+// A reply is sent in pieces of about this size. A client that reads slowly suspends its statement,
+// so a result of any size takes bounded memory.
+inline constexpr std::size_t kFlushThresholdBytes = 48 << 10;
+
 // Where reply packets go: to a client, or to its gateway.
 class ReplyChannel {
  public:

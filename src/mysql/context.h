@@ -55,7 +55,9 @@ struct Context : Server::Dependencies {
   ResourceGovernor governor{runtime.get_loop_count(), options.max_process_bytes};
   std::atomic<std::size_t> connection_count = 0;
   std::atomic<std::size_t> forwarded_session_count = 0;
-  BufferBudget journal_budget{64 << 20};               // See ReplayJournal.
+  BufferBudget journal_budget{64 << 20};  // See ReplayJournal.
+  BufferBudget cursor_memory_budget{64 << 20};
+  BufferBudget cursor_disk_budget{std::size_t{4} << 30};
   std::atomic<std::uint64_t> last_backend_number = 0;  // See SessionHeader.
   std::atomic<std::size_t> extra_fiber_count = 0;      // See LoopAffinity.
   std::atomic<bool> is_stopping = false;

@@ -40,6 +40,8 @@ struct ServerOptions {
   std::size_t max_connections = 20000;
   // Per connection.
   std::size_t max_prepared_statements = 16382;
+  // Holds the results of large cursors, in unnamed files.
+  std::string cursor_directory = "/var/tmp";
 
   Duration handshake_timeout = 10s;
   // For a client that stops in the middle of a packet, or stops reading a reply.

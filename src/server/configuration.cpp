@@ -67,6 +67,8 @@ void bind_sql_settings(Settings& settings, Configuration& configuration) {
                         "How long a statement waits while its account has no reachable owner.");
   settings.add_duration("sql.drain_timeout", options.drain_timeout, 0s,
                         "How long a stop waits for running statements and open transactions.");
+  settings.add_path("sql.cursor_directory", options.cursor_directory,
+                    "Holds the results of large server-side cursors, in unnamed files.");
   settings.add_duration("sql.slow_query_threshold", options.slow_query_threshold, 1us,
                         "Statements that take longer are logged, without their literals.");
 }

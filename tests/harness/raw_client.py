@@ -9,7 +9,7 @@ from typing import Any, Optional
 MAX_FRAME_BYTES = 0xFFFFFF
 # CONNECT_WITH_DB, PROTOCOL_41, SECURE_CONNECTION, MULTI_RESULTS and PLUGIN_AUTH.
 CAPABILITIES = 1 << 3 | 1 << 9 | 1 << 15 | 1 << 17 | 1 << 19
-LOCAL_FILES, IGNORE_SPACE, TLS = 1 << 7, 1 << 8, 1 << 11
+LOCAL_FILES, IGNORE_SPACE, TLS, DEPRECATE_EOF = 1 << 7, 1 << 8, 1 << 11, 1 << 24
 NATIVE_PASSWORD = b"mysql_native_password"
 
 
@@ -113,6 +113,7 @@ class RawClient:
         header = self.run_command(b"\x16" + text.encode())
         assert header and header[0] == 0, header
         for count in struct.unpack_from("<HH", header, 5):
-            if count > 0:
-                self.read_until_eof()
+            has_eof = count > 0 and not self.capabilities & DEPRECATE_EOF
+            for _ in range(count + has_eof):
+                self.read_packet()
         return header[1:5]

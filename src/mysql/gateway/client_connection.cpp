@@ -1,11 +1,13 @@
 #include "mysql/gateway/client_connection.h"
 
+#include <map>
 #include <optional>
 
 #include "base/event_loop.h"
 #include "base/resources/session_meter.h"
 #include "mysql/gateway/authenticator.h"
 #include "mysql/gateway/client_channel.h"
+#include "mysql/gateway/cursor.h"
 #include "mysql/gateway/loop_affinity.h"
 #include "mysql/gateway/routed_session.h"
 #include "mysql/gateway/statement_table.h"
@@ -71,6 +73,8 @@ class ClientConnection {
     session_ = std::move(session);
     if (session_ != nullptr) {
       last_prepared_id_ = 0;
+      cursors_.clear();
+      cursor_resources_.emplace(context_, session_->get_account_id());
       statements_.emplace(context_.options.max_prepared_statements,
                           context_.sql_options.max_allowed_packet, context_.buffer_budget,
                           session_->get_account_id());
@@ -122,6 +126,7 @@ class ClientConnection {
         return set_option(packet);
       case Command::kResetConnection:
         statements_->clear();
+        cursors_.clear();
         return run_request({RequestKind::kReset});
       case Command::kChangeUser:
         session_.reset();
@@ -139,9 +144,12 @@ class ClientConnection {
         statements_->append_long_data(id, parameter_index, packet.get_remaining());
         return packet.ok();
       }
-      case Command::kCloseStatement:
-        statements_->remove_statement(read_statement_id(packet));
+      case Command::kCloseStatement: {
+        const std::uint32_t id = read_statement_id(packet);
+        statements_->remove_statement(id);
+        cursors_.erase(id);
         return true;
+      }
     }
     return reply_with_error(kUnknownCommand,
                             fmt::format("Unknown command: code={}", static_cast<int>(command)));
@@ -213,24 +221,54 @@ class ClientConnection {
       return reply_with_error(kUnknownStatement,
                               fmt::format("Unknown prepared statement handler ({})", id));
     }
+    if (command == Command::kFetch) {
+      return fetch_rows(id, packet.read_fixed<std::uint32_t>());
+    }
+    cursors_.erase(id);
     if (command == Command::kResetStatement) {
       statements_->discard_long_data(id);
       return reply_with_ok();
     }
-    if (command == Command::kFetch) {
-      // A server may decline a cursor and send all rows at once, as this one always does.
+    const Result<void> bound =
+        statements_->bind_parameters(id, packet.get_remaining(), parameters_);
+    const Request request{
+        .kind = RequestKind::kExecute, .data = parameters_, .statement = statement};
+    bool is_open = true;
+    if (!bound) {
+      reply_with_error(kWrongArguments,
+                       "Incorrect arguments to COM_STMT_EXECUTE: " + bound.error().message);
+    } else if ((packet.read_fixed<std::uint8_t>() & kReadOnlyCursor) != 0) {
+      is_open = open_cursor(id, request);
+    } else {
+      is_open = run_request(request);
+    }
+    clear_buffer(parameters_);
+    return is_open;
+  }
+
+  bool open_cursor(std::uint32_t id, const Request& request) {
+    Cursor& cursor =
+        cursors_.try_emplace(id, *cursor_resources_, channel_, authenticator_.get_capabilities())
+            .first->second;
+    return session_->execute(request, cursor).completion == Completion::kAnswered &&
+           finish_cursor_command(id, cursor.open(get_status_flags(session_->get_status())));
+  }
+
+  bool fetch_rows(std::uint32_t id, std::uint32_t max_row_count) {
+    const auto cursor = cursors_.find(id);
+    if (cursor == cursors_.end()) {
       return reply_with_error(kNoOpenCursor,
                               fmt::format("The statement ({}) has no open cursor", id));
     }
-    const Result<void> bound =
-        statements_->bind_parameters(id, packet.get_remaining(), parameters_);
-    const bool is_open =
-        bound ? run_request(
-                    {.kind = RequestKind::kExecute, .data = parameters_, .statement = statement})
-              : reply_with_error(kWrongArguments, "Incorrect arguments to COM_STMT_EXECUTE: " +
-                                                      bound.error().message);
-    clear_buffer(parameters_);
-    return is_open;
+    return finish_cursor_command(
+        id, cursor->second.fetch_rows(max_row_count, get_status_flags(session_->get_status())));
+  }
+
+  bool finish_cursor_command(std::uint32_t id, const Result<bool>& is_cursor_open) {
+    if (is_cursor_open && !*is_cursor_open) {
+      cursors_.erase(id);
+    }
+    return is_cursor_open.ok();
   }
 
   bool set_option(ByteReader packet) {
@@ -271,7 +309,9 @@ class ClientConnection {
   std::optional<SessionMeter> meter_;
   std::unique_ptr<RoutedSession> session_;
   std::optional<StatementTable> statements_;
-  std::uint32_t last_prepared_id_ = 0;  // 0 after a failure; no statement has that id.
+  std::optional<ResultSpool::Resources> cursor_resources_;
+  std::map<std::uint32_t, Cursor> cursors_;  // By statement id.
+  std::uint32_t last_prepared_id_ = 0;       // 0 after a failure; no statement has that id.
   std::string parameters_;
   bool allows_multiple_statements_ = false;
   std::uint64_t command_count_ = 0;

@@ -11,10 +11,6 @@
 
 namespace tenantdb::mysql {
 
-// A reply is sent in pieces of about this size. A client that reads slowly suspends its statement,
-// so a result of any size takes bounded memory.
-inline constexpr std::size_t kFlushThresholdBytes = 48 << 10;
-
 enum class RowFormat : std::uint8_t { kText, kBinary };
 
 // Writes one statement's result set, apart from the packet that ends it.

@@ -38,6 +38,8 @@ enum StatusFlag : std::uint16_t {
   kStatusInTransaction = 1U << 0,
   kStatusAutocommit = 1U << 1,
   kStatusMoreResults = 1U << 3,
+  kStatusCursorExists = 1U << 6,
+  kStatusLastRowSent = 1U << 7,
   kStatusNoBackslashEscapes = 1U << 9,
   kStatusReadOnlyTransaction = 1U << 13,
   kStatusAnsiQuotes = 1U << 15,
@@ -62,6 +64,9 @@ enum class Command : std::uint8_t {
   kFetch = 0x1c,
   kResetConnection = 0x1f,
 };
+
+// In the flags of COM_STMT_EXECUTE.
+inline constexpr std::uint8_t kReadOnlyCursor = 1;
 
 enum class FieldType : std::uint8_t {
   kDecimal = 0,

@@ -42,6 +42,15 @@ expect_same(
 $key_flags = MYSQLI_NOT_NULL_FLAG | MYSQLI_PRI_KEY_FLAG | MYSQLI_AUTO_INCREMENT_FLAG;
 expect_same($key_flags, $field->flags & $key_flags);
 
+$cursor = $link->prepare('SELECT 1 UNION ALL SELECT 2');
+$cursor->attr_set(MYSQLI_STMT_ATTR_CURSOR_TYPE, MYSQLI_CURSOR_TYPE_READ_ONLY);
+$cursor->execute();
+$cursor->bind_result($number);
+expect_same([true, 1], [$cursor->fetch(), $number]);
+$link->query('DO 1');
+expect_same([true, 2, null], [$cursor->fetch(), $number, $cursor->fetch()]);
+$cursor->close();
+
 // The driver turns multiple statements on for multi_query() and off for query().
 $link->multi_query('SELECT @marker + 1; DO 1; SELECT CONNECTION_ID()');
 $values = [];
