@@ -21,6 +21,7 @@ These were compared on paper; only the chosen ones were built.
 
 ## What is safe to run again
 
+[Receipts and replay](session-recovery.md) have since replaced this policy.
 `gateway/recovery_policy.h` has the table. Two cases are less obvious than they look.
 
 - A write inside a transaction cannot have committed, so running it again seems safe: a new owner

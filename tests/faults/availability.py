@@ -20,8 +20,6 @@ def is_error_allowed(operation: Operation, fault: Fault) -> bool:
         return operation.error_number in {NO_REACHABLE_OWNER, ROLLED_BACK, *CONNECTION_ERRORS}
     if operation.server in fault.killed_servers and operation.error_number in CONNECTION_ERRORS:
         return True
-    if operation.error_number == CONNECTION_LOST:
-        return operation.is_committing
     return operation.error_number == ROLLED_BACK and operation.role != "insert"
 
 

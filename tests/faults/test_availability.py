@@ -13,7 +13,8 @@ PAUSE = Fault("pause_server", 10, 14, silent_servers={"s0"})
 
 @pytest.mark.parametrize("start, server, role, error_number, is_committing, is_allowed", [
     (11, "s0", "read", 2003, False, True),
-    (11, "s1", "insert", 2013, True, True),
+    (11, "s0", "insert", 2013, True, True),
+    (11, "s1", "insert", 2013, True, False),
     (11, "s1", "increment", 1213, False, True),
     (15, "s1", "increment", 1213, False, False),
     (11, "s1", "read", 2003, False, False),

@@ -7,13 +7,24 @@ from collections import Counter
 from typing import Any, Iterator
 
 from histories.record import (
-    CONFLICT_ERRORS, CONNECTION_LOST, DUPLICATE_KEY, GATEWAY, ROLLED_BACK, WRITE_KINDS, Record, Rows
+    CONFLICT_ERRORS, CONNECTION_LOST, CONTENDED_KINDS, DUPLICATE_KEY, GATEWAY, ROLLED_BACK,
+    SESSION_STATE_KINDS, WRITE_KINDS, Operation, Record, Rows,
 )
 
-# Besides a write's own commit, a gateway may disconnect a client only during these statements.
-COMMITTING_PREFIXES = (
-    "COMMIT", "CREATE", "DROP", "EXECUTE", "INSERT INTO scratch", "LOCK", "UNLOCK"
-)
+
+def list_allowed_errors(record: Record, operation: Operation) -> Iterator[int]:
+    yield from [0, CONFLICT_ERRORS.get(operation.kind, 0)]
+    # A server does not record its own accounts' transactions for a replay.
+    may_roll_back = operation.kind in SESSION_STATE_KINDS + CONTENDED_KINDS or (
+        operation.member != GATEWAY and operation.has_begun)
+    for fault in record.faults:
+        if fault.overlaps(operation):
+            if operation.member in fault.killed_members:
+                yield CONNECTION_LOST
+            # No statement is sent to a third owner.
+            loses_two_owners = len(fault.killed_members) > 1
+            if operation.member in fault.affected_members and (may_roll_back or loses_two_owners):
+                yield ROLLED_BACK
 
 
 def check_replies(record: Record) -> Iterator[str]:
@@ -27,25 +38,10 @@ def check_replies(record: Record) -> Iterator[str]:
         expected_count = bisect.bisect_left(transfer_times, operation.read_time)
         if operation.transfer_count is not None and operation.transfer_count < expected_count:
             yield f"stale snapshot: {operation}"
-        allowed_errors = [0, CONFLICT_ERRORS.get(operation.kind)]
-        if any(
-            fault.overlaps(operation) and operation.member in fault.affected_members
-            for fault in record.faults
-        ):
-            allowed_errors += [ROLLED_BACK, CONNECTION_LOST]
-        elif operation.warning_count not in (None, 1):
+        if operation.warning_count not in (None, 1):
             yield f"lost warning: {operation}"
-        if operation.error not in allowed_errors:
+        if operation.error not in list_allowed_errors(record, operation):
             yield f"unexpected error: {operation}"
-        may_commit = operation.is_committing or operation.statement.startswith(COMMITTING_PREFIXES)
-        if (
-            operation.error == CONNECTION_LOST and operation.member == GATEWAY and not may_commit
-            and not any(
-                fault.kind == "kill_gateway" and fault.overlaps(operation)
-                for fault in record.faults
-            )
-        ):
-            yield f"disconnect without a commit in doubt: {operation}"
 
 
 def check_rows(record: Record) -> Iterator[str]:
@@ -71,8 +67,14 @@ def check_rows(record: Record) -> Iterator[str]:
     for operation in record.history:
         if operation.error == DUPLICATE_KEY and operation.value not in values["unique_key"]:
             yield f"conflict with an uncommitted row: {operation}"
-    if sorted(values["spilled"].elements()) != list(range(1, values["spilled"].total() + 1)):
-        yield f"spilled transaction is not atomic: versions={sorted(values['spilled'])}"
+    for kind in ["spilled", "increment"]:
+        if sorted(values[kind].elements()) != list(range(1, values[kind].total() + 1)):
+            yield f"{kind} transaction is not atomic: values={sorted(values[kind].elements())}"
+    insert_ids = Counter(
+        (operation.kind, operation.insert_id) for operation in record.history if operation.insert_id
+    )
+    if max(insert_ids.values()) > 1:
+        yield f"insert id was issued twice: {insert_ids.most_common(1)}"
     total = sum(values["transfer"].elements())
     if record.balances != [-total, total]:
         yield f"wrong balances: total={total} balances={record.balances}"

@@ -33,12 +33,14 @@ class Client:
         self._connection: Any = None
         self._variable = 0
         self._statement = ""
+        self._has_begun = False
         self.history: list[Operation] = []
 
     def run_until(self, stop_event: threading.Event) -> None:
         while not stop_event.wait(PAUSE_SECONDS.get(self.kind, 0.01)):
             token = f"{self.member}-{self.kind}-{len(self.history)}"
             operation = Operation(self.kind, token, self.member, time.monotonic())
+            self._has_begun = False
             try:
                 self._connection = self._connection or self._open_session()
                 getattr(self, f"run_{self.kind}")(operation)
@@ -48,6 +50,7 @@ class Client:
                 if not is_reply:
                     self._close_session()
             operation.end, operation.statement = time.monotonic(), self._statement
+            operation.has_begun |= self._has_begun
             self.history.append(operation)
         self._close_session()
 
@@ -91,6 +94,26 @@ class Client:
             self._execute("ROLLBACK")
         else:
             self._commit(operation)
+
+    def run_increment(self, operation: Operation) -> None:
+        """Writes what it has read, so a replay must not accept another value."""
+        self._execute("BEGIN")
+        value = self._query("SELECT amount FROM archive.counter FOR UPDATE") + 1
+        self._pause(0.05)
+        self._execute(f"UPDATE archive.counter SET amount = {value}")
+        self._insert_row(operation, value)
+        self._commit(operation)
+
+    def run_random_value(self, operation: Operation) -> None:
+        """A replay must store the value that the client has seen."""
+        self._execute("BEGIN")
+        ((operation.insert_id, operation.value),) = query_rows(
+            self._connection,
+            f"INSERT INTO random_value (token, value) VALUES ('{operation.token}',"
+            " CRC32(CONCAT(NOW(6), RAND(), UUID()))) RETURNING id, value",
+        )
+        self._pause(0.1)
+        self._commit(operation)
 
     def run_long_read(self, operation: Operation) -> None:
         """The transaction must wait at a new owner while its read ends at the former one."""
@@ -136,7 +159,7 @@ class Client:
 
     def run_batch(self, operation: Operation) -> None:
         """A multi-statement command must run each statement once."""
-        operation.value, operation.is_committing = 1, True
+        operation.value, operation.is_committing, operation.has_begun = 1, True, True
         with self._connection.cursor() as cursor:
             cursor.execute(
                 "SET @step = 0; DO SLEEP(0.005); SET @step = @step + 1; BEGIN; INSERT INTO batch"
@@ -247,6 +270,7 @@ class Client:
     def _execute(self, *statements: str) -> None:
         for statement in statements:
             self._statement = statement
+            self._has_begun |= statement == "BEGIN"
             query_rows(self._connection, statement)
 
     def _query(self, statement: str) -> Any:
@@ -353,6 +377,7 @@ def create_schema(account: Account) -> None:
     ))
     account.execute(
         "CREATE DATABASE archive",
+        "CREATE TABLE archive.counter (id INT PRIMARY KEY) SELECT 1 AS id, 0 AS amount",
         "CREATE TABLE archive.pages (id INT PRIMARY KEY, version INT, body MEDIUMBLOB)",
         *(f"INSERT INTO archive.pages VALUES ({index}, 0, REPEAT('x', 1 << 18))"
           for index in range(20)),

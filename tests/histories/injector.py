@@ -17,6 +17,9 @@ HANDOVER_FAULTS = [
     "kill_gateway", "pause_gateway", "kill_new_owner", "pause_new_owner", "kill_former_owner",
     "pause_former_owner",
 ]
+# Faults without a move. In the second, the standby fails as well, just after it has taken over. In
+# the third, other clients reach the new owner before the gateway can replay its transactions.
+FAILOVER_FAULTS = ["fail_over", "fail_over_twice", "fail_over_behind_gateway"]
 # These may delay clients, but cause no error.
 HARMLESS_FAULTS = [
     "cancel_move", "drain_owner", "damage_log", "kill_etcd", "pause_etcd", "isolate_etcd"
@@ -59,6 +62,8 @@ class AccountInjector(FaultInjector):
             damage_change_log(owner)
             assert cluster.run("verify", name, check=False).returncode == 1
             wait_until(account.verify, "the damaged copy is rebuilt", ignored=(CommandError,))
+        elif kind in FAILOVER_FAULTS:
+            self._fail_over(account, kind, owner)
         elif kind in HANDOVER_FAULTS:
             self._target = cluster.get_member({
                 "gateway": GATEWAY, "new_owner": destination.name, "former_owner": owner.name,
@@ -71,6 +76,32 @@ class AccountInjector(FaultInjector):
             move.communicate()
         wait_until_healthy(cluster.directory)
         return self._target
+
+    def _fail_over(self, account: Account, kind: str, owner: Server) -> None:
+        gateway = account.cluster.get_member(GATEWAY)
+        standby = account.cluster.get_server(account.get_status()["standby"])
+        takeover_message = f"took over: account={account.name} "
+        takeover_count = standby.read_log().count(takeover_message)
+        if kind == "fail_over_behind_gateway":
+            gateway.pause()
+        # Commits then wait in the standby's socket, and their replies are lost with the owner.
+        standby.pause()
+        time.sleep(0.03)
+        owner.pause()
+        standby.resume()
+        time.sleep(0.03)
+        owner.kill()
+        deadline = time.monotonic() + FAULT_SECONDS
+        while (standby.read_log().count(takeover_message) == takeover_count
+               and time.monotonic() < deadline):
+            time.sleep(0.001)
+        if kind == "fail_over_twice":
+            time.sleep(self._generator.uniform(0, 0.01))
+            standby.restart()
+        elif kind == "fail_over_behind_gateway":
+            time.sleep(0.5)
+            gateway.resume()
+        owner.start()
 
     def _disturb_handover(
         self, account: Account, kind: str, target: Server, destination: Server

@@ -37,7 +37,12 @@ def check_planted_violations(record: Record) -> None:
         "transfer is in only one log": lambda record: record.logs["savings"].pop(),
         "followed log differs": lambda record: record.followed_log.pop(),
         "lost warning": update_last("warning", warning_count=0, start=0, end=0),
-        "disconnect without": update_last("warning", error=CONNECTION_LOST, member=GATEWAY),
+        "unexpected error: Operation(kind='plain'": update_last(
+            "plain", error=CONNECTION_LOST, member=GATEWAY, start=0),
+        "unexpected error: Operation(kind='transfer'": update_last(
+            "transfer", error=ROLLED_BACK, member=GATEWAY, start=0),
+        "increment transaction": lambda record: record.rows["increment"].update(extra=[(0, 1)]),
+        "insert id was issued twice": update_last("plain", insert_id=1),
         "row that no client": lambda record: record.rows["plain"].update(extra=[(0, 0)]),
         "spilled transaction": lambda record: record.rows["spilled"].update(extra=[(0, 1)]),
         "restored account": lambda record: record.restored_rows["plain"].popitem(),

@@ -10,10 +10,14 @@ WRITE_KINDS = {
     "transfer": "KEY", "named_lock": "KEY", "table_lock": "KEY", "gap_lock": "KEY",
     "unique_key": "UNIQUE KEY", "batch": "KEY", "plain": "KEY", "read_committed": "KEY",
     "long_data": "KEY", "spilled": "KEY", "idle_transaction": "KEY", "long_read": "KEY",
-    "load_data": "KEY",
+    "load_data": "KEY", "increment": "KEY", "random_value": "KEY",
 }
 # The errors that a kind causes by itself, without any fault.
 CONFLICT_ERRORS = {"unique_key": DUPLICATE_KEY, "gap_lock": ROLLED_BACK}
+# These hold named locks, table locks or temporary tables, which a failover takes away.
+SESSION_STATE_KINDS = ["named_lock", "table_lock", "lock_exchange", "temporary_table"]
+# A replay of these fails if another client has had their locks first.
+CONTENDED_KINDS = ["increment", "idle_transaction", "read_committed", "spilled"]
 
 Rows = dict[str, dict[str, list[tuple[int, int]]]]  # Kind, token, (id, value).
 
@@ -27,6 +31,7 @@ class Operation:
     end: float = 0
     value: Optional[int] = None  # The value of the inserted row, if an insert was sent.
     insert_id: Optional[int] = None
+    has_begun: bool = False  # Whether it opened a transaction.
     is_committing: bool = False
     is_acknowledged: bool = False
     error: int = 0
@@ -46,6 +51,7 @@ class Fault:
     start: float
     end: float
     affected_members: list[str]  # Only their clients may get an error.
+    killed_members: list[str]  # Only their clients may be disconnected.
     stalled_members: list[str]  # Their clients may wait until the fault ends.
 
     def overlaps(self, operation: Operation) -> bool:

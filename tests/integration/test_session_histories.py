@@ -3,7 +3,7 @@
 tests/faults covers plain reads and writes. This test covers what a session carries between
 statements: locks, savepoints, snapshots, variables, prepared statements and temporary tables.
 TENANTDB_HISTORY_ROUNDS repeats both phases, TENANTDB_HISTORY_SEED varies the faults, and
-TENANTDB_HISTORY_MAX_STALL bounds each client's wait for one write, in seconds. With
+TENANTDB_HISTORY_MAX_STALL bounds a client's wait for one write in a fault, in seconds. With
 TENANTDB_HISTORY_SATURATE, a neighbour keeps an event loop of each server busy, so that sessions
 change loops. The checker needs the whole change log, which exceeds the default retention after
 about four rounds.
@@ -31,7 +31,9 @@ from harness import Account, Cluster, wait_until
 from harness.background import run_in_background
 from histories.checker import find_longest_stalls, find_violations
 from histories.clients import create_clients, create_schema, wait_for_progress
-from histories.injector import CUTOVER_FAULTS, HANDOVER_FAULTS, HARMLESS_FAULTS, AccountInjector
+from histories.injector import (
+    CUTOVER_FAULTS, FAILOVER_FAULTS, HANDOVER_FAULTS, HARMLESS_FAULTS, AccountInjector
+)
 from histories.planted import check_planted_violations
 from histories.record import GATEWAY, WRITE_KINDS, Fault, Record, Rows
 
@@ -44,8 +46,11 @@ SCENARIOS = {
                 "cut_link", "isolate_etcd"],
     "single_copy": [*CUTOVER_FAULTS, "cancel_move", "drain_owner"],
     "handover": HANDOVER_FAULTS,
+    "failover": FAILOVER_FAULTS * 3,
 }
 SERVER_NAMES = ["s0", "s1", "s2"]
+KILLING_PREFIXES = ("kill", "terminate", "restart", "erase", "restore", "fail_over")
+MAX_CUTOVER_STALL_SECONDS = 2  # Promise P3.
 CLONE_NEWNET = 0x40000000
 
 
@@ -79,7 +84,10 @@ def describe_fault(kind: str, start: float, target: str, copy_count: int) -> Fau
         stalled_members = members
     elif kind == "cut_link":
         stalled_members = [member for member in members if member != GATEWAY]
-    return Fault(kind, start, time.monotonic(), affected_members, stalled_members)
+    killed_members = [target] if kind.startswith(KILLING_PREFIXES) else []
+    if kind in ("kill_everything", "fail_over_twice"):
+        killed_members = SERVER_NAMES
+    return Fault(kind, start, time.monotonic(), affected_members, killed_members, stalled_members)
 
 
 def read_rows(account: Account) -> Rows:
@@ -166,6 +174,7 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
     violations = find_violations(record)
     assert not violations, "\n".join(violations[:20])
     assert account.verify()["match"]
+    assert stalls["move"] <= MAX_CUTOVER_STALL_SECONDS
     assert max(stalls.values()) <= float(os.environ.get("TENANTDB_HISTORY_MAX_STALL", "inf"))
     if scenario == "process":  # All scenarios have the same checker.
         check_planted_violations(record)

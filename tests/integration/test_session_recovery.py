@@ -240,6 +240,42 @@ def test_late_replay_fails_only_if_the_client_would_be_misled(shop):
     assert shop.execute("SELECT amount FROM shop.stock WHERE id = 1") == [(11,)]
 
 
+def test_second_server_fails_during_the_replay(shop):
+    connection = open_session(
+        shop, "BEGIN", "INSERT INTO orders (note) VALUES (UUID())",
+        "UPDATE stock SET amount = amount + 1 WHERE id = 1")
+    rows = query_rows(connection, "SELECT * FROM orders")
+    gateway = shop.cluster.gateways[0]
+    gateway.pause()
+    kill_owner(shop).start()
+    wait_for_standby(shop)
+    blocker = open_session(shop, "BEGIN", "DELETE FROM stock WHERE id = 1", member="s1")
+    gateway.resume()
+    wait_until(
+        lambda: query_rows(blocker, "SHOW STATUS LIKE 'Innodb_row_lock_waits'")[0][1] != "0",
+        "the replay waits for the lock")
+    kill_owner(shop)
+    connection.commit()
+    assert query_rows(connection, "SELECT * FROM orders") == rows
+    assert query_value(connection, "SELECT SUM(amount) FROM stock") == 1
+
+
+def test_statement_is_not_sent_to_a_third_owner(shop):
+    def is_running():
+        return any("SLEEP(100)" in str(row) for row in shop.execute("SHOW PROCESSLIST"))
+
+    connection = open_session(shop)
+    with ThreadPoolExecutor() as pool:
+        error_number = pool.submit(
+            get_error_number, connection, "INSERT INTO orders (note) VALUES (SLEEP(100))")
+        for _ in range(2):
+            wait_for_standby(shop)
+            wait_until(is_running, "the statement runs")
+            kill_owner(shop).start()
+        assert error_number.result() == ROLLED_BACK
+    assert query_rows(connection, "SELECT * FROM orders") == []
+
+
 def test_lost_transaction_stays_open_until_the_client_is_told(shop):
     first_commands = [
         lambda connection: connection.ping(reconnect=False),

@@ -1,11 +1,13 @@
 #!/usr/bin/python3
-"""Shows that the simulator detects deliberate defects.
+"""Shows that the simulator and the recorded histories detect deliberate defects.
 
 Copies the sources to a scratch directory, and for each defect applies one substitution, rebuilds
-the simulator and runs seeds until one fails that passes without the defect.
+the simulator and runs seeds until one fails that passes without the defect. A defect above the
+simulated layers names a test of real processes instead, which must fail.
 """
 
 import argparse
+import os
 import re
 import shutil
 import subprocess
@@ -24,8 +26,11 @@ class Defect:
     path: str
     original: str
     replacement: str
+    test: str = ""
 
 
+HISTORY_TEST = "tests/integration/test_session_histories.py::test_session_histories[failover]"
+RECOVERY_TEST = "tests/integration/test_session_recovery.py"
 DEFECTS = [
     Defect(
         "acknowledge_before_sync", "src/wal/wal.cpp",
@@ -64,6 +69,28 @@ DEFECTS = [
     Defect(
         "reply_before_read_commit_is_durable", "src/txn/transaction/local_transaction.cpp",
         "if (dependency_ > shared_.engine.get_published_sequence() &&", "if (false &&"),
+    Defect(
+        "ignore_recovered_outcome", "src/mysql/owner/session_recovery.cpp",
+        "if (history->last_outcome) {", "if (false) {", HISTORY_TEST),
+    Defect(
+        "recover_outcome_of_earlier_commit", "src/mysql/owner/session_recovery.cpp",
+        "(session_id_, {}, request_.known_sequence)", "(session_id_, {}, {})", HISTORY_TEST),
+    Defect(
+        "replay_without_comparing_replies", "src/mysql/owner/reply_trace.cpp",
+        " && actual_.hash == expected_.hash", "", HISTORY_TEST),
+    Defect(
+        "replay_with_new_snapshot", "src/sql/session/statement_inputs.cpp",
+        "if (message.has_snapshot_sequence()) {", "if (false) {", HISTORY_TEST),
+    Defect(
+        "replay_with_new_random_seed", "src/sql/session/statement_inputs.cpp",
+        "secret_seed_ = message.secret_seed();", "secret_seed_.clear();", HISTORY_TEST),
+    Defect(
+        "ignore_counter_reservation", "src/txn/transaction/counters.cpp",
+        "std::max(shared_->pipeline.get_stored_counter(space), reserved_value)",
+        "shared_->pipeline.get_stored_counter(space)", HISTORY_TEST),
+    Defect(
+        "replay_snapshot_after_lost_locks", "src/mysql/owner/session_recovery.cpp",
+        "if (is_interrupted && needs_unbroken_locks) {", "if (false) {", RECOVERY_TEST),
 ]
 
 
@@ -74,10 +101,10 @@ def apply_defect(defect: Defect, source: str) -> str:
     return source.replace(defect.original, defect.replacement)
 
 
-def build_simulator(directory: Path, job_count: int) -> Path:
-    subprocess.run(["ninja", "-C", directory / "build", f"-j{job_count}", "tenantdb-simulator"],
+def build_program(directory: Path, job_count: int, name: str = "tenantdb-simulator") -> Path:
+    subprocess.run(["ninja", "-C", directory / "build", f"-j{job_count}", name],
                    check=True, stdout=subprocess.DEVNULL)
-    return directory / "build" / "tenantdb-simulator"
+    return directory / "build" / name
 
 
 def prepare_copy(directory: Path) -> None:
@@ -100,15 +127,29 @@ def find_detection(defective: Path, correct: Path, options: argparse.Namespace) 
     return None
 
 
+def run_test(defective: Path, test: str) -> Optional[str]:
+    """Returns the first failed assertion."""
+    output = subprocess.run(
+        [sys.executable, "-m", "pytest", "--exitfirst", "--show-capture=no", test,
+         f"--basetemp={defective.parent / 'clusters'}"],
+        cwd=REPOSITORY, env=os.environ | {"TENANTDB_BUILD": str(defective.parent)},
+        stdout=subprocess.PIPE, text=True).stdout
+    failure = re.search(r"^E +((?:AssertionError|assert).{,150})", output, re.MULTILINE)
+    return failure[1] if failure else None
+
+
 def run_defects(defects: list[Defect], directory: Path, options: argparse.Namespace) -> bool:
     prepare_copy(directory)
-    correct = Path(shutil.copy(build_simulator(directory, options.jobs), directory / "correct"))
+    correct = Path(shutil.copy(build_program(directory, options.jobs), directory / "correct"))
     are_all_detected = True
     for defect in defects:
         path = directory / defect.path
         source = path.read_text()
         path.write_text(apply_defect(defect, source))
-        detection = find_detection(build_simulator(directory, options.jobs), correct, options)
+        if defect.test:
+            detection = run_test(build_program(directory, options.jobs, "tenantdb"), defect.test)
+        else:
+            detection = find_detection(build_program(directory, options.jobs), correct, options)
         path.write_text(source)
         print(f"{defect.name}: {detection or 'NOT DETECTED'}", flush=True)
         are_all_detected &= detection is not None

@@ -188,8 +188,8 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
   resume_token_ = std::move(*token);
   Result<void> result = create_session({.excludes_delayed_backends = request.is_outcome_unknown});
   if (result) {
-    result = SessionRecovery({context_.counters, *transactions_, *session_, *runner_},
-                             header_.identity.session_id, request, resume_token_.size())
+    result = SessionRecovery({context_.counters, *transactions_, *session_, *runner_}, header_,
+                             request, resume_token_.size())
                  .recover_session();
   }
   if (!result) {

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/log.h"
 #include "mysql/forwarding.h"
 #include "mysql/forwarding.pb.h"
 #include "txn/replay_barrier.h"
@@ -30,10 +31,16 @@ Result<void> SessionRecovery::recover_session() {
   if (!session_.needs_replay()) {
     return {};
   }
-  TDB_ASSIGN(const bool is_replayed, replay_transaction());
-  counters_.increment(is_replayed ? &ServerStatistics::replayed_transaction_count
-                                  : &ServerStatistics::lost_transaction_count);
-  return is_replayed ? Result<void>() : import_state(request_.text, request_.data);
+  const Result<void> replayed = replay_transaction();
+  if (replayed.has_error(ErrorCode::kAborted)) {
+    counters_.increment(&ServerStatistics::lost_transaction_count);
+    log_info("cannot replay a transaction: account={}: {}", account_name_,
+             replayed.error().message);
+    return import_state(request_.text, request_.data);
+  }
+  TDB_TRY(replayed);
+  counters_.increment(&ServerStatistics::replayed_transaction_count);
+  return {};
 }
 
 Result<void> SessionRecovery::import_state(std::string_view settings, std::string_view progress) {
@@ -54,11 +61,11 @@ Result<void> SessionRecovery::recover_outcome() {
   return {};
 }
 
-Result<bool> SessionRecovery::replay_transaction() {
+Result<void> SessionRecovery::replay_transaction() {
   wire::Journal journal;
   if (!journal.ParseFromArray(request_.journal.data(), static_cast<int>(request_.journal.size())) ||
       journal.requests().empty()) {
-    return false;
+    return Error{ErrorCode::kAborted, "its gateway has no complete record of it"};
   }
   TDB_TRY(import_state(journal.has_settings() ? journal.settings() : request_.text,
                        journal.progress()));
@@ -70,7 +77,7 @@ Result<bool> SessionRecovery::replay_transaction() {
                decode_request(requests.read_length_prefixed(), statement));
     const std::optional<Response> response = runner_.repeat_request(forwarded.request, nullptr);
     if (!response) {
-      return false;
+      return Error{ErrorCode::kAborted, "a reply differs"};
     }
     if (!has_reply(response->completion)) {
       return Error{ErrorCode::kNotOwner, "the account left this server during a replay"};
@@ -79,9 +86,11 @@ Result<bool> SessionRecovery::replay_transaction() {
     yield_if_due();
   }
   TDB_ASSIGN(const bool is_interrupted, has_lost_locks(TransactionId{journal.transaction_id()}));
+  if (is_interrupted && needs_unbroken_locks) {
+    return Error{ErrorCode::kAborted, "its snapshot relies on locks that others may have had"};
+  }
   session_.end_replay(is_interrupted);
-  return !(is_interrupted && needs_unbroken_locks) &&
-         session_.get_transaction_id() != TransactionId{};
+  return {};
 }
 
 Result<bool> SessionRecovery::has_lost_locks(TransactionId transaction_id) {

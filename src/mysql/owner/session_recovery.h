@@ -19,13 +19,14 @@ class SessionRecovery {
   };
 
   // Exported settings start with a resume token of `resume_token_bytes`.
-  SessionRecovery(Dependencies dependencies, SessionId session_id, const Request& request,
+  SessionRecovery(Dependencies dependencies, const SessionHeader& header, const Request& request,
                   std::size_t resume_token_bytes)
       : counters_(dependencies.counters),
         transactions_(dependencies.transactions),
         session_(dependencies.session),
         runner_(dependencies.runner),
-        session_id_(session_id),
+        account_name_(header.account_name),
+        session_id_(header.identity.session_id),
         request_(request),
         resume_token_bytes_(resume_token_bytes) {}
 
@@ -36,14 +37,15 @@ class SessionRecovery {
  private:
   Result<void> import_state(std::string_view settings, std::string_view progress);
   Result<void> recover_outcome();
-  // Returns false, leaving the session in any state, unless every reply is the same as before.
-  Result<bool> replay_transaction();
+  // Fails with kAborted, leaving the session in any state, unless each reply is the same as before.
+  Result<void> replay_transaction();
   Result<bool> has_lost_locks(TransactionId transaction_id);
 
   Counters& counters_;
   txn::TransactionManager& transactions_;
   sql::Session& session_;
   RequestRunner& runner_;
+  const std::string& account_name_;
   const SessionId session_id_;
   const Request& request_;
   const std::size_t resume_token_bytes_;

@@ -34,7 +34,7 @@ LocalTransaction::LocalTransaction(SharedState& shared, TransactionId id,
 }
 
 LocalTransaction::~LocalTransaction() {
-  if (is_registered_ && !locks_.spaces.empty()) {
+  if (is_registered_ && locks_.holds_data_locks()) {
     shared_.lock_losses.add_transaction(id_, shared_.allocate_transaction_id());
   }
   release_resources();
@@ -232,7 +232,7 @@ Result<void> LocalTransaction::create_read_view() {
                       "a repeated statement's snapshot is in the future: sequence={}",
                       to_number(inputs->snapshot->sequence));
   }
-  inputs->needs_unbroken_locks = !locks_.spaces.empty();
+  inputs->needs_unbroken_locks = locks_.holds_data_locks();
   read_view_.emplace(std::move(snapshot), inputs->snapshot->sequence,
                      inputs->snapshot->catalog_version);
   return {};

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <map>
@@ -54,6 +55,13 @@ struct LockOwner {
     SpaceLocks::KeyMap::iterator entry;
     bool is_known_exclusive;
   };
+
+  // Whether it keeps other transactions from changing any data.
+  bool holds_data_locks() const {
+    return std::ranges::any_of(spaces, [](const HeldSpace& held) {
+      return held.modes != to_mode_set(SpaceLockMode::kMetadata);
+    });
+  }
 
   TransactionId group{};       // Owners in one group never conflict, and wait one at a time.
   std::size_t loop_index = 0;  // Where it probably runs.

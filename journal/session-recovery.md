@@ -1,0 +1,79 @@
+# Sessions after a failover
+
+## Problem
+
+At `24c602a`, a failover closed every connection whose commit was in flight, and every open
+transaction got error 1213. PHP applications retry neither. The paths around that also misled
+clients: `COM_PING` cleared the in-transaction flag, so a connector skipped its `COMMIT` and reported
+success; `ROLLBACK` acknowledged the loss of locks and temporary tables; and an `AUTO_INCREMENT` value
+that only an open transaction had seen was issued again.
+
+## Finding a commit's outcome
+
+| Option | Result |
+|---|---|
+| A row per session in the system database | Rejected on paper: a second record and an engine write for each commit, and rows to collect for each PHP request. |
+| A table of outcomes in memory, kept by every copy as it applies records | Rejected on paper: at 20,000 connections/s and a horizon of 30 s it has 600,000 entries, and it must be stored with each flush to survive a restart. |
+| A receipt of about 20 bytes in the commit's record, searched in the change logs on demand | Chosen. Nothing is done at apply time, and it survives restarts and further failovers. |
+
+The search needs a lower bound. Each reply carries the newest final sequence; any later receipt of the
+session belongs to the request in flight, so no request number is needed. A session that has been idle
+for 2 s renews its bound with one round trip, which keeps the search short. Sessions that recover
+together share one pass.
+
+- **Multi-statement commands.** A receipt would have needed the undelivered replies and session changes
+  of all earlier statements. The gateway instead asks for each statement separately; the owner keeps
+  the text. That costs a forwarded command one round trip per statement.
+- **A statement that commits and then goes on** (`BEGIN`, `COMMIT AND CHAIN`, DDL in a transaction)
+  stores an empty outcome. It then runs again on an empty transaction.
+- **An absent receipt proves nothing while the old attempt can still run.** The resumption ends an
+  earlier instance on the same server and waits for it, and a delayed one is refused by its number.
+
+## Open transactions
+
+| | Replay from the gateway | Streaming to the standby |
+|---|---|---|
+| Work per statement | Hash the reply; copy the request at the gateway | Encode, send and import writes and locks: about the cost of replicating the commit again, and for reads too, since they take snapshots and locks |
+| Latency per statement | None | A round trip to the standby before each reply, or else the newest statements are lost and need a replay after all |
+| Restart, one copy, a broken link to the gateway, a second failure | Covered | Not covered |
+| Named locks, table locks, temporary tables | Lost | Could be kept |
+| Time at the takeover | Runs the statements again | None |
+| Failures under contention | Late replays | None |
+
+Only replay was built, so the right column is reasoned and not measured.
+
+**Equal replies are not enough.** The first design accepted any replay whose replies matched. But take a
+transaction that locks a parent row and then sums its children from a snapshot. If another transaction
+takes the lock and adds a child before the replay, every reply still matches, and the sum is stale under
+a lock that should have protected it. So receipts also record lost locks: the first commit of an owner
+without a hand-over, and the first after a transaction was dropped, say so. A replay that restores a
+snapshot under locks fails if such a receipt follows the session's last reply.
+
+**The barrier.** A waiter that reaches the new owner before the lock's holder would make the holder's
+replay fail. The new owner cannot know which gateways will come, so it holds statements for 20 ms, and
+longer only while replays that gateways have announced are running.
+
+Sessions on the owner itself record nothing: when the process dies, so does their connection. They
+still get known outcomes after a pause or a partition.
+
+One wrong guess: a metadata lock counted as a lock that a snapshot relies on, whenever another
+session's `LOCK TABLES` had sent it down the slow path. The stricter history check found read-only
+transactions failing with 1213 in five of six scenarios.
+
+## Auto-increment values
+
+| Option | Result |
+|---|---|
+| Store the counter at rollback and at an empty commit | Misses the crash with an open transaction, whose replay needs its ids. |
+| Reserve in the database's own change log | Uncommitted work would take positions there, against P1. |
+| Reserve in a row of the system database | Chosen. The statement waits for it as it does for a commit that it has read. |
+
+The first reservation of a table is exact, so a rarely written table never has a gap. Later ones extend
+8, 64, 512 and more values ahead while they are used up within 10 s. An idle account returns what is
+left before it closes, and a move carries the exact counters.
+
+## Cursors
+
+A cursor at the owner would have to be carried by moves and rebuilt after failovers. MariaDB also
+materializes the whole result, so the gateway stores the encoded rows, beyond 1 MiB in a file. Tests
+compare the packets with MariaDB's, and run PHP's mysqli. MySQL Connector/J itself was not available.
