@@ -29,9 +29,10 @@ class Actor : public std::enable_shared_from_this<Actor> {
   // Returns a function that calls wake() as long as this actor exists.
   std::function<void()> make_waker();
 
- protected:
   // Runs `message` and then step(). Never suspends.
   void post(TaskFunction message);
+
+ protected:
   // As post(), but waits for the result. Requires: not called by this actor.
   Result<void> call(absl::FunctionRef<Result<void>()> message);
 

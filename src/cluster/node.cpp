@@ -45,7 +45,7 @@ class Node::Implementation final : public Membership::Host {
   // Repeats `attempt` after directory errors, until `deadline` or stop().
   template <typename Attempt>
   auto retry_until(TimePoint deadline, Attempt attempt) {
-    for (Duration delay = kRetryInterval / 4;; delay = std::min<Duration>(2 * delay, 1s)) {
+    for (Duration delay = options.retry_interval / 4;; delay = std::min<Duration>(2 * delay, 1s)) {
       auto result = attempt();
       // The jitter spreads the requests of a fleet that starts at once.
       const TimePoint retry_time =
@@ -316,7 +316,7 @@ Result<void> Node::Implementation::hand_over_accounts(TimePoint deadline) {
   replication.is_handing_over = true;
   wake_controllers();
   const auto is_done = [](const State& state) {
-    return !state.status.serving || !state.status.record.standby;
+    return !(state.status.serving || state.is_moving) || !state.status.record.standby;
   };
   for (const auto& controller : controllers.list_controllers()) {
     if (const State state = controller->wait_for_state(is_done, deadline); !is_done(state)) {
@@ -364,7 +364,8 @@ Result<AccountRecord> Node::create_account(const std::string& name,
 Result<void> Node::drop_account(const std::string& name, TimePoint deadline) {
   Implementation& node = *implementation_;
   TDB_ASSIGN(const auto controller, node.controllers.find_controller(name, ErrorCode::kNotOwner));
-  TDB_TRY(node.retry_until(deadline, [&] { return controller->drop_account(); }));
+  TDB_TRY(
+      node.retry_until(deadline, [&] { return controller->run_command({Command::Kind::kDrop}); }));
   // The login is free already; this only removes its key.
   std::ignore = cluster::release_login(node.writer, controller->get_state().status.record.id, name);
   return {};
@@ -420,7 +421,9 @@ Result<MoveStatus> Node::start_move(const std::string& account_name, const std::
                       destination);
   }
   node.routes.get_addresses().remember_address(destination, server.identity.peer_address);
-  TDB_TRY(node.retry_until(deadline, [&] { return controller->start_move(destination); }));
+  TDB_TRY(node.retry_until(deadline, [&] {
+    return controller->run_command({Command::Kind::kStartMove, destination});
+  }));
   return node.moves.wait_for_move(account_name, node.runtime.now());
 }
 
@@ -433,7 +436,8 @@ Result<MoveStatus> Node::cancel_move(const std::string& account_name, TimePoint 
   TDB_ASSIGN(const auto controller,
              node.controllers.find_controller(account_name, ErrorCode::kNotOwner));
   const auto before = node.moves.wait_for_move(account_name, node.runtime.now());
-  const Result<void> result = node.retry_until(deadline, [&] { return controller->cancel_move(); });
+  const Result<void> result = node.retry_until(
+      deadline, [&] { return controller->run_command({Command::Kind::kCancelMove}); });
   // A move that was running has ended, one way or another, if there is nothing left to cancel.
   const bool was_running = before.ok() && !has_ended(before->phase);
   if (!result.ok() && (!was_running || is_retryable(result.error().code))) {
@@ -467,7 +471,8 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
   }
   TDB_ASSIGN(const auto controller, node.controllers.find_controller(name, ErrorCode::kNotFound));
   if (!adoption.ok()) {
-    TDB_TRY(node.retry_until(deadline, [&] { return controller->recover_account(); }));
+    TDB_TRY(node.retry_until(deadline,
+                             [&] { return controller->run_command({Command::Kind::kRecover}); }));
   }
   return controller
       ->wait_for_state([](const State& state) { return state.status.serving; }, deadline)

@@ -12,9 +12,6 @@
 
 namespace tenantdb::cluster {
 
-// How soon a controller repeats a step that the directory or a peer has failed.
-inline constexpr Duration kRetryInterval = 50ms;
-
 // What the account controllers of one server share. Everything in it is thread-safe.
 struct NodeContext {
   ReplicationContext& replication;

@@ -28,13 +28,22 @@ struct ClusterOptions {
   Duration rebuild_delay = 10s;
   // The timeout of one directory request.
   Duration directory_timeout = 500ms;
+  // How soon a step is repeated that the directory or a peer has failed.
+  Duration retry_interval = 50ms;
+  // How often a choice of server is repeated, and a retired copy reads its record.
+  Duration placement_interval = 2s;
+  // A replica without a feed reads its record at intervals that double up to this one.
+  Duration max_poll_interval = 10s;
 
+  // How long a destination takes at most for each step of a probe.
+  Duration probe_timeout = 1s;
   // How long a fence waits for commits being sequenced before it is released and retried later.
   Duration fence_drain_timeout = 20ms;
   // How long a move waits for transactions that are too large to carry, before it aborts them.
   Duration large_transaction_timeout = 60s;
-  // How long a fenced source waits for the switch before it aborts it in the directory.
-  Duration switch_timeout = 400ms;
+  // How long a fenced source waits for its own sync, and then for the destination's answer to the
+  // hand-over, before it takes the account back.
+  Duration handover_timeout = 400ms;
   // A move fails after its destination has been unreachable for this long.
   Duration move_stall_timeout = 60s;
 
@@ -57,6 +66,8 @@ struct ClusterOptions {
   // An owner removes a reachable standby that does not attach, or acknowledge a record, in this
   // time.
   Duration get_feed_timeout() const { return 4 * standby_timeout; }
+  // How long a source's last commits wait for their outcome: long enough to take the account back.
+  Duration get_decision_timeout() const { return handover_timeout + 2 * directory_timeout; }
 };
 
 }  // namespace tenantdb::cluster

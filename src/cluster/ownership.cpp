@@ -15,6 +15,11 @@ AccountRecord raise_epoch(AccountRecord record) {
   return record;
 }
 
+// A hand-over that the writer does not know of has used the next epoch.
+AccountRecord skip_handover_epoch(AccountRecord record) {
+  return allows_handover(record) ? raise_epoch(std::move(record)) : record;
+}
+
 // Retires every candidate but a move's destination.
 void retire_other_candidates(AccountRecord& record) {
   std::erase_if(record.candidates, [&](const CopyLocation& candidate) {
@@ -50,6 +55,7 @@ bool is_destination(const AccountRecord& record, const std::string& server) {
 }
 
 AccountRecord confirm_record(AccountRecord record, const std::string& server, CopyHealth health) {
+  record = skip_handover_epoch(std::move(record));
   const CopyRole role = get_role(record, server);
   if (health != CopyHealth::kIntact && role == CopyRole::kStandby) {
     record = remove_standby(std::move(record));
@@ -67,9 +73,11 @@ AccountRecord confirm_record(AccountRecord record, const std::string& server, Co
 }
 
 AccountRecord promote_standby(AccountRecord record) {
-  record.candidates = {std::exchange(record.owner, record.standby.value())};
+  if (record.move) {
+    record = cancel_move(std::move(record));
+  }
+  record.candidates.push_back(std::exchange(record.owner, record.standby.value()));
   record.standby.reset();
-  record.move.reset();
   return raise_epoch(std::move(record));
 }
 
@@ -79,8 +87,12 @@ AccountRecord remove_standby(AccountRecord record) {
 }
 
 AccountRecord publish_candidate(AccountRecord record, const std::string& server) {
-  record.standby = CopyLocation{server, find_copy_id(record, server).value()};
+  const CopyLocation candidate{server, find_copy_id(record, server).value()};
+  const std::optional<CopyLocation> previous_standby = std::exchange(record.standby, candidate);
   retire_other_candidates(record);
+  if (previous_standby && is_destination(record, server)) {
+    record.candidates.push_back(*previous_standby);
+  }
   return raise_epoch(retire_candidate(std::move(record), server));
 }
 
@@ -116,21 +128,16 @@ AccountRecord cancel_move(AccountRecord record) {
   return retire_candidate(std::move(record), move.destination);
 }
 
-AccountRecord switch_owner(AccountRecord record) {
-  const std::string& destination = record.move.value().destination;
-  if (!is_on_server(record.standby, destination)) {
-    const CopyLocation location{destination, find_copy_id(record, destination).value()};
-    std::erase(record.candidates, location);
-    if (const auto standby = std::exchange(record.standby, location)) {
-      record.candidates.push_back(*standby);
-    }
-  }
+AccountRecord hand_over(AccountRecord record) {
+  TDB_CHECK(allows_handover(record) && record.is_stored, "account={}", record.name);
+  record.is_stored = false;
   std::swap(record.owner, record.standby.value());
   record.move.reset();
   return raise_epoch(std::move(record));
 }
 
 AccountRecord force_owner(AccountRecord record, CopyLocation owner) {
+  record = skip_handover_epoch(std::move(record));
   record.owner = std::move(owner);
   record.needs_recovery = false;
   return retire_replicas(std::move(record));

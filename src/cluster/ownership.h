@@ -41,7 +41,8 @@ AccountRecord promote_standby(AccountRecord record);
 // By the owner. The standby becomes a candidate.
 AccountRecord remove_standby(AccountRecord record);
 // By the owner, once it waits for the candidate on `server` at every commit. Retires the previous
-// standby and the other candidates, except a move's destination.
+// standby and the other candidates, except a move's destination. If that is the one published, the
+// previous standby becomes a candidate, and so regains its role without a copy.
 AccountRecord publish_candidate(AccountRecord record, const std::string& server);
 // By the owner. Replaces any candidate on the same server.
 AccountRecord add_candidate(AccountRecord record, CopyLocation candidate);
@@ -51,12 +52,12 @@ AccountRecord retire_replicas(AccountRecord record);
 
 // By the owner. A destination that has no copy yet gets the candidate `new_copy_id`.
 AccountRecord begin_move(AccountRecord record, MoveRequest move, CopyId new_copy_id);
-// By the owner. It also aborts a switch, as every write to the record does.
+// By the owner.
 AccountRecord cancel_move(AccountRecord record);
-// By the destination, once it holds the fenced source's whole log. The source becomes the standby,
-// so the destination need not be durable yet and its failure is an ordinary failover. A previous
-// standby elsewhere becomes the candidate, and so regains its role without a copy.
-AccountRecord switch_owner(AccountRecord record);
+// By the fenced source, in memory: the two members exchange their roles. The result keeps the
+// revision, and holds until a write on that revision either stores or replaces it. Requires:
+// allows_handover(record).
+AccountRecord hand_over(AccountRecord record);
 
 // By an operator's command.
 AccountRecord force_owner(AccountRecord record, CopyLocation owner);

@@ -196,7 +196,7 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
   settings.add_duration(
       "moves.latency_allowance", options.transfer_latency_allowance, 0s,
       "Transfers slow down while a WAL sync takes twice as long as usual, plus this.");
-  settings.add_duration("moves.switch_timeout", options.switch_timeout, 10ms,
+  settings.add_duration("moves.switch_timeout", options.handover_timeout, 10ms,
                         "How long a fenced account waits for the destination to take over.");
   settings.add_duration("moves.stall_timeout", options.move_stall_timeout, 10ms,
                         "A move fails when its destination is unreachable for this long.");

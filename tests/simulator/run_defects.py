@@ -48,12 +48,12 @@ DEFECTS = [
         "check_fence_only_at_statement_start", "src/txn/transaction/local_transaction_commit.cpp",
         "TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());", ""),
     Defect(
-        "unfence_on_timeout", "src/cluster/move/move.cpp",
-        "record_.mark_uncertain();", "fence_->transactions->unfence(); fence_.reset();"),
+        "unfence_after_handover", "src/cluster/roles/role_executor_cutover.cpp",
+        "replicas_->get_quorum().stop_serving(deadline);", "fenced_transactions_->unfence();"),
     Defect(
-        "serve_after_restart_without_new_epoch", "src/cluster/roles/account_controller.cpp",
-        "TDB_TRY(record_.update(confirm_record(",
-        "if (health != CopyHealth::kIntact) TDB_TRY(record_.update(confirm_record("),
+        "serve_after_restart_without_new_epoch", "src/cluster/roles/role_machine.cpp",
+        "role == CopyRole::kCandidate && allows_handover(record_) &&",
+        "health == CopyHealth::kIntact &&"),
     Defect(
         "skip_record_in_replay", "src/txn/store/participant.cpp",
         "    stage(records);\n",

@@ -12,12 +12,12 @@ namespace {
 constexpr std::size_t kMaxBatchSize = kMaxDirectoryOperations - 1;
 constexpr std::size_t kMaxRunningBatches = 2;
 
-// Commits wait for a change of owner, the removal of a standby, the abort of a switch, and the
-// rewrite of an unchanged record that settles one of these.
+// Commits wait for a takeover, the removal of a standby, and the rewrite of an unchanged record
+// that settles one of these.
 Priority choose_priority(const AccountRecord& before, const AccountRecord* after) {
   const bool is_urgent =
-      after != nullptr && (after->owner != before.owner || (before.standby && !after->standby) ||
-                           (before.move && !after->move) || *after == before);
+      after != nullptr &&
+      (after->owner != before.owner || (before.standby && !after->standby) || *after == before);
   return is_urgent ? Priority::kUrgent : Priority::kNormal;
 }
 

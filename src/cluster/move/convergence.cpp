@@ -36,7 +36,7 @@ double get_distance(Sequence from, Sequence to) {
 void WriteThrottle::add_sample(const Sample& sample) {
   if (window_start_ &&
       window_start_->replica_applied.has_value() == sample.replica_applied.has_value()) {
-    const bool awaits_report = sample.replica_applied && !sample.is_disk_scarce &&
+    const bool awaits_report = sample.replica_applied && !sample.must_stop_tail_growth &&
                                sample.replica_applied == window_start_->replica_applied;
     if (sample.time - window_start_->time < (awaits_report ? kMaxWindow : kWindow)) {
       return;
@@ -63,11 +63,11 @@ void WriteThrottle::adjust_limit(const Sample& start, const Sample& end) {
           std::chrono::duration<double>(lag / (replay_rate - write_rate)));
     }
   }
-  if (write_rate > 0 && (is_outrunning || end.is_disk_scarce)) {
+  if (write_rate > 0 && (is_outrunning || end.must_stop_tail_growth)) {
     const double target_factor =
-        end.is_disk_scarce ? 0 : kTargetReplayShare * replay_rate / write_rate;
+        end.must_stop_tail_growth ? 0 : kTargetReplayShare * replay_rate / write_rate;
     rate_limit_ = std::max(kMinRateLimit, byte_rate * std::max(kSlowDownFactor, target_factor));
-  } else if (!end.is_disk_scarce) {
+  } else if (!end.must_stop_tail_growth) {
     // A limit that the writer no longer reaches is removed.
     rate_limit_ = rate_limit_ > 2 * byte_rate ? 0 : rate_limit_ * kSpeedUpFactor;
   }

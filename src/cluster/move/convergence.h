@@ -19,7 +19,7 @@ class WriteThrottle {
     std::uint64_t sequenced_bytes = 0;
     // Empty while a snapshot is being copied: slowing the writer then gains nothing.
     std::optional<Sequence> replica_applied;
-    bool is_disk_scarce = false;  // The tail must stop growing, whatever the replica does.
+    bool must_stop_tail_growth = false;  // The pinned-bytes budget is nearly exhausted.
   };
 
   void add_sample(const Sample& sample);
@@ -39,12 +39,12 @@ class WriteThrottle {
 
 // Decides when to fence. A probe does the work of a cutover without stopping writes, so its latency
 // predicts the pause. The accepted latency starts at a few milliseconds and rises only while probes
-// stop improving, so that a slow disk or a distant directory still lets the move finish.
+// stop improving, so that a slow disk still lets the move finish.
 class FenceTimer {
  public:
   // Returns whether to fence now.
   bool add_probe(TimePoint now, Duration latency, Duration link_round_trip);
-  // Each probe reads the directory, so slow probes are further apart.
+  // Slow probes are further apart, which spares a busy destination.
   TimePoint get_next_probe_time() const { return next_probe_time_; }
 
  private:

@@ -10,7 +10,6 @@ namespace {
 
 // While a backlog is replayed, its progress is reported after this many commits.
 constexpr std::uint64_t kReportIntervalCommits = 256;
-constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kSyncTimeout = 30s;
 
 }  // namespace
@@ -33,6 +32,16 @@ void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::Welcome w
     *message.mutable_welcome() = std::move(welcome);
     link_->get_link().send_message(get_id(), std::move(message));
   }
+  for (bool has_messages = true; has_messages;) {
+    std::unique_lock lock(lock_);
+    std::vector<wire::FeedMessage> messages = std::exchange(deferred_messages_, {});
+    has_messages = !messages.empty();
+    is_accepted_ = !has_messages;
+    lock.unlock();
+    for (wire::FeedMessage& message : messages) {
+      apply_message(message);
+    }
+  }
 }
 
 void IncomingFeed::reject(const Error& error) {
@@ -49,10 +58,6 @@ void IncomingFeed::report_durable(Sequence sequence) {
   wire::FeedMessage message;
   message.set_durable(to_number(sequence));
   link_->get_link().send_message(get_id(), std::move(message));
-}
-
-void IncomingFeed::refuse_fence(const Error& error) {
-  answer_probe(error);
 }
 
 void IncomingFeed::close() {
@@ -85,6 +90,20 @@ void IncomingFeed::handle_link_failure(const Error& /*error*/) {
 }
 
 void IncomingFeed::handle_message(wire::FeedMessage& message) {
+  if (message.detach() || !defer_message(message)) {
+    apply_message(message);
+  }
+}
+
+bool IncomingFeed::defer_message(wire::FeedMessage& message) {
+  const std::lock_guard guard(lock_);
+  if (!is_accepted_) {
+    deferred_messages_.push_back(std::move(message));
+  }
+  return !is_accepted_;
+}
+
+void IncomingFeed::apply_message(wire::FeedMessage& message) {
   Result<void> result;
   if (message.has_follow()) {
     result = start_following(Sequence{message.follow()});
@@ -104,8 +123,11 @@ void IncomingFeed::handle_message(wire::FeedMessage& message) {
         },
         Placement::kControlLoop);
   }
-  if (const auto host = message.has_fence() ? host_.lock() : nullptr) {
-    host->handle_fence(shared_from_this(), std::move(*message.mutable_fence()));
+  if (const auto host = message.has_handover() ? host_.lock() : nullptr) {
+    host->handle_handover(shared_from_this(), std::move(*message.mutable_handover()));
+  }
+  if (const auto host = message.has_cutover_delay_ns() ? host_.lock() : nullptr) {
+    host->handle_cutover_end(Duration(message.cutover_delay_ns()));
   }
   if (const auto host = message.has_record() ? host_.lock() : nullptr) {
     if (Result<AccountRecord> record = from_wire(message.record()); record.ok()) {
@@ -135,15 +157,15 @@ Result<void> IncomingFeed::start_following(Sequence owner_sequence) {
 }
 
 void IncomingFeed::on_progress(const txn::Progress& progress) {
-  const bool has_replay_news =
+  const bool is_replay_report_due =
       progress.applied > reported_applied_ &&
       (progress.applied == progress.sequenced.sequence ||
        to_number(progress.applied) - to_number(reported_applied_) >= kReportIntervalCommits);
   std::unique_lock lock(lock_);
-  const bool has_news = std::exchange(durable_, progress.durable) != progress.durable;
+  const bool has_durable_changed = std::exchange(durable_, progress.durable) != progress.durable;
   applied_ = progress.applied;
   lock.unlock();
-  if (has_news || has_replay_news) {
+  if (has_durable_changed || is_replay_report_due) {
     reported_applied_ = progress.applied;
     link_->get_link().request_fill(*this);
   }
@@ -186,13 +208,13 @@ Result<void> IncomingFeed::append_records(std::string_view records, Sequence com
 Result<void> IncomingFeed::run_probe(Sequence sequence, std::string_view transactions_ahead) {
   TDB_TRY(context_.check_admission());
   TDB_ASSIGN(const auto account, get_account());
-  // The new owner needs a link to the source, a live directory connection and an open account.
+  // The new owner needs a link to the source and an open account.
   if (const auto host = host_.lock()) {
     TDB_TRY(host->open_link(link_->get_owner())
-                ->check_round_trip(context_.runtime.now() + kProbeTimeout));
+                ->check_round_trip(context_.runtime.now() + context_.options.probe_timeout));
   }
-  TDB_TRY(context_.directory.read_account(account_name_, account->get_key().account));
-  TDB_TRY(account->wait_until_applied(sequence, context_.runtime.now() + kProbeTimeout));
+  TDB_TRY(account->wait_until_applied(sequence,
+                                      context_.runtime.now() + context_.options.probe_timeout));
   return account->prepare_ownership(transactions_ahead);
 }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "cluster/replication/incoming_link.h"
 #include "txn/account.h"
@@ -22,7 +23,8 @@ class IncomingFeed final : public Link::Endpoint,
     // These never suspend.
     virtual void observe_record(AccountRecord record) = 0;
     virtual std::shared_ptr<Link> open_link(const std::string& server) = 0;
-    virtual void handle_fence(std::shared_ptr<IncomingFeed> feed, wire::Fence fence) = 0;
+    virtual void handle_handover(std::shared_ptr<IncomingFeed> feed, wire::Handover handover) = 0;
+    virtual void handle_cutover_end(Duration delay) = 0;
     virtual void handle_feed_end() = 0;
 
    protected:
@@ -37,7 +39,6 @@ class IncomingFeed final : public Link::Endpoint,
   void reject(const Error& error);
   // Unlike the feed's own reports, this one is sent even if the feed closes first.
   void report_durable(Sequence sequence);
-  void refuse_fence(const Error& error);
   // Ends the feed without telling the owner. Afterwards it does not touch the account, and
   // confirms none of the owner's reads. Call it before this copy serves.
   void close();
@@ -57,6 +58,9 @@ class IncomingFeed final : public Link::Endpoint,
   void handle_link_failure(const Error& error) override;
   void on_progress(const txn::Progress& progress) override;
 
+  // Returns false if the feed has been accepted, so that `message` need not wait.
+  bool defer_message(wire::FeedMessage& message);
+  void apply_message(wire::FeedMessage& message);
   void end_and_notify();
   Result<std::shared_ptr<txn::Account>> get_account();
   // Runs `function` on the account, which close() waits for.
@@ -81,6 +85,8 @@ class IncomingFeed final : public Link::Endpoint,
   bool is_writable_ = true;
 
   mutable SpinLock lock_;  // Guards the members below. Taken under the account's lock.
+  bool is_accepted_ = false;
+  std::vector<wire::FeedMessage> deferred_messages_;  // They arrived before accept().
   Sequence durable_{};
   Sequence applied_{};
   std::optional<Sequence> current_sequence_;

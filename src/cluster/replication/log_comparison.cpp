@@ -3,7 +3,8 @@
 namespace tenantdb::cluster {
 namespace {
 
-// A published standby never discards records: it may not know yet that they are committed.
+// A published standby discards only records that a current owner lacks, since it may not know yet
+// that the others are committed.
 AttachAction choose_standby_action(const LogComparison& comparison) {
   const ReplicaLog& replica = comparison.replica;
   if (replica.state != CopyState::kPresent) {
@@ -12,8 +13,9 @@ AttachAction choose_standby_action(const LogComparison& comparison) {
   if (comparison.owner_has_head) {
     return AttachAction::kContinue;
   }
+  // The source of a lost hand-over may hold records that never reached the new owner.
   if (comparison.is_owner_current) {
-    return AttachAction::kRejectCopy;
+    return replica.contains_base ? AttachAction::kDiscardAfterBase : AttachAction::kRejectCopy;
   }
   // Committed records are final. Between two tails in doubt, the later epoch was written by an
   // owner that held all that the earlier one committed.

@@ -36,7 +36,22 @@ void OutgoingFeed::start() {
   attach.set_copy_id(to_number(parameters_.replica.copy_id));
   *attach.mutable_base() = to_wire(parameters_.base);
   attach.set_durable(to_number(account_.get_progress().durable));
+  attach.set_follows_handover(parameters_.follows_handover);
   link_->send_message(get_id(), std::move(message));
+  if (parameters_.follows_handover) {
+    if (const Result<void> result = continue_handover(); !result.ok()) {
+      fail(result.error());
+    }
+  }
+}
+
+// Waiting for the Welcome would add a round trip to the first commit.
+Result<void> OutgoingFeed::continue_handover() {
+  const Sequence base = parameters_.base.sequence;
+  TDB_ASSIGN(auto records, account_.open_stream(base, txn::StreamEnd::kSequenced));
+  report_replica(base, base);
+  start_following(std::move(records));
+  return {};
 }
 
 void OutgoingFeed::close() {
@@ -90,6 +105,12 @@ void OutgoingFeed::send_record(const AccountRecord& record) {
   link_->send_message(get_id(), std::move(message));
 }
 
+void OutgoingFeed::send_cutover_end(Duration delay) {
+  wire::FeedMessage message;
+  message.set_cutover_delay_ns(delay.count());
+  link_->send_message(get_id(), std::move(message));
+}
+
 void OutgoingFeed::send_probe(std::string transactions_ahead) {
   const Sequence sequence = account_.get_progress().sequenced.sequence;
   {
@@ -103,21 +124,20 @@ void OutgoingFeed::send_probe(std::string transactions_ahead) {
   link_->request_fill(*this);
 }
 
-void OutgoingFeed::send_fence(wire::Fence fence) {
+void OutgoingFeed::send_handover(wire::Handover handover) {
   {
     const std::lock_guard guard(lock_);
-    unsent_fence_ = std::move(fence);
-    status_.probe_latency.reset();
-    status_.refusal.reset();
+    unsent_handover_ = std::move(handover);
   }
   link_->request_fill(*this);
 }
 
 void OutgoingFeed::on_progress(const txn::Progress& progress) {
-  const bool has_news = progress.sequenced_bytes != observed_progress_.sequenced_bytes ||
-                        (is_eager_ && progress.committed != observed_progress_.committed);
+  const bool has_unsent_progress =
+      progress.sequenced_bytes != observed_progress_.sequenced_bytes ||
+      (is_eager_ && progress.committed != observed_progress_.committed);
   observed_progress_ = progress;
-  if (has_news && is_following_) {
+  if (has_unsent_progress && is_following_) {
     link_->request_fill(*this);
   }
 }
@@ -150,16 +170,18 @@ bool OutgoingFeed::fill_message(wire::FeedMessage& message) {
     message.set_probe(to_number(*std::exchange(unsent_probe_, std::nullopt)));
     message.set_transactions_ahead(std::exchange(unsent_transactions_, {}));
   }
-  if (unsent_fence_ && sent >= Sequence{unsent_fence_->head().sequence()}) {
-    *message.mutable_fence() = *std::exchange(unsent_fence_, std::nullopt);
+  if (unsent_handover_ && sent >= Sequence{unsent_handover_->head().sequence()}) {
+    *message.mutable_handover() = *std::exchange(unsent_handover_, std::nullopt);
   }
   return *byte_count > 0 || message.committed() > 0 || message.has_follow() ||
-         message.has_probe() || message.has_fence();
+         message.has_probe() || message.has_handover();
 }
 
 void OutgoingFeed::handle_message(wire::FeedMessage& message) {
   if (message.has_welcome()) {
     parameters_.quorum->record_acceptance(parameters_.replica.copy_id, get_id(), link_);
+  }
+  if (message.has_welcome() && !parameters_.follows_handover) {
     context_.tasks.spawn(
         "catch-up",
         [self = shared_from_this(), welcome = message.welcome()] {
@@ -197,22 +219,22 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
   status_.round_trip = heartbeat.round_trip;
   const bool has_backlog =
       to_number(status_.durable) > to_number(status_.applied) + kMaxBacklogCommits;
-  const bool has_news = status_.is_peer_draining != heartbeat.is_peer_draining ||
-                        status_.has_replay_backlog != has_backlog;
+  const bool has_status_changed = status_.is_peer_draining != heartbeat.is_peer_draining ||
+                                  status_.has_replay_backlog != has_backlog;
   status_.is_peer_draining = heartbeat.is_peer_draining;
   status_.has_replay_backlog = has_backlog;
   const bool is_stalled = is_following_ && check_stall(progress.durable, context_.runtime.now());
-  const bool owes_watermark = is_following_ && progress.committed > sent_committed_;
+  const bool has_unsent_watermark = is_following_ && progress.committed > sent_committed_;
   lock.unlock();
   if (is_stalled) {
     TDB_PROBE("cluster.replica_too_slow");
     fail(make_error(ErrorCode::kTimeout, "no acknowledgement: server={} timeout_ms={:.0f}",
                     parameters_.replica.server,
                     to_milliseconds(context_.options.get_feed_timeout())));
-  } else if (owes_watermark) {
+  } else if (has_unsent_watermark) {
     link_->request_fill(*this);
   }
-  if (has_news) {
+  if (has_status_changed) {
     parameters_.notify_owner();
   }
 }

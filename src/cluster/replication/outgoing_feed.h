@@ -22,7 +22,7 @@ struct FeedStatus {
   Duration round_trip{};
   bool is_peer_draining = false;
   bool has_replay_backlog = false;  // So long that it would delay a failover.
-  // Of the latest probe or fence; both are empty while it is unanswered.
+  // Of the latest probe; both are empty while it is unanswered.
   std::optional<Duration> probe_latency;
   std::optional<Error> refusal;
 };
@@ -38,7 +38,8 @@ class OutgoingFeed final : public OutgoingEndpoint,
   struct Parameters {
     AccountRecord record;
     CopyLocation replica;
-    changelog::Head base;  // The end of the log when this server became the owner.
+    changelog::Head base;           // The end of the log when this server became the owner.
+    bool follows_handover = false;  // The replica is known to hold exactly `base`, durably.
     bool is_owner_current = false;
     std::shared_ptr<txn::Account> account;
     std::shared_ptr<Quorum> quorum;
@@ -59,11 +60,12 @@ class OutgoingFeed final : public OutgoingEndpoint,
   // Whether each commit watermark is sent at once. Otherwise it waits for the next records or the
   // next heartbeat, which saves messages and leaves the replica's replay slightly behind.
   void set_eager(bool is_eager);
-  // Tells the replica of a new epoch, and so of its role.
+  // Tells the replica of a new version of the record, and so of its role.
   void send_record(const AccountRecord& record);
+  void send_cutover_end(Duration delay);
   // These follow the records that have been sequenced. Require: kFollowing.
   void send_probe(std::string transactions_ahead);
-  void send_fence(wire::Fence fence);
+  void send_handover(wire::Handover handover);
 
  private:
   bool fill_message(wire::FeedMessage& message) override;
@@ -75,6 +77,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   void report_replica(Sequence durable, Sequence applied) override;
 
   Result<void> catch_up_replica(const wire::Welcome& welcome);
+  Result<void> continue_handover();
   void start_following(std::unique_ptr<txn::CommitStream> records);
   // Whether the replica has left a commit unacknowledged for too long. Requires: `lock_` is held.
   bool check_stall(Sequence durable, TimePoint now);
@@ -98,7 +101,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   std::optional<Sequence> unsent_follow_;
   std::optional<Sequence> unsent_probe_;
   std::string unsent_transactions_;  // Of `unsent_probe_`.
-  std::optional<wire::Fence> unsent_fence_;
+  std::optional<wire::Handover> unsent_handover_;
   TimePoint probe_time_;
   Sequence sent_committed_{};
   Sequence stall_sequence_{};  // Was durable on the owner at `stall_time_`.

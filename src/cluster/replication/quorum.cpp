@@ -22,13 +22,16 @@ Result<void> Quorum::start_serving(Epoch epoch, std::string_view carried_transac
   return {};
 }
 
-void Quorum::stop_serving() {
+void Quorum::stop_serving(TimePoint decision_deadline) {
   std::unique_lock lock(mutex_);
   if (std::exchange(is_serving_, false)) {
     lock.unlock();
-    account_->become_replica();
+    account_->become_replica(decision_deadline);
     confirmer_->stop();
+    lock.lock();
   }
+  is_deciding_tail_ = decision_deadline != TimePoint::min();
+  publish_watermark();
 }
 
 Sequence Quorum::set_required_copies(std::vector<CopyId> copies) {
@@ -100,14 +103,18 @@ void Quorum::update_confirmer() {
 }
 
 void Quorum::publish_watermark() {
-  if (!is_serving_ || required_copies_.empty()) {
+  if (!(is_serving_ || is_deciding_tail_) || required_copies_.empty()) {
     return;
   }
   Sequence watermark = members_[required_copies_.front()].durable;
   for (const CopyId copy : required_copies_) {
     watermark = std::min(watermark, members_[copy].durable);
   }
-  account_->acknowledge(watermark);
+  if (is_serving_) {
+    account_->acknowledge(watermark);
+  } else {
+    account_->commit_through(watermark);
+  }
 }
 
 }  // namespace tenantdb::cluster

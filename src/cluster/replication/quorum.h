@@ -22,8 +22,9 @@ class Quorum {
   // Makes the account an owner. Requires: the required replicas hold its whole log durably.
   Result<void> start_serving(Epoch epoch, std::string_view carried_transactions,
                              Duration carried_age);
-  // Makes the account a replica. Later calls have no effect.
-  void stop_serving();
+  // Makes the account a replica. With `decision_deadline`, acknowledgements still complete its last
+  // commits until the next call; see Account::become_replica().
+  void stop_serving(TimePoint decision_deadline = TimePoint::min());
 
   // Returns a sequence after which no commit completes without all of `copies`.
   Sequence set_required_copies(std::vector<CopyId> copies);
@@ -52,6 +53,7 @@ class Quorum {
   std::map<CopyId, Member> members_;
   std::vector<CopyId> required_copies_;
   bool is_serving_ = false;
+  bool is_deciding_tail_ = false;
 };
 
 }  // namespace tenantdb::cluster

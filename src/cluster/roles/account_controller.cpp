@@ -1,19 +1,12 @@
 #include "cluster/roles/account_controller.h"
 
 #include <algorithm>
+#include <utility>
 
-#include "base/log.h"
 #include "base/probe.h"
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
-namespace {
-
-// How often a retired copy asks whether the account has all its copies again.
-constexpr Duration kCleanupInterval = 2s;
-constexpr Duration kCommitPollInterval = 1ms;
-
-}  // namespace
 
 AccountController::AccountController(NodeContext& context, const AccountRecord& record,
                                      std::vector<std::shared_ptr<txn::Account>> copies,
@@ -21,17 +14,12 @@ AccountController::AccountController(NodeContext& context, const AccountRecord& 
     : Actor(context.replication.runtime, context.replication.tasks),
       context_(context),
       name_(record.name),
-      route_(context.routes.observe_record(record)),
-      record_(context, record),
-      retired_copies_(context.replication),
-      damage_review_(context.replication),
-      unconfirmed_health_(restart_health),
-      state_{.status = {.record = record, .role = get_role()}},
+      copies_(context.replication, std::move(copies)),
+      machine_(context.get_options(), context.get_server(), record, restart_health, context.now()),
+      executor_(context, *this, machine_, copies_),
+      state_{.status = {.record = record, .role = machine_.get_role()}},
       tick_time_(context.now()) {
-  for (auto& copy : copies) {
-    retired_copies_.add_copy(std::move(copy));
-  }
-  select_named_copy();
+  copies_.select_copy(find_copy_id(record, context.get_server()));
 }
 
 AccountController::State AccountController::get_state() const {
@@ -74,201 +62,9 @@ void AccountController::handle_timer(TimePoint now) {
 }
 
 void AccountController::observe_record(AccountRecord record) {
-  post([this, record = std::move(record)] { record_.observe(record); });
-}
-
-void AccountController::handle_damage() {
-  post([this] {
-    if (account_ && account_->get_quarantine_reason()) {
-      TDB_PROBE("cluster.copy_damaged");
-      unconfirmed_health_ =
-          std::max(CopyHealth::kDamaged, unconfirmed_health_.value_or(CopyHealth::kDamaged));
-      // An idle feed would go on looking healthy, and the owner would publish this copy again.
-      if (replica_) {
-        replica_->reject_feed(*account_->get_quarantine_reason());
-      }
-    }
+  post([this, record = std::move(record)] {
+    executor_.dispatch([&](RoleMachine& machine) { machine.handle_record(record); });
   });
-}
-
-TimePoint AccountController::step() {
-  if (is_finished_) {
-    return kNoDeadline;
-  }
-  TimePoint next_time = kNoDeadline;
-  if (context_.stopped.is_set()) {
-    owner_.reset();
-    replica_.reset();
-    account_.reset();
-    retired_copies_.take_copies();
-    damage_review_.step(*this, *record_, nullptr);
-    is_finished_ = true;
-  } else {
-    // The roles go on without the directory, so a failure here only delays their writes.
-    std::ignore = record_.resolve_uncertainty();
-    next_time = reconcile();
-    if (record_.is_uncertain()) {
-      next_time = std::min(next_time, context_.now() + kRetryInterval);
-    }
-  }
-  publish_state();
-  return next_time;
-}
-
-TimePoint AccountController::reconcile() {
-  if (owner_ && get_role() != CopyRole::kOwner && owner_->is_finishing_commits()) {
-    TDB_PROBE("cluster.switch_learned_early");
-    return context_.now() + kCommitPollInterval;
-  }
-  release_roles();
-  if (!owner_) {
-    select_named_copy();
-  }
-  const TimePoint review_time = damage_review_.step(*this, *record_, account_);
-  const CopyRole role = get_role();
-  if (role == CopyRole::kRetired) {
-    unconfirmed_health_.reset();
-    return clean_up();
-  }
-  if (unconfirmed_health_) {
-    const Result<void> result = confirm_copy();
-    const bool has_progressed = result.ok() || result.has_error(ErrorCode::kAborted);
-    return context_.now() + (has_progressed ? Duration::zero() : kRetryInterval);
-  }
-  const TimePoint next_time = std::min(review_time, retired_copies_.step(*this, *record_));
-  if (role == CopyRole::kOwner) {
-    return std::min(next_time, run_owner());
-  }
-  prepare_replica();
-  return std::min(next_time, replica_->step(damage_review_.get_replacement_reason()));
-}
-
-CopyRole AccountController::get_role() const {
-  return record_.is_dropped() ? CopyRole::kRetired
-                              : cluster::get_role(*record_, context_.get_server());
-}
-
-bool AccountController::has_named_copy() const {
-  return account_ && find_copy_id(*record_, context_.get_server()) == account_->get_key().copy;
-}
-
-void AccountController::select_named_copy() {
-  if (has_named_copy() && !record_.is_dropped()) {
-    return;
-  }
-  if (account_) {
-    if (replica_) {
-      replica_->close_feed();
-    }
-    retired_copies_.add_copy(std::exchange(account_, nullptr));
-  }
-  if (const auto id = find_copy_id(*record_, context_.get_server()); id && !record_.is_dropped()) {
-    account_ = retired_copies_.take_copy(*id);
-  }
-}
-
-void AccountController::release_roles() {
-  const CopyRole role = get_role();
-  if (owner_ && owner_->must_yield()) {
-    TDB_PROBE("cluster.owner_yielded");
-    unconfirmed_health_ = CopyHealth::kOutdated;
-  }
-  if (owner_ && (role != CopyRole::kOwner || unconfirmed_health_)) {
-    inheritance_ = {.is_current = owner_->is_current()};
-    owner_.reset();
-    if (!record_.is_dropped()) {
-      context_.route_publisher.publish_owner(*record_);
-      route_->set_local_service(*record_, {});
-    }
-  }
-  if (replica_ && role == CopyRole::kOwner) {
-    // A record that was merely read grants nothing: this process must write it itself.
-    if (!replica_->has_claimed_ownership() && !unconfirmed_health_) {
-      TDB_PROBE("cluster.ownership_learned");
-      unconfirmed_health_ = CopyHealth::kIntact;
-    }
-    inheritance_ = replica_->take_inheritance();
-    replica_.reset();
-  }
-  if (role == CopyRole::kRetired) {
-    replica_.reset();
-  }
-}
-
-Result<void> AccountController::confirm_copy() {
-  CopyHealth health = *unconfirmed_health_;
-  if (!has_named_copy()) {
-    health = CopyHealth::kMissing;
-  } else if (account_->is_awaiting_snapshot()) {
-    // An image of the disk may date from the time when the copy was being filled.
-    health = CopyHealth::kOutdated;
-  } else if (health == CopyHealth::kIntact && account_->get_quarantine_reason()) {
-    health = CopyHealth::kDamaged;
-  }
-  const CopyRole role = get_role();
-  TDB_TRY(record_.update(confirm_record(*record_, context_.get_server(), health)));
-  unconfirmed_health_.reset();
-  if (health != CopyHealth::kIntact && role != CopyRole::kCandidate) {
-    inheritance_ = {};
-    log_error("the copy is {}: account={} previous_role={} owner={} needs_recovery={}",
-              health == CopyHealth::kDamaged ? "damaged" : "missing or outdated", name_,
-              get_role_name(role), record_->owner.server, record_->needs_recovery);
-  }
-  return {};
-}
-
-std::optional<Error> AccountController::find_owner_error() const {
-  if (record_->needs_recovery || !has_named_copy()) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the only copy is missing or outdated, and needs an operator: account={} "
-                      "server={}",
-                      name_, context_.get_server());
-  }
-  if (const std::optional<Error> reason = account_->get_quarantine_reason()) {
-    return make_error(ErrorCode::kUnavailable, "the account is quarantined: account={}: {}", name_,
-                      reason->message);
-  }
-  return std::nullopt;
-}
-
-TimePoint AccountController::run_owner() {
-  if (!owner_) {
-    if (find_owner_error()) {
-      return kNoDeadline;
-    }
-    owner_.emplace(context_, record_, account_, std::exchange(inheritance_, {}), make_waker());
-  }
-  const TimePoint next_time = owner_->step(damage_review_.get_replacement_reason().has_value());
-  return owner_->must_yield() || get_role() != CopyRole::kOwner ? context_.now() : next_time;
-}
-
-void AccountController::prepare_replica() {
-  select_named_copy();
-  if (!replica_) {
-    replica_.emplace(context_, record_, account_, std::exchange(inheritance_, {}).is_current);
-  }
-}
-
-TimePoint AccountController::clean_up() {
-  TimePoint next_time = kNoDeadline;
-  if (record_.is_dropped()) {
-    std::ignore = retired_copies_.delete_copies();
-  } else {
-    next_time = retired_copies_.step(*this, *record_);
-  }
-  if (retired_copies_.list_copies().empty()) {
-    is_finished_ = true;
-    return kNoDeadline;
-  }
-  // No feed brings newer records. The first poll is skipped, since this record has just arrived.
-  if (context_.now() >= next_cleanup_time_) {
-    const bool is_first = next_cleanup_time_ == TimePoint::min();
-    next_cleanup_time_ = context_.now() + kCleanupInterval;
-    if (!is_first && record_.refresh().ok()) {
-      return context_.now();
-    }
-  }
-  return std::min(next_time, next_cleanup_time_);
 }
 
 void AccountController::handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
@@ -281,207 +77,155 @@ void AccountController::handle_attach(const std::shared_ptr<IncomingLink>& link,
     feed->close();
   }
   post([this, feed = std::move(feed), record = std::move(record), attach = std::move(attach)] {
-    if (const Result<void> result = accept_attach(record, attach); result.ok()) {
-      replica_->attach_feed(feed, attach);
-    } else {
+    if (const Result<void> result = executor_.attach_feed(feed, record, attach); !result.ok()) {
       feed->reject(result.error());
     }
   });
 }
 
-Result<void> AccountController::accept_attach(const AccountRecord& record,
-                                              const wire::Attach& attach) {
-  if (is_finished_ || context_.stopped.is_set()) {
-    return make_error(ErrorCode::kAborted, "the copy is being removed: account={}", name_);
-  }
-  record_.observe(record);
-  // This server may have taken over, moved the account away and forgotten it. A welcome would then
-  // confirm the reads of an owner that has been replaced.
-  if (!has_named_copy()) {
-    TDB_TRY(record_.refresh());
-  }
-  if (record.epoch != record_->epoch || record_.is_dropped() ||
-      find_copy_id(*record_, context_.get_server()) != CopyId{attach.copy_id()} ||
-      get_role() == CopyRole::kOwner) {
-    TDB_PROBE("cluster.stale_attach");
-    record_.send_hint(record.owner.server);
-    return make_error(ErrorCode::kStaleEpoch, "stale record: account={} epoch={} current_epoch={}",
-                      name_, to_number(record.epoch), to_number(record_->epoch));
-  }
-  if (owner_) {
-    owner_->acknowledge_switch(record.owner.server, Sequence{attach.durable()});
-  }
-  release_roles();
-  // A write of this server, or of its previous process, may yet make it the owner.
-  if (unconfirmed_health_ || record_.is_uncertain()) {
-    return make_error(ErrorCode::kAborted, "the record is not confirmed: account={} server={}",
-                      name_, context_.get_server());
-  }
-  prepare_replica();
-  return {};
+void AccountController::handle_handover(std::shared_ptr<IncomingFeed> feed,
+                                        wire::Handover handover) {
+  post([this, feed = std::move(feed), handover = std::move(handover),
+        arrival_time = context_.now()]() mutable {
+    if (const Result<AccountRecord> record = from_wire(handover.record()); record.ok()) {
+      executor_.receive_handover(*feed, *record, std::move(handover), arrival_time);
+    }
+  });
+}
+
+void AccountController::handle_cutover_end(Duration delay) {
+  post([this, delay, arrival_time = context_.now()] {
+    executor_.dispatch(
+        [&](RoleMachine& machine) { machine.handle_cutover_end(arrival_time, delay); });
+  });
+}
+
+void AccountController::handle_damage() {
+  post([this] {
+    // An idle feed would go on looking healthy, and the owner would publish this copy again.
+    if (IncomingFeed* const feed = executor_.get_feed();
+        feed != nullptr && copies_.get_health() == CopyHealth::kDamaged) {
+      TDB_PROBE("cluster.copy_damaged");
+      feed->reject(*copies_.get_named_copy()->get_quarantine_reason());
+    }
+  });
 }
 
 Result<std::shared_ptr<txn::Account>> AccountController::create_copy(
     const IncomingFeed& feed, std::optional<changelog::Head> snapshot_head) {
   std::shared_ptr<txn::Account> account;
   TDB_TRY(call([&]() -> Result<void> {
-    // A replaced owner may name a copy that this server has deleted, whose key must not return.
-    const std::optional<CopyId> copy_id = find_copy_id(*record_, context_.get_server());
-    TDB_TRY(record_.refresh());
-    if (!replica_ || !replica_->has_feed(feed) || account_ || get_role() != CopyRole::kCandidate ||
-        find_copy_id(*record_, context_.get_server()) != copy_id) {
+    // A replaced owner may name a copy that this server has deleted, whose key must not return. The
+    // machine closes the feed if the record names another copy by now.
+    TDB_TRY(executor_.refresh_record());
+    if (executor_.get_feed() != &feed || copies_.get_named_copy() ||
+        machine_.get_role() != CopyRole::kCandidate) {
       return make_error(ErrorCode::kAborted, "the copy is no longer expected: account={}", name_);
     }
-    TDB_ASSIGN(account_,
-               context_.replication.store.create_copy(
-                   {record_->id, *copy_id}, {.metadata = name_, .snapshot_head = snapshot_head}));
-    account = account_;
+    TDB_TRY(copies_.create_copy(machine_.get_record(), snapshot_head));
+    account = copies_.get_named_copy();
     return {};
   }));
   return account;
 }
 
-void AccountController::handle_fence(std::shared_ptr<IncomingFeed> feed, wire::Fence fence) {
-  post([this, feed = std::move(feed), fence = std::move(fence)]() mutable {
-    const Result<void> result = replica_ && replica_->has_feed(*feed) && !unconfirmed_health_
-                                    ? replica_->accept_fence(std::move(fence))
-                                    : Error{ErrorCode::kAborted, "the feed has ended"};
-    if (!result.ok()) {
-      feed->refuse_fence(result.error());
-    }
-  });
+Result<void> AccountController::run_command(Command command) {
+  const std::lock_guard guard(command_mutex_);
+  TDB_TRY(call([&] { return submit_command(std::move(command)); }));
+  std::unique_lock lock(state_lock_);
+  state_changed_.wait(lock, [this] { return command_result_.has_value(); });
+  return *std::exchange(command_result_, std::nullopt);
 }
 
-Result<void> AccountController::run_owner_command(absl::FunctionRef<Result<void>()> command) {
-  return call([&]() -> Result<void> {
-    for (;;) {
-      TDB_TRY(is_finished_ ? Result<void>() : record_.resolve_uncertainty());
-      if (is_finished_ || get_role() != CopyRole::kOwner) {
-        return make_error(ErrorCode::kNotOwner, "not the owner: account={} server={} owner={}",
-                          name_, context_.get_server(), record_->owner.server);
-      }
-      if (Result<void> result = command(); !result.has_error(ErrorCode::kAborted)) {
-        return result;
-      }
+Result<void> AccountController::submit_command(Command command) {
+  if (command.kind == Command::Kind::kRecover) {
+    const std::optional<CopyId> copy_id = copies_.choose_recovery_copy(machine_.get_role());
+    if (!copy_id) {
+      return make_error(ErrorCode::kFailedPrecondition, "no usable copy: account={} server={}",
+                        name_, context_.get_server());
     }
-  });
-}
-
-Result<void> AccountController::start_move(const std::string& destination) {
-  return run_owner_command([&]() -> Result<void> {
-    if (!owner_) {
-      return find_owner_error().value_or(
-          make_error(ErrorCode::kUnavailable, "the owner does not serve yet: account={}", name_));
-    }
-    return owner_->start_move(destination);
-  });
-}
-
-Result<void> AccountController::cancel_move() {
-  return run_owner_command([&]() -> Result<void> {
-    if (!record_->move) {
-      return make_error(ErrorCode::kNotFound, "the account is not moving: account={}", name_);
-    }
-    return record_.update(cluster::cancel_move(*record_));
-  });
-}
-
-Result<void> AccountController::drop_account() {
-  return run_owner_command([&]() -> Result<void> {
-    const Result<void> result = record_.remove();
-    if (!record_.is_dropped()) {
-      return result;
-    }
-    release_roles();
-    route_->observe_record(std::nullopt);
-    return {};
-  });
-}
-
-Result<void> AccountController::recover_account() {
-  return call([&] { return force_ownership(); });
-}
-
-std::shared_ptr<txn::Account> AccountController::choose_recovery_copy() const {
-  const auto is_usable = [](const std::shared_ptr<txn::Account>& copy) {
-    return copy && !copy->is_awaiting_snapshot() && !copy->get_quarantine_reason();
-  };
-  std::shared_ptr<txn::Account> best = is_usable(account_) ? account_ : nullptr;
-  // A candidate may not have reached the copy that it replaces.
-  if (!best || get_role() == CopyRole::kCandidate) {
-    for (const auto& copy : retired_copies_.list_copies()) {
-      if (is_usable(copy) &&
-          (!best || copy->get_progress().durable > best->get_progress().durable)) {
-        best = copy;
-      }
-    }
+    command.copy_id = *copy_id;
   }
-  return best;
-}
-
-Result<void> AccountController::force_ownership() {
-  TDB_TRY(record_.resolve_uncertainty());
-  TDB_TRY(record_.refresh());
-  const std::shared_ptr<txn::Account> copy = choose_recovery_copy();
-  if (is_finished_ || !copy || record_.is_dropped()) {
-    return make_error(ErrorCode::kFailedPrecondition, "no usable copy: account={} server={}", name_,
+  if (is_finished_) {
+    return make_error(ErrorCode::kNotOwner, "the server has no copy: account={} server={}", name_,
                       context_.get_server());
   }
-  if (owner_ && owner_->is_serving() && get_role() == CopyRole::kOwner) {
-    return {};
+  if (auto error = executor_.find_owner_error();
+      error && command.kind == Command::Kind::kStartMove) {
+    return std::move(*error);
   }
-  if (replica_ && replica_->is_attached()) {
-    return make_error(ErrorCode::kFailedPrecondition, "the owner is running: account={} owner={}",
-                      name_, record_->owner.server);
-  }
-  owner_.reset();
-  if (replica_) {
-    replica_->close_feed();
-  }
-  // If the outcome is unknown, the usual path takes the role from the resulting record.
-  unconfirmed_health_ = unconfirmed_health_.value_or(CopyHealth::kIntact);
-  TDB_TRY(record_.update(force_owner(*record_, {context_.get_server(), copy->get_key().copy})));
-  unconfirmed_health_.reset();
-  replica_.reset();
-  log_warning("recovered by an operator: account={} epoch={}", name_, to_number(record_->epoch));
+  machine_.handle_command(std::move(command));
   return {};
 }
 
-void AccountController::publish_state() {
-  const bool is_owner = get_role() == CopyRole::kOwner && !is_finished_;
-  const bool is_serving = is_owner && owner_ && owner_->is_serving();
-  const std::optional<Error> error =
-      is_owner && !owner_ && !replica_ && !unconfirmed_health_ ? find_owner_error() : std::nullopt;
-  if (record_.is_dropped()) {
-    route_->observe_record(std::nullopt);
-  } else {
-    route_->set_local_service(*record_, {is_serving ? account_ : nullptr, error});
+TimePoint AccountController::step() {
+  if (is_finished_) {
+    return kNoDeadline;
   }
+  TimePoint next_time = kNoDeadline;
+  if (!context_.stopped.is_set()) {
+    next_time = copies_.review_damage(*this, machine_.get_record());
+    next_time = std::min(next_time, executor_.run_machine());
+    next_time = std::min(next_time, maintain_copies());
+  }
+  if (context_.stopped.is_set() ||
+      (machine_.get_state() == RoleState::kRetired && copies_.is_empty())) {
+    executor_.dispatch([](RoleMachine& machine) { machine.handle_stop(); });
+    copies_.release_copies(*this, machine_.get_record());
+    is_finished_ = true;
+    next_time = kNoDeadline;
+  }
+  publish_state();
+  return next_time;
+}
 
-  State state{.status = {.record = *record_, .role = get_role(), .serving = is_serving},
-              .is_confirmed = !unconfirmed_health_,
-              .is_placement_settled = owner_ && owner_->is_placement_settled(),
+TimePoint AccountController::maintain_copies() {
+  const AccountRecord& record = machine_.get_record();
+  TimePoint next_time = kNoDeadline;
+  // Such a copy can still take over, so it is given up only while there is an owner to copy from.
+  if (IncomingFeed* const feed = executor_.get_feed();
+      feed != nullptr && !feed->is_closed() && copies_.get_replacement_reason()) {
+    if (feed->get_current_sequence()) {
+      feed->reject(*copies_.get_replacement_reason());
+    } else {
+      next_time = context_.now() + context_.get_options().retry_interval;
+    }
+  }
+  // A pending write may be a recovery that names a retired copy.
+  if (machine_.is_settled() && machine_.get_state() != RoleState::kConfirming) {
+    next_time =
+        std::min(next_time, copies_.delete_retired_copies(*this, record, machine_.is_dropped()));
+  }
+  return next_time;
+}
+
+void AccountController::publish_state() {
+  executor_.update_route();
+  const MoveStatus* const move = machine_.get_move_status();
+  if (move != nullptr) {
+    context_.moves.update_move(*move);
+  }
+  const std::optional<Error> error = executor_.find_owner_error();
+  State state{.status = {.record = machine_.get_record(),
+                         .role = machine_.get_role(),
+                         .serving = machine_.is_serving(),
+                         .detail = error ? error->message : machine_.describe_delay()},
+              .is_confirmed = machine_.get_state() != RoleState::kConfirming,
+              .is_placement_settled = machine_.is_placement_settled(),
+              .is_moving = move != nullptr,
               .is_finished = is_finished_};
-  if (error) {
-    state.status.detail = error->message;
-  } else if (unconfirmed_health_) {
-    state.status.detail = "confirming the record in the directory";
-  } else if (owner_) {
-    state.status.detail = owner_->describe_delay();
-  } else if (replica_) {
-    state.status.detail = replica_->describe_delay();
-  } else if (!is_finished_) {
-    state.status.detail = retired_copies_.get_description();
+  if (state.status.detail.empty()) {
+    state.status.detail = copies_.describe_copies(state.status.role);
   }
-  state.status.is_damaged = !damage_review_.get_description().empty();
-  if (state.status.is_damaged && (is_serving || state.status.detail.empty())) {
-    state.status.detail = damage_review_.get_description();
-  }
-  std::shared_ptr<txn::Account> account = account_;
+  std::shared_ptr<txn::Account> account = copies_.get_named_copy();
+  std::optional<Result<void>> command_result = executor_.take_command_result();
   const std::lock_guard guard(state_lock_);
   state.status.commits_per_second = state_.status.commits_per_second;
   std::swap(state_, state);
   published_account_.swap(account);
+  if (command_result) {
+    command_result_ = std::move(command_result);
+  }
   state_changed_.notify_all();
 }
 

@@ -29,6 +29,7 @@ ReplicaTracker::ReplicaTracker(NodeContext& context, OutgoingFeed::Parameters pa
     : context_(context),
       parameters_(std::move(parameters)),
       retry_time_(context.now()),
+      retry_delay_(context.get_options().retry_interval),
       following_time_(retry_time_),
       progress_time_(retry_time_),
       tail_bytes_(context.replication.transfers) {
@@ -42,11 +43,14 @@ ReplicaTracker::~ReplicaTracker() {
 
 TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_current) {
   const TimePoint now = context_.now();
-  if (record.epoch != parameters_.record.epoch) {
+  const Epoch previous_epoch = parameters_.record.epoch;
+  if (is_newer(record, parameters_.record)) {
     parameters_.record = record;
     if (feed_) {
       feed_->send_record(record);
     }
+  }
+  if (record.epoch != previous_epoch) {
     retry_time_ = now;
     if (error_ && error_->code != ErrorCode::kCorruption) {
       error_.reset();
@@ -55,16 +59,15 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
   const bool lacks_standby = !record.standby && context_.get_options().copy_count > 1;
   parameters_.progress->purpose =
       lacks_standby ? TransferPurpose::kRepair : TransferPurpose::kPlacement;
-  if (feed_) {
-    take_status(now);
-  }
+  poll_feed();
   if (!feed_ && now >= retry_time_) {
-    parameters_.record = record;
     parameters_.is_owner_current = is_owner_current;
     feed_ = std::make_shared<OutgoingFeed>(context_.replication, context_.links, parameters_);
     feed_->start();
     feed_->watch_durable(parameters_.base.sequence);
+    parameters_.follows_handover = false;
     status_ = {};
+    poll_feed();
   }
   const bool is_standby = get_role(record, parameters_.replica.server) == CopyRole::kStandby;
   const bool is_destination = record.move && record.move->destination == parameters_.replica.server;
@@ -88,7 +91,11 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
   return now + kSampleInterval;
 }
 
-void ReplicaTracker::take_status(TimePoint now) {
+void ReplicaTracker::poll_feed() {
+  if (!feed_) {
+    return;
+  }
+  const TimePoint now = context_.now();
   const FeedStatus previous = std::exchange(status_, feed_->get_status());
   const std::uint64_t copied_bytes = parameters_.progress->copied_bytes;
   const bool is_following = status_.phase == FeedPhase::kFollowing;
@@ -99,13 +106,14 @@ void ReplicaTracker::take_status(TimePoint now) {
   const bool has_advanced = std::exchange(observed_copied_bytes_, copied_bytes) != copied_bytes;
   if (is_following || has_advanced) {
     error_.reset();
-    retry_delay_ = kRetryInterval;
+    retry_delay_ = context_.get_options().retry_interval;
   }
   if (status_.phase == FeedPhase::kFailed) {
     error_ = status_.error;
     close_feed();
     const bool is_standby = parameters_.record.standby == parameters_.replica;
-    retry_time_ = now + (is_standby || is_transient(*error_) ? kRetryInterval : retry_delay_);
+    retry_time_ = now + (is_standby || is_transient(*error_) ? context_.get_options().retry_interval
+                                                             : retry_delay_);
     retry_delay_ = std::min(kMaxRetryDelay, 2 * retry_delay_);
   } else if (status_.phase >= FeedPhase::kCopying && error_ &&
              error_->code != ErrorCode::kNoSpace) {
@@ -141,7 +149,7 @@ void ReplicaTracker::sample_lag(TimePoint now) {
        .sequenced = progress.sequenced.sequence,
        .sequenced_bytes = progress.sequenced_bytes,
        .replica_applied = is_replaying ? std::optional(status_.applied) : std::nullopt,
-       .is_disk_scarce =
+       .must_stop_tail_growth =
            tail_bytes_.get_size() > 0 &&
            context_.replication.transfers.get_disk_pressure() != DiskPressure::kNormal});
 }
@@ -187,13 +195,28 @@ std::uint64_t ReplicaTracker::get_lag_commits() const {
                                                  : 0;
 }
 
-std::uint64_t ReplicaTracker::get_pinned_bytes() const {
-  return parameters_.progress->snapshot_bytes.get_size() + tail_bytes_.get_size();
-}
-
-std::string ReplicaTracker::describe_delay() const {
-  return error_ ? fmt::format("{}: {}", parameters_.replica.server, error_->message)
-                : status_.detail;
+ReplicaView ReplicaTracker::make_view(bool is_standby) const {
+  const CopyProgress& progress = *parameters_.progress;
+  const OutgoingFeed* const feed = get_following_feed();
+  return {.location = parameters_.replica,
+          .state = get_state(is_standby),
+          .feed = status_,
+          .following_feed = feed != nullptr ? std::optional(feed->get_id()) : std::nullopt,
+          .has_followed = has_followed_,
+          .error = error_,
+          .delay_reason = error_
+                              ? fmt::format("{}: {}", parameters_.replica.server, error_->message)
+                              : status_.detail,
+          .stall_duration = get_stall_duration(),
+          .copied_bytes = progress.copied_bytes,
+          .total_bytes = progress.total_bytes,
+          .pinned_snapshot_bytes = progress.snapshot_bytes.get_size(),
+          .pinned_tail_bytes = tail_bytes_.get_size(),
+          .exceeds_pinned_budget =
+              context_.replication.transfers.get_disk_pressure() == DiskPressure::kAbortTransfers,
+          .lag_commits = get_lag_commits(),
+          .write_rate_limit = throttle_.get_rate_limit(),
+          .catch_up_time = throttle_.get_catch_up_time()};
 }
 
 }  // namespace tenantdb::cluster

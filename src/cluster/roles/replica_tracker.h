@@ -6,8 +6,7 @@
 
 #include "cluster/move/convergence.h"
 #include "cluster/node_context.h"
-#include "cluster/replication/outgoing_feed.h"
-#include "cluster/roles/owner_policy.h"
+#include "cluster/replication/replica_view.h"
 
 namespace tenantdb::cluster {
 
@@ -21,24 +20,15 @@ class ReplicaTracker {
 
   // Takes in the feed's status, and starts a new feed if one is due. Returns when to call it again.
   TimePoint update(const AccountRecord& record, bool is_owner_current);
+  // Only takes in the feed's status.
+  void poll_feed();
 
   // `is_standby` selects the stricter timeout.
-  ReplicaState get_state(bool is_standby) const;
+  ReplicaView make_view(bool is_standby) const;
   const CopyLocation& get_location() const { return parameters_.replica; }
-  const FeedStatus& get_status() const { return status_; }
-  const CopyProgress& get_progress() const { return *parameters_.progress; }
-  const WriteThrottle& get_throttle() const { return throttle_; }
-  bool has_followed() const { return has_followed_; }
+  std::uint64_t get_write_rate_limit() const { return throttle_.get_rate_limit(); }
   // nullptr unless it is following.
   OutgoingFeed* get_following_feed() const;
-  // The error that ended the previous feed, until a later one has got further.
-  const std::optional<Error>& get_error() const { return error_; }
-  // The time since it last followed, made progress, or waited in a queue.
-  Duration get_stall_duration() const { return context_.now() - progress_time_; }
-  std::uint64_t get_lag_commits() const;
-  std::uint64_t get_pinned_bytes() const;
-  // What it waits for or why it fails; empty while it makes progress.
-  std::string describe_delay() const;
 
   // Gives a standby a full timeout from now.
   void restart_timeout() { following_time_ = context_.now(); }
@@ -46,7 +36,9 @@ class ReplicaTracker {
   void forbid_history_replay() { parameters_.progress->may_replay_history = false; }
 
  private:
-  void take_status(TimePoint now);
+  ReplicaState get_state(bool is_standby) const;
+  Duration get_stall_duration() const { return context_.now() - progress_time_; }
+  std::uint64_t get_lag_commits() const;
   void close_feed();
   // Requires: the feed is not following.
   bool has_standby_failed() const;
@@ -60,7 +52,7 @@ class ReplicaTracker {
   std::optional<Error> error_;
   bool has_followed_ = false;
   TimePoint retry_time_;
-  Duration retry_delay_ = kRetryInterval;
+  Duration retry_delay_;
   TimePoint following_time_;
   TimePoint progress_time_;
   std::uint64_t observed_copied_bytes_ = 0;

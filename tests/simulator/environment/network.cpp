@@ -305,6 +305,18 @@ void Fabric::reset_random_connection() {
   }
 }
 
+void Fabric::reset_connections(const std::string& host, const std::string& other_host) {
+  for (const auto& connection : list_connections()) {
+    if (std::minmax(connection->endpoints[0].host, connection->endpoints[1].host) ==
+        std::minmax(host, other_host)) {
+      for (const int side : {0, 1}) {
+        connection->endpoints[1 - side].incoming.clear();
+        connection->close_side(side, scheduler_.now());
+      }
+    }
+  }
+}
+
 void Fabric::disconnect_host(const std::string& host, bool is_silent) {
   std::erase_if(listeners_, [&](const auto& entry) { return get_host(entry.first) == host; });
   if (is_silent) {

@@ -40,6 +40,8 @@ class Fabric {
   void block_connects(const std::string& source, const std::string& destination);
   void unblock_all_links();
   void reset_random_connection();
+  // Both ends fail at once, and all data in flight is lost.
+  void reset_connections(const std::string& host, const std::string& other_host);
   // After the death of the process on `host`. If `is_silent`, as after a power loss, its peers
   // notice nothing until announce_host().
   void disconnect_host(const std::string& host, bool is_silent);

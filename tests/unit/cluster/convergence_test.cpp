@@ -53,15 +53,15 @@ TEST(WriteThrottleTest, SlowsAFasterWriterGraduallyAndNoFurtherThanNeeded) {
 }
 
 TEST(WriteThrottleTest, DuringTheCopyOnlyScarceDiskSlowsTheWriter) {
-  for (const bool is_disk_scarce : {false, true}) {
+  for (const bool must_stop_tail_growth : {false, true}) {
     WriteThrottle throttle;
     for (std::uint64_t second = 0; second < 3; ++second) {
       throttle.add_sample({.time = TimePoint(second * 1s),
                            .sequenced = Sequence{second * 1000},
                            .sequenced_bytes = second << 20,
-                           .is_disk_scarce = is_disk_scarce});
+                           .must_stop_tail_growth = must_stop_tail_growth});
     }
-    EXPECT_EQ(throttle.get_rate_limit() > 0, is_disk_scarce);
+    EXPECT_EQ(throttle.get_rate_limit() > 0, must_stop_tail_growth);
   }
 }
 

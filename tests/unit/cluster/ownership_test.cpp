@@ -3,29 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "cluster/replication/log_comparison.h"
-#include "cluster/roles/owner_policy.h"
+#include "cluster/roles/replica_policy.h"
+#include "record_literal.h"
 
 namespace tenantdb::cluster {
 namespace {
-
-// `servers` has one letter each for the owner, the standby, one or more candidates and the move's
-// destination, or '-' for none.
-AccountRecord make_record(std::string_view servers, std::uint64_t epoch = 1) {
-  const auto make_location = [](char server) { return CopyLocation{{server}, CopyId(server)}; };
-  AccountRecord record{.epoch = Epoch{epoch}, .owner = make_location(servers[0])};
-  if (servers[1] != '-') {
-    record.standby = make_location(servers[1]);
-  }
-  for (const char server : servers.substr(2, servers.size() - 3)) {
-    if (server != '-') {
-      record.candidates.push_back(make_location(server));
-    }
-  }
-  if (servers.back() != '-') {
-    record.move = MoveRequest{MoveId{1}, {servers.back()}};
-  }
-  return record;
-}
 
 TEST(OwnershipTest, ConfirmationFollowsItsDecisionTable) {
   for (const char* server : {"a", "b", "c"}) {
@@ -50,10 +32,26 @@ TEST(OwnershipTest, MissingCopyIsRebuiltUnderANewIdentifierUnlessItIsTheOnlyOne)
   }
 }
 
-TEST(OwnershipTest, SwitchMakesTheSourceTheStandby) {
-  EXPECT_EQ(switch_owner(make_record("a-cc")), make_record("ca--", 2));
-  EXPECT_EQ(switch_owner(make_record("abcc")), make_record("cab-", 2));
-  EXPECT_EQ(switch_owner(make_record("ab-b")), make_record("ba--", 2));
+TEST(OwnershipTest, CutoverMakesTheSourceTheStandbyAndKeepsTheFormerOneAsACandidate) {
+  const auto cut_over = [](const AccountRecord& published) {
+    AccountRecord record = hand_over(published);
+    EXPECT_FALSE(std::exchange(record.is_stored, true));
+    EXPECT_TRUE(is_newer(record, published));
+    return record;
+  };
+  EXPECT_EQ(cut_over(publish_candidate(make_record("a-cc"), "c")), make_record("ca--", 3));
+  EXPECT_EQ(cut_over(publish_candidate(make_record("abcc"), "c")), make_record("cab-", 3));
+  EXPECT_EQ(cut_over(make_record("ab-b")), make_record("ba--", 2));
+}
+
+TEST(OwnershipTest, RestartedMemberNeverReusesTheEpochOfAHandover) {
+  const AccountRecord record = make_record("ab-b");
+  for (const CopyHealth health : {CopyHealth::kIntact, CopyHealth::kDamaged}) {
+    for (const char* server : {"a", "b"}) {
+      EXPECT_GT(confirm_record(record, server, health).epoch, hand_over(record).epoch);
+    }
+  }
+  EXPECT_GT(force_owner(record, record.owner).epoch, hand_over(record).epoch);
 }
 
 TEST(OwnershipTest, DestinationKeepsItsCopyUntilTheMoveEnds) {
@@ -90,11 +88,13 @@ TEST(OwnerPolicyTest, CandidateIsPublishedOnlyAfterCommitsHaveWaitedForIt) {
   EXPECT_EQ(choose_owner_action(view).action, OwnerAction::kCancelPromotion);
 }
 
-TEST(LogComparisonTest, StandbyNeverDiscardsRecords) {
+TEST(LogComparisonTest, StandbyDiscardsOnlyRecordsThatACurrentOwnerLacks) {
   LogComparison comparison{.replica = {.state = CopyState::kPresent, .contains_base = true},
                            .is_standby = true,
                            .is_owner_current = true,
                            .owner_has_committed = true};
+  EXPECT_EQ(choose_attach_action(comparison), AttachAction::kDiscardAfterBase);
+  comparison.replica.contains_base = false;
   EXPECT_EQ(choose_attach_action(comparison), AttachAction::kRejectCopy);
   comparison.owner_has_head = true;
   EXPECT_EQ(choose_attach_action(comparison), AttachAction::kContinue);

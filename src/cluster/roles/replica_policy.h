@@ -4,16 +4,10 @@
 #include <string>
 #include <vector>
 
-// What an owner does next about its replicas, as a pure decision. OwnerRole carries it out.
-namespace tenantdb::cluster {
+#include "cluster/replication/replica_view.h"
 
-enum class ReplicaState : std::uint8_t {
-  kAbsent,    // The record has none.
-  kJoining,   // Attaching, being copied or catching up.
-  kReady,     // Holds the log that the owner inherited, and keeps up.
-  kUnusable,  // Its copy is damaged, or cannot be continued from the owner's log.
-  kLost,      // Unreachable, too slow or full, for longer than its role allows.
-};
+// What an owner does next about its replicas, as a pure decision.
+namespace tenantdb::cluster {
 
 enum class PromotionState : std::uint8_t {
   kNone,
@@ -40,6 +34,7 @@ struct OwnerView {
   // The standby's server is draining, or is a poor choice for this owner.
   bool is_standby_misplaced = false;
   bool has_move = false;
+  bool has_move_converged = false;  // Its destination may become the standby, for the cutover.
   // This server is draining, or is stopping and has a ready standby.
   bool must_leave = false;
   // False while backing off after no server could be chosen.

@@ -1,4 +1,4 @@
-#include "cluster/roles/owner_policy.h"
+#include "cluster/roles/replica_policy.h"
 
 #include <algorithm>
 
@@ -25,8 +25,10 @@ OwnerAction choose_candidate_action(const OwnerView& view, const CandidateView& 
   if (candidate.state == ReplicaState::kUnusable) {
     return OwnerAction::kRenewCandidate;
   }
-  if (candidate.state == ReplicaState::kReady && view.copy_count > 1 &&
-      !(has_standby && view.has_move)) {
+  // A former standby stays a candidate until the move has ended, and then regains its role.
+  const bool is_needed = (candidate.is_destination && view.has_move_converged) ||
+                         (view.copy_count > 1 && !(has_standby && view.has_move));
+  if (candidate.state == ReplicaState::kReady && is_needed) {
     return OwnerAction::kBeginPromotion;
   }
   if (candidate.state == ReplicaState::kLost && !candidate.is_destination &&

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "cluster/replication/outgoing_feed.h"
+
+namespace tenantdb::cluster {
+
+enum class ReplicaState : std::uint8_t {
+  kAbsent,    // The record has none.
+  kJoining,   // It is attaching, being copied or catching up.
+  kReady,     // It holds the log that the owner inherited, and keeps up.
+  kUnusable,  // Its copy is damaged, or cannot be continued from the owner's log.
+  kLost,      // It has been unreachable, too slow or full for longer than its role allows.
+};
+
+// What an owner knows about one replica at one moment.
+struct ReplicaView {
+  CopyLocation location;
+  ReplicaState state = ReplicaState::kJoining;
+  FeedStatus feed;
+  std::optional<FeedId> following_feed;
+  bool has_followed = false;
+  // It holds every record from before the latest change of the copies that commits wait for.
+  bool has_earlier_commits = false;
+  // The error that ended the previous feed, until a later one has got further.
+  std::optional<Error> error;
+  // What it waits for or why it fails; empty while it makes progress.
+  std::string delay_reason;
+  // The time since it last followed, made progress, or waited in a queue.
+  Duration stall_duration{};
+
+  std::uint64_t copied_bytes = 0;
+  std::uint64_t total_bytes = 0;
+  std::uint64_t pinned_snapshot_bytes = 0;
+  std::uint64_t pinned_tail_bytes = 0;
+  bool exceeds_pinned_budget = false;
+  std::uint64_t lag_commits = 0;
+  std::uint64_t write_rate_limit = 0;  // In bytes per second; 0 for none.
+  std::optional<Duration> catch_up_time;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,103 @@
+#include "cluster/roles/replica_set.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "cluster/ownership.h"
+
+namespace tenantdb::cluster {
+
+ReplicaSet::ReplicaSet(NodeContext& context, std::shared_ptr<txn::Account> account,
+                       bool follows_handover, std::function<void()> wake)
+    : context_(context),
+      account_(std::move(account)),
+      quorum_(std::make_shared<Quorum>(context.replication.runtime, account_)),
+      base_(account_->get_progress().sequenced),
+      wake_(std::move(wake)),
+      follows_handover_(follows_handover) {}
+
+TimePoint ReplicaSet::update_feeds(const AccountRecord& record, bool is_owner_current,
+                                   bool is_serving) {
+  std::erase_if(trackers_, [&](const auto& entry) { return !find_copy_id(record, entry.first); });
+  // A candidate may be told to discard records, so it waits until the owner's log is settled.
+  std::vector<CopyLocation> locations =
+      is_serving ? record.candidates : std::vector<CopyLocation>();
+  if (record.standby) {
+    locations.insert(locations.begin(), *record.standby);
+  }
+  const bool has_become_current = !std::exchange(is_owner_current_, is_owner_current);
+  TimePoint next_time = kNoDeadline;
+  std::uint64_t rate_limit = 0;
+  for (const CopyLocation& location : locations) {
+    auto entry = trackers_.find(location.server);
+    if (entry == trackers_.end() || entry->second.get_location() != location) {
+      const bool has_failed_copy = trackers_.erase(location.server) > 0;
+      const OutgoingFeed::Parameters parameters{
+          .replica = location,
+          .base = base_,
+          .follows_handover = std::exchange(follows_handover_, false),
+          .account = account_,
+          .quorum = quorum_,
+          .notify_owner = wake_};
+      entry = trackers_.try_emplace(location.server, context_, parameters).first;
+      if (has_failed_copy) {
+        entry->second.forbid_history_replay();
+      }
+    }
+    ReplicaTracker& tracker = entry->second;
+    if (has_become_current && is_owner_current) {
+      tracker.restart_timeout();
+    }
+    next_time = std::min(next_time, tracker.update(record, is_owner_current));
+    rate_limit = std::max(rate_limit, tracker.get_write_rate_limit());
+  }
+  if (std::exchange(rate_limit_, rate_limit) != rate_limit) {
+    TDB_PROBE("cluster.write_rate_limit_changed");
+    account_->set_write_rate_limit(rate_limit);
+  }
+  return next_time;
+}
+
+void ReplicaSet::poll_feeds() {
+  for (auto& [server, tracker] : trackers_) {
+    tracker.poll_feed();
+  }
+}
+
+std::vector<ReplicaView> ReplicaSet::list_views(const AccountRecord& record) const {
+  std::vector<ReplicaView> views;
+  for (const std::string& server : get_copy_servers(record)) {
+    if (const auto entry = trackers_.find(server); entry != trackers_.end()) {
+      ReplicaView& view = views.emplace_back(
+          entry->second.make_view(get_role(record, server) == CopyRole::kStandby));
+      view.has_earlier_commits = view.feed.durable >= quorum_sequence_;
+    }
+  }
+  return views;
+}
+
+OutgoingFeed& ReplicaSet::get_following_feed(const std::string& server) const {
+  OutgoingFeed* const feed = trackers_.at(server).get_following_feed();
+  TDB_CHECK(feed != nullptr, "server={}", server);
+  return *feed;
+}
+
+void ReplicaSet::report_cutover_end(Duration delay) {
+  for (const auto& [server, tracker] : trackers_) {
+    if (OutgoingFeed* const feed = tracker.get_following_feed()) {
+      feed->send_cutover_end(delay);
+    }
+  }
+}
+
+void ReplicaSet::set_required_copies(const std::vector<CopyId>& copies) {
+  quorum_sequence_ = quorum_->set_required_copies(copies);
+  for (const auto& [server, tracker] : trackers_) {
+    if (OutgoingFeed* const feed = tracker.get_following_feed()) {
+      feed->watch_durable(quorum_sequence_);
+    }
+  }
+}
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,321 @@
+#include "cluster/roles/role_executor.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/peer_protocol.h"
+#include "cluster/replication/log_inspection.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+using DirectoryReply = RoleMachine::DirectoryReply;
+
+Result<DirectoryReply> read_record(NodeContext& context, const AccountRecord& known) {
+  auto record = context.replication.directory.read_account(known.name, known.id);
+  if (!record.ok()) {
+    context.route_publisher.report_isolation();
+    return record.error();
+  }
+  return DirectoryReply{.record = std::move(*record)};
+}
+
+Result<DirectoryReply> write_record(NodeContext& context, const action::WriteRecord& write) {
+  auto outcome = context.replication.directory.write_account(write.before,
+                                                             write.after ? &*write.after : nullptr);
+  if (!outcome.ok()) {
+    context.route_publisher.report_isolation();
+    return outcome.error();
+  }
+  return DirectoryReply{outcome->applied, std::move(outcome->record)};
+}
+
+}  // namespace
+
+RoleExecutor::RoleExecutor(NodeContext& context, Actor& actor, RoleMachine& machine,
+                           LocalCopies& copies)
+    : context_(context),
+      actor_(actor),
+      machine_(machine),
+      copies_(copies),
+      route_(context.routes.observe_record(machine.get_record())) {}
+
+void RoleExecutor::dispatch(absl::FunctionRef<void(RoleMachine&)> event) {
+  observe();
+  event(machine_);
+  while (const std::optional<Action> action = machine_.take_action()) {
+    std::visit([this](const auto& alternative) { perform(alternative); }, *action);
+    observation_time_ = TimePoint::min();
+  }
+}
+
+TimePoint RoleExecutor::run_machine() {
+  for (;;) {
+    const RoleState state = machine_.get_state();
+    TimePoint wake_time;
+    dispatch([&](RoleMachine& machine) { wake_time = machine.advance(); });
+    if (observation_time_ != TimePoint::min() && machine_.get_state() == state) {
+      return std::min(wake_time, observation_time_);
+    }
+  }
+}
+
+void RoleExecutor::observe() {
+  const AccountRecord& record = machine_.get_record();
+  copies_.select_copy(machine_.is_dropped() ? std::nullopt
+                                            : find_copy_id(record, context_.get_server()));
+  observation_time_ = kNoDeadline;
+  Observation observation{.now = context_.now(),
+                          .random_number = context_.replication.runtime.generate_random(),
+                          .is_disk_hung = !context_.replication.check_disk().ok(),
+                          .departure = find_departure()};
+  if (feed_) {
+    const std::optional<Sequence> sequence = feed_->get_current_sequence();
+    observation.is_attached = !feed_->is_closed();
+    observation.has_caught_up =
+        sequence && copies_.get_named_copy() && get_account().get_progress().durable >= *sequence;
+  }
+  if (machine_.get_state() == RoleState::kFollowing && machine_.get_role() == CopyRole::kStandby &&
+      !observation.is_attached) {
+    detach_time_ = detach_time_.value_or(observation.now);
+    observation.has_owner_failed =
+        context_.detector.has_peer_failed(record.owner.server, CopyRole::kOwner, *detach_time_);
+  } else {
+    detach_time_.reset();
+  }
+  if (machine_.get_state() == RoleState::kHandedOver) {
+    replicas_->poll_feeds();
+  } else if (replicas_ && machine_.get_state() != RoleState::kFenced) {
+    observation_time_ =
+        std::min(observation_time_,
+                 replicas_->update_feeds(record, machine_.is_current(), machine_.is_serving()));
+  }
+  if (replicas_) {
+    const txn::Progress progress = get_account().get_progress();
+    observation.is_synced = progress.durable == progress.sequenced.sequence;
+    observation.replicas = replicas_->list_views(record);
+  }
+  // This comes last, so that a feed that fails because of local damage costs no standby.
+  observation.health = copies_.get_health();
+  machine_.observe(std::move(observation));
+}
+
+Departure RoleExecutor::find_departure() {
+  const bool is_draining = context_.replication.is_draining;
+  if (!replicas_ ||
+      !(is_draining || context_.replication.is_handing_over || copies_.get_replacement_reason())) {
+    departure_time_.reset();
+    return Departure::kNone;
+  }
+  if (!departure_time_) {
+    departure_time_ = context_.moves.reserve_start_time();
+  }
+  if (context_.now() < *departure_time_) {
+    observation_time_ = *departure_time_;
+    return Departure::kNone;
+  }
+  return is_draining ? Departure::kToAnyServer : Departure::kToStandby;
+}
+
+Result<void> RoleExecutor::refresh_record() {
+  TDB_ASSIGN(const DirectoryReply reply, read_record(context_, machine_.get_record()));
+  dispatch([&](RoleMachine& machine) { machine.handle_record(reply.record); });
+  return {};
+}
+
+Result<void> RoleExecutor::attach_feed(std::shared_ptr<IncomingFeed> feed,
+                                       const AccountRecord& record, const wire::Attach& attach) {
+  const CopyId copy_id{attach.copy_id()};
+  const std::shared_ptr<txn::Account>& account = copies_.get_named_copy();
+  // This server may have taken over, moved the account away and forgotten it. It would then confirm
+  // the reads of an owner that has been replaced.
+  if (!account || account->get_key().copy != copy_id) {
+    TDB_TRY(refresh_record());
+  }
+  Result<void> result;
+  dispatch([&](RoleMachine& machine) { result = machine.handle_attach(record, copy_id); });
+  TDB_TRY(result);
+  copies_.select_copy(copy_id);
+  feed_ = std::move(feed);
+  const changelog::Head base = from_wire(attach.base());
+  wire::Welcome welcome;
+  if (!attach.follows_handover()) {
+    TDB_ASSIGN(welcome, describe_log(account.get(), base));
+  } else if (account && account->get_progress().sequenced == base) {
+    account->commit_through(std::min(base.sequence, Sequence{attach.durable()}));
+  } else {
+    return make_error(ErrorCode::kAborted, "the log has changed since the hand-over: account={}",
+                      record.name);
+  }
+  welcome.set_is_current(machine_.is_current());
+  feed_->accept(account, std::move(welcome));
+  return {};
+}
+
+std::optional<Error> RoleExecutor::find_owner_error() const {
+  const AccountRecord& record = machine_.get_record();
+  if (machine_.get_state() != RoleState::kBlocked) {
+    return std::nullopt;
+  }
+  if (record.needs_recovery || !copies_.get_named_copy()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the only copy is missing or outdated, and needs an operator: account={} "
+                      "server={}",
+                      record.name, context_.get_server());
+  }
+  if (const std::optional<Error> reason = get_account().get_quarantine_reason()) {
+    return make_error(ErrorCode::kUnavailable, "the account is quarantined: account={}: {}",
+                      record.name, reason->message);
+  }
+  return std::nullopt;
+}
+
+void RoleExecutor::update_route() {
+  if (machine_.is_dropped()) {
+    route_->observe_record(std::nullopt);
+  } else {
+    route_->set_local_service(
+        machine_.get_record(),
+        {machine_.is_serving() ? copies_.get_named_copy() : nullptr, find_owner_error()});
+  }
+}
+
+void RoleExecutor::start_request(std::function<Event()> request) {
+  context_.replication.tasks.spawn(
+      "role request",
+      [this, actor = actor_.shared_from_this(), request = std::move(request)] {
+        actor->post([this, event = request()] { dispatch(event); });
+      },
+      Placement::kCurrentLoop);
+}
+
+void RoleExecutor::perform(const action::ReadRecord& /*action*/) {
+  start_request([&context = context_, record = machine_.get_record()]() -> Event {
+    return [reply = read_record(context, record)](RoleMachine& machine) {
+      machine.handle_directory_reply(reply);
+    };
+  });
+}
+
+void RoleExecutor::perform(const action::WriteRecord& action) {
+  start_request([&context = context_, action]() -> Event {
+    return [reply = write_record(context, action)](RoleMachine& machine) {
+      machine.handle_directory_reply(reply);
+    };
+  });
+}
+
+void RoleExecutor::perform(const action::ChooseServer& action) {
+  start_request([&context = context_, action]() -> Event {
+    return [server = context.peers.choose_peer(action.excluded_servers)](RoleMachine& machine) {
+      machine.handle_server_choice(server);
+    };
+  });
+}
+
+void RoleExecutor::perform(const action::ReviewStandby& action) {
+  start_request([&context = context_, action]() -> Event {
+    const Result<bool> result =
+        context.peers.is_misplaced(action.server, context.links.get_link_count());
+    return [is_misplaced = result.ok() && *result](RoleMachine& machine) {
+      machine.handle_standby_review(is_misplaced);
+    };
+  });
+}
+
+void RoleExecutor::perform(const action::SendRecord& action) {
+  ReplicationContext& context = context_.replication;
+  context.tasks.spawn(
+      "record hint", [&context, server = action.server, hint = to_wire(machine_.get_record())] {
+        const auto address =
+            context.addresses.resolve_address(server, context.directory.make_deadline());
+        if (address.ok()) {
+          const auto stream =
+              context.rpc.open_stream(*address, net::Lane::kReplication, kRecordHintMethod);
+          std::ignore = send_message(*stream, hint);
+        }
+      });
+}
+
+void RoleExecutor::perform(const action::AvoidServer& action) {
+  context_.peers.avoid_server(action.server);
+}
+
+void RoleExecutor::perform(const action::CloseFeed& /*action*/) {
+  if (feed_) {
+    std::exchange(feed_, nullptr)->close();
+  }
+}
+
+void RoleExecutor::perform(const action::BeginOwnership& action) {
+  if (action.follows_handover) {
+    acknowledge_handover();
+  }
+  TDB_CHECK(!feed_ && !replicas_, "account={}", machine_.get_record().name);
+  replicas_.emplace(context_, copies_.get_named_copy(), action.follows_handover,
+                    actor_.make_waker());
+  replicas_->update_feeds(machine_.get_record(), machine_.is_current(), /*is_serving=*/false);
+}
+
+void RoleExecutor::perform(const action::SetQuorum& action) {
+  get_account().set_epoch(action.epoch);
+  replicas_->set_required_copies(action.required_copies);
+}
+
+void RoleExecutor::perform(const action::StartServing& /*action*/) {
+  Result<void> result = get_account().wait_until_durable(
+      replicas_->get_base().sequence, context_.now() + context_.get_options().handover_timeout);
+  const TimePoint import_time = context_.now();
+  if (result.ok()) {
+    const Epoch epoch = machine_.get_record().epoch;
+    Quorum& quorum = replicas_->get_quorum();
+    result = received_handover_
+                 ? quorum.start_serving(epoch, received_handover_->carried_transactions,
+                                        import_time - received_handover_->arrival_time)
+                 : quorum.start_serving(epoch, "", {});
+  }
+  observe();
+  machine_.handle_serving_result(result);
+  update_route();
+  if (result.ok() && received_handover_) {
+    report_cutover_end(import_time);
+  }
+}
+
+void RoleExecutor::perform(const action::EndOwnership& /*action*/) {
+  replicas_->get_quorum().stop_serving();
+  replicas_.reset();
+  received_handover_.reset();
+}
+
+void RoleExecutor::perform(const action::PublishOwner& /*action*/) {
+  update_route();
+}
+
+void RoleExecutor::perform(const action::ReportChange& action) {
+  switch (action.change) {
+    case RecordChange::kConfirmation:
+      return log_error("{}", action.message);
+    case RecordChange::kTakeover:
+      TDB_PROBE("cluster.failover");
+      ++context_.failover_count;
+      return log_warning("{}", action.message);
+    case RecordChange::kStandbyRemoval:
+      TDB_PROBE("cluster.standby_removed");
+      ++context_.standby_removal_count;
+      return log_warning("{}", action.message);
+    case RecordChange::kCandidateRenewal:
+      TDB_PROBE("cluster.candidate_renewed");
+      return log_warning("{}", action.message);
+    case RecordChange::kCommand:
+    case RecordChange::kOther:
+      return log_info("{}", action.message);
+  }
+}
+
+void RoleExecutor::perform(const action::FinishCommand& action) {
+  command_result_ = action.result;
+}
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/replication/incoming_feed.h"
+#include "cluster/roles/local_copies.h"
+#include "cluster/roles/replica_set.h"
+#include "cluster/roles/role_machine.h"
+
+namespace tenantdb::cluster {
+
+// The I/O around a RoleMachine: it gives the machine observations and events, and carries out its
+// actions. Runs on `actor`.
+class RoleExecutor {
+ public:
+  RoleExecutor(NodeContext& context, Actor& actor, RoleMachine& machine, LocalCopies& copies);
+
+  // Calls `event` with a current observation, and carries out the resulting actions.
+  void dispatch(absl::FunctionRef<void(RoleMachine&)> event);
+  // Advances the machine until it has nothing to do. Returns when to call it again.
+  TimePoint run_machine();
+  // Reads the record while the actor waits, which suits a server that has no copy to serve from.
+  Result<void> refresh_record();
+
+  // Follows `feed`, unless the machine refuses.
+  Result<void> attach_feed(std::shared_ptr<IncomingFeed> feed, const AccountRecord& record,
+                           const wire::Attach& attach);
+  // nullptr if there is none.
+  IncomingFeed* get_feed() const { return feed_.get(); }
+  void receive_handover(const IncomingFeed& feed, const AccountRecord& record,
+                        wire::Handover handover, TimePoint arrival_time);
+
+  // Why an owner cannot serve without an operator.
+  std::optional<Error> find_owner_error() const;
+  // Makes this server's router reflect the machine.
+  void update_route();
+  std::optional<Result<void>> take_command_result() {
+    return std::exchange(command_result_, std::nullopt);
+  }
+
+ private:
+  using Event = std::function<void(RoleMachine&)>;
+
+  struct ReceivedHandover {
+    std::string carried_transactions;
+    TimePoint arrival_time;
+  };
+
+  void observe();
+  Departure find_departure();
+  // Runs `request` in the background, and dispatches the event that it returns.
+  void start_request(std::function<Event()> request);
+  txn::Account& get_account() const { return *copies_.get_named_copy(); }
+
+  void perform(const action::ReadRecord& action);
+  void perform(const action::WriteRecord& action);
+  void perform(const action::ChooseServer& action);
+  void perform(const action::ReviewStandby& action);
+  void perform(const action::SendRecord& action);
+  void perform(const action::AvoidServer& action);
+  void perform(const action::CloseFeed& action);
+  void perform(const action::BeginOwnership& action);
+  void perform(const action::SetQuorum& action);
+  void perform(const action::StartServing& action);
+  void perform(const action::EndOwnership& action);
+  void perform(const action::PublishOwner& action);
+  void perform(const action::ReportChange& action);
+  void perform(const action::FinishCommand& action);
+
+  // These are in role_executor_cutover.cpp.
+  void perform(const action::SendProbe& action);
+  void perform(const action::Fence& action);
+  void perform(const action::Unfence& action);
+  void perform(const action::SendHandover& action);
+  void perform(const action::ReportMoveEnd& action);
+  Result<bool> send_probe(bool is_first);
+  Result<void> fence_account(bool may_roll_back);
+  void acknowledge_handover();
+  void report_cutover_end(TimePoint import_time);
+
+  NodeContext& context_;
+  Actor& actor_;
+  RoleMachine& machine_;
+  LocalCopies& copies_;
+  const std::shared_ptr<RouteEntry> route_;
+  std::shared_ptr<IncomingFeed> feed_;
+  std::optional<ReplicaSet> replicas_;
+  TimePoint observation_time_ = kNoDeadline;  // When the observation changes without a wake-up.
+  std::optional<TimePoint> detach_time_;      // Since when the standby has had no feed.
+  std::optional<TimePoint> departure_time_;
+  std::optional<Result<void>> command_result_;
+
+  // These pass data from one action of a cutover to the next.
+  std::shared_ptr<txn::TransactionManager> fenced_transactions_;
+  std::string exported_transactions_;
+  std::optional<ReceivedHandover> received_handover_;
+  WallTime fence_wall_time_;
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,135 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/ownership.h"
+#include "cluster/replication/replica_view.h"
+
+// The values that go into a RoleMachine and come out of it.
+namespace tenantdb::cluster {
+
+// Why an owner should move its account away.
+enum class Departure : std::uint8_t {
+  kNone,
+  kToStandby,    // Its server is stopping, or its copy must be rebuilt.
+  kToAnyServer,  // Its server is draining.
+};
+
+// The conditions that the machine does not control, at one moment.
+struct Observation {
+  TimePoint now;
+  std::uint64_t random_number = 0;          // For a new identifier.
+  CopyHealth health = CopyHealth::kIntact;  // Of the copy that the record names.
+  bool is_synced = true;                    // Its whole log is durable.
+  bool is_disk_hung = false;
+  Departure departure = Departure::kNone;
+
+  bool is_attached = false;       // The owner's feed is open.
+  bool has_owner_failed = false;  // See FailureDetector; only for a standby without a feed.
+  // The latest feed has made every record that its owner had committed durable here.
+  bool has_caught_up = false;
+
+  std::vector<ReplicaView> replicas;  // Of an owner.
+};
+
+// An operator's request; see Node.
+struct Command {
+  enum class Kind : std::uint8_t { kStartMove, kCancelMove, kDrop, kRecover };
+
+  Kind kind = Kind::kStartMove;
+  std::string destination;  // For kStartMove.
+  CopyId copy_id{};         // For kRecover.
+};
+
+enum class RecordChange : std::uint8_t {
+  kConfirmation,
+  kTakeover,
+  kStandbyRemoval,
+  kCandidateRenewal,
+  kCommand,
+  kOther,
+};
+
+// Each action names the RoleMachine function that receives its result, if it has one.
+namespace action {
+
+// These run in the background, one at a time.
+
+struct ReadRecord {};  // handle_directory_reply()
+// Replaces or deletes `before` by a compare-and-swap. handle_directory_reply()
+struct WriteRecord {
+  AccountRecord before;
+  std::optional<AccountRecord> after;
+};
+struct ChooseServer {  // handle_server_choice()
+  std::vector<std::string> excluded_servers;
+};
+struct ReviewStandby {  // handle_standby_review()
+  std::string server;
+};
+
+// These complete before the next action begins.
+
+// Shows another server the record.
+struct SendRecord {
+  std::string server;
+};
+struct AvoidServer {
+  std::string server;
+};
+// Afterwards this copy acknowledges nothing more to the feed's owner.
+struct CloseFeed {};
+// Starts feeds to the replicas. After a hand-over, it first syncs and acknowledges the source's
+// last records, and closes the source's feed.
+struct BeginOwnership {
+  bool follows_handover = false;
+};
+// Makes commits and reads wait for `required_copies`.
+struct SetQuorum {
+  Epoch epoch{};
+  std::vector<CopyId> required_copies;
+
+  bool operator==(const SetQuorum&) const = default;
+};
+// Commits the whole log and admits sessions. handle_serving_result()
+struct StartServing {};
+// Stops serving, and closes the feeds to the replicas.
+struct EndOwnership {};
+// Tells routers that the account has left this server.
+struct PublishOwner {};
+struct SendProbe {  // handle_probe_result()
+  bool is_first = false;
+};
+// Stops all statements, exports the open transactions and syncs the log. handle_fence_result()
+struct Fence {
+  bool may_roll_back = false;  // Applies to transactions that are too large to carry.
+};
+struct Unfence {};
+// Sends the record and the exported transactions behind the last log record, and stops serving.
+struct SendHandover {};
+
+struct ReportChange {
+  RecordChange change = RecordChange::kOther;
+  std::string message;
+};
+struct ReportMoveEnd {
+  MoveStatus status;
+};
+struct FinishCommand {
+  Result<void> result;
+};
+
+}  // namespace action
+
+using Action = std::variant<action::ReadRecord, action::WriteRecord, action::ChooseServer,
+                            action::ReviewStandby, action::SendRecord, action::AvoidServer,
+                            action::CloseFeed, action::BeginOwnership, action::SetQuorum,
+                            action::StartServing, action::EndOwnership, action::PublishOwner,
+                            action::SendProbe, action::Fence, action::Unfence, action::SendHandover,
+                            action::ReportChange, action::ReportMoveEnd, action::FinishCommand>;
+
+}  // namespace tenantdb::cluster

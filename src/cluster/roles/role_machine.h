@@ -1,0 +1,194 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cluster/move/move.h"
+#include "cluster/roles/replica_policy.h"
+#include "cluster/roles/role_io.h"
+
+namespace tenantdb::cluster {
+
+// docs/replication.md has the diagram, and role_machine.cpp the table of transitions.
+enum class RoleState : std::uint8_t {
+  kConfirming,  // It must write the record before it serves or acknowledges anything.
+  kFollowing,   // It is the standby or a candidate.
+  kBlocked,     // It is the owner, but has not found its copy usable.
+  kAttaching,   // It is the owner, and waits until the standby holds its log.
+  kServing,
+  kFenced,      // It is the owner, has stopped all statements, and can still resume them.
+  kHandedOver,  // It has sent the hand-over, and is the standby of an owner that may not know yet.
+  kRetired,     // The record does not name it, or its server is stopping.
+};
+
+std::string_view get_state_name(RoleState state);
+
+// Decides one server's role for one account, with its cutovers and failovers. It does no I/O and
+// reads no clock. The caller passes an Observation and an event, carries out the resulting actions
+// in order, and calls advance() until that yields none.
+//
+// role_machine.cpp follows the record, role_machine_owner.cpp keeps an owner's replicas, and
+// role_machine_cutover.cpp moves the account.
+class RoleMachine {
+ public:
+  struct DirectoryReply {
+    bool is_applied = false;              // False for a read.
+    std::optional<AccountRecord> record;  // As the directory now holds it.
+  };
+
+  // With `restart_health`, it begins in kConfirming. Otherwise this process has written `record` if
+  // that names it as the owner.
+  RoleMachine(const ClusterOptions& options, std::string server, AccountRecord record,
+              std::optional<CopyHealth> restart_health, TimePoint now);
+
+  RoleState get_state() const { return state_; }
+  // The newest version that this server knows.
+  const AccountRecord& get_record() const { return record_; }
+  bool is_dropped() const { return is_dropped_; }
+  CopyRole get_role() const;
+  bool is_serving() const { return state_ == RoleState::kServing || state_ == RoleState::kFenced; }
+  // Whether the copy is known to hold every committed record.
+  bool is_current() const { return is_current_; }
+  // Whether no command or request is running, and no write can still apply.
+  bool is_settled() const { return !request_ && !command_ && !has_unanswered_write(); }
+  // Whether it serves and has its standby, or has found that it cannot have one now.
+  bool is_placement_settled() const;
+  // nullptr unless this server is the source of a move.
+  const MoveStatus* get_move_status() const { return move_ ? &move_->get_status() : nullptr; }
+  std::string describe_delay() const;
+
+  // Precedes each of the calls below.
+  void observe(Observation observation);
+  // Makes the decisions that the observation calls for. Returns when to call it again.
+  TimePoint advance();
+  std::optional<Action> take_action();
+
+  // Ignores an older version. nullopt, or another account of the same name, means a drop.
+  void handle_record(const std::optional<AccountRecord>& record);
+  // Succeeds if this server follows the owner of `record` with the copy `copy_id` from now on.
+  Result<void> handle_attach(const AccountRecord& record, CopyId copy_id);
+  // `has_whole_log`: it arrived on the current feed, and the log ends where the source's does.
+  // Returns whether the carried transactions continue here.
+  bool handle_handover(const AccountRecord& record, bool has_whole_log);
+  // The destination has begun to serve, `delay` after it received the hand-over.
+  void handle_cutover_end(TimePoint arrival_time, Duration delay);
+  // Requires: the previous command has finished.
+  void handle_command(Command command);
+  void handle_stop();
+
+  void handle_directory_reply(const Result<DirectoryReply>& reply);
+  void handle_server_choice(const Result<std::string>& server);
+  void handle_standby_review(bool is_misplaced);
+  void handle_serving_result(const Result<void>& result);
+  // The value is whether open transactions remain to be sent ahead.
+  void handle_probe_result(const Result<bool>& result);
+  void handle_fence_result(const Result<void>& result);
+
+ private:
+  // The action that is running in the background.
+  struct Request {
+    action::ReportChange report;  // Takes effect if a write applies.
+    std::string renewed_server;
+    bool was_uncertain = false;  // An earlier write could still apply when it began.
+  };
+  // The state of the cutover, from the fence until the move has ended or is retried.
+  struct Cutover {
+    TimePoint fence_time;
+    TimePoint handover_time = kNoDeadline;
+    bool has_ended = false;  // The destination has begun to serve.
+  };
+  // The state of one uninterrupted time as the owner.
+  struct Ownership {
+    action::SetQuorum quorum;
+    // Commits wait for this candidate until the record's next revision.
+    std::optional<CopyLocation> promoted_candidate;
+    std::string chosen_server;  // This owner has placed a candidate there.
+    std::optional<CopyLocation> reviewed_standby;
+    bool is_reviewed_standby_misplaced = false;
+    TimePoint choice_time = TimePoint::min();  // No server is chosen before it.
+    TimePoint start_time = TimePoint::min();   // Serving is not attempted before it.
+    std::string last_error;
+  };
+
+  template <typename ActionType>
+  void emit(ActionType action) {
+    actions_.emplace_back(std::move(action));
+  }
+  // Returns whether `time` has come, and otherwise has advance() called then.
+  bool check_timer(TimePoint time);
+  void enter_state(RoleState next);
+  void check_invariants() const;
+
+  void adopt_record(const std::optional<AccountRecord>& record, bool is_own_write);
+  void require_confirmation(CopyHealth health);
+  void end_confirmation();
+  void advance_confirming();
+  void advance_following();
+  void advance_retired();
+  // Returns nullopt until the command has a result.
+  std::optional<Result<void>> advance_command();
+  std::optional<Result<void>> advance_recovery();
+  void finish_command(Result<void> result);
+
+  // A write without a reply can apply until the record's revision changes.
+  bool has_unanswered_write() const {
+    return !is_dropped_ && written_revision_ == record_.revision;
+  }
+  bool can_send_request();
+  bool can_write() { return can_send_request() && !has_unanswered_write(); }
+  void read_record();
+  // Returns whether the directory has just answered. Otherwise it reads the record.
+  bool verify_directory();
+  // Does nothing unless can_write(). A non-empty `message` is logged if the write applies.
+  void write_record(std::optional<AccountRecord> next, RecordChange change = RecordChange::kOther,
+                    std::string message = "");
+  void send_write(std::optional<AccountRecord> next, action::ReportChange report);
+
+  void begin_ownership(bool follows_handover);
+  void update_quorum();
+  void advance_owner();
+  const ReplicaView* find_replica(const std::string& server) const;
+  const ReplicaView* find_standby() const;
+  OwnerView make_owner_view();
+  void apply_decision(const OwnerDecision& decision);
+  void renew_candidate(const std::string& server);
+  void move_away();
+  void choose_server();
+  void review_standby();
+
+  void write_move(const std::string& destination, RecordChange change);
+  // Makes `move_` reflect the record, and reports a move that has ended.
+  void update_move();
+  std::optional<MoveStatus> find_move_result();
+  void advance_move();
+  void advance_handed_over();
+
+  const ClusterOptions& options_;
+  const std::string server_;
+  Observation input_;
+  std::list<Action> actions_;
+  TimePoint wake_time_ = kNoDeadline;
+
+  RoleState state_;
+  AccountRecord record_;
+  bool is_dropped_ = false;
+  bool is_stopped_ = false;
+  bool is_current_ = false;
+  CopyHealth unconfirmed_health_;          // In kConfirming.
+  std::optional<Ownership> ownership_;     // In kAttaching, kServing and kFenced.
+  TimePoint takeover_time_ = kNoDeadline;  // In kFollowing, after an unanswered hand-over.
+  TimePoint poll_time_;                    // In kFollowing and kRetired.
+  Duration poll_interval_;
+  std::optional<Move> move_;
+  std::optional<Cutover> cutover_;
+  std::optional<Command> command_;
+
+  std::optional<Request> request_;
+  Revision written_revision_ = kAbsent;
+  TimePoint reply_time_ = TimePoint::min();
+  TimePoint retry_time_ = TimePoint::min();
+};
+
+}  // namespace tenantdb::cluster
