@@ -30,7 +30,7 @@ enum class Lane : std::uint8_t {
 
 // An ordered, flow-controlled, bidirectional sequence of messages. One task may send while another
 // receives. Destroying it closes it: the peer receives what was sent, then kEndOfStream. A lost
-// connection is kUnavailable. A silent peer is detected only by the caller's deadline.
+// connection is kUnavailable, as is a peer that has sent no heartbeat for about 4 s.
 class RpcStream {
  public:
   virtual ~RpcStream() = default;

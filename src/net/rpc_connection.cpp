@@ -15,6 +15,10 @@ constexpr std::size_t kFrameHeaderBytes = 13;
 constexpr std::size_t kInputBufferBytes = 16 << 10;
 constexpr std::size_t kMaxRetainedOutputBytes = 8 << 20;
 constexpr Duration kBufferReleaseDelay = 1s;
+// A connection with streams fails after 4 to 4.5 s of silence. That spans four of TCP's
+// retransmissions, and frees the locks of a lost gateway's sessions within 5 s.
+constexpr Duration kHeartbeatInterval = 500ms;
+constexpr int kMaxSilentIntervalCount = 8;
 
 std::int64_t get_window_bytes(Lane lane) {
   return lane == Lane::kBulk || lane == Lane::kReplication ? 4 << 20 : 256 << 10;
@@ -28,9 +32,9 @@ std::int64_t get_message_cost(std::string_view message) {
 // Reads many small frames per system call, and large payloads straight into their destination.
 class BufferedReader {
  public:
-  // `on_read` gets the total number of bytes after each read.
-  BufferedReader(Stream& transport, absl::FunctionRef<void(std::uint64_t)> on_read)
-      : transport_(transport), on_read_(on_read) {}
+  using Source = absl::FunctionRef<Result<std::size_t>(std::span<char>)>;
+
+  explicit BufferedReader(Source read_some) : read_some_(read_some) {}
 
   Result<void> read_into(std::span<char> destination) {
     while (true) {
@@ -42,22 +46,17 @@ class BufferedReader {
       }
       yield_if_due();
       if (destination.size() >= buffer_.size()) {
-        TDB_ASSIGN(const std::size_t direct_count, transport_.read_some(destination, kNoDeadline));
+        TDB_ASSIGN(const std::size_t direct_count, read_some_(destination));
         destination = destination.subspan(direct_count);
-        total_bytes_ += direct_count;
       } else {
-        TDB_ASSIGN(const std::size_t buffered_count, transport_.read_some(buffer_, kNoDeadline));
+        TDB_ASSIGN(const std::size_t buffered_count, read_some_(buffer_));
         unread_ = {buffer_.data(), buffered_count};
-        total_bytes_ += buffered_count;
       }
-      on_read_(total_bytes_);
     }
   }
 
  private:
-  Stream& transport_;
-  const absl::FunctionRef<void(std::uint64_t)> on_read_;
-  std::uint64_t total_bytes_ = 0;
+  const Source read_some_;
   std::vector<char> buffer_ = std::vector<char>(kInputBufferBytes);
   std::string_view unread_;
 };
@@ -148,8 +147,9 @@ Result<void> RpcConnection::write_frames(Stream& transport, Duration idle_timeou
 
     TDB_TRY(delay_window_ ? write_paced(transport, batch)
                           : transport.write_all(batch, kNoDeadline));
+    const bool has_payload = batch.size() > kFrameHeaderBytes;
     batch.clear();
-    if (!has_work || batch.capacity() > kMaxRetainedOutputBytes) {
+    if (!has_payload || batch.capacity() > kMaxRetainedOutputBytes) {
       batch.shrink_to_fit();
     }
   }
@@ -178,10 +178,37 @@ void RpcConnection::send_receipt(std::uint64_t received_bytes) {
   }
 }
 
+bool RpcConnection::send_heartbeat() {
+  const std::lock_guard guard(mutex_);
+  if (!streams_.empty() && output_.empty()) {
+    queue_frame(FrameType::kHeartbeat, 0, {});
+  }
+  return !streams_.empty();
+}
+
 // Returns only with an error.
 Result<void> RpcConnection::read_frames(Stream& transport, OpenHandler on_open) {
-  const auto on_read = [this](std::uint64_t total_bytes) { send_receipt(total_bytes); };
-  BufferedReader reader(transport, on_read);
+  std::uint64_t total_bytes = 0;
+  TimePoint heartbeat_time = runtime_.now() + kHeartbeatInterval;
+  // Counting intervals, not time, keeps a pause of this process from looking like the peer's.
+  int heartbeats_since_read = 0;
+  const auto read_some = [&](std::span<char> buffer) -> Result<std::size_t> {
+    while (heartbeats_since_read <= kMaxSilentIntervalCount) {
+      Result<std::size_t> byte_count = transport.read_some(buffer, heartbeat_time);
+      if (const TimePoint now = runtime_.now(); now >= heartbeat_time) {
+        heartbeat_time = now + kHeartbeatInterval;
+        heartbeats_since_read = send_heartbeat() ? heartbeats_since_read + 1 : 0;
+      }
+      if (!byte_count.has_error(ErrorCode::kTimeout)) {
+        TDB_TRY(byte_count);
+        heartbeats_since_read = 0;
+        send_receipt(total_bytes += *byte_count);
+        return byte_count;
+      }
+    }
+    return make_error(ErrorCode::kTimeout, "no heartbeat: peer={}", transport.get_peer_address());
+  };
+  BufferedReader reader(read_some);
   while (true) {
     std::array<char, kFrameHeaderBytes> header;
     TDB_TRY(reader.read_into(header));
@@ -207,6 +234,9 @@ Result<void> RpcConnection::handle_frame(FrameType type, std::uint64_t stream_id
     auto stream = std::make_unique<MessageStream>(shared_from_this(), stream_id);
     lock.unlock();
     on_open(std::move(payload), std::move(stream));
+    return {};
+  }
+  if (type == FrameType::kHeartbeat) {
     return {};
   }
   ByteReader fields(payload);
@@ -238,6 +268,7 @@ Result<void> RpcConnection::handle_frame(FrameType type, std::uint64_t stream_id
     }
     case FrameType::kOpen:
     case FrameType::kReceipt:
+    case FrameType::kHeartbeat:
       break;
   }
   return make_error(ErrorCode::kCorruption, "unexpected frame: type={} stream={}",

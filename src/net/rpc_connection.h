@@ -37,11 +37,20 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   void fail_connection(const Error& cause);
 
  private:
-  enum class FrameType : std::uint8_t { kOpen = 1, kMessage, kCredit, kClose, kReceipt };
+  enum class FrameType : std::uint8_t {
+    kOpen = 1,
+    kMessage,
+    kCredit,
+    kClose,
+    kReceipt,
+    kHeartbeat
+  };
 
   Result<void> read_frames(Stream& transport, OpenHandler on_open);
   Result<void> write_frames(Stream& transport, Duration idle_timeout);
   Result<void> write_paced(Stream& transport, std::string_view data);
+  // Returns false, and sends nothing, if there are no streams.
+  bool send_heartbeat();
   void send_receipt(std::uint64_t received_bytes);
   Result<void> handle_frame(FrameType type, std::uint64_t stream_id, std::string payload,
                             OpenHandler on_open);

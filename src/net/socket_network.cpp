@@ -16,9 +16,9 @@ namespace tenantdb::net {
 namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-// Bounds the retransmission back-off of outgoing connections, so that after a partition heals a new
-// connection replaces one that would stay silent for minutes.
-constexpr int kUnacknowledgedTimeoutMilliseconds = 3000;
+// Bounds the retransmissions of outgoing connections. Linux also applies it in place of the
+// keepalive probe count, so it spans four probes.
+constexpr int kUnacknowledgedTimeoutMilliseconds = 30'000;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 Error make_socket_error(const char* operation, const std::string& address,

@@ -97,5 +97,31 @@ TEST(DetectionTest, FaultsThatNoServerCausesChangeNoPlacement) {
   });
 }
 
+TEST(DetectionTest, AnIdleStreamSurvivesAnOutageButNotALostPeer) {
+  ScriptedCluster::run(make_scripted_scenario(1, 1), [](ScriptedCluster& cluster) {
+    bool has_handler_ended = false;
+    cluster.get_machine("s0").call("script", [&](Server& server) {
+      server.rpc->register_stream_handler("hold", [&](net::RpcStream& stream) {
+        has_handler_ended = stream.receive().has_error(ErrorCode::kUnavailable);
+        return Result<void>();
+      });
+    });
+    Process& client = cluster.scheduler.create_process("client");
+    const auto network = cluster.fabric.create_network("client", [] {});
+    net::RpcNode rpc(client, *network);
+    const auto stream = rpc.open_stream("s0:1", net::Lane::kSession, "hold");
+    cluster.root.sleep_for(20s);
+    cluster.fabric.block_link("client", "s0");
+    cluster.root.sleep_for(2s);
+    cluster.fabric.unblock_all_links();
+    cluster.root.sleep_for(20s);
+    EXPECT_FALSE(has_handler_ended);
+
+    client.pause(/*stops_clocks=*/false);
+    EXPECT_TRUE(cluster.wait_until([&] { return has_handler_ended; }, 5s));
+    client.resume();
+  });
+}
+
 }  // namespace
 }  // namespace tenantdb::simulator
