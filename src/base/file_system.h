@@ -11,7 +11,8 @@
 #include "base/result.h"
 
 // All calls block the calling thread, so fibers wrap syncs and slow work in run_blocking. Errors
-// are kNotFound, kAlreadyExists, kNoSpace or kIoError, and name the path.
+// are kNotFound, kAlreadyExists, kNoSpace, kResourceExhausted (no free descriptor) or kIoError, and
+// name the path.
 namespace tenantdb {
 
 // The alignment of offsets, sizes and buffers under OpenOptions::direct.

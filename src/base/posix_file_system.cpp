@@ -32,6 +32,8 @@ Error make_io_error(const char* operation, const std::string& path, int error_nu
     code = ErrorCode::kAlreadyExists;
   } else if (error_number == ENOSPC || error_number == EDQUOT) {
     code = ErrorCode::kNoSpace;
+  } else if (error_number == EMFILE || error_number == ENFILE) {
+    code = ErrorCode::kResourceExhausted;
   }
   return make_error(code, "{} failed: path={}: {}", operation, path,
                     std::generic_category().message(error_number));

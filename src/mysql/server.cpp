@@ -116,7 +116,8 @@ class Server::Implementation {
 
   void serve_connection(net::Stream& socket) {
     if (++context_.connection_count + context_.forwarded_session_count <=
-        context_.options.max_connections) {
+            context_.options.max_connections &&
+        !socket.has_reserved_descriptor()) {
       context_.counters.increment(&ServerStatistics::accepted_connection_count);
       serve_client(context_, socket);
     } else {

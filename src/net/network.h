@@ -31,6 +31,8 @@ class Stream {
   // Whether the stream is known to be closed or broken. Never blocks; callable from any task.
   virtual bool is_closed() const = 0;
   virtual std::string get_peer_address() const = 0;
+  // Whether it holds one of the process's last file descriptors, which files and peers need.
+  virtual bool has_reserved_descriptor() const { return false; }
   // Returns the role in the peer's verified certificate, after completing the TLS handshake if
   // there is one.
   virtual Result<PeerRole> authenticate_peer(TimePoint /*deadline*/) { return PeerRole::kNone; }

@@ -2,8 +2,10 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <optional>
 #include <system_error>
@@ -20,6 +22,23 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 // keepalive probe count, so it spans four probes.
 constexpr int kUnacknowledgedTimeoutMilliseconds = 30'000;
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr rlim_t kMaxReservedDescriptorCount = 4096;
+
+enum class DescriptorRange : std::uint8_t { kShared, kReservedForPeers, kReservedForFiles };
+
+// The kernel assigns the lowest free number. So if connections with high numbers are refused, those
+// numbers stay free, whatever else holds descriptors.
+DescriptorRange get_descriptor_range(int descriptor) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlim_t reserved_count = std::min(limit.rlim_cur / 4, kMaxReservedDescriptorCount);
+  const auto number = static_cast<rlim_t>(descriptor);
+  if (number < limit.rlim_cur - reserved_count) {
+    return DescriptorRange::kShared;
+  }
+  return number < limit.rlim_cur - reserved_count / 2 ? DescriptorRange::kReservedForPeers
+                                                      : DescriptorRange::kReservedForFiles;
+}
 
 Error make_socket_error(const char* operation, const std::string& address,
                         int error_number = errno) {
@@ -113,6 +132,8 @@ class SocketStream final : public Stream {
   void interrupt_read() override { socket_.interrupt_read(); }
   bool is_closed() const override { return socket_.is_closed(); }
   std::string get_peer_address() const override { return peer_.to_string(); }
+  bool has_reserved_descriptor() const override { return has_reserved_descriptor_; }
+  void set_has_reserved_descriptor(bool value) { has_reserved_descriptor_ = value; }
 
  private:
   Result<void> wait_for_edge(PolledSocket::Direction direction, std::uint64_t edge_count,
@@ -129,6 +150,7 @@ class SocketStream final : public Stream {
 
   PolledSocket socket_;
   const SocketAddress peer_;
+  bool has_reserved_descriptor_ = false;
   std::optional<std::uint64_t> drained_edge_count_;
 };
 
@@ -152,7 +174,13 @@ class SocketListener final : public Listener {
       Descriptor descriptor(
           accept4(socket_.get_descriptor(), peer.get_pointer(), &peer.length, kSocketFlags));
       if (descriptor.is_valid()) {
-        return std::make_unique<SocketStream>(runtime_, std::move(descriptor), peer);
+        const DescriptorRange range = get_descriptor_range(descriptor.get());
+        if (range != DescriptorRange::kReservedForFiles) {
+          auto stream = std::make_unique<SocketStream>(runtime_, std::move(descriptor), peer);
+          stream->set_has_reserved_descriptor(range != DescriptorRange::kShared);
+          return stream;
+        }
+        continue;
       }
       if (const int error_number = errno; error_number == EAGAIN) {
         TDB_TRY(socket_.wait_for_edge(PolledSocket::kRead, edge_count, kNoDeadline));

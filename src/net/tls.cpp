@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <array>
 #include <atomic>
@@ -248,10 +249,16 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
   TDB_TRY(
       check_loaded(SSL_CTX_use_PrivateKey_file(handle, files.private_key.c_str(), SSL_FILETYPE_PEM),
                    "private key", files.private_key));
+  // OpenSSL accepts a key of another type, as that of a further certificate.
+  TDB_TRY(check_loaded(SSL_CTX_check_private_key(handle),
+                       "a private key that matches the certificate", files.private_key));
   if (!files.authority.empty()) {
     TDB_TRY(check_loaded(SSL_CTX_load_verify_file(handle, files.authority.c_str()),
                          "certificate authority", files.authority));
     SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+    // The role decides what a certificate may do. A monitor's has no client usage, to exclude it
+    // from etcd.
+    SSL_CTX_set_purpose(handle, X509_PURPOSE_ANY);
   }
   if (!files.revocation_list.empty()) {
     X509_LOOKUP* lookup = X509_STORE_add_lookup(SSL_CTX_get_cert_store(handle), X509_LOOKUP_file());
@@ -261,6 +268,31 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
     X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(handle), X509_V_FLAG_CRL_CHECK);
   }
   return context;
+}
+
+Result<void> TlsContext::check_own_certificate() const {
+  X509* certificate = SSL_CTX_get0_certificate(context_);
+  int error = X509_V_OK;
+  if (X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0) {
+    error = X509_V_ERR_CERT_HAS_EXPIRED;
+  } else if (X509_cmp_current_time(X509_get0_notBefore(certificate)) >= 0) {
+    error = X509_V_ERR_CERT_NOT_YET_VALID;
+  } else if (SSL_CTX_get_verify_mode(context_) != SSL_VERIFY_NONE) {
+    const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verifier(
+        X509_STORE_CTX_new(), X509_STORE_CTX_free);
+    STACK_OF(X509)* chain = nullptr;
+    SSL_CTX_get0_chain_certs(context_, &chain);
+    TDB_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context_), certificate,
+                                  chain) == 1,
+              "{}", take_tls_error());
+    X509_VERIFY_PARAM_set1(X509_STORE_CTX_get0_param(verifier.get()), SSL_CTX_get0_param(context_));
+    X509_verify_cert(verifier.get());
+    error = X509_STORE_CTX_get_error(verifier.get());
+  }
+  if (error != X509_V_OK) {
+    return Error{ErrorCode::kInvalidArgument, X509_verify_cert_error_string(error)};
+  }
+  return {};
 }
 
 PeerRole TlsContext::get_own_role() const {

@@ -29,6 +29,9 @@ class TlsContext {
   // Makes outgoing connections offer the application protocol `name` (ALPN).
   void offer_protocol(std::string_view name);
 
+  // Fails if a peer with the same authority and revocation list would refuse this certificate.
+  // Without an authority, it checks only the period of validity.
+  Result<void> check_own_certificate() const;
   PeerRole get_own_role() const;
   ssl_ctx_st* get_handle() const { return context_; }
 

@@ -35,6 +35,7 @@ Result<std::unique_ptr<ClusterAccess>> ClusterAccess::open(SystemRuntime& runtim
   // The cluster's own listeners ignore the offer.
   tls_context->offer_protocol(net::kHttp2Protocol);
   auto access = std::make_unique<ClusterAccess>();
+  access->role_ = tls_context->get_own_role();
   access->plain_network_ = net::make_socket_network(runtime);
   access->tls_network_ = net::make_tls_network(*access->plain_network_, std::move(tls_context));
   access->store_ = cluster::etcd::make_directory(runtime, *access->tls_network_,

@@ -29,6 +29,7 @@ class ClusterAccess {
   static Result<std::unique_ptr<ClusterAccess>> open(SystemRuntime& runtime,
                                                      const AccessOptions& options, bool keep_warm);
 
+  net::PeerRole get_role() const { return role_; }
   net::Network& get_plain_network() { return *plain_network_; }
   net::Network& get_tls_network() { return *tls_network_; }
   // See cluster/etcd/access_control.h. It needs a server's or an operator's certificate.
@@ -39,6 +40,7 @@ class ClusterAccess {
   cluster::Registry get_registry() { return cluster::Registry(*directory_); }
 
  private:
+  net::PeerRole role_ = net::PeerRole::kNone;
   std::unique_ptr<net::Network> plain_network_;
   std::unique_ptr<net::Network> tls_network_;
   std::unique_ptr<cluster::etcd::Store> store_;

@@ -111,11 +111,29 @@ std::optional<int> wait_for_stop_signal(Duration timeout) {
   return signal_number > 0 ? std::optional(signal_number) : std::nullopt;
 }
 
-Result<void> check_credentials(ProcessKind kind, const Configuration& configuration) {
-  if (!configuration.sql_tls.certificate.empty()) {
-    TDB_TRY(net::TlsContext::load(configuration.sql_tls));
+Result<void> check_sql_certificate(const Configuration& configuration) {
+  const net::TlsFiles& files = configuration.sql_tls;
+  if (files.certificate.empty()) {
+    return {};
   }
-  TDB_ASSIGN(const auto context, net::TlsContext::load(configuration.access.tls));
+  TDB_ASSIGN(const auto context, net::TlsContext::load(files));
+  if (const Result<void> result = context->check_own_certificate(); !result) {
+    return make_error(result.error().code, "clients would refuse sql.certificate={}: {}",
+                      files.certificate, result.error().message);
+  }
+  return {};
+}
+
+Result<void> check_credentials(ProcessKind kind, const Configuration& configuration) {
+  const net::TlsFiles& files = configuration.access.tls;
+  TDB_ASSIGN(const auto context, net::TlsContext::load(files));
+  if (const Result<void> result = context->check_own_certificate(); !result) {
+    return make_error(result.error().code,
+                      "peers would refuse tls.certificate={} with tls.authority={} and "
+                      "tls.revocation_list={}: {}",
+                      files.certificate, files.authority, files.revocation_list,
+                      result.error().message);
+  }
   // A gateway may replace a retired server, with that server's configuration.
   const net::PeerRole role = context->get_own_role();
   const bool needs_server_role = kind == ProcessKind::kServer || role == net::PeerRole::kServer;
@@ -132,6 +150,10 @@ Result<void> run_process(ProcessKind kind, const Configuration& configuration) {
   enable_iteration_log();
   log_info("starting: name={} version={} pid={}", configuration.name, get_version(), getpid());
   raise_descriptor_limit(configuration.mysql.max_connections);
+  // An expired certificate must not keep the process from serving the clients that use no TLS.
+  if (const Result<void> result = check_sql_certificate(configuration); !result) {
+    log_error("{}", result.error().message);
+  }
 
   SystemRuntime runtime(configuration.thread_count, configuration.pins_threads);
   TDB_TRY(run_service(runtime, kind, configuration));

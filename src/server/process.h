@@ -21,5 +21,7 @@ Result<void> run_process(ProcessKind kind, const Configuration& configuration);
 
 // Checks that the certificates and keys load, and that the certificate's role suits `kind`.
 Result<void> check_credentials(ProcessKind kind, const Configuration& configuration);
+// The same for the certificate that MySQL clients see, if there is one.
+Result<void> check_sql_certificate(const Configuration& configuration);
 
 }  // namespace tenantdb::server

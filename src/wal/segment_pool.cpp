@@ -75,6 +75,20 @@ SegmentPool::SegmentPool(Runtime& runtime, FileSystem& file_system, WalOptions o
   tasks_.spawn_thread("wal-segments", [this] { run_maintenance(); });
 }
 
+auto SegmentPool::run_with_descriptor(auto operation) {
+  while (true) {
+    auto result = operation();
+    if (!result.has_error(ErrorCode::kResourceExhausted)) {
+      return result;
+    }
+    log_warning("the WAL waits for a file descriptor: {}", result.error().message);
+    std::unique_lock lock(mutex_);
+    if (changed_.wait_until(lock, runtime_.now() + kRetryInterval, [&] { return is_stopped_; })) {
+      return result;
+    }
+  }
+}
+
 Result<std::unique_ptr<File>> SegmentPool::acquire_segment(std::uint64_t index) {
   {
     std::unique_lock lock(mutex_);
@@ -85,7 +99,9 @@ Result<std::unique_ptr<File>> SegmentPool::acquire_segment(std::uint64_t index) 
       return make_error(ErrorCode::kCancelled, "the WAL has stopped: segment_index={}", index);
     }
   }
-  return open_segment_file(file_system_, get_segment_path(options_, index), OpenMode::kWrite);
+  return run_with_descriptor([&] {
+    return open_segment_file(file_system_, get_segment_path(options_, index), OpenMode::kWrite);
+  });
 }
 
 void SegmentPool::release_before(std::uint64_t index) {
@@ -128,7 +144,9 @@ void SegmentPool::run_maintenance() {
       result = file_system_.remove_path(first_path);
     }
     if (result.ok() && adds_segment) {
-      if (const auto synced = file_system_.sync_directory(options_.directory); !synced.ok()) {
+      if (const auto synced =
+              run_with_descriptor([&] { return file_system_.sync_directory(options_.directory); });
+          !synced.ok()) {
         runtime_.fail_process(synced.error().message);
         return;
       }

@@ -40,6 +40,8 @@ class SegmentPool {
   void stop();
 
  private:
+  // Repeats `operation` for as long as the process has no free file descriptor.
+  auto run_with_descriptor(auto operation);
   void run_maintenance();
   Result<void> create_segment(std::uint64_t index);
   Result<void> write_zeros(const std::string& path);

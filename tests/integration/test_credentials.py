@@ -1,7 +1,6 @@
 """Certificates: who may use each port, roles, and revocation."""
 
 import http.client
-import json
 import re
 import shutil
 import socket
@@ -122,17 +121,69 @@ def test_certificates_are_never_replaced(foreign_certificates: Path) -> None:
 
 
 @pytest.mark.parametrize("role", ["server", "gateway", "monitor", "etcd"])
-def test_only_operators_use_the_admin_api(cluster: Cluster, role: str) -> None:
+def test_only_operators_use_the_admin_api(cluster: Cluster, role: str, tmp_path: Path) -> None:
     account = cluster.create_account(server="s0")
-    issue_certificate(cluster, f"other-{role}", role)
-    context = make_tls_context(cluster.directory / "certificates", f"other-{role}")
-    port = cluster.servers[0].get_port("admin.listen")
-    parameters = json.dumps({"account": account.name, "destination": "s1"})
-    for operation in ("snapshot/create", "move/start", "directory/survey"):
-        status, body = send_request(port, context, f"/v1/{operation}", parameters)
-        assert status == 403 and f"role={role} expected=operator" in body
+    directory = issue_certificate(cluster, f"other-{role}", role)
+    for command in (
+        ["snapshot", "create", account.name, "--output", tmp_path / "snapshot"],
+        ["move", account.name, "--to", "s1"],
+    ):
+        result = run_tenantdb("--cluster", directory, *command, check=False)
+        assert result.returncode == 1 and f"role={role} expected=operator" in result.stderr
     assert account.get_owner() == "s0"
-    assert send_request(port, context, "/metrics")[0] == 200
+    context = make_tls_context(cluster.directory / "certificates", f"other-{role}")
+    assert send_request(cluster.servers[0].get_port("admin.listen"), context, "/metrics")[0] == 200
+
+
+def test_check_refuses_credentials_that_fail_every_handshake(
+    make_cluster: MakeCluster, foreign_certificates: Path, tmp_path: Path
+) -> None:
+    cluster = make_cluster(start=False, server_count=2)
+    own = cluster.directory / "certificates"
+    run_tenantdb("certificate", "issue", "s0", "--role=server", "--directory", foreign_certificates)
+    run_tenantdb("certificate", "revoke", "s1", "--directory", own)
+    for command in (
+        ["genrsa", "-out", tmp_path / "rsa.key"],
+        ["req", "-new", "-key", own / "s0.key", "-subj", "/CN=server", "-out", tmp_path / "csr"],
+        ["x509", "-req", "-in", tmp_path / "csr", "-CA", own / "authority.pem", "-CAkey",
+         own / "authority.key", "-days", "-1", "-out", tmp_path / "expired.pem"],
+    ):
+        subprocess.run(["openssl", *command], check=True, capture_output=True)
+
+    def check_settings(**settings: Path) -> str:
+        result = run_tenantdb(
+            "server", "--config", cluster.servers[0].configuration_path, "--check",
+            *(f"--set={name.replace('_', '.', 1)}={path}" for name, path in settings.items()),
+            check=False,
+        )
+        assert bool(result.returncode) == bool(result.stderr)
+        return result.stderr
+
+    assert check_settings(sql_certificate=own / "s0.pem", sql_private_key=own / "s0.key") == ""
+    assert "has expired" in check_settings(tls_certificate=tmp_path / "expired.pem")
+    assert "has expired" in check_settings(
+        sql_certificate=tmp_path / "expired.pem", sql_private_key=own / "s0.key")
+    assert "matches the certificate" in check_settings(
+        sql_certificate=own / "s0.pem", sql_private_key=tmp_path / "rsa.key")
+    assert "certificate revoked" in check_settings(
+        tls_certificate=own / "s1.pem", tls_private_key=own / "s1.key")
+    assert "issuer certificate" in check_settings(
+        tls_certificate=foreign_certificates / "s0.pem",
+        tls_private_key=foreign_certificates / "s0.key")
+    assert "CRL" in check_settings(tls_revocation_list=foreign_certificates / "revoked.pem")
+
+
+def test_holder_of_a_certificate_cannot_issue_another(cluster: Cluster, tmp_path: Path) -> None:
+    own = cluster.directory / "certificates"
+    certificate = subprocess.check_output([
+        "openssl", "req", "-x509", "-key", own / "operator.key", "-subj", "/CN=operator",
+        "-CA", own / "s1.pem", "-CAkey", own / "s1.key",
+    ], text=True)
+    (tmp_path / "operator.pem").write_text(certificate + (own / "s1.pem").read_text())
+    shutil.copy(own / "operator.key", tmp_path)
+    context = make_tls_context(tmp_path)
+    with pytest.raises((OSError, http.client.HTTPException)):
+        send_request(cluster.servers[0].get_port("admin.listen"), context, "/metrics")
 
 
 def test_process_refuses_a_certificate_of_another_role(make_cluster: MakeCluster) -> None:
@@ -190,12 +241,13 @@ def test_etcd_permissions_leave_gateways_read_only(make_cluster: MakeCluster) ->
     cluster = make_cluster(server_count=2, gateway_count=1)
     issue_certificate(cluster, "prometheus", "monitor")
     assert run_etcd_client(cluster, "s0", "etcdctl", "put", "key", "value").returncode == 0
-    assert is_write_denied(cluster, "g0") and is_write_denied(cluster, "prometheus")
+    assert is_write_denied(cluster, "g0")
     assert run_etcd_client(cluster, "prometheus", "etcdctl", "get", "key").returncode != 0
 
     for disables_access_control in (False, True):
         if disables_access_control:
             run_etcd_client(cluster, "operator", "etcdctl", "auth", "disable").check_returncode()
+            assert run_etcd_client(cluster, "prometheus", "etcdctl", "put", "a", "b").returncode
         result = run_etcd_client(cluster, "operator", REPOSITORY / "packaging/restrict-etcd")
         assert result.returncode == 0, result.stderr
         assert is_write_denied(cluster, "g0")

@@ -3,13 +3,16 @@
 import json
 import re
 import resource
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Callable, Optional
 
+import pymysql
 import pytest
 
 from harness import Account, Cluster, run_tenantdb, wait_until
 from harness.admin_port import make_tls_context, send_request
+from harness.background import run_in_background
 
 MakeCluster = Callable[..., Cluster]
 REPOSITORY = Path(__file__).parents[2]
@@ -118,3 +121,42 @@ def test_descriptor_table_need_not_grow_under_load(cluster: Cluster) -> None:
     status = Path(f"/proc/{cluster.servers[0].pid}/status").read_text()
     table_size = int(status.partition("FDSize:")[2].split()[0])
     assert table_size >= min(8192, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+
+
+def test_connections_leave_file_descriptors_for_the_wal(make_cluster):
+    cluster = make_cluster(server_count=1)
+    account, server = cluster.create_account(), cluster.servers[0]
+    account.execute("CREATE DATABASE d", "CREATE TABLE d.t (body LONGBLOB)")
+    with ExitStack() as stack:
+        writer = stack.enter_context(account.connect("d"))
+        resource.prlimit(server.pid, resource.RLIMIT_NOFILE, (400, 400))
+        with pytest.raises(pymysql.OperationalError, match="1040"):
+            for _ in range(400):
+                stack.enter_context(account.connect(server="s0"))
+        for _ in range(40):
+            writer.cursor().execute("INSERT INTO t VALUES (REPEAT('x', 1000000))")
+        cluster.run("status", "--check")
+
+
+def test_wal_waits_for_a_free_file_descriptor(make_cluster):
+    cluster = make_cluster(server_count=1)
+    account, server = cluster.create_account(), cluster.servers[0]
+    account.execute("CREATE DATABASE d", "CREATE TABLE d.t (body LONGBLOB)")
+    limits = resource.prlimit(server.pid, resource.RLIMIT_NOFILE)
+
+    def restore_limit(_):
+        try:
+            wait_until(lambda: "the WAL waits for a file descriptor" in server.read_log())
+        finally:
+            resource.prlimit(server.pid, resource.RLIMIT_NOFILE, limits)
+
+    with account.connect("d") as writer:
+        statement = "INSERT INTO t VALUES (REPEAT('x', 20000))"
+        for _ in range(200):
+            writer.cursor().execute(statement)
+        resource.prlimit(server.pid, resource.RLIMIT_NOFILE, (1, limits[1]))
+        with run_in_background(restore_limit):
+            for _ in range(800):
+                writer.cursor().execute(statement)
+    assert account.execute("SELECT COUNT(*) FROM d.t") == [(1000,)]
+    account.verify()

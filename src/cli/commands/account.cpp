@@ -6,8 +6,7 @@
 namespace tenantdb::cli {
 namespace {
 
-// For each page, etcd 3.4 walks its index to the end of the range. At this size, that costs less
-// than reading the records, up to a million accounts.
+// Each page has its own deadline.
 constexpr std::size_t kPageSize = 25'000;
 
 struct AccountOptions {

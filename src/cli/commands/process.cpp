@@ -20,6 +20,7 @@ Result<void> run_process(Context& context, const ProcessOptions& options) {
              server::load_configuration(options.kind, options.path, options.assignments));
   TDB_TRY(server::check_credentials(options.kind, configuration));
   if (options.only_checks) {
+    TDB_TRY(server::check_sql_certificate(configuration));
     print_result(context, {{"valid", true}}, "The configuration is valid.");
     return {};
   }

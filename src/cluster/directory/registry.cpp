@@ -8,19 +8,33 @@
 namespace tenantdb::cluster {
 namespace {
 
-constexpr std::size_t kPageSize = 1000;
+constexpr std::size_t kPageSize = 5000;
 constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max();
 
 // Appends entries of the range until `entries` has `limit` elements.
+//
+// For each page, etcd 3.4 walks its index to the end of the requested range, which would make a
+// long listing quadratic. So a page covers only the keys that start with `prefix`. That is what the
+// keys of the last full page had in common, and it is shortened when its keys are exhausted.
 Result<void> read_range(Directory& directory, std::string begin_key, const std::string& end_key,
-                        std::size_t limit, TimePoint deadline,
-                        std::vector<DirectoryEntry>& entries) {
-  for (bool has_more = true; has_more && entries.size() < limit;) {
+                        std::size_t limit, TimePoint deadline, std::vector<DirectoryEntry>& entries,
+                        std::string prefix = "") {
+  while (begin_key < end_key && entries.size() < limit) {
+    while (prefix.ends_with('\xff')) {
+      prefix.pop_back();
+    }
+    const std::string page_end =
+        prefix.empty() ? end_key : std::min(end_key, get_prefix_end(prefix));
     const std::size_t page_size = std::min(kPageSize, limit - entries.size());
-    TDB_ASSIGN(DirectoryPage page, directory.get_range(begin_key, end_key, page_size, deadline));
-    has_more = page.has_more && !page.entries.empty();
-    if (has_more) {
-      begin_key = page.entries.back().key + '\0';
+    TDB_ASSIGN(DirectoryPage page, directory.get_range(begin_key, page_end, page_size, deadline));
+    if (page.has_more && !page.entries.empty()) {
+      const std::string& last_key = page.entries.back().key;
+      prefix.assign(last_key.begin(),
+                    std::ranges::mismatch(last_key, page.entries.front().key).in1);
+      begin_key = last_key + '\0';
+    } else {
+      begin_key = page_end;
+      prefix.resize(std::max<std::size_t>(prefix.size(), 1) - 1);
     }
     std::ranges::move(page.entries, std::back_inserter(entries));
   }
@@ -84,14 +98,15 @@ Result<std::vector<std::optional<AccountRecord>>> Registry::get_accounts(
 
 Result<AccountPage> Registry::list_accounts(const std::string& start_after, std::size_t limit,
                                             TimePoint deadline) const {
-  TDB_ASSIGN(const DirectoryPage entries,
-             directory_.get_range(make_account_key(start_after) + '\0',
-                                  get_prefix_end(kAccountPrefix), limit, deadline));
+  const std::string start_key = make_account_key(start_after);
+  std::vector<DirectoryEntry> entries;
+  TDB_TRY(read_range(directory_, start_key + '\0', get_prefix_end(kAccountPrefix), limit + 1,
+                     deadline, entries, start_key));
   AccountPage page;
-  for (const DirectoryEntry& entry : entries.entries) {
-    TDB_ASSIGN(page.accounts.emplace_back(), decode_account(entry));
+  for (std::size_t index = 0; index < std::min(limit, entries.size()); ++index) {
+    TDB_ASSIGN(page.accounts.emplace_back(), decode_account(entries[index]));
   }
-  if (entries.has_more && !page.accounts.empty()) {
+  if (entries.size() > limit) {
     page.next_start_after = page.accounts.back().name;
   }
   return page;

@@ -34,7 +34,7 @@ class Registry {
   // One element per name, empty for an account that does not exist.
   Result<std::vector<std::optional<AccountRecord>>> get_accounts(
       const std::vector<std::string>& names, TimePoint deadline) const;
-  // `start_after` is "" for the first page.
+  // `start_after` is "" for the first page. Requires: `limit` > 0.
   Result<AccountPage> list_accounts(const std::string& start_after, std::size_t limit,
                                     TimePoint deadline) const;
   // The accounts whose record places a copy on `server`, in any role.

@@ -146,7 +146,7 @@ void RouteWatcher::handle_contact(const std::string& server, Contact contact,
       if (is_silent) {
         lookup_.find_relay(server, entry);
       }
-      if (reads_directory) {
+      if (reads_directory || !is_silent) {
         lookup_.read_directory(entry);
       }
     }

@@ -86,6 +86,58 @@ TEST_F(RegistryTest, PagesCoverEachAccountOnce) {
   EXPECT_EQ(names, expected);
 }
 
+// Counts the keys that etcd 3.4 would visit: all those in a range, whatever the limit.
+class CountingDirectory final : public Directory {
+ public:
+  explicit CountingDirectory(std::size_t account_count) {
+    for (std::size_t index = 0; index < account_count; ++index) {
+      keys_.push_back(make_account_key(fmt::format("site{}", index)));
+    }
+    std::ranges::sort(keys_);
+  }
+
+  Result<DirectoryPage> get_range(const std::string& begin_key, const std::string& end_key,
+                                  std::size_t limit, TimePoint) override {
+    auto key = std::ranges::lower_bound(keys_, begin_key);
+    const auto end = std::ranges::lower_bound(keys_, end_key);
+    visited_count += end - key;
+    DirectoryPage page;
+    for (; key != end && page.entries.size() < limit; ++key) {
+      page.entries.push_back(
+          {*key, encode_record(AccountRecord{.name = key->substr(kAccountPrefix.size())}),
+           Revision{1}});
+    }
+    page.has_more = key != end;
+    return page;
+  }
+  Result<std::vector<DirectoryEntry>> get_entries(const std::vector<std::string>&,
+                                                  TimePoint) override {
+    return Error{ErrorCode::kInternal, "unused"};
+  }
+  Result<DirectoryOutcome> commit(const DirectoryTransaction&, TimePoint) override {
+    return Error{ErrorCode::kInternal, "unused"};
+  }
+
+  std::size_t visited_count = 0;
+
+ private:
+  std::vector<std::string> keys_;
+};
+
+TEST(ListingTest, PagesVisitEachKeyABoundedNumberOfTimes) {
+  constexpr std::size_t kAccountCount = 50'000;
+  CountingDirectory directory(kAccountCount);
+  std::size_t listed_count = 0;
+  for (std::optional<std::string> start_after = ""; start_after;) {
+    const AccountPage page =
+        Registry(directory).list_accounts(*start_after, 100, kNoDeadline).value();
+    listed_count += page.accounts.size();
+    start_after = page.next_start_after;
+  }
+  EXPECT_EQ(listed_count, kAccountCount);
+  EXPECT_LT(directory.visited_count / kAccountCount, 40);  // 250 with ranges that reach the end.
+}
+
 TEST_F(RegistryTest, ServerWithAnAccountCannotBeRemoved) {
   add_server(make_server("a"));
   add_server(make_server("b"));
