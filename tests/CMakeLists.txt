@@ -18,7 +18,7 @@ foreach(suite ${suites})
 endforeach()
 target_link_libraries(base_test PRIVATE ${TENANTDB_ALLOCATOR})
 
-foreach(directory simulator fuzz)
+foreach(directory simulator model fuzz)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

@@ -1,0 +1,492 @@
+#include "model.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace tenantdb::model {
+namespace {
+
+using Byte = std::uint8_t;
+constexpr Byte kMaxServers = 3;
+constexpr Byte kNobody = kMaxServers;
+
+struct Record {
+  Byte revision = 0;  // 0 in an unused slot.
+  bool is_unstored = false;
+  Byte owner = kNobody;
+  Byte standby = kNobody;
+  Byte destination = kNobody;
+
+  bool is_newer_than(const Record& other) const {
+    return std::pair(revision, is_unstored) > std::pair(other.revision, other.is_unstored);
+  }
+  bool operator==(const Record&) const = default;
+};
+
+// Each write is one bit, so that a set of writes is a mask.
+struct Log {
+  std::array<Byte, 2> writes{};
+  Byte length = 0;
+  Byte durable_length = 0;
+
+  Byte get_writes(Byte count) const {
+    return (count > 0 ? writes[0] : 0) | (count > 1 ? writes[1] : 0);
+  }
+  Byte get_common_length(const Log& other) const {
+    const auto difference = std::ranges::mismatch(writes, other.writes).in1 - writes.begin();
+    return std::min({static_cast<Byte>(difference), length, other.length});
+  }
+  void truncate(Byte new_length) {
+    std::fill(writes.begin() + new_length, writes.end(), 0);
+    length = new_length;
+    durable_length = std::min(durable_length, length);
+  }
+};
+
+enum class Mode : Byte { kConfirming, kYielding, kFollowing, kHandedOver, kAttaching, kServing };
+
+struct Ownership {
+  Byte promoted_candidate = kNobody;
+  Byte committed_length = 0;
+  std::array<bool, kMaxServers> has_feed{};
+  std::array<Byte, kMaxServers> acknowledged_lengths{};
+};
+
+struct Server {
+  Log log;
+  Record request;  // Its unanswered compare-and-swap, with the revision that it would create.
+  // A restart resets the members below.
+  Mode mode = Mode::kConfirming;
+  Record view;
+  bool is_current = false;
+  Byte feed_source = kNobody;
+  Byte catch_up_length = 0;
+  Ownership ownership;
+};
+
+struct Handover {
+  Record record;
+  Byte length = 0;
+};
+
+struct State {
+  std::array<Server, kMaxServers> servers;
+  std::array<Handover, kMaxServers> handovers;  // In flight, by destination.
+  Record record;
+  Byte exposed_writes = 0;  // A client may have been told of these, or have read them.
+  Budget budget;
+
+  std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
+};
+
+struct Transition {
+  State state;
+  Byte server_index = 0;
+  const char* description = "";
+};
+
+bool is_connected(const State& state, Byte owner, Byte replica) {
+  return state.servers[owner].ownership.has_feed[replica] &&
+         state.servers[replica].feed_source == owner;
+}
+
+void open_feed(State& state, Byte owner, Byte replica) {
+  state.servers[owner].ownership.has_feed[replica] = true;
+  state.servers[replica].mode = Mode::kFollowing;
+  state.servers[replica].ownership = {};
+  state.servers[replica].feed_source = owner;
+  state.servers[replica].catch_up_length = state.servers[owner].log.length;
+}
+
+Record make_successor(Record record) {
+  ++record.revision;
+  record.is_unstored = false;
+  return record;
+}
+
+Record make_sole_member(const Record& record, Byte owner) {
+  return make_successor({.revision = record.revision, .owner = owner});
+}
+
+class Model {
+ public:
+  Model(int server_count, Rule removed_rule)
+      : server_count_(static_cast<Byte>(server_count)), removed_rule_(removed_rule) {}
+
+  State make_initial_state(Budget budget) const {
+    State state{.record = kInitialRecord, .budget = budget};
+    for (Server& server : state.servers) {
+      server.view = state.record;
+      server.mode = Mode::kFollowing;
+    }
+    state.servers[0].mode = Mode::kServing;
+    state.servers[0].is_current = true;
+    open_feed(state, 0, 1);
+    propagate_progress(state);
+    return state;
+  }
+
+  // The result is valid until the next call.
+  const std::vector<Transition>& list_transitions(const State& state) {
+    transitions_.clear();
+    for (Byte index = 0; index < server_count_; ++index) {
+      add_directory_transitions(state, index);
+      add_log_transitions(state, index);
+      add_restart_transitions(state, index);
+      add_receipt_transition(state, index);
+      for (Byte peer = 0; peer < server_count_; ++peer) {
+        if (peer != index) {
+          add_feed_transitions(state, index, peer);
+          add_move_transitions(state, index, peer);
+        }
+      }
+    }
+    for (Transition& transition : transitions_) {
+      propagate_progress(transition.state);
+    }
+    return transitions_;
+  }
+
+  Violation find_violation(const State& state) const {
+    Byte durable_writes = 0;
+    for (Byte index = 0; index < server_count_; ++index) {
+      const Server& server = state.servers[index];
+      if (index == state.record.owner || index == state.record.standby) {
+        durable_writes |= server.log.get_writes(server.log.durable_length);
+      }
+      const bool can_read = server.mode == Mode::kServing &&
+                            std::ranges::all_of(get_required_replicas(server), [&](Byte peer) {
+                              return peer == kNobody || is_connected(state, index, peer);
+                            });
+      if (can_read && (state.exposed_writes & ~server.log.get_writes(server.log.length)) != 0) {
+        return Violation::kLostCommit;
+      }
+      if (can_read &&
+          (state.exposed_writes & ~server.log.get_writes(server.ownership.committed_length)) != 0) {
+        return Violation::kStaleRead;
+      }
+    }
+    return (state.exposed_writes & ~durable_writes) != 0 ? Violation::kLostCommit
+                                                         : Violation::kNone;
+  }
+
+ private:
+  static constexpr Record kInitialRecord{.revision = 1, .owner = 0, .standby = 1};
+
+  bool has_rule(Rule rule) const { return rule != removed_rule_; }
+
+  std::array<Byte, 2> get_required_replicas(const Server& server) const {
+    return {server.mode == Mode::kHandedOver ? server.view.owner : server.view.standby,
+            has_rule(Rule::kWaitForCandidate) ? server.ownership.promoted_candidate : kNobody};
+  }
+
+  // Returns the successor state for the caller to modify.
+  State& add_transition(const State& state, Byte index, const char* description) {
+    return transitions_.emplace_back(Transition{state, index, description}).state;
+  }
+
+  // An open feed reports each sync at once. The commit that uses the report is a later step.
+  void propagate_progress(State& state) const {
+    for (Byte index = 0; index < server_count_; ++index) {
+      Server& server = state.servers[index];
+      if (can_write(server) && !server.request.is_unstored) {
+        server.request = {};
+      }
+      if (server.feed_source == kNobody) {
+        server.catch_up_length = 0;
+        continue;
+      }
+      const Log& log = server.log;
+      if ((has_rule(Rule::kSyncCatchUp) ? log.durable_length : log.length) >=
+          server.catch_up_length) {
+        server.is_current = true;
+        server.catch_up_length = 0;
+      }
+      if (is_connected(state, server.feed_source, index)) {
+        state.servers[server.feed_source].ownership.acknowledged_lengths[index] =
+            log.durable_length;
+      }
+    }
+  }
+
+  void take_role(Server& server, Byte index) const {
+    if (server.view.owner != index) {
+      server.mode = Mode::kFollowing;
+      server.ownership = {};
+      return;
+    }
+    if (server.mode < Mode::kAttaching) {
+      server.mode = Mode::kAttaching;
+      server.ownership = {};
+      server.feed_source = has_rule(Rule::kCloseFeed) ? kNobody : server.feed_source;
+    }
+    server.ownership.promoted_candidate = kNobody;
+    server.is_current |= server.view.standby == kNobody;
+  }
+
+  void adopt_record(Server& server, Byte index, const Record& record) const {
+    if (server.mode >= Mode::kFollowing && record.is_newer_than(server.view)) {
+      server.view = record;
+      take_role(server, index);
+    }
+  }
+
+  static bool can_write(const Server& server) {
+    return server.mode >= Mode::kFollowing && server.request.revision <= server.view.revision;
+  }
+
+  void add_directory_transitions(const State& state, Byte index) {
+    const Server& server = state.servers[index];
+    const bool stores_handover = server.request.revision != 0 && server.request.is_unstored;
+    if (server.request.revision == state.record.revision + 1 || stores_handover) {
+      State& next = add_transition(state, index, "has its request applied");
+      next.record = server.request;
+      next.record.revision = state.record.revision + 1;
+      next.record.is_unstored = next.servers[index].request.is_unstored = false;
+    }
+    if (server.mode < Mode::kFollowing) {
+      State& next = add_transition(state, index, "confirms the record");
+      Record& record = next.record;
+      if (index == record.owner || index == record.standby) {
+        const Byte peer = index == record.owner ? record.standby : record.owner;
+        const bool leaves = server.mode == Mode::kYielding && peer != kNobody;
+        record = leaves ? make_sole_member(record, peer) : make_successor(record);
+      }
+      next.servers[index].request = {};
+      next.servers[index].view = record;
+      return take_role(next.servers[index], index);
+    }
+    if (state.record.is_newer_than(server.view)) {
+      adopt_record(add_transition(state, index, "reads the record").servers[index], index,
+                   state.record);
+    }
+    const bool is_paired = server.view.standby != kNobody &&
+                           (index == server.view.owner || index == server.view.standby);
+    if (!is_paired || !can_write(server) || state.budget.other_requests == 0) {
+      return;
+    }
+    State& rewritten = add_transition(state, index, "sends a rewrite of its view");
+    --rewritten.budget.other_requests;
+    rewritten.servers[index].request = make_successor(server.view);
+    rewritten.servers[index].request.is_unstored =
+        server.view.is_unstored && !has_rule(Rule::kStoreByCas);
+    if (server.is_current || !has_rule(Rule::kAttachBeforeRemoval)) {
+      State& next = add_transition(state, index, "sends the removal of its peer");
+      --next.budget.other_requests;
+      next.servers[index].request = make_sole_member(server.view, index);
+      if (!has_rule(Rule::kAloneByCas)) {
+        adopt_record(next.servers[index], index, next.servers[index].request);
+      }
+    }
+  }
+
+  void add_log_transitions(const State& state, Byte index) {
+    const Server& server = state.servers[index];
+    const Log& log = server.log;
+    if (log.durable_length < log.length) {
+      ++add_transition(state, index, "syncs a write").servers[index].log.durable_length;
+    }
+    if (server.mode == Mode::kServing && state.budget.writes > 0) {
+      State& next = add_transition(state, index, "sequences a write");
+      Log& next_log = next.servers[index].log;
+      next_log.writes.at(next_log.length++) = next.budget.writes--;
+    }
+    Byte replicated_length = log.durable_length;
+    for (const Byte peer : get_required_replicas(server)) {
+      if (peer != kNobody) {
+        replicated_length =
+            std::min(replicated_length, server.ownership.acknowledged_lengths[peer]);
+      }
+    }
+    const bool starts =
+        server.mode == Mode::kAttaching && server.is_current && replicated_length == log.length;
+    if (starts || ((server.mode == Mode::kServing || server.mode == Mode::kHandedOver) &&
+                   replicated_length > server.ownership.committed_length)) {
+      State& next = add_transition(state, index, starts ? "starts to serve" : "commits");
+      next.servers[index].mode = starts ? Mode::kServing : server.mode;
+      if (!starts || has_rule(Rule::kCommitBeforeRead)) {
+        next.servers[index].ownership.committed_length = replicated_length;
+        next.exposed_writes |= log.get_writes(replicated_length);
+      }
+    }
+  }
+
+  void add_restart_transitions(const State& state, Byte index) {
+    const Server& server = state.servers[index];
+    if (state.budget.restarts == 0) {
+      return;
+    }
+    const auto is_sole_member = [&](const Record& record) {
+      return record.revision >= state.record.revision && record.owner == index &&
+             record.standby == kNobody;
+    };
+    const bool may_lose_writes =
+        state.budget.disk_faults > 0 && !is_sole_member(state.record) &&
+        !is_sole_member(server.request) &&
+        std::ranges::count(state.servers, Mode::kYielding, &Server::mode) == 0;
+    const Byte durable_length = server.log.durable_length;
+    for (Byte length = may_lose_writes ? 0 : durable_length; length <= durable_length; ++length) {
+      const bool is_old_disk = length < durable_length;
+      State& next =
+          add_transition(state, index, is_old_disk ? "restarts from an old disk" : "restarts");
+      --next.budget.restarts;
+      next.budget.disk_faults -= is_old_disk ? 1 : 0;
+      Server& restarted = next.servers[index] = {.log = server.log, .request = server.request};
+      restarted.log.truncate(length);
+      if (!has_rule(Rule::kConfirmAfterRestart)) {
+        restarted.view = kInitialRecord;
+        take_role(restarted, index);
+      }
+    }
+  }
+
+  void add_feed_transitions(const State& state, Byte index, Byte peer_index) {
+    const Server& server = state.servers[index];
+    const Server& peer = state.servers[peer_index];
+    if (server.mode < Mode::kFollowing || peer.mode < Mode::kFollowing) {
+      return;
+    }
+    if (peer.view.is_newer_than(server.view)) {
+      adopt_record(add_transition(state, index, "learns a peer's record").servers[index], index,
+                   peer.view);
+    }
+    if (is_connected(state, index, peer_index)) {
+      if (peer.log.length < server.log.length) {
+        Log& log = add_transition(state, peer_index, "receives a write").servers[peer_index].log;
+        log.writes.at(log.length) = server.log.writes.at(log.length);
+        ++log.length;
+      }
+      if (state.budget.disconnects > 0) {
+        State& next = add_transition(state, peer_index, "loses its feed");
+        --next.budget.disconnects;
+        next.servers[peer_index].feed_source = kNobody;
+      }
+      return;
+    }
+    const bool is_standby = peer_index == server.view.standby;
+    if (server.mode < (is_standby ? Mode::kAttaching : Mode::kServing) ||
+        peer.view != server.view) {
+      return;
+    }
+    if (!server.is_current && server.log.durable_length < server.log.length &&
+        has_rule(Rule::kSyncCatchUp)) {
+      return;
+    }
+    State& next =
+        add_transition(state, index, is_standby ? "attaches its standby" : "attaches a candidate");
+    const Byte common_length = server.log.get_common_length(peer.log);
+    if (!server.is_current && common_length < peer.log.length && has_rule(Rule::kKeepLongerLog)) {
+      next.servers[index].mode = Mode::kYielding;
+      next.servers[index].ownership = {};
+      return;
+    }
+    next.servers[index].is_current = true;
+    next.servers[peer_index].log.truncate(common_length);
+    open_feed(next, index, peer_index);
+  }
+
+  void add_move_transitions(const State& state, Byte index, Byte peer) {
+    const Server& server = state.servers[index];
+    const Record& view = server.view;
+    if (server.mode != Mode::kServing) {
+      return;
+    }
+    if (can_write(server) && view.destination == kNobody && state.budget.moves > 0) {
+      State& next = add_transition(state, index, "sends the start of a move");
+      --next.budget.moves;
+      (next.servers[index].request = make_successor(view)).destination = peer;
+    }
+    const Ownership& ownership = server.ownership;
+    if (!ownership.has_feed[peer]) {
+      return;
+    }
+    if (can_write(server) && peer != view.standby && state.budget.publications > 0 &&
+        ownership.acknowledged_lengths[peer] >= ownership.committed_length) {
+      State& next = add_transition(state, index, "sends a publication");
+      --next.budget.publications;
+      next.servers[index].ownership.promoted_candidate = peer;
+      (next.servers[index].request = make_successor(view)).standby = peer;
+    }
+    if (peer == view.destination && (peer == view.standby || !has_rule(Rule::kPublishFirst)) &&
+        (can_write(server) || !has_rule(Rule::kAnswerWritesFirst)) &&
+        (server.log.durable_length == server.log.length || !has_rule(Rule::kSyncBeforeHandover))) {
+      State& next = add_transition(state, index, "sends the hand-over");
+      const Record record{view.revision, /*is_unstored=*/true, /*owner=*/peer, /*standby=*/index};
+      next.handovers[peer] = {record, server.log.length};
+      if (has_rule(Rule::kStopServing)) {
+        next.servers[index].view = record;
+        next.servers[index].mode = Mode::kHandedOver;
+      }
+    }
+  }
+
+  void add_receipt_transition(const State& state, Byte index) {
+    const Server& server = state.servers[index];
+    const auto& [record, length] = state.handovers[index];
+    if (record.revision == 0) {
+      return;
+    }
+    State& next = add_transition(state, index, "receives the hand-over");
+    Server& destination = next.servers[index];
+    next.handovers[index] = {};
+    const bool has_whole_log = server.feed_source == record.standby && server.log.length == length;
+    if (server.mode == Mode::kFollowing && server.is_current &&
+        (has_whole_log || !has_rule(Rule::kReceiveWholeLog)) &&
+        (record.is_newer_than(server.view) || !has_rule(Rule::kBindToRevision))) {
+      destination.view = record;
+      destination.view.revision = std::max(record.revision, server.view.revision);
+      take_role(destination, index);
+      destination.ownership.acknowledged_lengths[record.standby] = length;
+    } else {
+      adopt_record(destination, index, record);
+    }
+  }
+
+  const Byte server_count_;
+  const Rule removed_rule_;
+  std::vector<Transition> transitions_;
+};
+
+struct Node {
+  Transition transition;
+  const Node* parent = nullptr;
+};
+
+std::string format_trace(const Node* node) {
+  std::string trace;
+  for (; node->parent != nullptr; node = node->parent) {
+    const auto server = static_cast<char>('A' + node->transition.server_index);
+    trace.insert(0, std::string{server, ' '} + node->transition.description + '\n');
+  }
+  return trace;
+}
+
+}  // namespace
+
+SearchResult check_model(int server_count, Budget budget, Rule removed_rule) {
+  Model model(server_count, removed_rule);
+  std::deque<Node> nodes = {{{model.make_initial_state(budget)}}};
+  absl::flat_hash_set<std::string_view> visited = {nodes.front().transition.state.get_bytes()};
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    for (const Transition& transition : model.list_transitions(nodes[index].transition.state)) {
+      if (visited.contains(transition.state.get_bytes())) {
+        continue;
+      }
+      const Node& node = nodes.emplace_back(Node{transition, &nodes[index]});
+      visited.insert(node.transition.state.get_bytes());
+      if (const Violation violation = model.find_violation(transition.state);
+          violation != Violation::kNone) {
+        return {violation, format_trace(&node), nodes.size()};
+      }
+    }
+  }
+  return {.state_count = nodes.size()};
+}
+
+}  // namespace tenantdb::model

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+// An explicit-state model of one account's ownership, as RoleMachine implements it.
+//
+// - A compare-and-swap applies at any later time or never, and has no reply. Its sender learns the
+//   result from the directory or from a peer.
+// - Any timeout may fire at any moment, so a member may always try to remove the other.
+// - A hand-over may arrive after any delay, also after restarts.
+// - An attach and a confirmation are atomic. A read needs an open feed at every required replica.
+// - An old disk holds a prefix of the durable log. A copy that is, or is about to be, the only
+//   member has no disk fault.
+namespace tenantdb::model {
+
+enum class Rule : std::uint8_t {
+  kNone,
+  kPublishFirst,
+  kWaitForCandidate,
+  kAnswerWritesFirst,
+  kStopServing,
+  kSyncBeforeHandover,
+  kReceiveWholeLog,
+  kBindToRevision,
+  kStoreByCas,
+  kAloneByCas,
+  kCloseFeed,
+  kCommitBeforeRead,
+  kConfirmAfterRestart,
+  kAttachBeforeRemoval,
+  kSyncCatchUp,
+  kKeepLongerLog,
+};
+
+enum class Violation : std::uint8_t { kNone, kLostCommit, kStaleRead };
+
+// How often each of these may still happen.
+struct Budget {
+  std::uint8_t writes = 0;  // At most 2.
+  std::uint8_t moves = 0;
+  std::uint8_t publications = 0;
+  std::uint8_t other_requests = 0;  // Removals, takeovers, and writes that store a hand-over.
+  std::uint8_t disconnects = 0;
+  std::uint8_t restarts = 0;
+  std::uint8_t disk_faults = 0;
+};
+
+struct SearchResult {
+  Violation violation = Violation::kNone;
+  std::string trace;  // The shortest sequence of steps that leads to the violation.
+  std::size_t state_count = 0;
+};
+
+// Visits every state of 2 or 3 servers that follow all rules but `removed_rule`. At first A is the
+// owner and B is its standby.
+SearchResult check_model(int server_count, Budget budget, Rule removed_rule);
+
+}  // namespace tenantdb::model
