@@ -22,8 +22,8 @@ class MoveTable {
   Result<MoveStatus> wait_for_move(const std::string& account_name, TimePoint deadline);
   std::vector<MoveStatus> list_running_moves() const;
   MoveTotals get_totals() const;
-  // Returns when the caller may start moving an account off this server. Successive times are
-  // spaced, so that the switches of a drain do not queue behind each other in the directory.
+  // Returns when the caller may start moving an account off this server. Moves start in
+  // spaced groups, so that they share directory transactions without all cutting over at once.
   TimePoint reserve_start_time();
   // Forgets the moves that ended more than a few minutes ago.
   void remove_expired_moves();
@@ -43,7 +43,8 @@ class MoveTable {
   ConditionVariable ended_;
   std::map<std::string, Entry> entries_;
   MoveTotals totals_;
-  TimePoint last_start_time_ = TimePoint::min();
+  TimePoint start_time_ = TimePoint::min();  // Of the latest group.
+  std::size_t start_group_size_ = 0;
   bool is_stopped_ = false;
 };
 
