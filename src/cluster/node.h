@@ -82,7 +82,7 @@ class Node {
   // or at `deadline`. Works after the ownership has changed. Fails with kNotFound if this process
   // knows of no such move.
   Result<MoveStatus> wait_for_move(const std::string& account_name, TimePoint deadline);
-  // Returns the final status, which is kCompleted if the switch came first.
+  // Returns the final status, which is kCompleted if the hand-over came first.
   Result<MoveStatus> cancel_move(const std::string& account_name, TimePoint deadline);
   // The moves from this server that have not ended, in account name order.
   std::vector<MoveStatus> list_moves() const;
@@ -90,7 +90,7 @@ class Node {
   // A draining server receives no copies, moves its accounts away and has its standbys replaced, by
   // itself and across restarts. It is drained when list_copies() is empty.
   Result<void> set_draining(bool draining, TimePoint deadline);
-  // Before a planned stop: switches each account that has a standby over to it, and refuses
+  // Before a planned stop: hands each account that has a standby over to it, and refuses
   // further accounts. Fails with kTimeout if some remain.
   Result<void> hand_over_accounts(TimePoint deadline);
 

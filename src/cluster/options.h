@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/result.h"
 #include "base/time.h"
 
 namespace tenantdb::cluster {
@@ -67,7 +68,12 @@ struct ClusterOptions {
   // time.
   Duration get_feed_timeout() const { return 4 * standby_timeout; }
   // How long a source's last commits wait for their outcome: long enough to take the account back.
-  Duration get_decision_timeout() const { return handover_timeout + 2 * directory_timeout; }
+  constexpr Duration get_decision_timeout() const {
+    return handover_timeout + 2 * directory_timeout;
+  }
 };
+
+// Fails with kInvalidArgument unless the timers keep the order on which the protocol depends.
+Result<void> check_timers(const ClusterOptions& options);
 
 }  // namespace tenantdb::cluster

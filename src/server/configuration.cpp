@@ -28,7 +28,7 @@ void bind_process_settings(Settings& settings, Configuration& configuration) {
   settings.add_flag("pin_threads", configuration.pins_threads,
                     "Binds each event loop to its own CPU, if there is one loop for each CPU.");
   settings.add_duration("handover_timeout", configuration.handover_timeout, 0s,
-                        "How long SIGTERM waits for the accounts to switch to their standbys.");
+                        "How long SIGTERM waits for the accounts to move to their standbys.");
 }
 
 void bind_endpoint(Settings& settings, const std::string& section, Endpoint& endpoint,
@@ -196,8 +196,9 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
   settings.add_duration(
       "moves.latency_allowance", options.transfer_latency_allowance, 0s,
       "Transfers slow down while a WAL sync takes twice as long as usual, plus this.");
-  settings.add_duration("moves.switch_timeout", options.handover_timeout, 10ms,
-                        "How long a fenced account waits for the destination to take over.");
+  settings.add_duration(
+      "moves.switch_timeout", options.handover_timeout, 10ms,
+      "A source takes the account back if its hand-over gets no answer in this time.");
   settings.add_duration("moves.stall_timeout", options.move_stall_timeout, 10ms,
                         "A move fails when its destination is unreachable for this long.");
   settings.add_duration("moves.large_transaction_timeout", options.large_transaction_timeout, 0s,
@@ -223,17 +224,7 @@ Result<void> check_server_settings(const Configuration& configuration) {
   TDB_TRY(require_setting("data_directory", configuration.store.directory));
   TDB_TRY(check_endpoint("rpc", configuration.rpc_endpoint));
   TDB_TRY(check_endpoint("admin", configuration.admin_endpoint));
-  const cluster::ClusterOptions& options = configuration.cluster;
-  if (options.heartbeat_interval >= options.standby_timeout ||
-      options.standby_timeout >= options.lease_duration) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "replication: expected heartbeat_interval < standby_timeout < lease_duration, found {}, {} "
-        "and {}",
-        format_duration(options.heartbeat_interval), format_duration(options.standby_timeout),
-        format_duration(options.lease_duration));
-  }
-  return {};
+  return cluster::check_timers(configuration.cluster);
 }
 
 // Derives the options that follow from limits.server_memory.

@@ -26,7 +26,7 @@ class Service {
   Result<void> start();
   // Makes a start() that has not finished fail. Callable from another task.
   void interrupt_start();
-  // Switches the accounts to their standbys, so that the stop causes no failover.
+  // Hands the accounts over to their standbys, so that the stop causes no failover.
   void hand_over_accounts();
 
  private:

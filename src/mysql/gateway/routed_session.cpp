@@ -8,9 +8,9 @@
 namespace tenantdb::mysql {
 namespace {
 
-// After a switch, sessions with a statement to run change owner at once. Idle ones are woken by the
-// HandoverTracker and then wait for one to two times this delay, so that they do not lengthen the
-// others' stall; a command ends the wait.
+// After a cutover, sessions with a statement to run change owner at once. Idle ones are woken by
+// the HandoverTracker and then wait for one to two times this delay, so that they do not lengthen
+// the others' stall; a command ends the wait.
 constexpr Duration kIdleResumeDelay = 50ms;
 constexpr Duration kIdleResumeRetryDelay = 500ms;
 // Bounds each wait for a route, so that a closed client is noticed.

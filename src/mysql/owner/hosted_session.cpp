@@ -15,7 +15,7 @@
 namespace tenantdb::mysql {
 namespace {
 
-// How long a session waits for this server to complete a switch, before its gateway routes again.
+// How long a session waits for this server to complete a cutover, before its gateway routes again.
 constexpr Duration kOwnershipTimeout = 500ms;
 constexpr Duration kDirectoryTimeout = 10s;
 constexpr std::size_t kMaxListedStatementBytes = 1024;
