@@ -314,29 +314,30 @@ class LayeredEngine final : public Engine {
                                      std::span<const std::string> prepared_paths) {
     const Generation::Layers previous = generation_->layers;
     Generation::Layers layers = previous;
-    const bool invalidates_caches =
-        layers.frozen->get_newest_tombstone() != nullptr || !prepared_paths.empty();
-    if (invalidates_caches) {
+    const bool has_tombstones = layers.frozen->get_newest_tombstone() != nullptr;
+    const auto ingestion = find_pending_ingestion(layers.frozen_sequence);
+    if (has_tombstones || ingestion != nullptr) {
       layers.cache_owner = resources_.row_cache.create_owner();
     }
     TDB_ASSIGN(layers.disk, write_to_disk(layers, metadata, prepared_paths));
     layers.disk_sequence = layers.frozen_sequence;
     layers.frozen.reset();
     install_generation(std::move(layers));
-    if (previous.disk != nullptr && !invalidates_caches) {
-      keep_unchanged_pages(previous);
+    if (previous.disk != nullptr && !has_tombstones) {
+      keep_unchanged_pages(previous, ingestion.get());
     }
     return {};
   }
 
   // Moves the cached pages in which the last flush wrote no key to the new flushed state.
-  void keep_unchanged_pages(const Generation::Layers& previous) {
+  void keep_unchanged_pages(const Generation::Layers& previous, const PendingIngestion* ingestion) {
     MemtableIterator iterator;
     generation_->layers.disk->get_pages().adopt_pages(
         previous.disk->get_pages(), [&](KeyRange range) {
           iterator.seek(previous.frozen.get(), range, Direction::kReverse,
                         to_number(previous.frozen_sequence));
-          return iterator.get_version() ? std::optional(iterator.get_key()) : std::nullopt;
+          return std::max(iterator.get_version() ? std::optional(iterator.get_key()) : std::nullopt,
+                          ingestion != nullptr ? ingestion->find_last_key(range) : std::nullopt);
         });
   }
 

@@ -6,19 +6,19 @@
 
 namespace tenantdb::engine {
 
-const OwnedKeyRange* PendingIngestion::find_range_ending_after(std::string_view key) const {
-  const auto range = std::ranges::upper_bound(ranges_, key, {}, &OwnedKeyRange::upper);
-  return range == ranges_.end() ? nullptr : &*range;
-}
-
 bool PendingIngestion::contains_key(std::string_view key) const {
-  const OwnedKeyRange* next = find_range_ending_after(key);
-  return next != nullptr && next->lower <= key;
+  const auto next = std::ranges::upper_bound(ranges_, key, {}, &OwnedKeyRange::upper);
+  return next != ranges_.end() && next->lower <= key;
 }
 
-bool PendingIngestion::overlaps_range(KeyRange range) const {
-  const OwnedKeyRange* next = find_range_ending_after(range.lower);
-  return next != nullptr && range.is_below_upper(next->lower);
+std::optional<std::string_view> PendingIngestion::find_last_key(KeyRange range) const {
+  const auto end = std::ranges::partition_point(
+      ranges_, [&](const OwnedKeyRange& written) { return range.is_below_upper(written.lower); });
+  if (end == ranges_.begin() || std::prev(end)->upper <= range.lower) {
+    return std::nullopt;
+  }
+  const std::string_view upper = std::prev(end)->upper;
+  return upper.substr(0, upper.size() - 1);
 }
 
 Result<std::shared_ptr<const Generation>> PendingIngestion::wait_for_generation() {

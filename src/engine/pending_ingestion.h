@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -17,13 +18,14 @@ struct Generation;
 // its key ranges wait for that. Thread-safe.
 class PendingIngestion {
  public:
-  // `ranges` are ascending and disjoint, and have upper bounds.
+  // `ranges` are ascending and disjoint. Each upper bound is the last key and a zero byte.
   PendingIngestion(Sequence sequence, std::vector<OwnedKeyRange> ranges)
       : sequence_(sequence), ranges_(std::move(ranges)) {}
 
   Sequence get_sequence() const { return sequence_; }
   bool contains_key(std::string_view key) const;
-  bool overlaps_range(KeyRange range) const;
+  // Returns the last key of the last written range that overlaps `range`, if any does.
+  std::optional<std::string_view> find_last_key(KeyRange range) const;
 
   // Returns the first generation whose files hold the commit. After a failed attempt, it returns
   // that attempt's error until another one succeeds. Suspends.
@@ -31,9 +33,6 @@ class PendingIngestion {
   void set_outcome(Result<std::shared_ptr<const Generation>> outcome);
 
  private:
-  // Returns null if no range ends after `key`.
-  const OwnedKeyRange* find_range_ending_after(std::string_view key) const;
-
   const Sequence sequence_;
   const std::vector<OwnedKeyRange> ranges_;
   Event has_outcome_;

@@ -157,7 +157,7 @@ class IngestionAwareCursor final : public Cursor {
         cursor_(std::in_place, std::move(generation), sequence, kind) {}
 
   void reset(KeyRange range, Direction direction) override {
-    must_wait_ = pending_ != nullptr && pending_->overlaps_range(range);
+    must_wait_ = pending_ != nullptr && pending_->find_last_key(range).has_value();
     range_ = {std::string(range.lower), std::string(range.upper)};
     direction_ = direction;
     cursor_->reset(range_.view(), direction);
