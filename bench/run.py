@@ -18,6 +18,7 @@ from driver.cpus import ALL_CPUS, CpuPlan
 from driver.failures import measure_failover, measure_idle_cost, measure_restart
 from driver.moves import measure_drain, measure_moves
 from driver.options import Figures, Options, Results
+from driver.replays import measure_replays
 from driver.systems import Environment
 
 # Each run of these starts from a new cluster.
@@ -27,6 +28,8 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "restart": measure_restart,
     "failover-kill": partial(measure_failover, signal_name="KILL"),
     "failover-pause": partial(measure_failover, signal_name="STOP"),
+    "replay-kill": partial(measure_replays, is_paused=False),
+    "replay-pause": partial(measure_replays, is_paused=True),
     "idle": measure_idle_cost,
     "abusive-tenant": measure_abusive_tenant,
 }

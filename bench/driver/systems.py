@@ -65,7 +65,7 @@ class TenantDb(System):
 
     def __init__(
         self, environment: Environment, copies: int, server_count: int = 0,
-        use_gateway: bool = False, etcd_member_count: int = 1,
+        use_gateway: bool = False, etcd_member_count: int = 1, gateway_count: int = 1,
     ) -> None:
         self.cpu_plan = environment.cpu_plan
         self.directory = environment.directory
@@ -75,7 +75,7 @@ class TenantDb(System):
             settings["storage.row_cache"] = f"{environment.cache_bytes // 3 >> 20}MiB"
         self.cluster = Cluster(
             environment.directory, server_count=server_count or copies, copies=copies,
-            etcd_member_count=etcd_member_count, gateway_count=int(use_gateway),
+            etcd_member_count=etcd_member_count, gateway_count=gateway_count if use_gateway else 0,
             settings=settings,
         )
         self.relay = (

@@ -23,7 +23,8 @@ Client::Client(SystemRuntime& runtime, const Group& group, Ledger& ledger,
 void Client::connect_early() {
   try {
     if (group_.workload != Workload::kPage) {
-      connection_.emplace(runtime_, group_, choice_.first_index / group_.active_database_count);
+      connection_.emplace(runtime_, group_, choice_.first_index / group_.active_database_count,
+                          client_index_);
     }
   } catch (const SqlFailure& failure) {
     record_error(failure);
@@ -68,10 +69,13 @@ bool Client::try_operation(std::size_t database_index) {
   is_committing_ = false;
   try {
     if (!connection_) {
-      connection_.emplace(runtime_, group_, database_index / group_.active_database_count);
+      connection_.emplace(runtime_, group_, database_index / group_.active_database_count,
+                          client_index_);
     }
     if (group_.workload == Workload::kTransaction) {
       run_transaction(database);
+    } else if (group_.workload == Workload::kContended) {
+      run_contended_transaction(database);
     } else if (group_.workload == Workload::kPage) {
       run_page(database);
     } else {
@@ -122,6 +126,26 @@ void Client::run_transaction(DatabaseLedger& database) {
   connection_->execute("BEGIN");
   update_row(database, std::min(first_row, second_row));
   update_row(database, std::max(first_row, second_row));
+  finish_transaction(database);
+}
+
+// The ledger shows a lost update if the row's lock was ever given to another transaction.
+void Client::run_contended_transaction(DatabaseLedger& database) {
+  constexpr std::size_t kContendedRowCount = 16;
+  const std::size_t id = 1 + choose_below(std::min(kContendedRowCount, group_.row_count));
+  const std::uint64_t amount = 1 + (random_() >> 32);
+  std::uint64_t total = 0;
+  connection_->execute("BEGIN");
+  connection_->query_rows(
+      fmt::format("SELECT total FROM {}.t0 WHERE id = {} FOR UPDATE", database.name, id),
+      [&](const char* const* values) { total = std::stoull(values[0]); });
+  writes_[0].amount += amount;
+  write_row(
+      fmt::format("UPDATE {}.t0 SET total = {} WHERE id = {}", database.name, total + amount, id));
+  finish_transaction(database);
+}
+
+void Client::finish_transaction(DatabaseLedger& database) {
   insert_row(database);
   if (group_.think_time > 0s) {
     const TimePoint start = runtime_.now();

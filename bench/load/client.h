@@ -48,6 +48,8 @@ class Client {
   bool try_operation(std::size_t database_index);
   void run_autocommit(DatabaseLedger& database);
   void run_transaction(DatabaseLedger& database);
+  void run_contended_transaction(DatabaseLedger& database);
+  void finish_transaction(DatabaseLedger& database);
   std::size_t choose_transaction_row();
   void run_page(DatabaseLedger& database);
   void read_rows(const DatabaseLedger& database, std::size_t row_count);

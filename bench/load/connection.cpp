@@ -16,10 +16,13 @@ constexpr std::chrono::duration<unsigned> kConnectTimeout{20};
 
 }  // namespace
 
-Connection::Connection(SystemRuntime& runtime, const Group& group, std::size_t account_index)
+Connection::Connection(SystemRuntime& runtime, const Group& group, std::size_t account_index,
+                       std::size_t client_index)
     : runtime_(runtime), handle_(mysql_init(nullptr), mysql_close) {
+  const std::size_t address_index =
+      group.workload == Workload::kContended ? client_index : account_index;
   const net::HostAndPort address =
-      net::split_address(group.addresses[account_index % group.addresses.size()]).value();
+      net::split_address(group.addresses[address_index % group.addresses.size()]).value();
   const unsigned read_seconds = kReplyTimeout.count();
   const unsigned connect_seconds = kConnectTimeout.count();
   mysql_optionsv(handle_.get(), MYSQL_OPT_READ_TIMEOUT, &read_seconds);

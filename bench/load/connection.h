@@ -36,7 +36,8 @@ class Connection {
  public:
   using RowHandler = absl::FunctionRef<void(const char* const* values)>;
 
-  Connection(SystemRuntime& runtime, const Group& group, std::size_t account_index);
+  Connection(SystemRuntime& runtime, const Group& group, std::size_t account_index,
+             std::size_t client_index = 0);
 
   // Returns the number of affected rows.
   std::uint64_t execute(std::string_view statement);

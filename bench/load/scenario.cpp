@@ -41,6 +41,7 @@ class ObjectReader {
 Workload parse_workload(const std::string& name) {
   const std::map<std::string, Workload> workloads = {{"autocommit", Workload::kAutocommit},
                                                      {"transaction", Workload::kTransaction},
+                                                     {"contended", Workload::kContended},
                                                      {"hot_row", Workload::kHotRow},
                                                      {"page", Workload::kPage}};
   if (!workloads.contains(name)) {

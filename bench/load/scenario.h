@@ -12,6 +12,7 @@ namespace tenantdb::load {
 enum class Workload : std::uint8_t {
   kAutocommit,   // 80% one-row UPDATE, 20% INSERT.
   kTransaction,  // BEGIN, two UPDATEs, one INSERT and COMMIT, in five round trips.
+  kContended,    // A transaction that writes back what it has read from one of a few rows.
   kHotRow,       // Autocommit UPDATE of one row.
   kPage,         // Connect, ten point reads, one range read, a write on 5% of pages, disconnect.
 };
@@ -20,7 +21,7 @@ enum class Workload : std::uint8_t {
 struct Group {
   std::string name;
   std::string password;
-  std::vector<std::string> addresses;  // Account `i` connects to address `i` modulo the count.
+  std::vector<std::string> addresses;  // Each account uses one; with kContended, all.
   std::size_t account_count = 1;
   std::size_t database_count = 1;         // Per account.
   std::size_t active_database_count = 0;  // The databases per account that get traffic; 0 is all.
