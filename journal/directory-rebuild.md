@@ -36,7 +36,7 @@ The log alone is not enough either. A restored account's history has high epochs
 the account is undecided.
 
 A scripted test found that the induction failed while a move's destination could become the owner without
-first being published as the standby.
+first being published as the standby. The hand-over now publishes it first.
 
 ## Empty starts and duplicate names
 

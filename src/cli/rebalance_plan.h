@@ -17,6 +17,7 @@ struct ServerInventory {
   std::string name;
   std::uint64_t available_disk_bytes = 0;
   std::vector<OwnedAccount> accounts;
+  std::vector<std::string> peers;  // The servers on which it places standbys.
 };
 
 struct PlannedMove {
@@ -31,5 +32,13 @@ struct PlannedMove {
 // server receives more than half of its available disk space.
 std::vector<PlannedMove> plan_rebalance(std::vector<ServerInventory> servers,
                                         std::size_t max_move_count);
+
+// The same for standbys, which move only to a peer of their owner. That keeps them out of the
+// owner's zone, and bounds the number of links.
+std::vector<PlannedMove> plan_standby_rebalance(const std::vector<ServerInventory>& servers,
+                                                std::size_t max_move_count);
+
+// Predicts the result of moving owners. An owner that moves to its standby exchanges roles with it.
+void apply_moves(const std::vector<PlannedMove>& moves, std::vector<ServerInventory>& servers);
 
 }  // namespace tenantdb::cli

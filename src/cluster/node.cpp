@@ -450,6 +450,21 @@ std::vector<MoveStatus> Node::list_moves() const {
   return implementation_->moves.list_running_moves();
 }
 
+Result<void> Node::move_standby(const std::string& account_name, const std::string& destination,
+                                TimePoint deadline) {
+  Implementation& node = *implementation_;
+  TDB_ASSIGN(const auto controller,
+             node.controllers.find_controller(account_name, ErrorCode::kNotOwner));
+  return node.retry_until(deadline, [&]() -> Result<void> {
+    TDB_TRY(node.registry.get_server(destination, node.writer.make_deadline()));
+    return controller->run_command({Command::Kind::kMoveStandby, destination});
+  });
+}
+
+Result<std::vector<ServerRecord>> Node::list_peers() {
+  return implementation_->peers.list_peers();
+}
+
 Result<void> Node::set_draining(bool draining, TimePoint deadline) {
   Implementation& node = *implementation_;
   TDB_TRY(node.retry_until(deadline, [&] { return node.registration.set_draining(draining); }));

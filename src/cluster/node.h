@@ -86,6 +86,11 @@ class Node {
   Result<MoveStatus> cancel_move(const std::string& account_name, TimePoint deadline);
   // The moves from this server that have not ended, in account name order.
   std::vector<MoveStatus> list_moves() const;
+  // Starts a copy to `destination`, which replaces the standby once it has caught up.
+  Result<void> move_standby(const std::string& account_name, const std::string& destination,
+                            TimePoint deadline);
+  // The servers on which this one places standbys.
+  Result<std::vector<ServerRecord>> list_peers();
 
   // A draining server receives no copies, moves its accounts away and has its standbys replaced, by
   // itself and across restarts. It is drained when list_copies() is empty.

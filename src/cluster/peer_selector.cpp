@@ -51,12 +51,14 @@ void PeerSelector::avoid_server(const std::string& server) {
   avoided_until_[server] = runtime_.now() + kAvoidanceDuration;
 }
 
-Result<bool> PeerSelector::is_misplaced(const std::string& server, std::size_t link_count) {
-  std::unique_lock lock(mutex_);
+Result<std::vector<ServerRecord>> PeerSelector::list_peers() {
+  const std::lock_guard guard(mutex_);
   TDB_TRY(refresh_successors());
-  const std::vector<ServerRecord> peers =
-      select_peers(identity_.zone, successors_, options_.peer_count, runtime_.get_wall_time());
-  lock.unlock();
+  return select_peers(identity_.zone, successors_, options_.peer_count, runtime_.get_wall_time());
+}
+
+Result<bool> PeerSelector::is_misplaced(const std::string& server, std::size_t link_count) {
+  TDB_ASSIGN(const std::vector<ServerRecord> peers, list_peers());
   const auto is_server = [&](const ServerRecord& peer) { return peer.identity.name == server; };
   if (peers.empty() || std::ranges::any_of(peers, is_server)) {
     return false;

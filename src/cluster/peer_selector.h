@@ -24,6 +24,8 @@ class PeerSelector {
   // Fails with kNotFound if every other server is draining or there is none, with
   // kResourceExhausted if no other server can take a copy now, or with a directory error.
   Result<std::string> choose_peer(const std::vector<std::string>& excluded_servers);
+  // The servers on which this one places standbys.
+  Result<std::vector<ServerRecord>> list_peers();
   // Keeps choose_peer() from returning `server` for a while.
   void avoid_server(const std::string& server);
   // Whether a standby on `server` should be replaced by one on a peer: for a better zone, or

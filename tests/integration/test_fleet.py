@@ -116,6 +116,18 @@ def test_rebalance_fills_an_added_server(make_cluster: MakeCluster) -> None:
     assert set(count_owners(cluster)) == {"s0", "s1", "s2"}
 
 
+def test_rebalance_spreads_standbys(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=2)
+    accounts = create_accounts(cluster, 6, "s0") + create_accounts(cluster, 6, "s1")
+    cluster.add_server()
+    wait_until(lambda: cluster.run_json("rebalance", "--dry-run")["standby_moves"], "s2 is a peer")
+    with count_without_errors(accounts, "s1"):
+        moves = cluster.run_json("rebalance")["standby_moves"]
+    assert {move["state"] for move in moves} == {"completed"}
+    standbys = [row["standby"] for row in cluster.run_json("account", "list")["accounts"]]
+    assert all(3 <= standbys.count(server.name) <= 5 for server in cluster.servers)
+
+
 def test_top_puts_the_busy_account_first(cluster: Cluster, account: Account) -> None:
     with count_without_errors([create_counter(account)], "s0"):
         wait_until(lambda: [

@@ -59,16 +59,6 @@ void LocalRecords::observe_record(const AccountRecord& record) {
 }
 
 Result<void> LocalRecords::prepare_write(const AccountRecord& before, const AccountRecord& after) {
-  // A move's destination becomes the owner without being published.
-  for (const CopyLocation& candidate : after.candidates) {
-    if (const auto copy = store_.find_copy({after.id, after.owner.copy_id});
-        copy && after.move && after.move->destination == candidate.server &&
-        (!before.move || std::ranges::count(before.candidates, candidate) == 0) &&
-        before.standby != candidate) {
-      observe_record(before);
-      TDB_TRY(write_label(*copy, &before, &candidate));
-    }
-  }
   const bool adds_standby =
       after.standby && after.standby != before.standby && after.standby != before.owner;
   // The retired copy's label may be the only one that names this copy as a member.

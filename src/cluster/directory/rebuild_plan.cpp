@@ -69,11 +69,6 @@ std::vector<CopyLocation> list_members(const Evidence& evidence) {
   if (evidence.newest->standby) {
     members.push_back(*evidence.newest->standby);
   }
-  for (const CopyLocation& candidate : evidence.newest->candidates) {
-    if (evidence.newest->move && evidence.newest->move->destination == candidate.server) {
-      members.push_back(candidate);
-    }
-  }
   for (const SurveyedCopy* copy : evidence.copies) {
     if (copy->label.record && copy->label.record->revision == evidence.newest->revision) {
       std::ranges::copy(copy->label.pending_standbys, std::back_inserter(members));

@@ -38,10 +38,10 @@ struct Observation {
 
 // An operator's request; see Node.
 struct Command {
-  enum class Kind : std::uint8_t { kStartMove, kCancelMove, kDrop, kRecover };
+  enum class Kind : std::uint8_t { kStartMove, kCancelMove, kMoveStandby, kDrop, kRecover };
 
   Kind kind = Kind::kStartMove;
-  std::string destination;  // For kStartMove.
+  std::string destination;  // For kStartMove and kMoveStandby.
   CopyId copy_id{};         // For kRecover.
 };
 

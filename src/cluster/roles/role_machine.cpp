@@ -446,6 +446,8 @@ std::optional<Result<void>> RoleMachine::advance_command() {
   } else if (!ownership_) {
     return make_error(ErrorCode::kUnavailable, "the owner does not serve yet: account={}",
                       record_.name);
+  } else if (command_->kind == kMoveStandby) {
+    return advance_standby_move(command_->destination);
   } else if (!record_.move) {
     write_move(command_->destination, RecordChange::kCommand);
   } else if (record_.move->destination != command_->destination) {

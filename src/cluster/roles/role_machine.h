@@ -129,6 +129,7 @@ class RoleMachine {
   void advance_retired();
   // Returns nullopt until the command has a result.
   std::optional<Result<void>> advance_command();
+  std::optional<Result<void>> advance_standby_move(const std::string& destination);
   std::optional<Result<void>> advance_recovery();
   void finish_command(Result<void> result);
 

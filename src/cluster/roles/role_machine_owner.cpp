@@ -210,6 +210,23 @@ void RoleMachine::handle_server_choice(const Result<std::string>& server) {
   }
 }
 
+// choose_owner_action() publishes the candidate once it is ready, which retires the standby.
+std::optional<Result<void>> RoleMachine::advance_standby_move(const std::string& destination) {
+  if (destination == server_ || options_.copy_count == 1 || record_.move) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the account has one copy, is moving, or is owned by the destination: "
+                      "account={} destination={}",
+                      record_.name, destination);
+  }
+  if (find_copy_id(record_, destination)) {
+    return Result<void>();
+  }
+  ownership_->chosen_server = destination;
+  write_record(add_candidate(record_, {destination, CopyId{input_.random_number}}),
+               RecordChange::kCommand);
+  return std::nullopt;
+}
+
 // A standby that another owner has chosen may be a poor choice for this one.
 void RoleMachine::review_standby() {
   if (record_.standby && record_.standby != ownership_->reviewed_standby &&

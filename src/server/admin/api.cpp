@@ -37,7 +37,9 @@ constexpr Operation kOperations[] = {
     {"move/start", start_move, true},
     {"move/wait", wait_for_move},
     {"server/drain", set_draining, true},
+    {"server/peers", list_peers},
     {"snapshot/create", export_snapshot, true},
+    {"standby/move", move_standby, true},
 };
 
 OperationResult read_and_run(net::HttpExchange& exchange,

@@ -20,6 +20,8 @@ OperationResult start_move(const ServerParts& server, Request& request);
 OperationResult wait_for_move(const ServerParts& server, Request& request);
 OperationResult cancel_move(const ServerParts& server, Request& request);
 OperationResult list_moves(const ServerParts& server, Request& request);
+OperationResult move_standby(const ServerParts& server, Request& request);
+OperationResult list_peers(const ServerParts& server, Request& request);
 OperationResult set_draining(const ServerParts& server, Request& request);
 OperationResult list_copies(const ServerParts& server, Request& request);
 

@@ -63,6 +63,22 @@ OperationResult list_moves(const ServerParts& server, Request& /*request*/) {
   return json::object{{"moves", std::move(moves)}};
 }
 
+OperationResult move_standby(const ServerParts& server, Request& request) {
+  TDB_TRY(server.node.move_standby(get_text(request.get_parameters(), "account"),
+                                   get_text(request.get_parameters(), "destination"),
+                                   server.runtime.now() + kOperationTimeout));
+  return json::object();
+}
+
+OperationResult list_peers(const ServerParts& server, Request& /*request*/) {
+  TDB_ASSIGN(const auto peers, server.node.list_peers());
+  json::array names;
+  for (const cluster::ServerRecord& peer : peers) {
+    names.emplace_back(peer.identity.name);
+  }
+  return json::object{{"peers", std::move(names)}};
+}
+
 OperationResult set_draining(const ServerParts& server, Request& request) {
   TDB_TRY(server.node.set_draining(get_flag(request.get_parameters(), "draining"),
                                    server.runtime.now() + kOperationTimeout));

@@ -26,6 +26,19 @@ TEST(RebalancePlanTest, LeavesBalancedAndTrivialFleetsAlone) {
   EXPECT_TRUE(plan_rebalance({make_server("a", 105), make_server("b", 95)}, 10).empty());
 }
 
+TEST(RebalancePlanTest, MovesStandbysOnlyToPeersOfTheirOwner) {
+  std::vector servers = {make_server("a", 30, {.standby = "b"}),
+                         make_server("b", 30, {.standby = "a"}), make_server("c", 0),
+                         make_server("d", 0)};
+  servers[0].peers = {"b", "c"};
+  servers[1].peers = {"a"};
+  const std::vector<PlannedMove> moves = plan_standby_rebalance(servers, 100);
+  EXPECT_NEAR(moves.size(), 14, 1);
+  for (const PlannedMove& move : moves) {
+    EXPECT_EQ(move.source + move.destination, "bc");
+  }
+}
+
 TEST(RebalancePlanTest, FillsAnEmptyServerFromAllOthers) {
   const std::vector servers = {make_server("a", 30), make_server("b", 30), make_server("c", 0)};
   std::map<std::string, int> move_counts;
