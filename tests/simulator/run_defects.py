@@ -2,8 +2,9 @@
 """Shows that the simulator and the recorded histories detect deliberate defects.
 
 Copies the sources to a scratch directory, and for each defect applies one substitution, rebuilds
-the simulator and runs seeds until one fails that passes without the defect. A defect above the
-simulated layers names a test of real processes instead, which must fail.
+the simulator and runs seeds until one fails that passes without the defect. If none does, one of
+the scripted tests must fail. A defect above the simulated layers names a test of real processes
+instead.
 """
 
 import argparse
@@ -29,6 +30,11 @@ class Defect:
     test: str = ""
 
 
+MACHINE = "src/cluster/roles/role_machine.cpp"
+MACHINE_OWNER = "src/cluster/roles/role_machine_owner.cpp"
+MACHINE_CUTOVER = "src/cluster/roles/role_machine_cutover.cpp"
+EXECUTOR = "src/cluster/roles/role_executor.cpp"
+EXECUTOR_CUTOVER = "src/cluster/roles/role_executor_cutover.cpp"
 HISTORY_TEST = "tests/integration/test_session_histories.py::test_session_histories[failover]"
 RECOVERY_TEST = "tests/integration/test_session_recovery.py"
 DEFECTS = [
@@ -48,12 +54,52 @@ DEFECTS = [
         "check_fence_only_at_statement_start", "src/txn/transaction/local_transaction_commit.cpp",
         "TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());", ""),
     Defect(
-        "unfence_after_handover", "src/cluster/roles/role_executor_cutover.cpp",
+        "fence_before_publication", MACHINE_CUTOVER,
+        "step == Move::Step::kCutOver && allows_handover(record_)", "step == Move::Step::kCutOver"),
+    Defect(
+        "commit_without_candidate", MACHINE_OWNER,
+        "{record_.standby, ownership_->promoted_candidate}", "{record_.standby}"),
+    Defect("fence_during_write", MACHINE_CUTOVER, " && !has_unanswered_write()", ""),
+    Defect(
+        "unfence_after_handover", EXECUTOR_CUTOVER,
         "replicas_->get_quorum().stop_serving(deadline);", "fenced_transactions_->unfence();"),
     Defect(
-        "serve_after_restart_without_new_epoch", "src/cluster/roles/role_machine.cpp",
+        "hand_over_before_sync", EXECUTOR_CUTOVER,
+        "wait_until_durable(get_account().get_progress().sequenced.sequence,",
+        "wait_until_durable({},"),
+    Defect("accept_handover_without_log", MACHINE_CUTOVER, " || !has_whole_log", ""),
+    Defect("accept_voided_handover", MACHINE_CUTOVER, "!is_newer(record, record_)", "false"),
+    Defect(
+        "store_handover_unconditionally", EXECUTOR,
+        "[&context = context_, action]() -> Event {\n    return [reply = write_record",
+        "[&context = context_, action = action]() mutable -> Event {\n"
+        "    if (auto read = read_record(context, action.before);\n"
+        "        !action.before.is_stored && read.ok() && read->record)\n"
+        "      action.before = *read->record;\n"
+        "    return [reply = write_record"),
+    Defect(
+        "serve_alone_before_removal", MACHINE,
+        "  emit(action::WriteRecord{record_, std::move(next)});",
+        "  if (ownership_ && next && !next->standby) emit(action::SetQuorum{record_.epoch});\n"
+        "  emit(action::WriteRecord{record_, std::move(next)});"),
+    Defect(
+        "read_before_tail_is_applied", "src/txn/store/account_copy.cpp",
+        "(&Progress::applied, log_.get_end().head.sequence,", "(&Progress::applied, {},"),
+    Defect(
+        "serve_after_restart_without_new_epoch", MACHINE,
         "role == CopyRole::kCandidate && allows_handover(record_) &&",
         "health == CopyHealth::kIntact &&"),
+    Defect(
+        "take_over_before_attach", MACHINE,
+        "get_role() == CopyRole::kStandby && is_current_", "get_role() == CopyRole::kStandby"),
+    Defect("trust_unsynced_catch_up", MACHINE_OWNER, "= input_.is_synced;", "= true;"),
+    Defect(
+        "keep_shorter_log", "src/cluster/replication/log_comparison.cpp",
+        "? AttachAction::kYield", "? AttachAction::kSupersede"),
+    Defect("exchange_no_records", MACHINE, "emit(action::SendRecord{record_.owner.server});", ""),
+    Defect(
+        "refuse_attach_during_write", MACHINE,
+        "if (state_ != kFollowing) {", "if (state_ != kFollowing || has_unanswered_write()) {"),
     Defect(
         "skip_record_in_replay", "src/txn/store/participant.cpp",
         "    stage(records);\n",
@@ -127,6 +173,17 @@ def find_detection(defective: Path, correct: Path, options: argparse.Namespace) 
     return None
 
 
+def run_scripted_tests(directory: Path, job_count: int) -> Optional[str]:
+    """Returns the name of the first test that fails."""
+    for name in ["simulator_test", "cluster_test"]:
+        result = subprocess.run(
+            [build_program(directory, job_count, name), "--gtest_fail_fast"],
+            capture_output=True, text=True, errors="replace")
+        if result.returncode != 0:
+            return str(re.findall(r"\[ RUN +\] (\S+)", result.stdout.split("[  FAILED")[0])[-1])
+    return None
+
+
 def run_test(defective: Path, test: str) -> Optional[str]:
     """Returns the first failed assertion."""
     output = subprocess.run(
@@ -141,6 +198,8 @@ def run_test(defective: Path, test: str) -> Optional[str]:
 def run_defects(defects: list[Defect], directory: Path, options: argparse.Namespace) -> bool:
     prepare_copy(directory)
     correct = Path(shutil.copy(build_program(directory, options.jobs), directory / "correct"))
+    if failed_test := run_scripted_tests(directory, options.jobs):
+        sys.exit(f"test {failed_test} fails without a defect")
     are_all_detected = True
     for defect in defects:
         path = directory / defect.path
@@ -150,6 +209,7 @@ def run_defects(defects: list[Defect], directory: Path, options: argparse.Namesp
             detection = run_test(build_program(directory, options.jobs, "tenantdb"), defect.test)
         else:
             detection = find_detection(build_program(directory, options.jobs), correct, options)
+            detection = detection or run_scripted_tests(directory, options.jobs)
         path.write_text(source)
         print(f"{defect.name}: {detection or 'NOT DETECTED'}", flush=True)
         are_all_detected &= detection is not None

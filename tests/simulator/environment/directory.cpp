@@ -43,6 +43,7 @@ class DirectoryClient final : public cluster::Directory {
       Event arrived;
     };
     const auto reply = std::make_shared<Reply>();
+    ++service_.request_count_;
     service_.pending_commit_count_ += is_commit;
     service_.scheduler_.get_root().spawn(
         Placement::kAnyLoop, "directory_request",

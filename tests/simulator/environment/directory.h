@@ -30,6 +30,7 @@ class DirectoryService {
   void begin_data_loss(cluster::MemoryDirectory& backup);
   void end_data_loss() { has_lost_data_ = false; }
   bool has_lost_data() const { return has_lost_data_; }
+  std::size_t get_request_count() const { return request_count_; }
   std::size_t get_pending_commit_count() const { return pending_commit_count_; }
 
   // The probability that a request is delayed for seconds, sent twice or lost, or its reply lost.
@@ -47,6 +48,7 @@ class DirectoryService {
   cluster::MemoryDirectory lost_contents_;
   bool has_lost_data_ = false;
   double fault_probability_ = 0;
+  std::size_t request_count_ = 0;
   std::size_t pending_commit_count_ = 0;
 };
 

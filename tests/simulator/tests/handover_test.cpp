@@ -80,6 +80,28 @@ TEST_P(HandoverTest, PauseIsHalfARoundTripAndOneSyncWithoutTheDirectory) {
   }
 }
 
+TEST_P(HandoverTest, DestinationExposesOnlyCommitsThatTheSourceHasSynced) {
+  Scenario scenario = make_scripted_scenario(3, GetParam());
+  scenario.disk.min_sync_time = scenario.disk.max_sync_time = kSyncTime;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    const auto get_progress = [&](const std::string& server_name) {
+      txn::Progress progress;
+      cluster.get_machine(server_name).call("script", [&](Server& server) {
+        progress = server.store->list_copies().at(0)->get_progress();
+      });
+      return progress;
+    };
+    cluster.create_account("shop", "s0");
+    cluster.get_machine("s0").get_disk().set_sync_time_factor(40);
+    Writer writer(cluster, "shop", 2ms);
+    const std::string destination = start_move_and_cut_off_directory(cluster);
+    while (!get_copy_status(cluster, destination).serving) {
+      cluster.root.sleep_for(100us);
+    }
+    EXPECT_LE(get_progress(destination).applied, get_progress("s0").durable);
+  });
+}
+
 TEST_P(HandoverTest, WritesResumeWithoutTheDirectoryAfterConnectionsResetAtAnyMessage) {
   const std::uint64_t unanswered_count = get_probe_count("cluster.handover_unanswered");
   for (const bool counts_source_messages : {true, false}) {

@@ -258,6 +258,23 @@ TEST(MoveTest, QueuesMovesBeyondThePinnedBytesBudget) {
   });
 }
 
+TEST(MoveTest, MovesThatStartTogetherShareDirectoryTransactions) {
+  constexpr std::size_t kAccountCount = 64;
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [&](ScriptedCluster& cluster) {
+    for (std::size_t index = 0; index < kAccountCount; ++index) {
+      cluster.create_account(fmt::format("a{}", index), "s0");
+    }
+    const std::size_t request_count = cluster.directory.get_request_count();
+    cluster
+        .call_node("s0",
+                   [](Node& node, TimePoint deadline) { return node.hand_over_accounts(deadline); })
+        .value();
+    // Each move writes its record twice.
+    EXPECT_LT(cluster.directory.get_request_count() - request_count, kAccountCount);
+    EXPECT_EQ(cluster.get_record("a63").owner.server, "s1");
+  });
+}
+
 TEST_P(MoveTest, DrainEmptiesTheServerAlsoAcrossItsRestart) {
   ScriptedCluster::run(make_scripted_scenario(3, GetParam()), [](ScriptedCluster& cluster) {
     for (int index = 0; index < 9; ++index) {

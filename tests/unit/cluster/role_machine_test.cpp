@@ -265,6 +265,17 @@ TEST(RoleMachineTest, RestartedOwnerYieldsToALongerLog) {
   EXPECT_EQ(owner.get_last<action::WriteRecord>().after->owner.server, "b");
 }
 
+TEST(RoleMachineTest, RestartedOwnerIsCurrentOnlyOnceItsLogIsSynced) {
+  ScriptedServer owner("a", "ab--");
+  EXPECT_EQ(owner.advance(), "own set_quorum");
+  owner.add_ready_replica('b');
+  for (const bool is_synced : {false, true}) {
+    owner.observation.is_synced = is_synced;
+    owner.advance();
+    EXPECT_EQ(owner.machine.is_current(), is_synced);
+  }
+}
+
 TEST(RoleMachineTest, RestartedCandidateDoesNotVoidAHandover) {
   ScriptedServer candidate("c", "abcb", CopyHealth::kIntact);
   EXPECT_EQ(candidate.advance(), "");
