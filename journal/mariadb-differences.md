@@ -13,7 +13,7 @@ undefined. The verdicts are a model's judgement; those marked * were probed on b
 | Storage options are dropped | Stays: no result depends on them. |
 | `DROP` of several names is atomic | Stays: both report the error, and MySQL 8 does the same. |
 | `ALTER TABLE`'s row count and error number; oversized `VARCHAR`; wider computed columns | Stay: an error or metadata, with the same values. |
-| `VIRTUAL` columns are stored* | **Fixed** for cascades and time zones. Expressions that are not deterministic are refused. |
+| `VIRTUAL` columns are stored* | **Fixed** for cascades and time zones. Those that read the clock are computed for each reader. |
 | Invisible `NOT NULL` columns; foreign key names; syntax that only tenantdb accepts | Stay: they affect only statements that MariaDB refuses. |
 | A parent's database had to exist* | **Fixed**. Dropping and recreating that database also disabled the constraint silently. |
 | A view's `ALGORITHM`* and `DESCRIBE` | Stay: a `TEMPTABLE` view accepts writes that MariaDB refuses. |
@@ -52,3 +52,36 @@ undefined. The verdicts are a model's judgement; those marked * were probed on b
 | Error messages are UTF-8 | Stays: numbers and states are the same. |
 | Unsupported character sets and parameter types; a failed `COM_CHANGE_USER` | Stay: errors. |
 | `COM_PING`, `COM_STATISTICS`, connection ids | Stay: no data depends on them. |
+
+## `docs/sql-functions.md`
+
+| Difference | Verdict |
+|---|---|
+| Width of a computed column*; integer or `DECIMAL(n,0)`* | Stay: the values are equal. Of 17 common expressions, all had MariaDB's type family and four were wider. |
+| `UUID()` is version 4* | Stays, as the closest call. Sorting by such ids is chronological on one MariaDB server, which only promises uniqueness. Version 1 would make tokens guessable that the first release documented as random. |
+| An invalid `UUID` became the nil UUID* | **Fixed**: `''` from a form was stored as a value instead of `NULL`. Arithmetic stays, because MariaDB refuses it. |
+| `REGEXP` under `uca1400_…_cs`* | **Fixed**, except for the collations that stand for MySQL's, whose applications expect the opposite. |
+| Fractional digits of a computed constant* | **Fixed** for constants without a `.`: `UNIX_TIMESTAMP(REPLACE(…))` ended in `.000000`. The rest differ in trailing zeros. |
+| `SYSDATE()`* | **Fixed**: it measured no elapsed time. |
+| A zero date in `COALESCE` in a date function* | **Fixed**: `DATEDIFF(COALESCE(last_login, created), …)` was `NULL` in tables with zero dates. |
+| `STR_TO_DATE` of February 30* | **Fixed**: a report up to "the 31st" was empty in short months. |
+| `ROUND` of a time*; negation above 2^63; a skipped operand's overflow*; characters that a set lacks | Stay: errors. |
+| `0 - 2^63`; a lossless mix of collations; `<=> '1e3'`; `SET c = DEFAULT`; an empty added `JSON` column; a row that refers to itself | Stay: MariaDB refuses these statements, so no application runs them. |
+| Several errors apply; the error number of a denied access*; a warning for `id = '9x'` | Stay: the outcome is the same. |
+| The week in month 0; wrapped 32-bit arguments; `LOCATE('')`*; text encoded twice*; `CEIL` of a negative quotient; `BETWEEN` of long numbers; `d = 0 AND d IS NULL`*; a `TIMESTAMP` fraction out of range | Stay: MariaDB's answer is meaningless or contradicts itself, and the input is not ordinary. |
+| Negative zero*; a rounded condition in JSON; a string function's result in arithmetic* | Stay: equal numbers. Only `%` gave `-0.0`; `ROUND`, `FORMAT` and `CAST` agree. |
+| The character set of JSON results*; the collation beside `JSON_TYPE`* | Stay: clients and columns receive the same characters. Only `LENGTH` and hashes of `latin1` input differ. |
+| Malformed JSON* | Stays: it gives a warning, or an error in a strict write, and a JSON column cannot hold it. |
+| An upsert of `NULL` to `NULL`* | Stays: it needs a non-`NULL` default, and MariaDB's count of 1 wrongly means "inserted". |
+| `BIT` and `YEAR` in expressions* | **Fixed** for `MIN`, `MAX` and scalar subqueries. Of the other uses that were probed, only `JSON_ARRAY(bit)` differs, where MariaDB writes invalid JSON. |
+| Rounded constants in index lookups; zero dates and row comparisons in outer joins; `NULL` keys in `GROUP_CONCAT`*; `ALTER … CHANGE` that skips checks; the order of assignments to variables* | Stay: MariaDB's answer depends on its plan, and ours is one of its answers or that of its manual. |
+| A quoted numeric default of `TEXT` | Stays: metadata with the same meaning. |
+| `SET @v = NULL` keeps a numeric type*; privileges that views skip*; a prefix after a phrase*; `BIT_XOR` over `NULL`s* | Stay: faults of MariaDB that depend on unrelated earlier statements, on the order of terms, or that widen access. |
+
+## `docs/queries.md`
+
+| Difference | Verdict |
+|---|---|
+| Plans, `EXPLAIN` and statistics | Stay: they change timing and the undefined order of rows. |
+| Locks; buffered locking reads | Stay: they change waits. |
+| Limits | Stay: errors. The limit of recursive iterations is MariaDB's, with its warning. |

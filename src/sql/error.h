@@ -197,6 +197,7 @@ enum class ErrorNumber : std::uint16_t {
   kForeignKeyOnGeneratedColumn = 1905,
   kGeneratedColumnValueIgnored = 1906,
   kDataOverflow = 1916,
+  kBadData = 1918,
   kConnectionKilled = 1927,
   kRecursionLimitReached = 1931,
   kIsView = 1965,

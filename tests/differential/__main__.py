@@ -10,7 +10,9 @@ from multiprocessing import Pool
 from pathlib import Path
 
 from differential.arbiter import MySqlServer
-from differential.runner import Endpoint, Report, run_seed
+from differential.client import Endpoint
+from differential.runner import Report, run_seed
+from differential.scenarios import SCENARIOS
 from harness import Cluster, MariaDb
 
 
@@ -32,6 +34,8 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=100, help="number of seeds")
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--prepared", action="store_true", help="use the binary protocol")
+    parser.add_argument("--scenario", choices=[scenario.name for scenario in SCENARIOS],
+                        help="generate only this kind of statement")
     parser.add_argument("--show-known", action="store_true", help="print known differences too")
     parser.add_argument("--mysqld", type=Path, help="MySQL's server, to ask about each difference")
     arguments = parser.parse_args()
@@ -39,7 +43,8 @@ def main() -> int:
     total = Report()
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="differential-")))
-        run = partial(run_seed, *start_servers(stack, directory), is_prepared=arguments.prepared)
+        run = partial(run_seed, *start_servers(stack, directory), is_prepared=arguments.prepared,
+                      scenario_name=arguments.scenario)
         if arguments.mysqld:
             mysql = stack.enter_context(closing(MySqlServer(arguments.mysqld, directory / "mysql")))
             run = partial(run, mysql_socket=mysql.socket_path)
@@ -51,7 +56,7 @@ def main() -> int:
             for difference in report.known_differences if arguments.show_known else ():
                 print(f"[{difference.category}] {difference}", flush=True)
     print(f"{total.statement_counts.total()} statements, {total.error_count} expected errors, "
-          f"{total.row_count} rows, {len(total.differences)} differences")
+          f"{total.row_count} rows, {total.dump_count} dumps, {len(total.differences)} differences")
     print(", ".join(f"{name}: {count}" for name, count in total.statement_counts.most_common()))
     known_counts = Counter((known.category, known.verdict) for known in total.known_differences)
     for (rule, verdict), count in sorted(known_counts.items()):

@@ -1,6 +1,6 @@
 import pytest
 
-from differential.runner import Endpoint
+from differential.client import Endpoint
 from harness import Account, MariaDb
 
 

@@ -8,6 +8,8 @@ from differential.outcome import Outcome, Row
 from differential.statement import Statement
 
 COLLATION_ERRORS = {1267, 1270, 1271}
+ACCESS_ERRORS = {1142, 1143, 1356}
+CHILD_DUPLICATE_ERROR = 1761
 KEY_ERRORS = {1062, 1451, 1452}
 CONVERSION_ERRORS = {1062, 1264, 1265, 1292, 1406}
 ZERO_DATE_AND_NULL = re.compile(r"(\w+\.\w+)(?= (=|<=>) '0000-00-00'.*\1 IS NULL| IS NULL.*\1 "
@@ -42,8 +44,6 @@ def explain_row(statement: Statement, expected: Row, actual: Row) -> Optional[st
         return None
     if result and re.fullmatch(rb"-0[0:.]*", result) and actual[0] == result[1:]:
         return "negative zero"
-    if template.startswith("STR_TO_DATE") and (result, actual[0]) == (b"2020-02-30", None):
-        return "STR_TO_DATE of February 30"
     if template.startswith(("DATE_FORMAT", "EXTRACT")) and any(
             ZERO_MONTH.match(operand or b"") for operand in operands):
         return "week of a date in month 0"
@@ -69,6 +69,10 @@ def explain_difference(statement: Statement, expected: Outcome, actual: Outcome)
     errors = {expected.error_number, actual.error_number}
     if errors <= KEY_ERRORS or (statement.category == "alter" and errors <= CONVERSION_ERRORS):
         return "several errors apply"
+    if expected.error_number == CHILD_DUPLICATE_ERROR and "key 'PRIMARY'" in actual.error_message:
+        return "several errors apply"
+    if errors <= ACCESS_ERRORS:
+        return "error number of a denied access"
     excess_count = expected.affected_row_count - actual.affected_row_count
     if (errors == {None} and "ON DUPLICATE KEY" in statement.sql and statement.category == "insert"
             and 0 < excess_count <= statement.sql.count("), (") + 1):  # At most 1 per row.

@@ -105,7 +105,8 @@ def find_difference(statement: Statement, expected: Outcome, actual: Outcome) ->
         return (f"error {expected.error_number} {expected.error_message} != "
                 f"{actual.error_number} {actual.error_message}")
     # MariaDB counts the rows of an ALTER TABLE only if its algorithm happens to copy them.
-    if statement.category != "alter" and expected.affected_row_count != actual.affected_row_count:
+    is_alteration = statement.sql.startswith("ALTER TABLE")
+    if not is_alteration and expected.affected_row_count != actual.affected_row_count:
         return f"affected rows {expected.affected_row_count} != {actual.affected_row_count}"
     if expected.type_families != actual.type_families:
         return f"types {expected.type_families} != {actual.type_families}"

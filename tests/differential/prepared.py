@@ -100,20 +100,29 @@ def read_result(connection: Any) -> Outcome:
     return make_result_outcome(fields, tuple(rows))
 
 
+def prepare_statement(connection: Any, sql: str) -> bytes:
+    """Returns the statement's id."""
+    connection._execute_command(COMMAND.COM_STMT_PREPARE, sql.encode())
+    statement_id, column_count, parameter_count = connection._read_packet().read_struct("<x4sHH")
+    read_fields(connection, parameter_count)
+    read_fields(connection, column_count)
+    return bytes(statement_id)
+
+
+def execute_statement(connection: Any, statement_id: bytes, literals: list[str]) -> Outcome:
+    connection._execute_command(
+        COMMAND.COM_STMT_EXECUTE,
+        struct.pack("<4sBI", statement_id, 0, 1) + encode_parameters(literals))
+    return read_result(connection)
+
+
 def run_prepared(connection: Any, sql: str) -> Outcome:
     has_parameters = sql.startswith(("SELECT", "WITH", "INSERT", "REPLACE", "UPDATE", "DELETE"))
     text, literals = extract_parameters(sql) if has_parameters else (sql, [])
     statement_id: Optional[bytes] = None
     try:
-        connection._execute_command(COMMAND.COM_STMT_PREPARE, text.encode())
-        header = connection._read_packet()
-        statement_id, column_count, parameter_count = header.read_struct("<x4sHH")
-        read_fields(connection, parameter_count)
-        read_fields(connection, column_count)
-        connection._execute_command(
-            COMMAND.COM_STMT_EXECUTE,
-            struct.pack("<4sBI", statement_id, 0, 1) + encode_parameters(literals))
-        return read_result(connection)
+        statement_id = prepare_statement(connection, text)
+        return execute_statement(connection, statement_id, literals)
     except pymysql.Error as error:
         return make_error_outcome(error)
     finally:

@@ -2,49 +2,42 @@
 
 import re
 from collections import Counter
-from contextlib import contextmanager
-from dataclasses import dataclass, field
+from contextlib import closing, contextmanager
+from dataclasses import dataclass, field, replace
 from itertools import takewhile
 from pathlib import Path
 from random import Random
 from typing import Iterator, Optional
 
 from differential.arbiter import get_verdict, run_on_copy
+from differential.client import Client, Endpoint
+from differential.dumps import find_dump_differences
 from differential.known_differences import explain_difference
 from differential.outcome import Outcome, find_difference, run_statement
 from differential.prepared import run_prepared
 from differential.queries import QueryGenerator
 from differential.relations import RelationGenerator
+from differential.scenario import ScenarioGenerator
+from differential.scenarios import SCENARIOS
 from differential.schema import Table, generate_collation, generate_table
 from differential.statement import SCAN_MARKER, Statement
 from differential.writes import WriteGenerator, check_definition
-from harness.sql import Connection, open_connection
+from harness.sql import Connection
 
 OVERFLOW_ERROR = 1690
 # MySQL gets a copy of MariaDB's tables, so it cannot judge a write or the rows after one.
 NOT_ASKED = "MySQL was not asked"
 TABLE_COUNT = 3
 STATEMENTS_PER_SEED = 500
-TABLE_REFERENCE = re.compile(r"(FROM|JOIN) \(?t\d( a\d+)?")
+SCENARIO_PROBABILITY = 0.3  # That a template of a scenario follows one of those statements.
+TEMPLATES_PER_SCENARIO_SEED = 150
+TABLE_REFERENCE = re.compile(r"(FROM|JOIN) \(?(t\d|events)( a\d+)?")
 WITHOUT_REWRITES = (
     "SET STATEMENT join_cache_level = 0, optimizer_switch = 'semijoin=off,materialization=off,"
     "derived_merge=off,derived_with_keys=off,subquery_cache=off,exists_to_in=off,"
     "index_condition_pushdown=off,condition_pushdown_for_derived=off,table_elimination=off,"
     "split_materialized=off' FOR "
 )
-
-
-@dataclass(frozen=True)
-class Endpoint:
-    """A login on a loopback port that may create databases."""
-
-    port: int
-    user: str
-    password: str
-
-    def connect(self, database: Optional[str] = None) -> Connection:
-        return open_connection(self.port, self.user, self.password, database, conv={},
-                               use_unicode=False, charset="utf8mb4")
 
 
 @dataclass(frozen=True)
@@ -74,6 +67,7 @@ class Report:
     statement_counts: Counter[str] = field(default_factory=Counter)  # By category.
     error_count: int = 0  # Statements that MariaDB rejected.
     row_count: int = 0
+    dump_count: int = 0  # Final states that were dumped and reloaded.
     known_differences: list[Difference] = field(default_factory=list)  # By rule, as `category`.
     differences: list[Difference] = field(default_factory=list)
 
@@ -81,11 +75,12 @@ class Report:
         self.statement_counts += other.statement_counts
         self.error_count += other.error_count
         self.row_count += other.row_count
+        self.dump_count += other.dump_count
         self.known_differences += other.known_differences
         self.differences += other.differences
 
 
-def generate_statements(seed: int) -> Iterator[Statement]:
+def generate_statements(seed: int, scenarios: list[ScenarioGenerator]) -> Iterator[Statement]:
     """Later statements depend on whether the caller has called each `on_success`."""
     random = Random(seed)
     collation = generate_collation(random)
@@ -100,24 +95,52 @@ def generate_statements(seed: int) -> Iterator[Statement]:
         yield writes.generate_initial_rows(table)
     relations = RelationGenerator(random)
     yield from relations.generate_tables(collation)
+    for scenario in scenarios:
+        yield from scenario.generate_setup()
     generators = (queries.generate, writes.generate, relations.generate)
     for generate in random.choices(generators, (15, 4, 1), k=STATEMENTS_PER_SEED):
         yield generate()
+        if random.random() < SCENARIO_PROBABILITY:
+            yield from random.choice(scenarios).generate_statements()
+    yield Statement("COMMIT", "session")
+
+
+def generate_scenario_statements(scenario: ScenarioGenerator) -> Iterator[Statement]:
+    yield from scenario.generate_setup()
+    for _ in range(TEMPLATES_PER_SCENARIO_SEED):
+        yield from scenario.generate_statements()
 
 
 class SeedRunner:
-    def __init__(self, seed: int, oracle: Connection, subject: Connection,
-                 mysql_socket: Optional[Path] = None, is_prepared: bool = False) -> None:
+    def __init__(self, seed: int, oracle: Client, subject: Client,
+                 mysql_socket: Optional[Path] = None) -> None:
         self._seed = seed
         self._oracle = oracle
         self._subject = subject
         self._mysql_socket = mysql_socket
-        self._run_sql = run_prepared if is_prepared else run_statement
         self.report = Report()
 
-    def run(self) -> None:
-        """Stops at a difference in a write, after which the servers' states may differ."""
-        for index, statement in enumerate(generate_statements(self._seed)):
+    def run(self, scenario_name: Optional[str] = None) -> None:
+        """Runs every kind of statement, or only those of one scenario."""
+        scenarios = [
+            ScenarioGenerator(Random(f"{self._seed} {scenario.name}"), scenario,
+                              self._oracle.database)
+            for scenario in SCENARIOS if scenario_name in (None, scenario.name)]
+        if self._compare_statements(generate_scenario_statements(scenarios[0]) if scenario_name
+                                    else generate_statements(self._seed, scenarios)):
+            self.report.dump_count += 1
+            self.report.differences += [
+                Difference(self._seed, self.report.statement_counts.total(), "dump", step,
+                           description, NOT_ASKED)
+                for step, description in find_dump_differences(self._oracle, self._subject)]
+        for scenario in scenarios:
+            for statement in scenario.generate_teardown():
+                for client in (self._oracle, self._subject):
+                    client.get_connection().query(statement.sql)
+
+    def _compare_statements(self, statements: Iterator[Statement]) -> bool:
+        """Returns False at a difference in a write, after which the servers' states may differ."""
+        for index, statement in enumerate(statements):
             self.report.statement_counts[statement.category] += 1
             for step in (statement, *statement.checks):
                 mismatch, rule = self._classify_mismatch(step)
@@ -126,18 +149,20 @@ class SeedRunner:
                 shown = statement if statement.checks else mismatch.statement
                 differences = self.report.known_differences if rule else self.report.differences
                 differences.append(Difference(
-                    self._seed, index, rule or shown.category, shown.sql, mismatch.description,
+                    self._seed, index, rule or shown.category, str(shown), mismatch.description,
                     NOT_ASKED if statement.checks else self._ask_mysql(mismatch)))
                 if statement.checks and not rule:
-                    return
+                    return False
+        return True
 
     def _ask_mysql(self, mismatch: Mismatch) -> str:
         """The verdict is evidence for the reader; it never makes a difference pass."""
         statement = mismatch.statement
-        if not self._mysql_socket or not statement.sql.startswith(("SELECT", "WITH")):
+        if not self._mysql_socket or statement.session or not statement.is_repeatable():
             return NOT_ASKED
-        outcome = run_on_copy(self._mysql_socket, self._oracle,
-                              lambda copy: self._run_sql(copy, statement.sql))
+        run_sql = run_prepared if self._oracle.is_prepared else run_statement
+        outcome = run_on_copy(self._mysql_socket, self._oracle.get_connection(),
+                              lambda copy: run_sql(copy, statement.sql))
         return get_verdict(statement, outcome, mismatch.expected, mismatch.actual)
 
     def _classify_mismatch(self, statement: Statement) -> tuple[Optional[Mismatch], Optional[str]]:
@@ -152,9 +177,9 @@ class SeedRunner:
 
     def _find_mismatch(self, *statements: Statement) -> Optional[Mismatch]:
         for statement in statements:
-            expected = self._run_sql(self._oracle,
-                                     statement.sql.replace(SCAN_MARKER, "OR RAND() < 0"))
-            actual = self._run_sql(self._subject, statement.sql)
+            expected = self._oracle.run_statement(
+                replace(statement, sql=statement.sql.replace(SCAN_MARKER, "OR RAND() < 0")))
+            actual = self._subject.run_statement(statement)
             self.report.error_count += expected.error_number is not None
             self.report.row_count += len(expected.rows)
             if statement.on_success and expected.error_number is None:
@@ -168,13 +193,13 @@ class SeedRunner:
         if {mismatch.expected.error_number, mismatch.actual.error_number} != {None, OVERFLOW_ERROR}:
             return False
         agreeing = takewhile(lambda reduction: reduction is not mismatch.statement, reductions)
-        return any(self._run_sql(self._oracle, reduction.sql).error_number == OVERFLOW_ERROR
+        return any(self._oracle.run_statement(reduction).error_number == OVERFLOW_ERROR
                    for reduction in agreeing)
 
     def _explain(self, mismatch: Mismatch) -> Optional[str]:
         """MariaDB's answer can depend on its plan. One that it gives in another plan counts."""
         statement = mismatch.statement
-        if statement.sql.startswith(("SELECT", "WITH")):
+        if statement.is_repeatable():
             without_indexes = TABLE_REFERENCE.sub(r"\g<0> USE INDEX ()", statement.sql)
             alternatives = {
                 "MariaDB agrees without rewrites": WITHOUT_REWRITES + statement.sql,
@@ -182,13 +207,26 @@ class SeedRunner:
                 "MariaDB agrees on stored operands": statement.equivalent_sql,
             }
             for explanation, sql in alternatives.items():
-                if sql and not find_difference(statement, self._run_sql(self._oracle, sql),
-                                               mismatch.actual):
+                if sql and not find_difference(
+                        statement, self._oracle.run_statement(replace(statement, sql=sql)),
+                        mismatch.actual):
                     return explanation
-            if self._run_sql is run_prepared and not find_difference(
-                    statement, run_statement(self._oracle, statement.sql), mismatch.actual):
+            connection = self._oracle.get_connection(statement.session)
+            if self._oracle.is_prepared and not statement.parameters and not find_difference(
+                    statement, run_statement(connection, statement.sql), mismatch.actual):
                 return "MariaDB agrees in the text protocol"
         return explain_difference(statement, mismatch.expected, mismatch.actual)
+
+
+@contextmanager
+def open_clients(
+    oracle: Endpoint, subject: Endpoint, name: str, is_prepared: bool = False
+) -> Iterator[tuple[Client, Client]]:
+    """The databases' name starts with the account's, as do the names of the logins made from it."""
+    database = f"{subject.user}_{name}"
+    with closing(Client(oracle, database, is_prepared)) as oracle_client:
+        with closing(Client(subject, database, is_prepared)) as subject_client:
+            yield oracle_client, subject_client
 
 
 @contextmanager
@@ -196,23 +234,17 @@ def open_databases(
     oracle: Endpoint, subject: Endpoint, name: str
 ) -> Iterator[tuple[Connection, Connection]]:
     """Yields a connection to a new, empty database on each server."""
-    with oracle.connect() as oracle_connection, subject.connect() as subject_connection:
-        connections = (oracle_connection, subject_connection)
-        for connection in connections:
-            connection.query(f"DROP DATABASE IF EXISTS {name}")
-            connection.query(f"CREATE DATABASE {name}")
-            connection.select_db(name)
-        yield connections
-        for connection in connections:
-            connection.query(f"DROP DATABASE {name}")
+    with open_clients(oracle, subject, name) as (oracle_client, subject_client):
+        yield oracle_client.get_connection(), subject_client.get_connection()
 
 
-def run_seed(oracle: Endpoint, subject: Endpoint, seed: int,
-             mysql_socket: Optional[Path] = None, is_prepared: bool = False) -> Report:
-    with open_databases(oracle, subject, f"differential_{seed}") as connections:
-        runner = SeedRunner(seed, *connections, mysql_socket, is_prepared)
+def run_seed(oracle: Endpoint, subject: Endpoint, seed: int, mysql_socket: Optional[Path] = None,
+             is_prepared: bool = False, scenario_name: Optional[str] = None) -> Report:
+    # With a fixed width, the database patterns of one seed match no other seed's databases.
+    with open_clients(oracle, subject, f"{seed:09}", is_prepared) as clients:
+        runner = SeedRunner(seed, *clients, mysql_socket)
         try:
-            runner.run()
+            runner.run(scenario_name)
         except Exception as error:
             raise RuntimeError(f"seed {seed} failed: {error}") from error
     return runner.report

@@ -26,3 +26,16 @@ class Statement:
     template: str = ""
     equivalent_sql: Optional[str] = None
     on_success: Optional[Callable[[], None]] = None
+    session: str = ""  # Statements with equal values share a connection.
+    login: Optional[str] = None  # If set, it runs on a new connection; the password is the name.
+    parameters: tuple[str, ...] = ()  # The literals to bind, if it is a prepared statement.
+
+    def __str__(self) -> str:
+        prefix = f"AS {self.login}: " if self.login else ""
+        suffix = f" BIND {' | '.join(self.parameters)}" if self.parameters else ""
+        return prefix + self.sql + suffix
+
+    def is_repeatable(self) -> bool:
+        """Whether it is a query of the main login that changes nothing."""
+        return (self.sql.startswith(("SELECT", "WITH")) and not self.login
+                and ":=" not in self.sql and " INTO @" not in self.sql)

@@ -3,8 +3,9 @@
 import pytest
 
 from differential import data
+from differential.client import Endpoint
 from differential.outcome import find_difference, run_statement
-from differential.runner import Endpoint, open_databases
+from differential.runner import open_databases
 from differential.statement import Statement
 
 STRINGS = {

@@ -2,8 +2,9 @@
 
 import pytest
 
+from differential.client import Endpoint
 from differential.outcome import find_difference, run_statement
-from differential.runner import Endpoint, open_databases
+from differential.runner import open_databases
 from differential.statement import Statement
 
 # Statements are separated by "; " or by a line break.

@@ -8,7 +8,7 @@ import pymysql
 import pytest
 from pymysql.constants import COMMAND
 
-from differential.runner import Endpoint
+from differential.client import Endpoint
 
 # A step that is not expected to block may take any time, so this cannot fail a slow machine.
 BLOCKING_SECONDS = 0.25

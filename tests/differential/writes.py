@@ -16,6 +16,7 @@ MAX_ID = 24
 SESSION_STATEMENTS = (
     "SET sql_mode = ''", "SET sql_mode = DEFAULT", "SET sql_mode = DEFAULT",
     "SET sql_mode = 'STRICT_ALL_TABLES,NO_UNSIGNED_SUBTRACTION'", "SET time_zone = '+02:00'",
+    "SET time_zone = 'Europe/Berlin'",
     "SET time_zone = '+00:00'", "BEGIN", "COMMIT", "ROLLBACK", "SAVEPOINT s", "ROLLBACK TO s",
 )
 

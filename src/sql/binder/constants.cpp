@@ -1,5 +1,6 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/expression/call.h"
+#include "sql/types/ascii.h"
 
 // Literals, parameters, variables and the types of casts.
 namespace tenantdb::sql {
@@ -26,6 +27,8 @@ class UserVariableNode final : public Expression {
   TypedValue evaluate_typed(EvaluationContext& context) const override {
     TypedValue current = get_host(context).get_user_variable(name_);
     current.value = current.value.copy_to(*context.arena);
+    current.type.is_variable_text = true;
+    if (current.type.is_floating() && type().is_integer()) current.type.scale = 0;
     return current;
   }
 
@@ -36,7 +39,7 @@ class UserVariableNode final : public Expression {
 class UserVariableAssignmentNode final : public Expression {
  public:
   UserVariableAssignmentNode(std::string_view name, const ExpressionPtr& value)
-      : Expression(ExpressionKind::kUserVariable, keep_decimal_digits(value->type()), {value},
+      : Expression(ExpressionKind::kUserVariable, get_result_type(value->type()), {value},
                    Volatility::kPerCall),
         name_(name) {}
 
@@ -47,6 +50,11 @@ class UserVariableAssignmentNode final : public Expression {
   }
 
  private:
+  static Type get_result_type(Type type) {
+    if (type.is_floating()) type.coercibility = Coercibility::kImplicit;
+    return keep_decimal_digits(std::move(type));
+  }
+
   std::string name_;
 };
 
@@ -173,8 +181,12 @@ Type StatementBinder::make_general_type(Value value) const {
 ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& variable, Scope& scope) {
   plan_.is_cacheable = false;  // The variable's present type is part of the plan.
   if (variable.assigned_value != nullptr) {
-    return std::make_shared<UserVariableAssignmentNode>(variable.name,
-                                                        bind(*variable.assigned_value, scope));
+    const ExpressionPtr value = bind(*variable.assigned_value, scope);
+    if (value->type().id != TypeId::kNull) {
+      assigned_collations_[ascii::to_lower(variable.name)] =
+          value->type().is_uuid() ? nullptr : value->type().collation;
+    }
+    return std::make_shared<UserVariableAssignmentNode>(variable.name, value);
   }
   if (file_ != nullptr &&
       std::ranges::any_of(file_->fields, [&](const InsertPlan::File::Field& field) {
@@ -184,16 +196,17 @@ ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& varia
                                               Volatility::kPerCall);
   }
   const TypedValue current = context_.host.get_user_variable(variable.name);
-  const Type& type = current.type;
   const bool may_change = input_.text.find(":=") != std::string_view::npos;
-  // A variable that this statement is the first to assign is read as text.
-  const bool is_text = type.is_temporal() || (type.id == TypeId::kNull && may_change);
-  Type result = is_text ? make_string_type(TypeId::kLongText, *context_.typing.connection_collation)
-                        : make_variable_type(type);
+  Type result = make_variable_type(current.type);
+  const auto assigned = assigned_collations_.find(ascii::to_lower(variable.name));
+  if (result.is_string() && assigned != assigned_collations_.end()) {
+    result.collation = assigned->second ? assigned->second : context_.typing.connection_collation;
+  }
   if (!may_change && current.value.kind() == ValueKind::kString &&
       current.value.as_string().find('.') == std::string_view::npos) {
     result.text_fraction = TextFraction::kNone;
   }
+  result.is_variable_text = true;
   return std::make_shared<UserVariableNode>(
       variable.name, result, may_change ? Volatility::kPerCall : Volatility::kPerStatement);
 }

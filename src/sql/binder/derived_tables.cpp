@@ -337,7 +337,7 @@ NamedTable& StatementBinder::add_materialized_table(Source source,
     column.type.is_nullable |= join.is_nullable;
     column.type.is_hex_literal = column.type.is_boolean = column.type.is_extracted_json = false;
     column.type.is_temporal_text = column.type.is_current_time = false;
-    column.type.prints_value_digits = false;
+    column.type.prints_value_digits = column.type.is_variable_text = false;
     if (column.type.has_collation()) column.type.coercibility = Coercibility::kImplicit;
     auto node = std::make_shared<SlotNode>(slot++, column.type);
     table.columns.push_back({std::move(column), std::move(node)});

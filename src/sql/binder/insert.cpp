@@ -44,10 +44,11 @@ InsertPlan StatementBinder::bind_insert(const ast::InsertStatement& statement) {
 
 const NamedTable& StatementBinder::bind_insert_table(const ast::InsertStatement& statement,
                                                      InsertPlan& insert) {
+  const bool reads_columns = !statement.returning.empty() || !statement.on_duplicate_key.empty();
   const auto access =
       static_cast<std::uint8_t>(kAccessInsert | (statement.is_replace ? kAccessDelete : 0) |
                                 (statement.on_duplicate_key.empty() ? 0 : kAccessUpdate) |
-                                (statement.returning.empty() ? 0 : kAccessSelect));
+                                (reads_columns ? kAccessSelect : 0));
   // A view is bound as in FROM, into a block that never runs, to map its columns to a base table.
   QueryBlock block;
   Scope scope{.block = &block};

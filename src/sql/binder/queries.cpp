@@ -130,7 +130,10 @@ void StatementBinder::unify_set_operation(Query& root) {
   for (std::size_t column = 0; column < root.columns.size(); ++column) {
     std::vector<Type> types;
     for (const Query* operand : operands) types.push_back(operand->columns[column].type);
-    columns.push_back({.name = root.columns[column].name, .type = unify_types(types, "UNION")});
+    Type type = unify_types(types, "UNION");
+    if (type.id == TypeId::kNull)
+      type = make_string_type(TypeId::kChar, get_bin_collation(Charset::kBinary));
+    columns.push_back({.name = root.columns[column].name, .type = std::move(type)});
   }
   convert_columns(root, columns);
 }

@@ -80,6 +80,15 @@ bool contains_node(const ast::Expression& expression, bool (*predicate)(const as
          });
 }
 
+bool reads_any_column(ast::List<ast::Assignment> assignments) {
+  return std::ranges::any_of(assignments, [](const ast::Assignment& assignment) {
+    return contains_node(*assignment.value, [](const ast::Expression& node) {
+      return node.kind == ast::ExpressionKind::kColumn ||
+             node.kind == ast::ExpressionKind::kSubquery;
+    });
+  });
+}
+
 bool is_aggregate_call(const ast::Expression& expression) {
   const auto* call = expression.try_as<ast::Call>();
   return call != nullptr && call->window == nullptr && is_aggregate_name(call->name);

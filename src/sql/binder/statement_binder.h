@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
+#include <map>
 #include <string>
 #include <utility>
 
@@ -155,7 +156,7 @@ class StatementBinder {
   Source& add_source(Source source, const JoinContext& join);
 
   // virtual_columns.cpp
-  // Makes the VIRTUAL columns of `table` that depend on the time zone read their expressions.
+  // Makes the VIRTUAL columns of `table` that depend on the session read their expressions.
   void recompute_virtual_columns(NamedTable& table, const Source& source, bool is_nullable);
 
   // derived_tables.cpp
@@ -253,6 +254,8 @@ class StatementBinder {
   // Set where the value of a literal can show in a result's names or types.
   bool pins_literals_ = false;
   std::deque<NamedTable> named_tables_;
+  // The collation of the latest bound assignment to each user variable, by lower-case name.
+  std::map<std::string, const Collation*> assigned_collations_;
   std::vector<const QueryBlock*> slot_owners_;
   std::vector<const Table*> open_views_;
 

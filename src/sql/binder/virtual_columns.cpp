@@ -1,28 +1,13 @@
 // A VIRTUAL column is stored with its row, as the writing session computed it. One that depends on
-// the time zone is computed again for each reader.
+// the time zone, the clock or the session is computed again for each reader.
 
-#include <algorithm>
-
+#include "sql/binder/column_dependencies.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/expression/call.h"
 #include "sql/parser/parser.h"
 
 namespace tenantdb::sql {
 namespace {
-
-bool is_from_unixtime(const ast::Expression& node) {
-  const auto* call = node.try_as<ast::Call>();
-  return call != nullptr && call->name == "from_unixtime";
-}
-
-// Whether the tree has a TIMESTAMP value or one of `recomputed_columns`.
-bool reads_instant(const ExpressionPtr& node, const ExpressionList& recomputed_columns) {
-  return node->type().id == TypeId::kTimestamp ||
-         std::ranges::count(recomputed_columns, node) != 0 ||
-         std::ranges::any_of(node->arguments(), [&](const ExpressionPtr& argument) {
-           return reads_instant(argument, recomputed_columns);
-         });
-}
 
 Value convert_to_column(const Arguments& arguments) {
   Diagnostics ignored_warnings;
@@ -37,8 +22,7 @@ Value convert_to_column(const Arguments& arguments) {
 
 void StatementBinder::recompute_virtual_columns(NamedTable& table, const Source& source,
                                                 bool is_nullable) {
-  ExpressionList recomputed_columns;
-  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+  for (const std::uint32_t index : list_session_dependent_columns(*source.definition)) {
     const ColumnDefinition& definition = source.definition->columns[index];
     if (!definition.is_generated() || definition.is_declared_stored ||
         definition.is_index_expression()) {
@@ -49,10 +33,6 @@ void StatementBinder::recompute_virtual_columns(NamedTable& table, const Source&
     Scope scope{.relation = &relation, .clause = Clause::kAssignment};
     const ast::Expression& syntax = parse_expression(definition.generated_expression, arena_);
     ExpressionList arguments = {bind(syntax, scope)};
-    if (definition.type.id != TypeId::kTimestamp && !contains_node(syntax, is_from_unixtime) &&
-        !reads_instant(arguments.front(), recomputed_columns)) {
-      continue;
-    }
     // The key of a row that an outer join has added is NULL, which makes the function NULL.
     if (is_nullable) {
       arguments.insert(arguments.begin(),
@@ -61,7 +41,6 @@ void StatementBinder::recompute_virtual_columns(NamedTable& table, const Source&
     NamedColumn& column = table.columns[index];
     column.expression = make_function(column.description.type, std::move(arguments),
                                       convert_to_column, {.volatility = Volatility::kPerRow});
-    recomputed_columns.push_back(column.expression);
   }
 }
 

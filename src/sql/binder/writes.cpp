@@ -130,7 +130,8 @@ ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
   plan_.is_ignore = statement.is_ignore;
   ModifyPlan modify{.block = create_block("PRIMARY")};
   Scope scope{.block = modify.block.get()};
-  const bool reads_columns = statement.where != nullptr || !is_single_table(*statement.tables);
+  const bool reads_columns = statement.where != nullptr || !is_single_table(*statement.tables) ||
+                             reads_any_column(statement.assignments);
   const Relation relation =
       bind_from(*statement.tables, {.scope = scope,
                                     .nest = modify.block->join.nest,

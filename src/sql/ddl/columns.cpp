@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/binder/column_dependencies.h"
 #include "sql/ddl/names.h"
 #include "sql/parser/printer.h"
 #include "sql/session/session_context.h"
@@ -140,27 +141,6 @@ bool is_current_timestamp(const ast::Expression& expression, const Type& type) {
          digits->value >= std::to_string(type.scale) && digits->value <= "6";
 }
 
-bool is_deterministic(const ast::Call& call) {
-  constexpr std::string_view kNames =
-      " connection_id curdate current_date current_time current_timestamp current_user curtime"
-      " database found_rows get_lock is_free_lock is_used_lock last_insert_id localtime"
-      " localtimestamp now rand release_all_locks release_lock row_count schema session_user sleep"
-      " sysdate system_user user utc_date utc_time utc_timestamp uuid uuid_short version ";
-  return kNames.find(fmt::format(" {} ", call.name)) == std::string_view::npos &&
-         (call.name != "unix_timestamp" || !call.arguments.empty());
-}
-
-bool uses_time_locale(const ast::Call& call) {
-  if (call.name != "date_format" || call.arguments.size() != 2) {
-    return call.name == "dayname" || call.name == "monthname";
-  }
-  const auto* format = call.arguments[1]->try_as<ast::Literal>();
-  return format == nullptr ||
-         std::ranges::any_of(std::array{"%M", "%b", "%W", "%a"}, [format](const char* specifier) {
-           return format->value.find(specifier) != std::string_view::npos;
-         });
-}
-
 bool is_signed_literal(const ast::Expression& expression) {
   const auto* call = expression.try_as<ast::Call>();
   const ast::Expression& operand =
@@ -232,7 +212,9 @@ std::string print_table_expression(SessionContext& context, const ast::Expressio
       throw_error(ErrorNumber::kSubqueryNotAllowed,
                   "A table's definition cannot contain a subquery");
     }
-    if (must_be_deterministic && !is_deterministic(*call)) {
+    const bool has_side_effect =
+        call->name.ends_with("_lock") || call->name == "release_all_locks" || call->name == "sleep";
+    if (has_side_effect || (must_be_deterministic && !is_deterministic(*call))) {
       throw_error(ErrorNumber::kExpressionNotAllowed,
                   "Function or expression '{}' cannot be used in a table's definition", node.text);
     }
@@ -290,7 +272,7 @@ ColumnDefinition make_column(SessionContext& context, const ast::ColumnDefinitio
   column.comment = syntax.comment;
   column.is_invisible = syntax.is_invisible;
   if (syntax.generated_value != nullptr) {
-    column.generated_expression = print_generated_expression(context, *syntax.generated_value);
+    column.generated_expression = print_table_expression(context, *syntax.generated_value, false);
     column.is_declared_stored = syntax.is_stored;
   }
   set_default(context, column, syntax.default_value);

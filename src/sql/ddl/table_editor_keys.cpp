@@ -7,6 +7,7 @@
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/names.h"
+#include "sql/ddl/stored_expressions.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/session/session_context.h"
 
@@ -242,6 +243,7 @@ TableDraft TableEditor::apply_key_changes(ast::List<Change> changes) {
   }
   update_index_expressions();
   normalize_indexes(context_, definition_);
+  validate_volatile_columns(definition_);
   context_.get_executor().validate_expressions(definition_, context_.make_statement_context());
   return std::move(draft_);
 }

@@ -233,14 +233,18 @@ class InsertRunner {
   }
 
   // MySQL replaces a row by an update if it conflicts in the last unique index and has no children,
-  // and then does not count a row that stays the same as deleted.
+  // and InnoDB then does not count a row that stays the same as deleted.
   bool is_replaced_in_place(const TableWriter::Conflict& conflict, const StoredRow& existing) {
     const Table& table = editor_.writer().table();
     const std::vector<IndexDefinition>& indexes = table.definition->indexes;
-    return table.child_tables.empty() &&
+    for (std::size_t column = 0; column < columns_.size(); ++column) {
+      if (!columns_[column].is_generated() &&
+          !are_identical(existing.values[column], editor_.row()[column]))
+        return false;
+    }
+    return table.definition->engine == TableEngine::kInnoDb && table.child_tables.empty() &&
            std::none_of(indexes.begin() + conflict.index + 1, indexes.end(),
-                        [](const IndexDefinition& index) { return index.is_unique(); }) &&
-           std::ranges::equal(existing.values, editor_.row(), are_identical);
+                        [](const IndexDefinition& index) { return index.is_unique(); });
   }
 
   void update_existing_row(const StoredRow& existing) {

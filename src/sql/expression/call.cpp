@@ -113,6 +113,7 @@ double Arguments::get_double(std::size_t index) const {
 }
 
 Decimal Arguments::get_decimal(std::size_t index) const {
+  if (node.type().is_integer()) return to_decimal(values[index], get_type(index), context);
   return to_decimal(get_original(index), get_original_type(index), context);
 }
 

@@ -226,10 +226,14 @@ ExpressionPtr build_comparison(const Call& call) {
   Type domain = get_comparison_domain(call.factory, call.arguments, call.name,
                                       comparison.accepts_less == comparison.accepts_greater);
   // Unlike IN and BETWEEN, these operators round a user variable to its static type's scale.
-  if (domain.id == TypeId::kDecimal) domain.scale = 0;
+  const bool rounds_variables =
+      domain.id == TypeId::kDecimal && std::exchange(domain.scale, 0) != 0;
   // Unlike IN, BETWEEN and LIKE, these operators see the string inside a JSON_EXTRACT result.
   Call unquoted = call;
   for (ExpressionPtr& operand : unquoted.arguments) {
+    if (rounds_variables && operand->has_dynamic_type() && operand->type().is_integer()) {
+      operand = call.factory.make_conversion(operand, domain);
+    }
     if (operand->type().is_extracted_json && domain.is_string())
       operand = call.factory.make_call("json_unquote", {operand});
   }

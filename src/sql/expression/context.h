@@ -33,6 +33,8 @@ class SessionAccess {
   virtual const Locale& get_time_locale() const = 0;  // @@lc_time_names
   virtual std::uint64_t get_max_recursive_iterations() const = 0;
 
+  // Reads the clock, in microseconds since 1970. A repeated statement gets a later time.
+  virtual std::int64_t read_wall_time() const = 0;
   // A statement that is repeated after a failover gets the same results from both.
   virtual std::uint64_t generate_random() = 0;
   virtual void generate_secret_bytes(std::span<char> output) = 0;

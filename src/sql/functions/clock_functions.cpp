@@ -19,16 +19,22 @@ ExpressionPtr build_current(const Call& call) {
                 kMaxFractionDigits);
   }
   const bool is_utc = call.name.starts_with("utc_");
+  const bool reads_clock = call.name == "sysdate";
   Type type = get_temporal_result(Id, static_cast<int>(*scale));
-  type.is_current_time = Id == TypeId::kDatetime && !is_utc;
-  return make_function(type, {}, [is_utc](const Arguments& arguments) {
-    const EvaluationContext& context = arguments.context;
-    std::int64_t now =
-        truncate_fraction(from_unix_microseconds(context.start_time), arguments.node.type().scale);
-    if (!is_utc) now = context.time_zone->to_local(now);
-    if (Id == TypeId::kTime) return Value::from_time(now - truncate_to_date(now));
-    return Value::from_datetime(Id == TypeId::kDate ? truncate_to_date(now) : now);
-  });
+  type.is_current_time = Id == TypeId::kDatetime && !is_utc && !reads_clock;
+  return make_function(
+      type, {},
+      [is_utc, reads_clock](const Arguments& arguments) {
+        const EvaluationContext& context = arguments.context;
+        std::int64_t now =
+            truncate_fraction(from_unix_microseconds(reads_clock ? context.session->read_wall_time()
+                                                                 : context.start_time),
+                              arguments.node.type().scale);
+        if (!is_utc) now = context.time_zone->to_local(now);
+        if (Id == TypeId::kTime) return Value::from_time(now - truncate_to_date(now));
+        return Value::from_datetime(Id == TypeId::kDate ? truncate_to_date(now) : now);
+      },
+      {.volatility = reads_clock ? Volatility::kPerCall : Volatility::kPerStatement});
 }
 
 ExpressionPtr build_unix_timestamp(const Call& call) {
@@ -93,7 +99,7 @@ Value convert_time_zone(const Arguments& arguments) {
   const std::int64_t utc = from->to_utc(arguments.values[0].as_integer());
   const std::int64_t instant = to_unix_microseconds(utc);
   return instant >= kMicrosecondsPerSecond && is_timestamp_range(instant)
-             ? Value::from_datetime(to->to_local(utc))
+             ? Value::from_datetime(to->to_local(from_unix_microseconds(instant)))
              : arguments.values[0];
 }
 

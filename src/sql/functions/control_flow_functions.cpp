@@ -103,7 +103,7 @@ Type get_extremum_type(const Call& call) {
     return get_temporal_result(id, scale);
   }
   if (std::ranges::any_of(types, &Type::is_numeric) &&
-      std::ranges::any_of(types, &Type::has_collation)) {
+      !std::ranges::all_of(types, &Type::is_numeric)) {
     return get_double_result();
   }
   const Type unified = unify_types(types, call.name);
@@ -126,7 +126,10 @@ ExpressionPtr build_extremum(const Call& call) {
       const int order = compare_values(value, result, arguments.node.type().collation);
       if (order * direction > 0) result = value;
     }
-    return result;
+    const bool is_invalid =
+        result.kind() == ValueKind::kDatetime &&
+        is_forbidden_day(unpack_datetime(result.as_integer()), arguments.context.sql_mode);
+    return is_invalid ? Value() : result;
   });
 }
 
@@ -204,6 +207,22 @@ ExpressionPtr ExpressionFactory::make_case(ExpressionPtr operand, ExpressionList
   arguments.insert(arguments.end(), results.begin(), results.end());
   return std::make_shared<CaseExpression>(std::move(type), std::move(arguments), selector_count,
                                           std::move(matcher));
+}
+
+ExpressionPtr skip_incomplete_dates(const ExpressionPtr& operand) {
+  const Type& type = operand->type();
+  if ((type.id != TypeId::kDate && type.id != TypeId::kDatetime) ||
+      dynamic_cast<const CoalesceExpression*>(operand.get()) == nullptr) {
+    return operand;
+  }
+  ExpressionList dates;
+  for (const ExpressionPtr& date : operand->arguments()) {
+    dates.push_back(make_function(
+        make_nullable(type), {skip_incomplete_dates(date)}, [](const Arguments& arguments) {
+          return arguments.get_civil_time(0).has_zero_in_date() ? Value() : arguments.values[0];
+        }));
+  }
+  return std::make_shared<CoalesceExpression>(make_nullable(type), std::move(dates));
 }
 
 FunctionTable get_control_flow_functions() {

@@ -55,7 +55,7 @@ Value add_interval(const Arguments& arguments, IntervalUnit unit, int sign, int 
   const IntervalFields fields = get_interval_fields(unit);
   std::optional<ParsedTemporal> result =
       read_temporal_or_warn(arguments.values[0], arguments.get_type(0), false, arguments.context);
-  if (!result) return {};
+  if (!result || is_forbidden_day(result->time, arguments.context.sql_mode)) return {};
   if (result->id != TypeId::kTime && !check_complete_date(result->time, arguments.context)) {
     return {};
   }
@@ -264,7 +264,7 @@ ExpressionPtr ExpressionFactory::make_date_add(ExpressionPtr date, ExpressionPtr
     scale = std::min(get_numeric_scale(call.get_type(1)), kMaxFractionDigits);
   }
   Type type = get_temporal_text_result(call);
-  if (scale == 0) type.text_fraction = TextFraction::kOfArguments;
+  type.text_fraction = scale == 0 ? TextFraction::kOfArguments : TextFraction::kPossible;
   if (source.is_temporal()) {
     const bool keeps_type = source.id == TypeId::kTime ||
                             (source.id == TypeId::kDate && fields.last <= IntervalFields::kDay);
@@ -280,7 +280,7 @@ ExpressionPtr ExpressionFactory::make_date_add(ExpressionPtr date, ExpressionPtr
 ExpressionPtr ExpressionFactory::make_timestamp_diff(IntervalUnit unit, ExpressionPtr start,
                                                      ExpressionPtr end) const {
   const Call call{*this, "timestampdiff", {std::move(start), std::move(end)}};
-  return convert_temporal_arguments(call, TypeId::kDatetime, {0, 1})
+  return convert_complete_dates(call, {0, 1})
       .build(make_nullable(get_integer_result(21)),
              [fields = get_interval_fields(unit)](const Arguments& arguments) {
                const CivilTime from = arguments.get_civil_time(0);

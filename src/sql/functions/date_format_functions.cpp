@@ -156,8 +156,9 @@ class FormattedDateParser {
       if (time_.hour < 1 || time_.hour > 12) return std::nullopt;
       time_.hour = time_.hour % 12 + (is_afternoon_ ? 12 : 0);
     }
-    if (time_.month > 12 || time_.day > get_days_in_month(time_.year, time_.month) ||
-        time_.hour > 23 || time_.minute > 59 || time_.second > 59) {
+    // Applications use the 31st of any month as an upper bound.
+    if (time_.month > 12 || time_.day > 31 || time_.hour > 23 || time_.minute > 59 ||
+        time_.second > 59) {
       return std::nullopt;
     }
     if (week_ && (weekday_ < 0 || *week_ > 53)) return std::nullopt;

@@ -14,7 +14,9 @@ enum class PartInput : std::uint8_t { kAnyDate, kCompleteDate, kTime };
 
 ExpressionPtr build_part(const Call& call, PartInput input, GetPart get_part) {
   const TypeId id = input == PartInput::kTime ? TypeId::kTime : TypeId::kDatetime;
-  return convert_temporal_arguments(call, id).build(
+  const Call converted = input == PartInput::kCompleteDate ? convert_complete_dates(call)
+                                                           : convert_temporal_arguments(call, id);
+  return converted.build(
       make_nullable(get_integer_result(call.name == "to_seconds" ? 12 : 8)),
       [input, get_part](const Arguments& arguments) {
         const CivilTime time = arguments.get_civil_time(0);
@@ -54,18 +56,18 @@ std::int64_t count_seconds(const CivilTime& time) {
 
 ExpressionPtr build_week(const Call& call) {
   const bool includes_year = call.name == "yearweek";
-  return convert_temporal_arguments(call, TypeId::kDatetime)
-      .build(make_nullable(get_integer_result(6)),
-             [includes_year](const Arguments& arguments) {
-               if (arguments.is_null(0)) return Value();
-               const CivilTime date = arguments.get_civil_time(0);
-               if (!check_complete_date(date, arguments.context)) return Value();
-               const bool has_mode = arguments.size() > 1 && !arguments.is_null(1);
-               const int mode = has_mode ? static_cast<int>(arguments.get_bits(1) & 7) : 0;
-               const WeekOfYear week = get_week(date, includes_year ? mode | 2 : mode);
-               return Value::from_integer((includes_year ? week.year * 100 : 0) + week.week);
-             },
-             {.accepts_null = true});
+  return convert_complete_dates(call).build(
+      make_nullable(get_integer_result(6)),
+      [includes_year](const Arguments& arguments) {
+        if (arguments.is_null(0)) return Value();
+        const CivilTime date = arguments.get_civil_time(0);
+        if (!check_complete_date(date, arguments.context)) return Value();
+        const bool has_mode = arguments.size() > 1 && !arguments.is_null(1);
+        const int mode = has_mode ? static_cast<int>(arguments.get_bits(1) & 7) : 0;
+        const WeekOfYear week = get_week(date, includes_year ? mode | 2 : mode);
+        return Value::from_integer((includes_year ? week.year * 100 : 0) + week.week);
+      },
+      {.accepts_null = true});
 }
 
 // Unlike WEEK, this accepts an incomplete date.
@@ -91,12 +93,11 @@ Value get_name(std::string_view Locale::*names, int index, const Arguments& argu
 }
 
 ExpressionPtr build_day_name(const Call& call) {
-  return convert_temporal_arguments(call, TypeId::kDatetime)
-      .build(get_name_result(call), [](const Arguments& arguments) {
-        const CivilTime date = arguments.get_civil_time(0);
-        if (!check_complete_date(date, arguments.context)) return Value();
-        return get_name(&Locale::weekday_names, get_weekday(date), arguments);
-      });
+  return convert_complete_dates(call).build(get_name_result(call), [](const Arguments& arguments) {
+    const CivilTime date = arguments.get_civil_time(0);
+    if (!check_complete_date(date, arguments.context)) return Value();
+    return get_name(&Locale::weekday_names, get_weekday(date), arguments);
+  });
 }
 
 ExpressionPtr build_month_name(const Call& call) {

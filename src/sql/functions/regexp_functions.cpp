@@ -55,6 +55,13 @@ std::string get_error_message(int error) {
   return reinterpret_cast<const char*>(message);
 }
 
+// MariaDB ignores case under every uca1400 collation. Those without padding stand for MySQL's here.
+bool ignores_case(const Collation& collation) {
+  const std::string_view name = collation.name;
+  return !collation.is_case_sensitive() ||
+         (name.find("_uca1400_") != name.npos && name.find("_nopad_") == name.npos);
+}
+
 // The length of the escape, quoted text, comment, class or single byte that starts `pattern`.
 std::size_t get_token_length(std::string_view pattern, bool is_in_class = false) {
   const auto find_end = [pattern](std::string_view terminator) {
@@ -98,7 +105,7 @@ class Regexp {
     if (code_ && pattern == pattern_) return;
     const std::uint32_t options =
         (collation.charset == Charset::kBinary ? 0 : PCRE2_UTF | PCRE2_UCP) |
-        (collation.is_case_sensitive() ? 0 : PCRE2_CASELESS) | PCRE2_NEVER_BACKSLASH_C;
+        (ignores_case(collation) ? PCRE2_CASELESS : 0) | PCRE2_NEVER_BACKSLASH_C;
     int error = 0;
     PCRE2_SIZE error_offset = 0;
     code_.reset(pcre2_compile(get_code_units(pattern), pattern.size(), options | PCRE2_AUTO_CALLOUT,

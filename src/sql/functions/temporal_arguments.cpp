@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/types/ascii.h"
 #include "sql/types/numeric.h"
 
 namespace tenantdb::sql {
@@ -25,15 +26,42 @@ Call convert_temporal_arguments(const Call& call, TypeId id,
   return converted;
 }
 
+Call convert_complete_dates(const Call& call, std::initializer_list<std::size_t> indexes) {
+  Call converted = call;
+  for (std::size_t index : indexes) {
+    converted.arguments[index] = skip_incomplete_dates(call.arguments[index]);
+  }
+  return convert_temporal_arguments(converted, TypeId::kDatetime, indexes);
+}
+
 namespace {
+
+// Whether a string literal in the tree has the separator of a date or time between two digits.
+bool has_temporal_literal(const Expression& node) {
+  const auto constant = node.type().is_string() ? node.inspect_constant() : std::nullopt;
+  const std::string_view text = constant && !constant->is_null() ? constant->as_string() : "";
+  for (std::size_t index = 1; index + 1 < text.size(); ++index) {
+    const bool is_separator = text[index] == '-' || text[index] == '/' || text[index] == ':';
+    if (is_separator && ascii::is_digit(text[index - 1]) && ascii::is_digit(text[index + 1]))
+      return true;
+  }
+  return std::ranges::any_of(node.arguments(), [](const ExpressionPtr& argument) {
+    return has_temporal_literal(*argument);
+  });
+}
 
 bool may_have_fraction(const Expression& operand) {
   const Type& type = operand.type();
   if (!type.is_string()) return type.scale != 0;
   if (const std::optional<Value> constant = operand.inspect_constant()) {
-    return constant->is_null() || constant->as_string().find('.') != std::string_view::npos;
+    return constant->is_null() ||
+           constant->as_string().find_first_of(".%") != std::string_view::npos;
   }
-  if (type.text_fraction != TextFraction::kOfArguments || operand.arguments().empty()) {
+  // MariaDB evaluates a constant to count its digits. A function of text adds no decimal point.
+  const bool follows_arguments = type.text_fraction == TextFraction::kOfArguments ||
+                                 (type.text_fraction == TextFraction::kUnknown &&
+                                  operand.is_statement_constant() && has_temporal_literal(operand));
+  if (!follows_arguments || operand.arguments().empty()) {
     return type.text_fraction != TextFraction::kNone;
   }
   return std::ranges::any_of(operand.arguments(), [](const ExpressionPtr& argument) {
@@ -52,9 +80,7 @@ int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_tim
     if (parsed && parsed->time.day <= get_days_in_month(parsed->time.year, parsed->time.month))
       return parsed->scale;
   }
-  if (!constant && type.text_fraction != TextFraction::kPossible &&
-      !may_have_fraction(*call.arguments[index]))
-    return 0;
+  if (!constant && type.is_string() && !may_have_fraction(*call.arguments[index])) return 0;
   return std::min(get_numeric_scale(type), kMaxFractionDigits);
 }
 

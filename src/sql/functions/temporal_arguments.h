@@ -9,6 +9,12 @@ namespace tenantdb::sql {
 Call convert_temporal_arguments(const Call& call, TypeId id,
                                 std::initializer_list<std::size_t> indexes = {0});
 
+// The same with kDatetime, for a function that needs a month and a day.
+Call convert_complete_dates(const Call& call, std::initializer_list<std::size_t> indexes = {0});
+// If `operand` is COALESCE or IFNULL of dates, returns one that skips those with a zero month or
+// day.
+ExpressionPtr skip_incomplete_dates(const ExpressionPtr& operand);
+
 // The fractional second digits of an argument. Those of a literal string are counted.
 int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_time);
 

@@ -28,10 +28,12 @@ Duration to_duration(double seconds) {
 
 // As in MySQL, a variable keeps only the class of its value's type.
 Type widen_variable_type(Value value, const Type& type) {
-  switch (value.kind()) {
+  const ValueKind kind =
+      value.is_null() && type.is_numeric() ? type.get_value_kind() : value.kind();
+  switch (kind) {
     case ValueKind::kInteger:
     case ValueKind::kUnsigned:
-      return make_integer_type(TypeId::kBigInt, value.kind() == ValueKind::kUnsigned);
+      return make_integer_type(TypeId::kBigInt, kind == ValueKind::kUnsigned);
     case ValueKind::kDouble:
       return make_floating_type();
     case ValueKind::kDecimal:

@@ -305,7 +305,7 @@ class Assignment {
     const Value uuid = to_uuid(value_, from_, context_, false);
     if (!uuid.is_null()) return uuid;
     warn_incorrect(ErrorNumber::kTruncatedWrongValue, "uuid");
-    return Value::from_string(kNilUuid);
+    return to_.is_nullable ? Value() : Value::from_string(kNilUuid);
   }
 
   Value convert_to_string() const {
@@ -314,6 +314,11 @@ class Assignment {
       const Type bytes_type = make_string_type(TypeId::kChar, *to_.collation, kUuidBytes);
       const Value bytes = convert_value(value_, from_, bytes_type, context_);
       return Assignment(bytes, bytes_type, to_, target_, context_).convert();
+    }
+    // Unlike a column, a computed double does not keep its fixed number of fractional digits.
+    if (from_.id == TypeId::kDouble && from_.scale != kFloatingScale &&
+        from_.coercibility == Coercibility::kNumeric) {
+      return Assignment(value_, make_floating_type(), to_, target_, context_).convert();
     }
     const bool is_rounded =
         from_.is_floating() && from_.scale == kFloatingScale && !to_.is_large_object();

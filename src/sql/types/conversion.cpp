@@ -21,7 +21,13 @@ void warn_truncated(std::string_view target, Value value, const Type& type,
 // Warns unless a number, which took `length` bytes, and white space are all of the string.
 void check_consumed(std::string_view target, std::size_t length, Value value, const Type& type,
                     const ConversionContext& context) {
-  if (length == 0 || !ascii::skip_spaces(value.as_string().substr(length)).empty()) {
+  if (type.is_variable_text) {
+    if (length == 0 && target == "DECIMAL") {
+      context.warn(ErrorNumber::kBadData,
+                   fmt::format("Encountered illegal value '{}' when converting to DECIMAL",
+                               describe_value(value, type, context)));
+    }
+  } else if (length == 0 || !ascii::skip_spaces(value.as_string().substr(length)).empty()) {
     warn_truncated(target, value, type, context);
   }
 }
@@ -83,7 +89,10 @@ Value convert_to_datetime(Value value, const Type& from, TypeId to,
   if (from.id == to) return value;
   const std::optional<std::int64_t> local = to_datetime(value, from, context);
   if (!local) return {};
-  if (to == TypeId::kTimestamp) return Value::from_datetime(context.time_zone->to_utc(*local));
+  if (to == TypeId::kTimestamp) {
+    if (is_forbidden_day(unpack_datetime(*local), context.sql_mode)) return {};
+    return Value::from_datetime(context.time_zone->to_utc(*local));
+  }
   return Value::from_datetime(to == TypeId::kDate ? truncate_to_date(*local) : *local);
 }
 
@@ -183,10 +192,7 @@ std::optional<ParsedTemporal> read_temporal(Value value, const Type& type, bool 
     const Decimal number = to_decimal(value, type, context);
     result = prefers_time ? parse_time(number) : parse_datetime(number);
   }
-  if (result && !context.sql_mode.has(SqlMode::kAllowInvalidDates) &&
-      result->time.day > get_days_in_month(result->time.year, result->time.month)) {
-    return std::nullopt;
-  }
+  if (result && is_forbidden_day(result->time, context.sql_mode)) return std::nullopt;
   return result;
 }
 
@@ -215,6 +221,11 @@ std::int64_t get_packed_datetime(const ParsedTemporal& temporal, const Conversio
 bool is_forbidden_date(const CivilTime& time, SqlMode mode) {
   if (!time.has_zero_in_date()) return false;
   return mode.has(pack_datetime(time) == 0 ? SqlMode::kNoZeroDate : SqlMode::kNoZeroInDate);
+}
+
+bool is_forbidden_day(const CivilTime& time, SqlMode mode) {
+  return time.day > get_days_in_month(time.year, time.month) &&
+         !mode.has(SqlMode::kAllowInvalidDates);
 }
 
 std::optional<std::int64_t> to_datetime(Value value, const Type& type,

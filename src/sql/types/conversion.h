@@ -56,6 +56,8 @@ std::optional<ParsedTemporal> read_temporal_or_warn(Value value, const Type& typ
 std::int64_t get_packed_datetime(const ParsedTemporal& temporal, const ConversionContext& context);
 // Whether NO_ZERO_DATE or NO_ZERO_IN_DATE forbids the date.
 bool is_forbidden_date(const CivilTime& time, SqlMode mode);
+// Whether the day is past the end of its month, and ALLOW_INVALID_DATES is not set.
+bool is_forbidden_day(const CivilTime& time, SqlMode mode);
 // The integer, decimal or double that a value of a type other than a string is in arithmetic.
 Value to_number(Value value, const Type& type, const ConversionContext& context);
 // A value's text for a message: at most 128 characters of valid UTF-8.

@@ -55,8 +55,9 @@ enum class Coercibility : std::uint8_t {
 // The scale of FLOAT and DOUBLE without (M,D).
 inline constexpr std::uint8_t kFloatingScale = 39;
 
-// Whether a computed string can have fractional seconds when it is read as a time.
-enum class TextFraction : std::uint8_t { kPossible, kNone, kOfArguments };
+// Whether a computed string can have fractional seconds when it is read as a time. kUnknown means
+// kOfArguments for a constant and kPossible otherwise.
+enum class TextFraction : std::uint8_t { kUnknown, kPossible, kNone, kOfArguments };
 
 struct Type {
   TypeId id = TypeId::kNull;
@@ -70,9 +71,11 @@ struct Type {
   bool hides_zero_fraction = false;  // A DATETIME(6) that is printed without ".000000".
   // A DECIMAL that is printed with each value's own scale, or a BIT that is printed as a number.
   bool prints_value_digits = false;
-  bool has_json_check = false;   // A text column with CHECK (JSON_VALID(column)).
+  bool has_json_check = false;  // A text column with CHECK (JSON_VALID(column)).
+  bool is_variable_text =
+      false;                     // A user variable, whose numeric prefix is read without a warning.
   bool is_current_time = false;  // NOW(), whose instant is known even if its local time repeats.
-  TextFraction text_fraction = TextFraction::kPossible;
+  TextFraction text_fraction = TextFraction::kUnknown;
   Coercibility coercibility = Coercibility::kImplicit;
   std::uint8_t scale = 0;  // Fractional digits of a number or of seconds.
   // Display width of integers, FLOAT and DOUBLE; precision of DECIMAL; bits of BIT; characters of

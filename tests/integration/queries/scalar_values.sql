@@ -17,3 +17,10 @@ SELECT - INTERVAL 2 MONTH + '2024-04-30' + INTERVAL 1 DAY, + INTERVAL 1 DAY + DA
 CREATE TABLE documents (checked LONGTEXT CHECK (JSON_VALID(checked)), plain LONGTEXT);
 INSERT INTO documents VALUES ('[1]', '[1]');
 SELECT JSON_ARRAY(checked, plain), JSON_ARRAYAGG(checked), JSON_SET('{}', '$.a', checked) FROM documents;
+CREATE TABLE logins (id UUID, latest DATE, first DATE);
+INSERT IGNORE INTO logins VALUES ('', '0000-00-00', '2021-02-10');
+SELECT id, DATEDIFF(COALESCE(latest, first), '2021-01-01'), DAYNAME(IFNULL(latest, first)), TIMESTAMPDIFF(DAY, IFNULL(latest, first), '2022-01-01'), YEAR(IFNULL(latest, first)) FROM logins;
+SELECT STR_TO_DATE('31.2.2021', '%d.%m.%Y') FROM logins WHERE first <= STR_TO_DATE('31.2.2021', '%d.%m.%Y');
+UPDATE logins SET latest = STR_TO_DATE('31.2.2021', '%d.%m.%Y');
+SELECT UNIX_TIMESTAMP(REPLACE('2020/01/01', '/', '-')) - UNIX_TIMESTAMP(TRIM('2019-12-31 ')), TIME(SUBSTR('x10:00:00', 2)) + 0;
+SELECT 'a' COLLATE utf8mb4_uca1400_as_cs REGEXP 'A';

@@ -26,3 +26,15 @@ SELECT day, COUNT(*) FROM visits WHERE day = '2021-07-01' GROUP BY day;
 SELECT events.id, day, hour FROM events LEFT JOIN visits USING (id);
 UPDATE visits SET seconds = hour WHERE day = '2021-07-01';
 SELECT * FROM visits;
+-- A VIRTUAL column may also follow the clock and the locale, unless its stored value could be read.
+CREATE TABLE people (born DATE, age INT AS (TIMESTAMPDIFF(YEAR, born, CURDATE())), weekday TEXT AS (DAYNAME(born)));
+INSERT INTO people (born) VALUES ('2000-01-01');
+SET timestamp = 1900000000, lc_time_names = 'de_DE';
+SELECT * FROM people WHERE age = 30;
+UPDATE people SET born = '2000-01-01';
+ALTER TABLE people ADD KEY (age);
+ALTER TABLE people ADD CHECK (age > 0);
+ALTER TABLE people ADD next_age INT AS (age + 1) STORED;
+ALTER TABLE people ADD locked INT AS (GET_LOCK('a', 0));
+SET timestamp = DEFAULT;
+SELECT SLEEP(0.01), SYSDATE(6) > NOW(6);

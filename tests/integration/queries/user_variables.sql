@@ -38,3 +38,9 @@ EXECUTE copy USING 2, 0.5e0;
 SELECT * FROM copies;
 EXECUTE copy USING @third, DATE '2020-02-29';
 SELECT * FROM copies;
+-- A new variable takes the collation of its first assignment.
+SELECT id, @last = label, @last := label FROM entries, (SELECT @last := '') initial;
+-- Text in a variable becomes a number without a warning, which strict mode would make an error.
+SET @total = '';
+UPDATE entries SET total = (@total := @total + amount) ORDER BY id;
+SELECT total FROM entries ORDER BY id;

@@ -1,0 +1,105 @@
+#include "sql/binder/column_dependencies.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/error.h"
+#include "sql/parser/parser.h"
+#include "sql/parser/printer.h"
+
+namespace tenantdb::sql {
+namespace {
+
+void visit_expression(const std::string& text, const PrintOptions& visitors) {
+  if (text.empty()) return;
+  Arena arena;
+  print_expression(parse_expression(text, arena), visitors);
+}
+
+bool contains_call(const std::string& text, bool (*predicate)(const ast::Call&)) {
+  bool is_called = false;
+  const auto inspect = [&](const ast::Expression& node) {
+    const auto* call = node.try_as<ast::Call>();
+    is_called |= call != nullptr && predicate(*call);
+  };
+  visit_expression(text, {.inspect = inspect});
+  return is_called;
+}
+
+}  // namespace
+
+bool is_deterministic(const ast::Call& call) {
+  constexpr std::string_view kNames =
+      " connection_id curdate current_date current_time current_timestamp current_user curtime"
+      " database found_rows get_lock is_free_lock is_used_lock last_insert_id localtime"
+      " localtimestamp now rand release_all_locks release_lock row_count schema session_user sleep"
+      " sysdate system_user user utc_date utc_time utc_timestamp uuid uuid_short version ";
+  return kNames.find(fmt::format(" {} ", call.name)) == std::string_view::npos &&
+         (call.name != "unix_timestamp" || !call.arguments.empty());
+}
+
+bool uses_time_locale(const ast::Call& call) {
+  if (call.name != "date_format" || call.arguments.size() != 2) {
+    return call.name == "dayname" || call.name == "monthname";
+  }
+  const auto* format = call.arguments[1]->try_as<ast::Literal>();
+  return format == nullptr ||
+         std::ranges::any_of(std::array{"%M", "%b", "%W", "%a"}, [format](const char* specifier) {
+           return format->value.find(specifier) != std::string_view::npos;
+         });
+}
+
+bool calls_time_zone_function(const std::string& text) {
+  return contains_call(text, [](const ast::Call& call) {
+    return call.name == "from_unixtime" || call.name == "unix_timestamp";
+  });
+}
+
+std::set<std::uint32_t> list_used_columns(const std::string& text,
+                                          const TableDefinition& definition) {
+  std::set<std::uint32_t> columns;
+  const auto record_column = [&](const ast::Column& column) {
+    if (const auto index = definition.find_column(column.name)) columns.insert(*index);
+    return std::string();
+  };
+  visit_expression(text, {.map_column = record_column});
+  return columns;
+}
+
+void add_dependent_columns(const TableDefinition& definition, std::set<std::uint32_t>& columns) {
+  // Generated columns are computed in column order, so one pass finds them all.
+  for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
+    for (const std::uint32_t input :
+         list_used_columns(definition.columns[index].generated_expression, definition)) {
+      if (columns.contains(input)) columns.insert(index);
+    }
+  }
+}
+
+std::set<std::uint32_t> list_volatile_columns(const TableDefinition& definition) {
+  const auto is_volatile = [](const ast::Call& call) {
+    return !is_deterministic(call) || uses_time_locale(call);
+  };
+  std::set<std::uint32_t> columns;
+  for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
+    if (contains_call(definition.columns[index].generated_expression, is_volatile))
+      columns.insert(index);
+  }
+  if (!columns.empty()) add_dependent_columns(definition, columns);
+  return columns;
+}
+
+std::set<std::uint32_t> list_session_dependent_columns(const TableDefinition& definition) {
+  std::set<std::uint32_t> columns = list_volatile_columns(definition);
+  for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
+    const ColumnDefinition& column = definition.columns[index];
+    if (column.type.id == TypeId::kTimestamp ||
+        calls_time_zone_function(column.generated_expression)) {
+      columns.insert(index);
+    }
+  }
+  if (!columns.empty()) add_dependent_columns(definition, columns);
+  return columns;
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+
+#include "sql/catalog/definitions.h"
+#include "sql/parser/ast_expression.h"
+
+// Finds what a table's checks and generated columns depend on. An empty text is no expression.
+namespace tenantdb::sql {
+
+// Whether equal arguments give equal results, under one time zone and one lc_time_names.
+bool is_deterministic(const ast::Call& call);
+bool uses_time_locale(const ast::Call& call);
+bool calls_time_zone_function(const std::string& text);
+
+// Returns the indexes of the columns of `definition` that the expression `text` names.
+std::set<std::uint32_t> list_used_columns(const std::string& text,
+                                          const TableDefinition& definition);
+
+// Adds to `columns` the generated columns that depend on them, directly or not.
+void add_dependent_columns(const TableDefinition& definition, std::set<std::uint32_t>& columns);
+
+// Returns the generated columns that are not deterministic or that follow lc_time_names.
+std::set<std::uint32_t> list_volatile_columns(const TableDefinition& definition);
+// Returns the volatile columns, and those whose values depend on the time zone.
+std::set<std::uint32_t> list_session_dependent_columns(const TableDefinition& definition);
+
+}  // namespace tenantdb::sql
