@@ -5,6 +5,7 @@
 
 #include "base/resources/session_meter.h"
 #include "engine/rocksdb/instance.h"
+#include "engine/rocksdb/large_values.h"
 
 namespace tenantdb::engine {
 namespace {
@@ -142,6 +143,11 @@ Result<std::shared_ptr<const Page>> DiskSnapshot::read_page_from_disk(const Page
   options.snapshot = snapshot_;
   options.fill_cache = kind == ScanKind::kInteractive;
   options.ignore_range_deletions = true;
+  if (kind == ScanKind::kInteractive) {
+    options.table_filter = [&request](const rocksdb::TableProperties& properties) {
+      return may_have_key_in(properties, request.range);
+    };
+  }
   TDB_ASSIGN(const std::shared_ptr<const Page> page, scan_page(*instance_, options, request));
   if (kind == ScanKind::kInteractive) {
     return page;

@@ -18,6 +18,7 @@
 #include "base/probe.h"
 #include "base/resources/allocation_sampler.h"
 #include "base/thread_setup.h"
+#include "engine/rocksdb/large_values.h"
 
 namespace tenantdb::engine {
 namespace {
@@ -68,6 +69,7 @@ rocksdb::BlockBasedTableOptions make_table_options(const SharedResources& resour
   options.format_version = 5;
   options.checksum = rocksdb::kXXH3;
   options.block_size = 8192;
+  options.flush_block_policy_factory = make_large_value_block_policy();
   options.block_cache = resources.block_cache;
   options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   // Indexes and filters are paged through the cache, so memory does not grow with an account.
@@ -84,6 +86,7 @@ rocksdb::Options make_options(const SharedResources& resources) {
   static const YieldingFilter yielding_filter;
   rocksdb::Options options;
   options.compaction_filter = &yielding_filter;
+  options.table_properties_collector_factories = {make_large_value_collector()};
   options.create_if_missing = true;
   options.info_log = std::make_shared<NullLogger>();
   options.stats_dump_period_sec = 0;

@@ -296,6 +296,34 @@ TEST_F(EngineTest, OnlyReadsOfItsKeysWaitForAPendingIngestion) {
   EXPECT_EQ(read_value(before, "b1", 1), "flushed");
 }
 
+// Damage shows which reads touch the value's block.
+TEST_F(EngineTest, ReadsOfOtherKeysAvoidTheBlockOfALargeValue) {
+  std::mt19937_64 random(1);
+  std::string large_value(2 << 20, '\0');
+  std::ranges::generate(large_value, std::ref(random));
+  engine_->publish(stage_write("a1", "small"));
+  ingest_files([&](Writer& writer) {
+    writer.write("b1", "small");
+    writer.write("b2", large_value);
+  });
+  const SnapshotFiles snapshot = engine_->create_snapshot_files(root_ + "/copy").value();
+  for (const SnapshotFile& sst : snapshot.files) {
+    if (sst.size > large_value.size()) {
+      const auto file =
+          get_posix_file_system().open_file(root_ + "/data/" + sst.name, {OpenMode::kWrite});
+      (*file)->write_at(sst.size / 2, "damage").value();
+    }
+  }
+  reopen_engine();
+  const Snapshot reopened = engine_->get_snapshot();
+  EXPECT_EQ(read_value(reopened, "b1"), "small");
+  EXPECT_THAT(scan_range(reopened, {"c", "d"}, Direction::kReverse, ScanKind::kInteractive),
+              testing::IsEmpty());
+  EXPECT_TRUE(reopened.open_cursor({"b2", "c"}, Direction::kForward, ScanKind::kInteractive)
+                  ->next()
+                  .has_error(ErrorCode::kCorruption));
+}
+
 TEST_F(EngineTest, DamagedFileIsNamed) {
   for (int index = 0; index < 1000; ++index) {
     engine_->publish(stage_write(std::to_string(index), std::to_string(index * 7919)));
