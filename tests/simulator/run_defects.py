@@ -46,6 +46,12 @@ DEFECTS = [
         "recycle_wal_before_change_log_sync", "src/changelog/log_set.cpp",
         "TDB_TRY(file->sync());", "TDB_TRY(file->get_size());"),
     Defect(
+        "recycle_wal_before_fragment_sync", "src/changelog/fragment_store.cpp",
+        "TDB_TRY(file->sync());", ""),
+    Defect(
+        "read_past_pending_ingestion", "src/engine/snapshot.cpp",
+        "pending != nullptr && pending->get_sequence() <= sequence", "false"),
+    Defect(
         "log_only_one_database", "src/changelog/log_set.cpp",
         "if (record.header.get_index() > log.get_last_index()) {",
         "if (record.header.get_index() > log.get_last_index() &&"

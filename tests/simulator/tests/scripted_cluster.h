@@ -46,6 +46,8 @@ class ScriptedCluster {
   Result<cluster::MoveStatus> move_account(const std::string& account,
                                            const std::string& destination);
   // Through the gateway.
+  Result<void> run_transaction(const std::string& account,
+                               const std::function<Result<void>(txn::Transaction&)>& statement);
   Result<void> insert_key(const std::string& account, const std::string& key,
                           std::size_t value_bytes = 8);
   // On the server's own copy, without any routing.
@@ -72,8 +74,6 @@ class ScriptedCluster {
  private:
   ScriptedCluster(const Scenario& scenario, std::uint64_t seed);
 
-  Result<void> run_transaction(const std::string& account,
-                               const std::function<Result<void>(txn::Transaction&)>& statement);
   std::string generate_bytes(std::size_t byte_count);
 };
 
