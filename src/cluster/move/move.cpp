@@ -27,18 +27,21 @@ Move::Move(const ClusterOptions& options, const AccountRecord& record, TimePoint
       progress_time_(now),
       backoff_(kInitialBackoff) {}
 
-Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination) {
+Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool is_published) {
   wake_time_ = kNoDeadline;
   if (!failure_) {
     failure_ = find_failure(now, destination);
   }
   Step step = Step::kWait;
-  if (!failure_ && destination.following_feed) {
-    step = choose_probe_step(now, *destination.following_feed, destination.feed);
-    wake_time_ = probed_feed_ == destination.following_feed ? kNoDeadline : next_probe_time_;
-  } else {
+  if (failure_ || !destination.following_feed) {
     has_converged_ = false;
     progress_time_ = now;
+  } else if (has_converged_ && !is_published && now < progress_time_ + options_.probe_timeout) {
+    // No fence can follow a probe yet, so rare ones only keep the destination prepared.
+    wake_time_ = progress_time_ + options_.probe_timeout;
+  } else {
+    step = choose_probe_step(now, *destination.following_feed, destination.feed);
+    wake_time_ = probed_feed_ == destination.following_feed ? kNoDeadline : next_probe_time_;
   }
   update_status(now, destination);
   return step;

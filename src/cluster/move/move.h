@@ -32,7 +32,8 @@ class Move {
   // When choose_step() must be called again, if the destination's view does not change.
   TimePoint get_wake_time() const { return wake_time_; }
 
-  Step choose_step(TimePoint now, const ReplicaView& destination);
+  // `is_published`: the destination is the standby.
+  Step choose_step(TimePoint now, const ReplicaView& destination, bool is_published);
   // Call it after each probe, with whether open transactions remain to be sent ahead.
   void record_probe(bool has_unexported_transactions);
   // Counts a fence. Returns whether it may roll back transactions that are too large to carry.

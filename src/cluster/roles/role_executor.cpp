@@ -141,6 +141,7 @@ Result<void> RoleExecutor::attach_feed(std::shared_ptr<IncomingFeed> feed,
   const changelog::Head base = from_wire(attach.base());
   wire::Welcome welcome;
   if (!attach.follows_handover()) {
+    machine_.handle_cutover_end(context_.now(), std::nullopt);
     TDB_ASSIGN(welcome, describe_log(account.get(), base));
   } else if (account && account->get_progress().sequenced == base) {
     account->commit_through(std::min(base.sequence, Sequence{attach.durable()}));

@@ -72,8 +72,9 @@ class RoleMachine {
   // `has_whole_log`: it arrived on the current feed, and the log ends where the source's does.
   // Returns whether the carried transactions continue here.
   bool handle_handover(const AccountRecord& record, bool has_whole_log);
-  // The destination has begun to serve, `delay` after it received the hand-over.
-  void handle_cutover_end(TimePoint arrival_time, Duration delay);
+  // The destination has begun to serve, `delay` after it received the hand-over. Without `delay`,
+  // it has attached in the ordinary way, since the hand-over or its first feed was lost.
+  void handle_cutover_end(TimePoint arrival_time, std::optional<Duration> delay);
   // Requires: the previous command has finished.
   void handle_command(Command command);
   void handle_stop();

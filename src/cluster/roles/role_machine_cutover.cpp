@@ -20,7 +20,8 @@ void RoleMachine::advance_move() {
   if (destination == nullptr) {
     return;
   }
-  const Move::Step step = move_->choose_step(input_.now, *destination);
+  const Move::Step step =
+      move_->choose_step(input_.now, *destination, /*is_published=*/allows_handover(record_));
   wake_time_ = std::min(wake_time_, move_->get_wake_time());
   if (move_->get_failure()) {
     write_record(cancel_move(record_));
@@ -88,9 +89,10 @@ bool RoleMachine::handle_handover(const AccountRecord& record, bool has_whole_lo
   return true;
 }
 
-void RoleMachine::handle_cutover_end(TimePoint arrival_time, Duration delay) {
+void RoleMachine::handle_cutover_end(TimePoint arrival_time, std::optional<Duration> delay) {
   if (cutover_ && state_ != RoleState::kFenced && !std::exchange(cutover_->has_ended, true)) {
-    const Duration round_trip = arrival_time - cutover_->handover_time - delay;
+    const Duration round_trip =
+        delay ? arrival_time - cutover_->handover_time - *delay : Duration::zero();
     move_->record_pause(arrival_time - cutover_->fence_time - round_trip / 2);
   }
 }

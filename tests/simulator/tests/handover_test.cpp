@@ -122,6 +122,7 @@ TEST_P(HandoverTest, WritesResumeWithoutTheDirectoryAfterConnectionsResetAtAnyMe
         writer.stop();
         EXPECT_LT(writer.get_longest_stall(), 500ms);
         EXPECT_TRUE(get_copy_status(cluster, destination).serving);
+        EXPECT_EQ(wait_for_move(cluster).phase, MovePhase::kCompleted);
         EXPECT_EQ(writer.count_missing_keys(), 0);
       };
       ScriptedCluster::run(make_scripted_scenario(3, GetParam()), script);
