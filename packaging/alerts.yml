@@ -22,6 +22,10 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} have no intact copy"}
+      - alert: TenantdbDiskDegraded
+        expr: tenantdb_disk_degraded > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} gives up accounts: its disk is slow or full"}
       - alert: TenantdbCopyQuarantined
         expr: tenantdb_copies_quarantined > 0
         labels: {severity: critical}

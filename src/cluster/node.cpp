@@ -69,6 +69,7 @@ class Node::Implementation final : public Membership::Host {
   RoutePublisher route_publisher;
   MoveTable moves;
   TransferScheduler transfers;
+  DiskMonitor disks;
   TaskGroup tasks;
   ReplicationContext replication;
   FailureDetector detector;
@@ -108,6 +109,8 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       route_publisher(runtime, rpc, routes),
       moves(runtime),
       transfers(runtime, store, options),
+      disks(runtime, file_system, store, identity.data_directory, options,
+            [this] { wake_controllers(); }),
       tasks(runtime),
       replication{.runtime = runtime,
                   .file_system = file_system,
@@ -116,6 +119,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
                   .directory = writer,
                   .addresses = routes.get_addresses(),
                   .transfers = transfers,
+                  .disks = disks,
                   .tasks = tasks,
                   .identity = this->identity,
                   .options = this->options},
@@ -143,6 +147,11 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
   detector.start();
   replica_service.start();
   tasks.spawn("cluster housekeeping", [this] { run_housekeeping(); });
+  tasks.spawn("disk monitor", [this] {
+    while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
+      disks.take_sample();
+    }
+  });
   tasks.spawn("cluster membership", [this] {
     while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
       membership.run_maintenance();
@@ -513,7 +522,8 @@ NodeStatistics Node::get_statistics() const {
   return {.moves = node.moves.get_totals(),
           .sent_bytes = node.replication.sent_bytes,
           .failover_count = node.context.failover_count,
-          .standby_removal_count = node.context.standby_removal_count};
+          .standby_removal_count = node.context.standby_removal_count,
+          .disk_problem = node.disks.describe_problem()};
 }
 
 }  // namespace tenantdb::cluster

@@ -180,6 +180,9 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
   settings.add_duration("replication.disk_timeout", options.disk_timeout, 100ms,
                         "Standbys take over from a server on which one WAL write, of at most 4 "
                         "MiB, takes this long.");
+  settings.add_duration("replication.slow_sync_time", options.slow_sync_time, 1ms,
+                        "A server gives up its accounts and standbys when its WAL syncs keep "
+                        "taking this long, and eight times as long as those of most peers.");
   settings.add_duration("replication.rebuild_delay", options.rebuild_delay, 0s,
                         "How long an owner waits for a lost standby before it copies elsewhere.");
   settings.add_duration("replication.directory_timeout", options.directory_timeout, 10ms,

@@ -212,6 +212,9 @@ json::object Service::describe_status() const {
   if (!node_ || state_ == State::kStarting) {
     return status;
   }
+  if (const std::string problem = node_->get_statistics().disk_problem; !problem.empty()) {
+    status["disk_problem"] = problem;
+  }
   const CopySummary copies =
       summarize_copies(node_->list_copies(), configuration_.cluster.copy_count);
   json::array degraded_accounts;

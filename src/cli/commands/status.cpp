@@ -71,6 +71,13 @@ void print_status_tables(const json::array& servers, json::array degraded_accoun
                {"COMMITS/S", "commits_per_second", CellFormat::kNumber},
                {"FREE DISK", "usable_disk_bytes", CellFormat::kByteCount}},
               servers);
+  for (const json::value& server : servers) {
+    if (const std::string problem = get_text(server.as_object(), "disk_problem");
+        !problem.empty()) {
+      print_line(fmt::format("{} gives up its accounts: {}", get_text(server.as_object(), "name"),
+                             problem));
+    }
+  }
   const std::size_t count = degraded_accounts.size();
   if (count == 0) {
     return;
@@ -137,9 +144,10 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
     print_status_tables(rows, degraded_accounts);
     print_unexplained_copies(std::move(unexplained_copies));
   }
-  const auto failed_count = std::ranges::count_if(
-      degraded_accounts,
-      [](const json::value& account) { return account.at("problem") != "no_standby"; });
+  const auto failed_count =
+      std::ranges::count_if(degraded_accounts, [](const json::value& account) {
+        return account.at("problem") != "no_standby" && account.at("problem") != "damaged";
+      });
   if (options.checks_accounts && failed_count > 0) {
     return make_error(ErrorCode::kUnavailable, "accounts do not serve: count={}", failed_count);
   }

@@ -11,6 +11,7 @@
 #include "cluster/directory/directory_writer.h"
 #include "cluster/directory/records.h"
 #include "cluster/options.h"
+#include "cluster/replication/disk_monitor.h"
 #include "cluster/replication/transfer_scheduler.h"
 #include "net/rpc.h"
 #include "txn/store.h"
@@ -31,6 +32,7 @@ struct ReplicationContext {
   DirectoryWriter& directory;
   AddressBook& addresses;
   TransferScheduler& transfers;
+  DiskMonitor& disks;
   TaskGroup& tasks;
   const ServerIdentity& identity;
   const ClusterOptions& options;

@@ -244,7 +244,9 @@ bool OutgoingFeed::check_stall(Sequence durable, TimePoint now) {
     stall_sequence_ = durable;
     stall_time_ = now;
   }
-  return now - stall_time_ > context_.options.get_feed_timeout();
+  // If all disks are slow, the replica may need a few of this server's syncs to acknowledge.
+  const Duration excess = now - stall_time_ - context_.options.get_feed_timeout();
+  return excess > Duration::zero() && excess > 4 * context_.disks.get_peak_sync_time();
 }
 
 void OutgoingFeed::report_phase(FeedPhase phase, std::string detail) {

@@ -125,6 +125,7 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
     if (const TimePoint now = runtime.now(); now >= send_time) {
       TDB_TRY(context_.check_disk());
       request.set_send_time_ns(now.time_since_epoch().count());
+      *request.mutable_disk() = context_.disks.make_report();
       TDB_TRY(send_message(*stream, request));
       send_time = now + options.heartbeat_interval;
     }
@@ -141,6 +142,7 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
       continue;
     }
     monitor.record_heartbeat();
+    context_.disks.record_report(server, reply.disk());
     answered.set();
     if (now >= update_time) {
       update_time = now + kFeedUpdateInterval - options.heartbeat_interval / 2;

@@ -105,7 +105,9 @@ Result<void> ReplicaService::monitor_heartbeats(net::RpcStream& stream, Incoming
 Result<void> ReplicaService::answer_heartbeat(net::RpcStream& stream,
                                               const wire::Heartbeat& heartbeat, bool is_link_open) {
   TDB_TRY(context_.check_disk());
+  context_.disks.record_report(heartbeat.server(), heartbeat.disk());
   wire::HeartbeatReply reply;
+  *reply.mutable_disk() = context_.disks.make_report();
   reply.set_is_link_open(is_link_open);
   reply.set_draining(context_.is_draining);
   reply.set_send_time_ns(heartbeat.send_time_ns());

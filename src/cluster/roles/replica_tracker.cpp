@@ -70,11 +70,11 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
     poll_feed();
   }
   const bool is_standby = get_role(record, parameters_.replica.server) == CopyRole::kStandby;
-  const bool is_destination = record.move && record.move->destination == parameters_.replica.server;
+  is_destination_ = record.move && record.move->destination == parameters_.replica.server;
   if (feed_) {
-    feed_->set_eager(!is_standby || is_destination);
+    feed_->set_eager(!is_standby || is_destination_);
   }
-  if (is_standby && !is_destination && !status_.has_replay_backlog) {
+  if (is_standby && !is_destination_ && !status_.has_replay_backlog) {
     throttle_ = {};
     tail_bytes_.set_size(0);
     if (status_.phase == FeedPhase::kFollowing) {
@@ -156,6 +156,10 @@ void ReplicaTracker::sample_lag(TimePoint now) {
 
 ReplicaState ReplicaTracker::get_state(bool is_standby) const {
   const ClusterOptions& options = context_.get_options();
+  const std::string& server = get_location().server;
+  if (!is_standby && !is_destination_ && context_.replication.disks.is_peer_degraded(server)) {
+    return ReplicaState::kLost;
+  }
   if (status_.phase == FeedPhase::kFollowing) {
     const bool is_ready = status_.durable >= parameters_.base.sequence &&
                           (is_standby || get_lag_commits() <= kMaxReadyLagCommits);

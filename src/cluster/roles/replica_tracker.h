@@ -51,6 +51,7 @@ class ReplicaTracker {
   FeedStatus status_;
   std::optional<Error> error_;
   bool has_followed_ = false;
+  bool is_destination_ = false;
   TimePoint retry_time_;
   Duration retry_delay_;
   TimePoint following_time_;

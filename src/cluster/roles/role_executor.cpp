@@ -69,6 +69,7 @@ void RoleExecutor::observe() {
   Observation observation{.now = context_.now(),
                           .random_number = context_.replication.runtime.generate_random(),
                           .is_disk_hung = !context_.replication.check_disk().ok(),
+                          .is_standby_degraded = is_standby_degraded(),
                           .departure = find_departure()};
   if (feed_) {
     const std::optional<Sequence> sequence = feed_->get_current_sequence();
@@ -101,10 +102,21 @@ void RoleExecutor::observe() {
   machine_.observe(std::move(observation));
 }
 
+bool RoleExecutor::is_standby_degraded() const {
+  const std::optional<CopyLocation>& standby = machine_.get_record().standby;
+  return standby && context_.replication.disks.is_peer_degraded(standby->server);
+}
+
 Departure RoleExecutor::find_departure() {
+  const DiskMonitor& disks = context_.replication.disks;
+  const bool has_worse_disk = disks.is_degraded() && !is_standby_degraded();
+  // A fence waits for up to two syncs.
+  if (has_worse_disk && 3 * disks.get_peak_sync_time() > context_.get_options().handover_timeout) {
+    return Departure::kByFailover;
+  }
   const bool is_draining = context_.replication.is_draining;
-  if (!replicas_ ||
-      !(is_draining || context_.replication.is_handing_over || copies_.get_replacement_reason())) {
+  if (!replicas_ || !(is_draining || has_worse_disk || context_.replication.is_handing_over ||
+                      copies_.get_replacement_reason())) {
     departure_time_.reset();
     return Departure::kNone;
   }
@@ -208,8 +220,10 @@ void RoleExecutor::perform(const action::WriteRecord& action) {
 }
 
 void RoleExecutor::perform(const action::ChooseServer& action) {
-  start_request([&context = context_, action]() -> Event {
-    return [server = context.peers.choose_peer(action.excluded_servers)](RoleMachine& machine) {
+  std::vector<std::string> excluded_servers = context_.replication.disks.list_degraded_peers();
+  std::ranges::copy(action.excluded_servers, std::back_inserter(excluded_servers));
+  start_request([&context = context_, excluded_servers]() -> Event {
+    return [server = context.peers.choose_peer(excluded_servers)](RoleMachine& machine) {
       machine.handle_server_choice(server);
     };
   });

@@ -50,6 +50,7 @@ class RoleExecutor {
   };
 
   void observe();
+  bool is_standby_degraded() const;
   Departure find_departure();
   // Runs `request` in the background, and dispatches the event that it returns.
   void start_request(std::function<Event()> request);

@@ -15,8 +15,9 @@ namespace tenantdb::cluster {
 // Why an owner should move its account away.
 enum class Departure : std::uint8_t {
   kNone,
-  kToStandby,    // Its server is stopping, or its copy must be rebuilt.
+  kToStandby,    // Its server is stopping, its disk is degraded, or its copy must be rebuilt.
   kToAnyServer,  // Its server is draining.
+  kByFailover,   // Its disk is too slow for a cutover.
 };
 
 // The conditions that the machine does not control, at one moment.
@@ -26,6 +27,7 @@ struct Observation {
   CopyHealth health = CopyHealth::kIntact;  // Of the copy that the record names.
   bool is_synced = true;                    // Its whole log is durable.
   bool is_disk_hung = false;
+  bool is_standby_degraded = false;  // See DiskMonitor.
   Departure departure = Departure::kNone;
 
   bool is_attached = false;       // The owner's feed is open.

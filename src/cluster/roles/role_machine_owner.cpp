@@ -53,7 +53,17 @@ void RoleMachine::advance_owner() {
       return;
     }
   }
-  const OwnerDecision decision = choose_owner_action(make_owner_view());
+  const OwnerView view = make_owner_view();
+  // The standby closes its feed before it serves, so this copy may serve until it learns the
+  // result.
+  if (input_.departure == Departure::kByFailover && view.standby == ReplicaState::kReady &&
+      can_write() && verify_directory()) {
+    const AccountRecord next = promote_standby(record_);
+    return write_record(next, RecordChange::kOther,
+                        fmt::format("left a slow disk: account={} owner={} epoch={}", next.name,
+                                    next.owner.server, to_number(next.epoch)));
+  }
+  const OwnerDecision decision = choose_owner_action(view);
   // Storing the hand-over first shows that the directory accepts writes, before commits come to
   // depend on a third copy.
   if (!record_.is_stored && decision.action != OwnerAction::kRemoveStandby) {
@@ -86,10 +96,10 @@ OwnerView RoleMachine::make_owner_view() {
   if (record_.standby) {
     const ReplicaView* standby = find_standby();
     view.standby = standby != nullptr ? standby->state : ReplicaState::kJoining;
-    view.is_standby_misplaced =
-        view.standby == ReplicaState::kReady && !view.has_move &&
-        (standby->feed.is_peer_draining || (ownership_->reviewed_standby == record_.standby &&
-                                            ownership_->is_reviewed_standby_misplaced));
+    view.is_standby_misplaced = view.standby == ReplicaState::kReady && !view.has_move &&
+                                (standby->feed.is_peer_draining || input_.is_standby_degraded ||
+                                 (ownership_->reviewed_standby == record_.standby &&
+                                  ownership_->is_reviewed_standby_misplaced));
   }
   for (const CopyLocation& location : record_.candidates) {
     if (const ReplicaView* replica = find_replica(location.server)) {

@@ -158,13 +158,72 @@ TEST(FailoverTest, OwnerWhoseDiskHangsIsReplacedAndRejoins) {
   });
 }
 
-TEST(FailoverTest, OwnerWithASlowDiskIsNotReplaced) {
-  ScriptedCluster::run(make_fixed_sync_scenario(2), [](ScriptedCluster& cluster) {
+std::string get_disk_problem(ScriptedCluster& cluster, const std::string& server) {
+  return cluster
+      .call_node(server,
+                 [](Node& node, TimePoint) {
+                   return Result<std::string>(node.get_statistics().disk_problem);
+                 })
+      .value();
+}
+
+// Expects "shop" to reach two copies elsewhere within `timeout`.
+void expect_evacuation(ScriptedCluster& cluster, const std::string& server, Duration timeout) {
+  EXPECT_TRUE(cluster.wait_until(
+      [&] {
+        return cluster.is_converged("shop") &&
+               std::ranges::count(get_copy_servers(cluster.get_record("shop")), server) == 0;
+      },
+      timeout));
+}
+
+TEST(FailoverTest, CopyOnASlowDiskIsReplacedAndTheDiskRecovers) {
+  for (const bool slows_owner : {true, false}) {
+    for (const int sync_milliseconds : {100, 400, 4000}) {
+      SCOPED_TRACE(fmt::format("slows_owner={} sync_ms={}", slows_owner, sync_milliseconds));
+      ScriptedCluster::run(make_fixed_sync_scenario(3), [&](ScriptedCluster& cluster) {
+        cluster.create_account("shop", "s0");
+        const std::string server = slows_owner ? "s0" : cluster.get_record("shop").standby->server;
+        Writer writer(cluster, "shop", 200ms);
+        cluster.get_machine(server).get_disk().set_sync_time_factor(sync_milliseconds);
+        expect_evacuation(cluster, server, 18s);
+        EXPECT_THAT(get_disk_problem(cluster, server), testing::HasSubstr("slower"));
+        writer.stop();
+        EXPECT_EQ(writer.count_missing_keys(), 0);
+        cluster.root.sleep_for(60s);
+        EXPECT_NE(get_disk_problem(cluster, server), "");
+        cluster.get_machine(server).get_disk().set_sync_time_factor(1);
+        EXPECT_TRUE(
+            cluster.wait_until([&] { return get_disk_problem(cluster, server).empty(); }, 60s));
+      });
+    }
+  }
+}
+
+TEST(FailoverTest, AccountLeavesAFullDisk) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.get_machine("s0").get_disk().limit_free_bytes(0);
+    expect_evacuation(cluster, "s0", 15s);
+    EXPECT_TRUE(cluster.insert_key("shop", "key").ok());
+  });
+}
+
+TEST(FailoverTest, NeitherABriefNorAFleetWideSlowdownChangesThePlacement) {
+  ScriptedCluster::run(make_fixed_sync_scenario(3), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
     const cluster::AccountRecord record = cluster.get_record("shop");
-    Writer writer(cluster, "shop", 500ms);
-    cluster.get_machine("s0").get_disk().set_sync_time_factor(4000);
-    cluster.root.sleep_for(60s);
+    Writer writer(cluster, "shop", 200ms);
+    for (int count = 0; count < 10; ++count) {
+      cluster.get_machine("s0").get_disk().set_sync_time_factor(count % 2 == 0 ? 400 : 1);
+      cluster.root.sleep_for(4s);
+    }
+    for (const int factor : {400, 4000, 1}) {
+      for (Machine& machine : cluster.machines) {
+        machine.get_disk().set_sync_time_factor(factor);
+      }
+      cluster.root.sleep_for(60s);
+    }
     writer.stop();
     EXPECT_EQ(cluster.get_record("shop").epoch, record.epoch);
     EXPECT_EQ(writer.get_error_count(), 0);

@@ -1,0 +1,146 @@
+#include "cluster/replication/disk_monitor.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace tenantdb::cluster {
+namespace {
+
+constexpr std::size_t kRecentSampleCount = 10;
+// A peer's sync time counts only while its heartbeats arrive.
+constexpr Duration kSyncTimeLifetime = 1s;
+// A degraded peer soon has no links, and is tried again after this time.
+constexpr Duration kDegradationLifetime = 1min;
+// The time that a write needs at 20 MB/s is the load's, and does not count against the disk.
+constexpr Duration kTransferTimePerByte = 50ns;
+
+}  // namespace
+
+DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, txn::Store& store,
+                         const std::string& data_directory, const ClusterOptions& options,
+                         std::function<void()> on_change)
+    : runtime_(runtime),
+      file_system_(file_system),
+      store_(store),
+      probe_path_(data_directory + "/disk_probe"),
+      on_change_(std::move(on_change)),
+      classifier_(options.slow_sync_time) {}
+
+void DiskMonitor::take_sample() {
+  const txn::StoreStatistics statistics = store_.get_statistics();
+  DiskSample sample{.sync_time = measure_sync_time(statistics),
+                    .usable_bytes = statistics.disk_usable_bytes,
+                    .total_bytes = statistics.disk_total_bytes};
+  std::unique_lock lock(lock_);
+  sync_times_.push_front(sample.sync_time.value_or(Duration::zero()));
+  sync_times_.resize(kRecentSampleCount);
+  for (const auto& [server, peer] : peers_) {
+    if (peer.sync_time > Duration::zero() &&
+        runtime_.now() < peer.report_time + kSyncTimeLifetime) {
+      sample.peer_sync_times.push_back(peer.sync_time);
+    }
+  }
+  lock.unlock();
+  classifier_.add_sample(std::move(sample));
+
+  std::string problem;
+  if (classifier_.is_full()) {
+    problem = fmt::format("the disk is full: usable_bytes={}", statistics.disk_usable_bytes);
+  } else if (classifier_.is_slow()) {
+    problem = fmt::format("the disk is slower than those of its peers: sync_ms={:.0f}",
+                          to_milliseconds(get_peak_sync_time()));
+  }
+  lock.lock();
+  problem_ = problem;
+  lock.unlock();
+  if (is_degraded_.exchange(!problem.empty()) == problem.empty()) {
+    TDB_PROBE("cluster.disk_classification_changed");
+    log_warning("{}", problem.empty() ? "the disk has recovered" : problem);
+    on_change_();
+  }
+}
+
+std::optional<Duration> DiskMonitor::measure_sync_time(const txn::StoreStatistics& statistics) {
+  const txn::StoreStatistics previous = std::exchange(previous_statistics_, statistics);
+  if (const auto sync_count =
+          static_cast<Duration::rep>(statistics.wal_sync_count - previous.wal_sync_count)) {
+    const auto byte_count =
+        static_cast<Duration::rep>(statistics.wal_written_bytes - previous.wal_written_bytes);
+    const Duration total_time =
+        statistics.wal_sync_time - previous.wal_sync_time - byte_count * kTransferTimePerByte;
+    return std::max<Duration>(1us, total_time / sync_count);
+  }
+  if (statistics.wal_write_delay > Duration::zero()) {
+    return statistics.wal_write_delay;
+  }
+  // A server that has given up its accounts writes nothing that could show a recovery.
+  if (classifier_.is_slow()) {
+    if (const Result<Duration> time = runtime_.run_blocking([this] { return probe_disk(); });
+        time.ok()) {
+      return *time;
+    }
+  }
+  return std::nullopt;
+}
+
+Result<Duration> DiskMonitor::probe_disk() {
+  TDB_ASSIGN(const auto file,
+             file_system_.open_file(probe_path_, {.mode = OpenMode::kOpenOrCreate}));
+  const TimePoint start_time = runtime_.now();
+  TDB_TRY(file->write_at(0, "probe"));
+  TDB_TRY(file->sync());
+  return runtime_.now() - start_time;
+}
+
+std::string DiskMonitor::describe_problem() const {
+  const std::lock_guard guard(lock_);
+  return problem_;
+}
+
+Duration DiskMonitor::get_peak_sync_time() const {
+  const std::lock_guard guard(lock_);
+  return sync_times_.empty() ? Duration::zero() : std::ranges::max(sync_times_);
+}
+
+wire::DiskReport DiskMonitor::make_report() const {
+  wire::DiskReport report;
+  report.set_sync_time_ns(get_peak_sync_time().count());
+  report.set_is_degraded(is_degraded_);
+  return report;
+}
+
+void DiskMonitor::record_report(const std::string& server, const wire::DiskReport& report) {
+  std::unique_lock lock(lock_);
+  Peer& peer = peers_[server];
+  const bool has_changed = is_reported_degraded(peer) != report.is_degraded();
+  peer = {runtime_.now(), Duration(report.sync_time_ns()), report.is_degraded()};
+  lock.unlock();
+  if (has_changed) {
+    on_change_();
+  }
+}
+
+bool DiskMonitor::is_reported_degraded(const Peer& peer) const {
+  return peer.is_degraded && runtime_.now() < peer.report_time + kDegradationLifetime;
+}
+
+bool DiskMonitor::is_peer_degraded(const std::string& server) const {
+  const std::lock_guard guard(lock_);
+  const auto peer = peers_.find(server);
+  return peer != peers_.end() && is_reported_degraded(peer->second);
+}
+
+std::vector<std::string> DiskMonitor::list_degraded_peers() const {
+  std::vector<std::string> servers;
+  const std::lock_guard guard(lock_);
+  for (const auto& [server, peer] : peers_) {
+    if (is_reported_degraded(peer)) {
+      servers.push_back(server);
+    }
+  }
+  return servers;
+}
+
+}  // namespace tenantdb::cluster

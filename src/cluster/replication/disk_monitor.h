@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/sync.h"
+#include "cluster/options.h"
+#include "cluster/peer.pb.h"
+#include "cluster/replication/disk_classifier.h"
+#include "txn/store.h"
+
+namespace tenantdb::cluster {
+
+// Knows whether this server's disk and those of its peers are degraded, which means slow or full.
+// Each server classifies its own, and heartbeats carry the results. Thread-safe.
+class DiskMonitor {
+ public:
+  // `on_change` is called when a disk degrades or recovers, and must not suspend.
+  DiskMonitor(Runtime& runtime, FileSystem& file_system, txn::Store& store,
+              const std::string& data_directory, const ClusterOptions& options,
+              std::function<void()> on_change);
+
+  // One task calls it about once a second. It waits for the disk; no other function suspends.
+  void take_sample();
+
+  // Empty unless this server's disk is degraded.
+  std::string describe_problem() const;
+  bool is_degraded() const { return is_degraded_; }
+  // The longest of the last few samples.
+  Duration get_peak_sync_time() const;
+
+  wire::DiskReport make_report() const;
+  void record_report(const std::string& server, const wire::DiskReport& report);
+  bool is_peer_degraded(const std::string& server) const;
+  std::vector<std::string> list_degraded_peers() const;
+
+ private:
+  struct Peer {
+    TimePoint report_time;
+    Duration sync_time{};
+    bool is_degraded = false;
+  };
+
+  std::optional<Duration> measure_sync_time(const txn::StoreStatistics& statistics);
+  Result<Duration> probe_disk();
+  bool is_reported_degraded(const Peer& peer) const;
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  txn::Store& store_;
+  const std::string probe_path_;
+  const std::function<void()> on_change_;
+  std::atomic<bool> is_degraded_ = false;
+  // Only take_sample() uses these two.
+  DiskClassifier classifier_;
+  txn::StoreStatistics previous_statistics_;
+
+  mutable SpinLock lock_;            // Guards the members below.
+  std::deque<Duration> sync_times_;  // Of the last few samples, newest first; 0 without a write.
+  std::string problem_;
+  std::map<std::string, Peer> peers_;
+};
+
+}  // namespace tenantdb::cluster
