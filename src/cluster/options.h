@@ -22,6 +22,10 @@ struct ClusterOptions {
   // An owner removes a standby that has been silent for this long. Below `lease_duration`, so that
   // the owner wins when the two cannot reach each other.
   Duration standby_timeout = 250ms;
+  // Lets one confirmation cover the reads of this much time, and delays each takeover by as long.
+  // That makes reads nearly free. It is off because an owner whose clocks stop then gives stale
+  // reads; turn it on where servers are never suspended. See journal/read-confirmation.md.
+  Duration read_lease{};
   // A disk counts as hung while one WAL write, of at most 4 MiB, has lasted this long. Far above
   // any sync of a disk that is merely overloaded, where a failover would only move the load.
   Duration disk_timeout = 5s;

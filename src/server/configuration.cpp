@@ -177,6 +177,10 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
   settings.add_duration(
       "replication.standby_timeout", options.standby_timeout, 10ms,
       "An owner removes a standby that is silent for this long. Keep it above eight round trips.");
+  settings.add_duration("replication.read_lease", options.read_lease, 0s,
+                        "Reads skip their round trip to the standby for this long after one, and "
+                        "takeovers wait as long. Use 20ms, but only where servers are never "
+                        "suspended: an owner whose clocks stop can then give stale reads.");
   settings.add_duration("replication.disk_timeout", options.disk_timeout, 100ms,
                         "Standbys take over from a server on which one WAL write, of at most 4 "
                         "MiB, takes this long.");

@@ -117,7 +117,10 @@ DEFECTS = [
         "TDB_TRY(shared_.pipeline.confirm_ownership());", ""),
     Defect(
         "confirm_closed_feed", "src/cluster/replication/outgoing_link.cpp",
-        "is_feed_open = answer.is_feed_open();", "is_feed_open = true;"),
+        "if (answer.has_lease_ns()) {", "{"),
+    Defect(
+        "trust_stopped_clock", "src/cluster/options.h",
+        "Duration read_lease{};", "Duration read_lease = 200ms;"),
     Defect(
         "reply_before_read_commit_is_durable", "src/txn/transaction/local_transaction.cpp",
         "if (dependency_ > shared_.engine.get_published_sequence() &&", "if (false &&"),

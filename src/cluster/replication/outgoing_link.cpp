@@ -1,5 +1,7 @@
 #include "cluster/replication/outgoing_link.h"
 
+#include <algorithm>
+
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
@@ -15,7 +17,7 @@ OutgoingLink::OutgoingLink(ReplicationContext& context, std::string server)
       server_(std::move(server)),
       channels_(context.runtime.get_loop_count()) {}
 
-bool OutgoingLink::confirm_feed(FeedId id, TimePoint deadline) {
+std::optional<Duration> OutgoingLink::confirm_feed(FeedId id, TimePoint deadline) {
   Channel& channel = channels_[context_.runtime.get_current_loop_index()];
   std::unique_lock lock(channel.lock);
   if (!channel.stream) {
@@ -25,7 +27,7 @@ bool OutgoingLink::confirm_feed(FeedId id, TimePoint deadline) {
   }
   const std::shared_ptr<net::RpcStream> stream = channel.stream;
   if (!stream) {
-    return false;
+    return std::nullopt;
   }
   Request request;
   wire::Confirmation message;
@@ -38,7 +40,7 @@ bool OutgoingLink::confirm_feed(FeedId id, TimePoint deadline) {
     const std::lock_guard guard(channel.lock);
     channel.requests.erase(message.request_id());
   }
-  return request.is_feed_open;
+  return request.lease;
 }
 
 void OutgoingLink::open_stream(Channel& channel) {
@@ -71,7 +73,10 @@ void OutgoingLink::receive_answers(Channel& channel, net::RpcStream& stream) {
   while (receive_message(stream, answer, context_.runtime.now() + kIdleTimeout).ok()) {
     const std::lock_guard guard(channel.lock);
     if (const auto request = channel.requests.extract(answer.request_id())) {
-      request.mapped()->is_feed_open = answer.is_feed_open();
+      if (answer.has_lease_ns()) {
+        request.mapped()->lease =
+            std::min(Duration(answer.lease_ns()), context_.options.read_lease);
+      }
       request.mapped()->answered.set();
     }
   }

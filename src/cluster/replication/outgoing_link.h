@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,17 +17,17 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
  public:
   OutgoingLink(ReplicationContext& context, std::string server);
 
-  // Returns whether the replica had the feed open at some time during the call. Each event loop has
-  // its own stream, so the requests of one loop iteration share a write, wake no other thread and
-  // never queue behind records. Requires: the replica has accepted the feed.
-  bool confirm_feed(FeedId id, TimePoint deadline);
+  // Returns the read lease if the replica had the feed open at some time during the call. Each
+  // event loop has its own stream, so the requests of one loop iteration share a write, wake no
+  // other thread and never queue behind records. Requires: the replica has accepted the feed.
+  std::optional<Duration> confirm_feed(FeedId id, TimePoint deadline);
   // Fails the waiting confirmations. Requires: the link has failed.
   void close_confirmation_streams();
 
  private:
   struct Request {
     Event answered;
-    bool is_feed_open = false;
+    std::optional<Duration> lease;
   };
 
   struct alignas(64) Channel {

@@ -10,12 +10,22 @@ namespace {
 // A confirmation stream can fail although its link does not.
 constexpr Duration kRetryDelay = 20ms;
 
+// Returns the shortest lease, unless a replica does not confirm.
+std::optional<Duration> confirm_replicas(ReadConfirmer::Replicas replicas, TimePoint deadline) {
+  std::optional<Duration> lease = Duration::max();
+  for (auto replica = replicas.begin(); lease && replica != replicas.end(); ++replica) {
+    lease = std::min(
+        lease, replica->link ? replica->link->confirm_feed(replica->feed, deadline) : std::nullopt);
+  }
+  return lease;
+}
+
 }  // namespace
 
 void ReadConfirmer::set_replicas(Replicas replicas) {
   const std::lock_guard guard(lock_);
   replicas_.swap(replicas);
-  has_replicas_ = !replicas_.empty();
+  lease_deadline_ = replicas_.empty() ? kNoDeadline : TimePoint::min();
   is_connected_ = std::ranges::none_of(replicas_, &Replica::is_disconnected);
   ++change_count_;
   changed_.notify_all();
@@ -39,21 +49,27 @@ bool ReadConfirmer::wait_until_connected(Duration timeout) {
 }
 
 bool ReadConfirmer::confirm_ownership(Duration timeout) {
-  if (!has_replicas_) {
+  const TimePoint lease_deadline = lease_deadline_;
+  if (lease_deadline == kNoDeadline) {
     return true;
   }
-  const TimePoint deadline = runtime_.now() + timeout;
-  const auto confirm_replica = [deadline](const Replica& replica) {
-    return replica.link && replica.link->confirm_feed(replica.feed, deadline);
-  };
+  const TimePoint start_time = runtime_.now();
+  if (start_time < lease_deadline) {
+    return true;
+  }
+  const TimePoint deadline = start_time + timeout;
   for (std::unique_lock lock(lock_); !is_stopped_;) {
     const std::uint64_t change_count = change_count_;
-    {
-      const Replicas replicas = replicas_;
-      lock.unlock();
-      if (std::ranges::all_of(replicas, confirm_replica)) {
-        return true;
+    Replicas replicas = replicas_;
+    lock.unlock();
+    if (const std::optional<Duration> lease = confirm_replicas(std::move(replicas), deadline)) {
+      if (*lease > Duration::zero()) {
+        lock.lock();
+        if (change_count_ == change_count && !replicas_.empty()) {
+          lease_deadline_ = start_time + *lease;
+        }
       }
+      return true;
     }
     TDB_PROBE("cluster.read_not_confirmed");
     const TimePoint now = runtime_.now();

@@ -38,7 +38,8 @@ class ReadConfirmer final : public txn::OwnershipConfirmer {
   Replicas replicas_;
   std::uint64_t change_count_ = 0;
   bool is_stopped_ = false;
-  std::atomic<bool> has_replicas_ = false;
+  // Reads need no confirmation before this time, which is kNoDeadline without replicas.
+  std::atomic<TimePoint> lease_deadline_ = kNoDeadline;
   std::atomic<bool> is_connected_ = true;
 };
 

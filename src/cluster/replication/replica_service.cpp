@@ -120,7 +120,9 @@ Result<void> ReplicaService::serve_confirmations(net::RpcStream& stream) {
   const auto link = find_link(address.server(), LinkId{address.link_id()});
   for (wire::Confirmation message;;) {
     TDB_TRY(receive_message(stream, message));
-    message.set_is_feed_open(link && link->get_link().find_endpoint(FeedId{message.feed_id()}));
+    if (link && link->get_link().find_endpoint(FeedId{message.feed_id()})) {
+      message.set_lease_ns(context_.options.read_lease.count());
+    }
     TDB_TRY(send_message(stream, message));
   }
 }

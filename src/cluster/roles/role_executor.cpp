@@ -279,6 +279,11 @@ void RoleExecutor::perform(const action::SetQuorum& action) {
 }
 
 void RoleExecutor::perform(const action::StartServing& /*action*/) {
+  // The previous owner may read until its lease ends. The margin covers any plausible clock drift.
+  if (const Duration lease = context_.get_options().read_lease;
+      lease > Duration::zero() && !received_handover_) {
+    context_.replication.runtime.sleep_for(lease + lease / 8);
+  }
   Result<void> result = get_account().wait_until_durable(
       replicas_->get_base().sequence, context_.now() + context_.get_options().handover_timeout);
   const TimePoint import_time = context_.now();

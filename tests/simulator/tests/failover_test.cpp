@@ -107,6 +107,22 @@ TEST(FailoverTest, OwnerThatResumesWithStoppedClocksGivesNoStaleRead) {
   });
 }
 
+TEST(FailoverTest, TakeoverWaitsUntilTheOwnersReadLeaseHasEnded) {
+  Scenario scenario = make_scripted_scenario(2, 2);
+  scenario.cluster.read_lease = 2s;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const TimePoint read_time = cluster.root.now();
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"key"}), 1);
+    cluster.isolate_host("s0");
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"key"}), 1);
+    EXPECT_LT(cluster.root.now() - read_time, 100ms);
+    cluster.root.sleep_for(1s);
+    EXPECT_TRUE(cluster.insert_key("shop", "key").ok());
+    EXPECT_GT(cluster.root.now() - read_time, 2s);
+  });
+}
+
 TEST(FailoverTest, PlannedStopCausesNoError) {
   ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
