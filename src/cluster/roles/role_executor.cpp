@@ -96,6 +96,15 @@ void RoleExecutor::observe() {
     const txn::Progress progress = get_account().get_progress();
     observation.is_synced = progress.durable == progress.sequenced.sequence;
     observation.replicas = replicas_->list_views(record);
+    // A standby that has returned with an old disk follows before it holds every committed record.
+    if (observation.departure == Departure::kByFailover &&
+        std::ranges::any_of(observation.replicas, [&](const ReplicaView& replica) {
+          return replica.location == record.standby && replica.feed.durable < progress.committed;
+        })) {
+      observation.departure = Departure::kNone;
+      observation_time_ =
+          std::min(observation_time_, observation.now + context_.get_options().retry_interval);
+    }
   }
   // This comes last, so that a feed that fails because of local damage costs no standby.
   observation.health = copies_.get_health();

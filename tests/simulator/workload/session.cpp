@@ -93,20 +93,24 @@ class Session : public std::enable_shared_from_this<Session> {
         carried_id_ = transaction.get_id();
       }
       StatementContext context{transaction, changes_};
+      const std::uint64_t write_mark = transaction.get_write_mark();
       TDB_TRY(program_.statements[next_statement_](context));
-      if (!is_single) {
-        TDB_TRY(transaction.confirm_reads());  // The history records the reads of writes too.
-      }
+      const bool has_written = transaction.get_write_mark() != write_mark;
       TDB_TRY(is_single ? commit(server, transaction, context.changes)
                         : transaction.end_statement());
       record_reads(server, context, start);
+      if (is_single || !has_written) {
+        record_confirmed_reads();
+      }
       changes_ = std::move(context.changes);
       if (is_single) {
         return {};
       }
       server.process.sleep_for(program_.think_time);
     }
-    return program_.rolls_back ? transaction.rollback() : commit(server, transaction, changes_);
+    TDB_TRY(program_.rolls_back ? transaction.rollback() : commit(server, transaction, changes_));
+    record_confirmed_reads();
+    return {};
   }
 
   Result<void> commit(Server& server, txn::Transaction& transaction, const Changes& changes) {
@@ -127,13 +131,18 @@ class Session : public std::enable_shared_from_this<Session> {
     return status;
   }
 
+  void record_confirmed_reads() {
+    std::ranges::move(std::exchange(provisional_reads_, {}),
+                      std::back_inserter(history_.observations));
+  }
+
   void record_reads(Server& server, const StatementContext& context, Tick start) {
     const std::string& process = server.process.get_name();
     const Tick end = history_.advance_clock();
     log_debug("statement ended: account={} index={} start_tick={} end_tick={}", account_.name,
               next_statement_, start, end);
     for (const Reads& reads : context.locking_reads) {
-      history_.observations.push_back({reads, process, start, end});
+      provisional_reads_.push_back({reads, process, start, end});
     }
     if (snapshot_ == nullptr && !context.snapshot_reads.empty()) {
       snapshot_ = &history_.observations.emplace_back(Observation{{}, process, start, end});
@@ -151,6 +160,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t next_statement_ = 0;
   std::optional<TransactionId> carried_id_;
   Changes changes_;
+  // The locking reads of writes, which count once a later read or the transaction has ended.
+  std::vector<Observation> provisional_reads_;
   Observation* snapshot_ = nullptr;
   Result<void> failure_;  // Of a statement; the transaction then has to roll back.
   bool has_tried_commit_ = false;
