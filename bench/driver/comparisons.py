@@ -9,7 +9,7 @@ from contextlib import ExitStack, closing
 from functools import partial
 from typing import Any, Callable
 
-from driver.cpus import get_cpu_seconds, use_cpus
+from driver.cpus import count_wake_ups, get_cpu_seconds, use_cpus
 from driver.disk import evict_page_cache, get_table_mebibytes, preload_sync_delay
 from driver.failures import get_resident_mebibytes
 from driver.options import STANDARD_RATE, Figures, Options, Results
@@ -73,17 +73,29 @@ def make_load_group(options: Options, system: System, **fields: Any) -> Group:
     return options.make_standard_group(system.port, **fields)
 
 
+def read_process_costs(system: System) -> Figures:
+    costs: Figures = {}
+    for role, pid in zip(["server", "standby"], system.list_pids()):
+        costs[f"{role}_cpu_us"] = 1e6 * get_cpu_seconds(pid)
+        costs[f"{role}_wake_ups"] = count_wake_ups(pid)
+    return costs
+
+
 def measure_load(options: Options, system: System, group: Group) -> Figures:
     start_counters = system.read_counters()
-    start_cpu_seconds = get_cpu_seconds(system.get_pid())
-    report = options.run_load(group, warmup=1, seed=random.getrandbits(63))["groups"]["shop"]
-    cpu_seconds = get_cpu_seconds(system.get_pid()) - start_cpu_seconds
+    start_costs = read_process_costs(system)
+    run = options.run_load(group, warmup=1, seed=random.getrandbits(63))
+    report = run["groups"]["shop"]
     rate = report["operations_per_second"]
     return {
         "operations_per_second": rate,
         **{f"{key}_ms": report["latency_ms"][key] for key in ("p50", "p99", "p999", "max")},
-        # Includes the two scans that check the data.
-        "server_cpu_us": 1e6 * cpu_seconds / (rate * (options.seconds + 1)),
+        "steal_cpus": run["steal_cpus"],
+        # Per operation, including the two scans that check the data.
+        **{
+            name: (value - start_costs[name]) / (rate * (options.seconds + 1))
+            for name, value in read_process_costs(system).items()
+        },
         **{name: value - start_counters[name] for name, value in system.read_counters().items()},
     }
 

@@ -1,8 +1,10 @@
 """CPU assignment for servers and clients."""
 
 import os
-from contextlib import contextmanager
+import re
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Iterator
 
 
@@ -47,3 +49,12 @@ def get_steal_seconds() -> float:
     """Returns the CPU time that the hypervisor has withheld from this machine."""
     with open("/proc/stat") as stat_file:
         return int(stat_file.readline().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+def count_wake_ups(pid: int) -> int:
+    """Returns how often the process's current threads have slept."""
+    total = 0
+    for status_path in Path(f"/proc/{pid}/task").glob("*/status"):
+        with suppress(OSError):  # The thread has ended.
+            total += int(re.findall(r"\nvoluntary_ctxt_switches:(.*)", status_path.read_text())[0])
+    return total

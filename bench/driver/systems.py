@@ -36,8 +36,8 @@ class System(ABC):
     port: int
 
     @abstractmethod
-    def get_pid(self) -> int:
-        pass
+    def list_pids(self) -> list[int]:
+        """Returns the first server's process, and then its standby's."""
 
     @abstractmethod
     def read_counters(self) -> dict[str, float]:
@@ -85,8 +85,8 @@ class TenantDb(System):
         start_on_cpus(self.cluster, self.cpu_plan)
         self.port = self.cluster.get_member("g0" if use_gateway else "s0").sql_port
 
-    def get_pid(self) -> int:
-        return self.cluster.servers[0].pid
+    def list_pids(self) -> list[int]:
+        return [server.pid for server in self.cluster.servers]
 
     def read_counters(self) -> dict[str, float]:
         metrics = self.cluster.servers[0].read_metrics()
@@ -164,8 +164,8 @@ class TunedPeer(System):
         if copies == 2:
             self._start_replication()
 
-    def get_pid(self) -> int:
-        return self.servers[0].pid
+    def list_pids(self) -> list[int]:
+        return [server.pid for server in self.servers]
 
     def read_counters(self) -> dict[str, float]:
         status = dict(self._execute(0, "SHOW GLOBAL STATUS LIKE 'Innodb%'"))
