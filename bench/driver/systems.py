@@ -39,6 +39,9 @@ class System(ABC):
     def list_pids(self) -> list[int]:
         """Returns the first server's process, and then its standby's."""
 
+    def get_pid(self) -> int:
+        return self.list_pids()[0]
+
     @abstractmethod
     def read_counters(self) -> dict[str, float]:
         """Returns the cumulative checkpoint and compaction work of the first server."""
