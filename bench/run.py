@@ -19,6 +19,7 @@ from driver.failures import measure_failover, measure_idle_cost, measure_restart
 from driver.moves import measure_drain, measure_moves
 from driver.options import Figures, Options, Results
 from driver.replays import measure_replays
+from driver.remote_moves import measure_remote_drain, measure_remote_moves
 from driver.systems import Environment
 
 # Each run of these starts from a new cluster.
@@ -33,6 +34,7 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "idle": measure_idle_cost,
     "abusive-tenant": measure_abusive_tenant,
 }
+REMOTE_BENCHMARKS = {"move": measure_remote_moves, "drain": measure_remote_drain}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -63,6 +65,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--active-databases", type=int, default=1, help="the mover's databases with traffic")
     add("--set", action="append", default=[], metavar="NAME=JSON", help="a tenantdb setting")
     add("--directory", type=Path, default=Path("/var/tmp"), help="where to keep the data")
+    add("--cluster", type=Path, help="run `move` or `drain` once on this running, empty cluster")
     add("--report", default="", metavar="PATH", help="save the full report of the last move run")
     add("--json", action="store_true", help="print every run's figures as JSON")
     arguments = parser.parse_args()
@@ -70,12 +73,16 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--mysqld requires --copies 1: copies={arguments.copies}")
     if arguments.round_trip_ms and not set(arguments.benchmarks) <= set(CLUSTER_BENCHMARKS):
         parser.error(f"--round-trip-ms delays only tenantdb: benchmarks={arguments.benchmarks}")
+    if arguments.cluster and arguments.benchmarks not in [[name] for name in REMOTE_BENCHMARKS]:
+        parser.error(f"--cluster takes `move` or `drain`: benchmarks={arguments.benchmarks}")
     if arguments.mysqld:
         arguments.systems.append("mysql")
     return arguments
 
 
-def run_benchmark(name: str, options: Options) -> Results:
+def run_benchmark(name: str, options: Options, cluster_directory: Path | None) -> Results:
+    if cluster_directory:
+        return {"tenantdb": [REMOTE_BENCHMARKS[name](options, cluster_directory)]}
     if name in PREPARATIONS:
         return compare_systems(PREPARATIONS[name], options)
     return {"tenantdb": [CLUSTER_BENCHMARKS[name](options) for _ in range(options.repeat_count)]}
@@ -118,7 +125,7 @@ def main() -> None:
                 active_database_count=arguments.active_databases,
                 report_path=arguments.report, loads=arguments.loads, rates=arguments.rates,
                 sync_delay_ms=arguments.sync_delay_ms, mysqld_path=arguments.mysqld,
-            ))
+            ), arguments.cluster)
         if arguments.json:
             print(json.dumps({"benchmark": benchmark, "results": results}))
         else:

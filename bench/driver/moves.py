@@ -16,7 +16,7 @@ from driver.resources import measure_write_bandwidth, sample_peak_memory
 from driver.systems import TenantDb
 from harness import Account
 from harness.commands import REPOSITORY, make_command
-from harness.load import PASSWORD, Group, format_event, make_group
+from harness.load import PASSWORD, Group, make_group
 
 MOVER_RATE = 3000
 MOVER_ROW_COUNT = 5000
@@ -44,35 +44,45 @@ def start_three_servers(options: Options) -> TenantDb:
     return TenantDb(options.environment, options.copies, server_count=3, etcd_member_count=3)
 
 
+def make_neighbour_group(options: Options, port: int) -> Group:
+    return options.make_standard_group(
+        port, rate=options.scale_count(STANDARD_RATE - MOVER_RATE),
+        connection_count=options.scale_count(1024),
+    )
+
+
+def run_moves(options: Options, cluster_directory: Path, neighbours: Group, mover: Group) -> Any:
+    """Returns the load generator's report."""
+    # The operator's command would delay the clients on its CPU by whole scheduler ticks.
+    command_cpu, *client_cpus = options.environment.cpu_plan.get_client_cpus()
+    move_command = shlex.join([
+        "taskset", "--cpu-list", str(command_cpu),
+        sys.executable, "-S", str(REPOSITORY / "bench/move_account.py"), "mover0",
+        *make_command("--cluster", cluster_directory),
+    ])
+    report = options.run_load(
+        neighbours, mover, event_commands=[move_command], event_count=options.move_count,
+        duration=0, timeline_step=0.005 if options.report_path else 0, cpus=client_cpus,
+        has_idle_windows=True,
+    )
+    if options.report_path:
+        Path(options.report_path).write_text(json.dumps(report))
+    return report
+
+
 def measure_moves(options: Options) -> Figures:
     """Repeats the standard move, then checks the data, the change log and every copy."""
     with closing(start_three_servers(options)) as system:
-        neighbours = options.make_standard_group(
-            system.port, rate=options.scale_count(STANDARD_RATE - MOVER_RATE),
-            connection_count=options.scale_count(1024),
-        )
+        neighbours = make_neighbour_group(options, system.port)
         mover = make_mover_group(options, system.port)
         options.prepare_groups(system, neighbours, mover)
         account = Account(system.cluster, "mover0", PASSWORD)
         initial_commit_count = count_logged_commits(account)
-        # The operator's command would delay the clients on its CPU by whole scheduler ticks.
-        command_cpu, *client_cpus = options.environment.cpu_plan.get_client_cpus()
-        move_command = shlex.join([
-            "taskset", "--cpu-list", str(command_cpu),
-            sys.executable, "-S", str(REPOSITORY / "bench/move_account.py"), account.name,
-            *make_command("--cluster", system.cluster.directory),
-        ])
         pids = {server.name: server.pid for server in system.cluster.servers}
         with sample_peak_memory(pids) as peaks:
             figures = {f"{name}_initial_memory_mib": size for name, size in peaks.items()}
-            report = options.run_load(
-                neighbours, mover, event_commands=[move_command], event_count=options.move_count,
-                duration=0, timeline_step=0.005 if options.report_path else 0, cpus=client_cpus,
-                has_idle_windows=True,
-            )
+            report = run_moves(options, system.cluster.directory, neighbours, mover)
         figures |= {f"{name}_peak_memory_mib": size for name, size in peaks.items()}
-        if options.report_path:
-            Path(options.report_path).write_text(json.dumps(report))
         logged = count_logged_commits(account) - initial_commit_count
         databases = report["groups"]["mover"]["databases"].values()
         acknowledged = sum(database["acknowledged_commits"] for database in databases)
@@ -140,23 +150,32 @@ def summarize_moves(report: Any) -> Figures:
     }
 
 
+def make_drained_group(options: Options, port: int) -> Group:
+    return options.make_standard_group(
+        port, rate=options.scale_count(STANDARD_RATE), archive_bytes=6_500_000
+    )
+
+
+def run_drain(options: Options, cluster_directory: Path, group: Group) -> Figures:
+    command = shlex.join(make_command("--cluster", cluster_directory, "drain", "s0", "--json"))
+    report = options.run_load(
+        group, event_commands=[command], event_count=1, duration=0, event_interval=3
+    )
+    clients = report["groups"]["shop"]
+    return {
+        "duration_ms": report["events"][0]["duration_ms"],
+        "stall_max_ms": clients["event_stalls_ms"][0],
+        "p99_ms": clients["event_latency_ms"]["p99"],
+        "no_drain_p99_ms": clients["latency_ms"]["p99"],
+        "steal_cpus": report["steal_cpus"],
+    }
+
+
 def measure_drain(options: Options) -> Figures:
     """Drains a standard server that holds 2 GB, under full load."""
     with closing(start_three_servers(options)) as system:
-        group = options.make_standard_group(
-            system.port, rate=options.scale_count(STANDARD_RATE), archive_bytes=6_500_000
-        )
+        group = make_drained_group(options, system.port)
         options.prepare_groups(system, group)
-        report = options.run_load(
-            group, event_commands=[format_event(system.cluster, "drain", "s0")], event_count=1,
-            duration=0, event_interval=3,
-        )
-        clients = report["groups"]["shop"]
+        figures = run_drain(options, system.cluster.directory, group)
         log = "".join(server.read_log() for server in system.cluster.servers)
-        return {
-            "duration_ms": report["events"][0]["duration_ms"],
-            "stall_max_ms": clients["event_stalls_ms"][0],
-            "p99_ms": clients["event_latency_ms"]["p99"],
-            "no_drain_p99_ms": clients["latency_ms"]["p99"],
-            "steal_cpus": report["steal_cpus"],
-        } | summarize_steps(log, "shop")
+        return figures | summarize_steps(log, "shop")
