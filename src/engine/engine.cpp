@@ -17,9 +17,6 @@
 namespace tenantdb::engine {
 namespace {
 
-// RocksDB starts a compaction at 4 files in level 0.
-constexpr std::size_t kBacklogFileCount = 6;
-
 class MemtableWriter final : public Writer {
  public:
   MemtableWriter(Memtable& memtable, Sequence sequence, std::uint64_t hash_seed)
@@ -175,10 +172,23 @@ class LayeredEngine final : public Engine {
     return disk == nullptr ? 0 : disk->get_instance().get_disk_bytes();
   }
 
-  bool has_compaction_backlog() override {
+  std::size_t get_backlog_file_count() const override {
+    const std::lock_guard guard(generation_lock_);
+    const DiskSnapshot* disk = generation_->layers.disk.get();
+    return disk == nullptr ? 0 : disk->get_instance().get_backlog_file_count();
+  }
+
+  bool is_compacting() const override {
+    const std::lock_guard guard(generation_lock_);
+    const DiskSnapshot* disk = generation_->layers.disk.get();
+    return disk != nullptr && disk->get_instance().is_compacting();
+  }
+
+  void reclaim_space(std::uint64_t live_bytes) override {
     const std::lock_guard guard(flush_mutex_);
-    return instance_ != nullptr && instance_->is_writable() &&
-           instance_->get_level0_file_count() >= kBacklogFileCount;
+    if (instance_ != nullptr) {
+      resources_.runtime.run_blocking([&] { instance_->reclaim_space(live_bytes); });
+    }
   }
 
   Result<SnapshotFiles> create_snapshot_files(const std::string& output_directory) override {

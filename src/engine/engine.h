@@ -93,9 +93,13 @@ class Engine {
   virtual Result<void> flush(Sequence through, std::string_view metadata) = 0;
   virtual std::size_t get_unflushed_bytes() const = 0;
   virtual std::uint64_t get_disk_bytes() const = 0;
-  // Whether flushes have outrun a compaction that is running or queued. Every uncached read then
-  // visits many files. Suspends.
-  virtual bool has_compaction_backlog() = 0;
+  // The large files in level 0. It rises while the account's writes outrun compaction.
+  virtual std::size_t get_backlog_file_count() const = 0;
+  // Whether a compaction is running or queued.
+  virtual bool is_compacting() const = 0;
+  // Starts to compact erased keys away, if the files hold much more than `live_bytes`, the size of
+  // the flushed keys and values. That waits for the snapshots which can still read them.
+  virtual void reclaim_space(std::uint64_t live_bytes) = 0;
 
   // Creates `output_directory` with the flushed state: hard links to the SST files and unsynced
   // copies of the small files. The directory, or a copy of it, opens as an Engine.

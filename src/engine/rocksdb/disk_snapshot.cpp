@@ -12,6 +12,8 @@ namespace {
 
 // Decoding a page of small entries takes about a millisecond at this size.
 constexpr std::size_t kMaxPageBytesOnEventLoop = std::size_t{64} << 10;
+// A read searches each of these files, also when all of its blocks are cached.
+constexpr std::size_t kMaxLevel0FilesOnEventLoop = 32;
 
 // The caller checks the iterator's status. Returns nullptr at a value above `max_value_bytes`.
 std::shared_ptr<const Page> fill_page(rocksdb::Iterator& iterator, const PageRequest& request,
@@ -81,14 +83,13 @@ DiskSnapshot::DiskSnapshot(std::shared_ptr<Instance> instance)
       pages_(instance_->get_resources().range_cache) {}
 
 DiskSnapshot::~DiskSnapshot() {
-  instance_->invalidate_iterators();
-  instance_->get_db().ReleaseSnapshot(snapshot_);
+  instance_->release_snapshot(snapshot_);
 }
 
 Result<bool> DiskSnapshot::get(std::string_view key, std::string& value) const {
   rocksdb::ReadOptions options;
   options.snapshot = snapshot_;
-  {
+  if (instance_->get_level0_file_count() <= kMaxLevel0FilesOnEventLoop) {
     const NonBlockingReadScope scope;
     const UnchargedScope uncharged;
     rocksdb::DB& db = instance_->get_db();
@@ -113,7 +114,8 @@ std::uint64_t DiskSnapshot::estimate_bytes(KeyRange range) const {
 Result<std::shared_ptr<const Page>> DiskSnapshot::read_page(PageRequest request,
                                                             ScanKind kind) const {
   const UnchargedScope uncharged;
-  if (kind == ScanKind::kInteractive) {
+  if (kind == ScanKind::kInteractive &&
+      instance_->get_level0_file_count() <= kMaxLevel0FilesOnEventLoop) {
     if (auto page = read_page_from_cache({request.range, request.direction,
                                           std::min(request.max_bytes, kMaxPageBytesOnEventLoop)})) {
       return page;

@@ -24,6 +24,8 @@ namespace tenantdb::engine {
 namespace {
 
 constexpr std::size_t kMaxIdleIterators = 32;
+// Files below this fraction of the full size come from checkpoints, whatever the account writes.
+constexpr std::size_t kBacklogFileSizeDivisor = 64;
 // A step that passes more deleted keys than this continues outside the event loop.
 constexpr std::uint64_t kMaxSkippedKeys = 2000;
 
@@ -107,6 +109,8 @@ rocksdb::Options make_options(const SharedResources& resources) {
   // The last level's filters would be most of all filters, and each costs a read once they exceed
   // the block cache. A lookup that gets this far usually finds its key.
   options.optimize_filters_for_hits = true;
+  options.num_levels = kLastLevel + 1;
+  options.level0_file_num_compaction_trigger = kLevel0CompactionFileCount;
   options.level_compaction_dynamic_level_bytes = true;
   options.target_file_size_base = resources.options.sst_file_bytes;
   options.max_bytes_for_level_base = 4 * resources.options.sst_file_bytes;
@@ -114,6 +118,32 @@ rocksdb::Options make_options(const SharedResources& resources) {
   options.periodic_compaction_seconds = 0;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(resources)));
   return options;
+}
+
+// Empty if a file's properties cannot be read, or if a compaction has just replaced it.
+std::vector<SstSummary> summarize_files(rocksdb::DB& db) {
+  constexpr std::uint64_t kInternalKeySuffixBytes = 8;
+  std::vector<rocksdb::LiveFileMetaData> files;
+  db.GetLiveFilesMetaData(&files);
+  rocksdb::TablePropertiesCollection tables;
+  db.GetPropertiesOfAllTables(&tables).PermitUncheckedError();
+  std::vector<SstSummary> summaries;
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    const auto entry = tables.find(file.db_path + file.name);
+    if (entry == tables.end()) {
+      return {};
+    }
+    const rocksdb::TableProperties& table = *entry->second;
+    summaries.push_back({.name = file.name,
+                         .level = file.level,
+                         .file_bytes = file.size,
+                         .entry_bytes = table.raw_key_size + table.raw_value_size -
+                                        kInternalKeySuffixBytes * table.num_entries,
+                         .max_sequence = file.largest_seqno,
+                         .has_many_erasures = table.num_range_deletions > 0 ||
+                                              table.num_deletions > table.num_entries / 4});
+  }
+  return summaries;
 }
 
 Result<void> write_new_file(FileSystem& file_system, const std::string& path,
@@ -132,7 +162,7 @@ Instance::Instance(SharedResources& resources, std::string directory, Mode mode)
       jobs_(resources,
             rocksdb::NewCompositeEnv(
                 make_file_system_adapter(resources.runtime, resources.file_system, files_)),
-            [this] { handle_layout_change(); }),
+            std::bind_front(&Instance::run_compaction, this)),
       options_(make_options(resources)) {
   options_.env = &jobs_;
   options_.listeners.push_back(std::make_shared<ErrorListener>(
@@ -234,16 +264,76 @@ Result<void> Instance::run_checked(absl::FunctionRef<Result<void>()> operation) 
   return status;
 }
 
+void Instance::reclaim_space(std::uint64_t live_bytes) {
+  live_bytes_ = live_bytes;
+  if (plan_compaction()) {
+    jobs_.request_compaction();
+  }
+}
+
+void Instance::release_snapshot(const rocksdb::Snapshot* snapshot) {
+  invalidate_iterators();
+  db_->ReleaseSnapshot(snapshot);
+  if (is_reclamation_due_) {
+    jobs_.request_compaction();
+  }
+}
+
+std::optional<CompactionPlan> Instance::plan_compaction() {
+  if (!is_writable()) {
+    return std::nullopt;
+  }
+  const std::lock_guard guard(layout_mutex_);
+  const std::vector<SstSummary> files = summarize_files(*db_);
+  // Set before the snapshots are read, so that no release is missed.
+  is_reclamation_due_ = has_reclaimable_space(files, live_bytes_) &&
+                        std::ranges::any_of(files, &SstSummary::has_many_erasures);
+  std::optional<CompactionPlan> plan;
+  if (std::uint64_t sequence = 0;
+      is_reclamation_due_ &&
+      db_->GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &sequence)) {
+    plan = plan_reclamation(files, sequence);
+  }
+  return plan ? plan : plan_level0_merge(files);
+}
+
+// RocksDB's job chooses its files only when it runs, and so after the planned compaction.
+void Instance::run_compaction(absl::FunctionRef<void()> run_job) {
+  rocksdb::Status status;
+  if (const std::optional<CompactionPlan> plan = plan_compaction()) {
+    TDB_PROBE("engine.planned_compaction");
+    rocksdb::CompactionOptions options;
+    options.compression = options_.compression;
+    if (plan->output_level > 0) {
+      options.output_file_size_limit = options_.target_file_size_base;
+    }
+    // The ErrorListener gets any I/O error or damage.
+    status = db_->CompactFiles(options, plan->input_names, plan->output_level);
+  }
+  run_job();
+  handle_layout_change();
+  if (status.ok() && plan_compaction()) {
+    jobs_.request_compaction();
+  }
+}
+
 void Instance::handle_layout_change() {
+  const std::lock_guard guard(layout_mutex_);
   if (!is_writable()) {
     rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/false);
   }
+  std::vector<rocksdb::LiveFileMetaData> files;
+  db_->GetLiveFilesMetaData(&files);
   std::uint64_t byte_count = 0;
-  db_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &byte_count);
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    byte_count += file.size;
+  }
   disk_bytes_ = byte_count;
-  std::string file_count;
-  db_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &file_count);
-  level0_file_count_ = std::stoul(file_count);
+  std::erase_if(files, [](const rocksdb::LiveFileMetaData& file) { return file.level > 0; });
+  level0_file_count_ = files.size();
+  backlog_file_count_ = std::ranges::count_if(files, [&](const rocksdb::LiveFileMetaData& file) {
+    return file.size >= resources_.options.sst_file_bytes / kBacklogFileSizeDivisor;
+  });
   invalidate_iterators();
 }
 
@@ -255,7 +345,14 @@ Result<void> Instance::ingest_files(const std::vector<std::string>& paths) {
   // While a snapshot exists, an ingested file gets a new sequence number. Otherwise the first file
   // would get 0, and a compaction drops such keys if a snapshot at sequence number 0 exists.
   const rocksdb::ManagedSnapshot snapshot(db_.get());
-  TDB_TRY(run_checked([&] { return check(db_->IngestExternalFile(paths, options)); }));
+  const Result<void> result =
+      run_checked([&] { return check(db_->IngestExternalFile(paths, options)); });
+  // RocksDB repeats a compaction's error here, which handle_background_error() has classified.
+  if (result.has_error(ErrorCode::kCorruption) && files_.error_count > 0) {
+    TDB_TRY(get_damage());
+    return Error{ErrorCode::kIoError, result.error().message};
+  }
+  TDB_TRY(result);
   handle_layout_change();
   return {};
 }

@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "base/sync.h"
 #include "engine/engine.h"
+#include "engine/rocksdb/compaction_plan.h"
 #include "engine/rocksdb/file_system_adapter.h"
 #include "engine/rocksdb/job_queue.h"
 #include "engine/shared_resources.h"
@@ -76,6 +77,14 @@ class Instance {
   Result<void> verify_files(FileFilter is_verified);
   std::uint64_t get_disk_bytes() const { return disk_bytes_; }
   std::size_t get_level0_file_count() const { return level0_file_count_; }
+  std::size_t get_backlog_file_count() const {
+    return is_writable() ? backlog_file_count_.load() : 0;
+  }
+  bool is_compacting() { return jobs_.has_jobs(); }
+
+  // See Engine::reclaim_space(). Blocks.
+  void reclaim_space(std::uint64_t live_bytes);
+  void release_snapshot(const rocksdb::Snapshot* snapshot);
 
   // Returns an iterator on `snapshot`, reusing one that `reader` has released if possible.
   std::unique_ptr<CachedIterator> acquire_iterator(const void* reader,
@@ -97,6 +106,9 @@ class Instance {
   Result<void> open_writable();
   Result<void> link_live_files(const std::string& output_directory,
                                std::vector<SnapshotFile>& files);
+  // Both block.
+  std::optional<CompactionPlan> plan_compaction();
+  void run_compaction(absl::FunctionRef<void()> run_job);
   void handle_layout_change();
   void handle_background_error(const rocksdb::Status& status);
 
@@ -104,8 +116,12 @@ class Instance {
   const std::string directory_;
   bool is_retired_;
   FileAccessState files_;
+  std::mutex layout_mutex_;  // Orders the updates of the atomic members below.
   std::atomic<std::uint64_t> disk_bytes_ = 0;
   std::atomic<std::size_t> level0_file_count_ = 0;
+  std::atomic<std::size_t> backlog_file_count_ = 0;
+  std::atomic<std::uint64_t> live_bytes_ = std::numeric_limits<std::uint64_t>::max();
+  std::atomic<bool> is_reclamation_due_ = false;
   JobQueue jobs_;
   rocksdb::Options options_;
   std::unique_ptr<rocksdb::DB> db_;

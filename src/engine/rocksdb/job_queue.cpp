@@ -6,10 +6,10 @@
 namespace tenantdb::engine {
 
 JobQueue::JobQueue(SharedResources& resources, std::unique_ptr<rocksdb::Env> base,
-                   std::function<void()> on_compaction)
+                   CompactionRunner run_compaction)
     : EnvWrapper(std::move(base)),
       resources_(resources),
-      on_compaction_(std::move(on_compaction)),
+      run_compaction_(std::move(run_compaction)),
       tasks_(resources.runtime) {
   file_system_ = target()->GetFileSystem();
 }
@@ -20,6 +20,19 @@ void JobQueue::Schedule(void (*function)(void*), void* argument, Priority priori
   const std::lock_guard guard(lock_);
   jobs_.push_back({function, argument, priority != HIGH});
   spawn_runner_if_needed();
+}
+
+void JobQueue::request_compaction() {
+  const std::lock_guard guard(lock_);
+  if (std::ranges::none_of(jobs_, &Job::is_compaction)) {
+    jobs_.push_back({[](void*) {}, nullptr, /*is_compaction=*/true});
+    spawn_runner_if_needed();
+  }
+}
+
+bool JobQueue::has_jobs() {
+  const std::lock_guard guard(lock_);
+  return has_runner_ && !is_stopped_;
 }
 
 void JobQueue::start() {
@@ -58,10 +71,7 @@ void JobQueue::run_jobs() {
     if (!resources_.compaction_limiter.acquire(is_stopped_)) {
       return;
     }
-    resources_.runtime.run_blocking([&] {
-      run_first_job();
-      on_compaction_();
-    });
+    resources_.runtime.run_blocking([&] { run_compaction_([&] { run_first_job(); }); });
     resources_.compaction_limiter.release();
     ++resources_.compaction_count;
   }

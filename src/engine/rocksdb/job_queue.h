@@ -19,9 +19,14 @@ namespace tenantdb::engine {
 // controls them too.
 class JobQueue final : public rocksdb::EnvWrapper {
  public:
-  // `base` provides the file system. `on_compaction` runs after each compaction, on its thread.
+  // `base` provides the file system. `run_compaction` must call its argument, which is the job.
+  using CompactionRunner = std::function<void(absl::FunctionRef<void()>)>;
   JobQueue(SharedResources& resources, std::unique_ptr<rocksdb::Env> base,
-           std::function<void()> on_compaction);
+           CompactionRunner run_compaction);
+
+  // Queues a compaction job that does nothing itself, unless another one is queued.
+  void request_compaction();
+  bool has_jobs();
 
   // Jobs are only queued until this call.
   void start();
@@ -53,7 +58,7 @@ class JobQueue final : public rocksdb::EnvWrapper {
   void run_jobs();
 
   SharedResources& resources_;
-  const std::function<void()> on_compaction_;
+  const CompactionRunner run_compaction_;
   std::atomic<bool> is_stopped_ = true;
   SpinLock lock_;
   std::deque<Job> jobs_;     // Guarded by `lock_`.

@@ -155,6 +155,16 @@ SpaceState AccountState::get_space(Space space) const {
   return entry == spaces.end() ? SpaceState{} : entry->second;
 }
 
+std::uint64_t AccountState::count_engine_entry_bytes() const {
+  std::uint64_t byte_count = data_bytes_;
+  for (const auto& [database_id, database] : databases_) {
+    for (const auto& [space_id, space] : database.spaces) {
+      byte_count += kSpacePrefixBytes * space.totals.key_count;
+    }
+  }
+  return byte_count;
+}
+
 AccountContents AccountState::get_contents() const {
   AccountContents contents{.head = end_.head, .time = end_.time};
   for (const auto& [id, database] : databases_) {

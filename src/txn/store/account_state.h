@@ -53,6 +53,8 @@ class AccountState {
 
   const LogEnd& get_end() const { return end_; }
   std::uint64_t get_data_bytes() const { return data_bytes_; }
+  // The same, with the prefix that the engine stores before each key.
+  std::uint64_t count_engine_entry_bytes() const;
   // Both return an empty state for an unknown identifier.
   const DatabaseState& get_database(DatabaseId database) const;
   SpaceState get_space(Space space) const;

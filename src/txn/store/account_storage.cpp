@@ -324,12 +324,14 @@ Result<void> AccountStorage::complete_ingestion_locked() {
 AccountStorage::CapturedFlush AccountStorage::capture_flush() {
   CapturedFlush flush{.head = state_.get_end().head, .logs = logs_->begin_flush()};
   flush.metadata = state_.encode_metadata(flush.logs.manifest);
+  flush.live_bytes = state_.count_engine_entry_bytes() + flush.metadata.size();
   return flush;
 }
 
 Result<void> AccountStorage::write_flush(const CapturedFlush& flush) {
   TDB_TRY(write_logs(flush.logs));
   TDB_TRY(engine_->flush(flush.head.sequence, flush.metadata));
+  engine_->reclaim_space(flush.live_bytes);
   const std::lock_guard guard(mutex_);
   flushed_head_ = flush.head;
   flushed_sequence_ = flush.head.sequence;

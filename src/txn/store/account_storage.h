@@ -111,6 +111,7 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
     Head head;
     changelog::LogFlush logs;
     std::string metadata;
+    std::uint64_t live_bytes = 0;
   };
 
   struct Ingestion {

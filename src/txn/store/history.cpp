@@ -177,21 +177,6 @@ Error make_beyond_end_error(Sequence sequence, Head end) {
                     to_number(sequence), to_number(end.sequence));
 }
 
-// A copy starts with cold caches, and inherits the backlog without the work done on it. An account
-// that moves again sooner than it compacts would otherwise gain a file with every move.
-void wait_for_compaction(StoreContext& context, engine::Engine& engine) {
-  constexpr std::uint64_t kCompactionBytesPerSecond = 30'000'000;
-  constexpr std::uint64_t kMaxSeconds = 30;
-  constexpr Duration kPollInterval = 10ms;
-  const std::chrono::seconds timeout(
-      std::min(kMaxSeconds, 1 + engine.get_disk_bytes() / kCompactionBytesPerSecond));
-  const TimePoint deadline = context.runtime.now() + timeout;
-  while (engine.has_compaction_backlog() && context.runtime.now() < deadline &&
-         !context.is_stopping) {
-    context.runtime.sleep_for(kPollInterval);
-  }
-}
-
 }  // namespace
 
 Result<Head> find_head(const History& history, Sequence sequence) {
@@ -252,7 +237,6 @@ std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after
 Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history) {
   TDB_ASSIGN(const auto storage, history.storage_manager.open());
   TDB_TRY(history.storage_manager.restore_segment_sizes(*storage));
-  wait_for_compaction(history.context, storage->get_engine());
   auto pin = pin_history(history, history.log.get_applied_head().sequence);
   ScratchSpace& scratch = history.context.scratch;
   const std::string directory = scratch.generate_path();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <cmath>
 #include "base/probe.h"
 
 namespace tenantdb::txn {
@@ -14,6 +15,13 @@ constexpr std::uint64_t kLargeCommitBytes = std::uint64_t{16} << 10;
 // An account that has made no small, or no large, commit for this long counts as having stopped.
 constexpr Duration kActivityWindow = 1s;
 constexpr Duration kActivityResolution = 10ms;
+
+// From this backlog on, each commit is limited to the rate below, which halves with every further
+// file. Commits do not queue behind each other, so a small one waits a millisecond at most.
+constexpr std::size_t kMinThrottledBacklog = 8;
+constexpr double kBacklogBytesPerSecond = 64 << 20;
+constexpr int kMaxBacklogRateHalvings = 8;
+constexpr Duration kBacklogPollInterval = 10ms;
 
 // When a write of `byte_count` bytes that starts at `start_time` has used up its share.
 TimePoint get_next_turn(TimePoint now, TimePoint start_time, std::uint64_t byte_count,
@@ -96,6 +104,24 @@ void OwnerPolicy::limit_large_commits(std::uint64_t byte_count, const Term& term
   if (commit_time > now) {
     TDB_PROBE("store.large_commit_delayed");
     changed_.wait_until(lock, commit_time, [&] { return !term.is_active; });
+  }
+}
+
+void OwnerPolicy::limit_compaction_backlog(std::uint64_t byte_count, const engine::Engine& engine,
+                                           const Term& term) {
+  std::size_t file_count = engine.get_backlog_file_count();
+  if (file_count < kMinThrottledBacklog) [[likely]] {
+    return;
+  }
+  TDB_PROBE("store.commit_delayed_for_compaction");
+  const int halving_count =
+      std::min(static_cast<int>(file_count - kMinThrottledBacklog), kMaxBacklogRateHalvings);
+  const std::chrono::duration<double> delay(
+      std::ldexp(static_cast<double>(byte_count) / kBacklogBytesPerSecond, halving_count));
+  const TimePoint commit_time = runtime_.now() + std::chrono::duration_cast<Duration>(delay);
+  while (file_count >= kMinThrottledBacklog && runtime_.now() < commit_time && term.is_active) {
+    runtime_.sleep_until(std::min(commit_time, runtime_.now() + kBacklogPollInterval));
+    file_count = engine.get_backlog_file_count();
   }
 }
 

@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "base/runtime.h"
 #include "base/sync.h"
+#include "engine/engine.h"
 #include "txn/store/account_log.h"
 #include "txn/store/store_context.h"
 
@@ -31,6 +32,9 @@ class OwnerPolicy {
   void limit_commit_rate(std::uint64_t commits_per_second, const Term& term);
   // Waits for the commit's turn under StoreOptions::large_commit_rate, or until the term ends.
   void limit_large_commits(std::uint64_t byte_count, const Term& term);
+  // Delays the commit in proportion to its size, while the account's writes outrun compaction.
+  void limit_compaction_backlog(std::uint64_t byte_count, const engine::Engine& engine,
+                                const Term& term);
 
  private:
   StoreContext& context_;

@@ -118,6 +118,7 @@ Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
   const bool is_staged = byte_count >= context_.options.min_staged_bytes;
   policy_.throttle_commit(changelog::kRecordHeaderBytes + (is_staged ? 0 : byte_count), *term_);
   policy_.limit_large_commits(byte_count, *term_);
+  policy_.limit_compaction_backlog(byte_count, storage_->get_engine(), *term_);
   TDB_TRY(context_.wait_for_wal_capacity(byte_count));
   return applier_.wait_for_flush_capacity(*storage_);
 }

@@ -125,7 +125,8 @@ bool StorageManager::try_close() {
   const std::lock_guard guard(lock_);
   if (storage_.use_count() > 1 ||
       (storage_ != nullptr && !is_deleted &&
-       storage_->get_logs().get_published_sequence() != summary.flushed.sequence)) {
+       (storage_->get_logs().get_published_sequence() != summary.flushed.sequence ||
+        storage_->get_engine().is_compacting()))) {
     return false;
   }
   closed_summary_ = summary;

@@ -31,7 +31,7 @@ class StorageManager {
   // Returns whether open() has been called since the last call of this function.
   bool take_usage() { return is_used_.exchange(false); }
   // Returns whether the storage is closed. It stays open while anyone holds it and, unless the
-  // copy has been deleted, while it has unflushed commits.
+  // copy has been deleted, while it has unflushed commits or is compacting.
   bool try_close();
   // Drops this object's reference, flushed or not.
   void release();

@@ -61,6 +61,23 @@ class EngineTest : public testing::Test {
   void flush_through(Sequence sequence) { engine_->flush(sequence, "").value(); }
   void flush_published() { flush_through(engine_->get_published_sequence()); }
 
+  // Each row has 1,000 incompressible bytes.
+  void flush_rows(const std::string& prefix, int row_count) {
+    std::mt19937 random(to_number(engine_->get_staged_sequence()));
+    std::string value(1000, '\0');
+    for (int index = 0; index < row_count; ++index) {
+      std::ranges::generate(value, std::ref(random));
+      engine_->publish(stage_write(prefix + std::to_string(index), value));
+    }
+    flush_published();
+  }
+
+  void wait_for_compactions() {
+    while (engine_->is_compacting()) {
+      runtime_.sleep_for(1ms);
+    }
+  }
+
   std::unique_ptr<PreparedFiles> prepare_files(absl::FunctionRef<void(Writer&)> fill) {
     auto files = std::make_unique<PreparedFiles>(environment_, root_, 1);
     fill(*files);
@@ -139,19 +156,70 @@ TEST_F(EngineTest, ReportsABacklogUntilItsCompactionHasRun) {
   for (std::size_t count = 0; count < resources.options.max_concurrent_compactions; ++count) {
     ASSERT_TRUE(resources.compaction_limiter.acquire(/*cancelled=*/false));
   }
-  for (int flush_count = 1; flush_count <= 8; ++flush_count) {
+  // Enough files that reads leave the event loop.
+  for (int flush_count = 0; flush_count < 40; ++flush_count) {
     engine_->publish(stage_write("key", "value"));
     flush_published();
-    if (flush_count <= 4 || flush_count == 8) {
-      EXPECT_EQ(engine_->has_compaction_backlog(), flush_count == 8);
-    }
   }
-  reopen_engine();
-  engine_->verify_files().value();  // As the installation of a snapshot does.
-  EXPECT_TRUE(engine_->has_compaction_backlog());
+  const std::size_t initial_count = engine_->get_backlog_file_count();
+  for (std::size_t flush_count = 1; flush_count <= 8; ++flush_count) {
+    flush_rows("a", 10);
+    EXPECT_EQ(engine_->get_backlog_file_count(), initial_count + flush_count);
+  }
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "key", 1), "value");
   resources.compaction_limiter.release();
-  while (engine_->has_compaction_backlog()) {
-    runtime_.sleep_for(1ms);
+  wait_for_compactions();
+  EXPECT_LT(engine_->get_backlog_file_count(), 4);
+}
+
+TEST_F(EngineTest, MergesSmallFlushesWithoutRewritingTheOtherFiles) {
+  flush_rows("a", 100);
+  // RocksDB rewrites a new file of the last level once a later snapshot exists.
+  for (int flush_count = 0; flush_count < 2; ++flush_count) {
+    flush_published();
+    wait_for_compactions();
+  }
+  const std::vector<SnapshotFile> files = engine_->create_snapshot_files(root_ + "/first")->files;
+  for (int flush_count = 0; flush_count < 20; ++flush_count) {
+    engine_->publish(stage_write("z", std::to_string(flush_count)));
+    flush_published();
+    wait_for_compactions();
+  }
+  for (const SnapshotFile& file : files) {
+    EXPECT_TRUE(file.size < 10'000 || std::filesystem::exists(root_ + "/data/" + file.name))
+        << file.name;
+  }
+  EXPECT_LT(engine_->create_snapshot_files(root_ + "/second")->files.size(), files.size() + 4);
+  reopen_engine();
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "z"), "19");
+}
+
+TEST_F(EngineTest, ReclaimsErasedKeysOnceNoSnapshotReadsThem) {
+  flush_rows("a", 10);
+  for (const bool erases_range : {true, false}) {
+    flush_rows("b", 1000);
+    wait_for_compactions();
+    std::optional<Snapshot> snapshot = engine_->get_snapshot();
+    const Sequence sequence = get_successor(engine_->get_staged_sequence());
+    engine_->stage(sequence, [&](Writer& writer) {
+      if (erases_range) {
+        writer.erase_range({"b", "c"});
+      }
+      for (int index = 0; index < 1000 && !erases_range; ++index) {
+        writer.write("b" + std::to_string(index), std::nullopt);
+      }
+    });
+    engine_->publish(sequence);
+    flush_published();
+    engine_->reclaim_space(10'000);
+    wait_for_compactions();
+    EXPECT_GT(engine_->get_disk_bytes(), 1'000'000);
+    EXPECT_EQ(read_contents(*snapshot).size(), 1010);
+
+    snapshot.reset();
+    wait_for_compactions();
+    EXPECT_LT(engine_->get_disk_bytes(), 100'000) << "erases_range=" << erases_range;
+    EXPECT_EQ(read_contents(engine_->get_snapshot()).size(), 10);
   }
 }
 
