@@ -15,7 +15,8 @@ from driver.comparisons import (
     LARGE_DATASET_CACHE_BYTES, PREPARATIONS, STANDARD_LOADS, compare_systems,
 )
 from driver.cpus import ALL_CPUS, CpuPlan
-from driver.failures import measure_failover, measure_idle_cost, measure_restart
+from driver.failover import measure_failover
+from driver.failures import measure_idle_cost, measure_restart
 from driver.moves import measure_drain, measure_moves
 from driver.options import Figures, Options, Results
 from driver.replays import measure_replays
@@ -27,8 +28,9 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "move": measure_moves,
     "drain": measure_drain,
     "restart": measure_restart,
-    "failover-kill": partial(measure_failover, signal_name="KILL"),
-    "failover-pause": partial(measure_failover, signal_name="STOP"),
+    "failover-kill": partial(measure_failover, kind="kill"),
+    "failover-pause": partial(measure_failover, kind="pause"),
+    "failover-partition": partial(measure_failover, kind="partition"),
     "replay-kill": partial(measure_replays, is_paused=False),
     "replay-pause": partial(measure_replays, is_paused=True),
     "idle": measure_idle_cost,
@@ -60,6 +62,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--scale", type=float, default=1, help="factor for account counts, sizes and rates")
     add("--connections", type=int, default=0, help="0 selects the benchmark's own count")
     add("--moves", type=int, default=200, help="moves per run")
+    add("--faults", type=int, default=5, help="failures per run")
     add("--think-seconds", type=float, default=0, help="pause in the mover's transactions")
     add("--mover-megabytes", type=int, default=300, help="size of the moving account")
     add("--active-databases", type=int, default=1, help="the mover's databases with traffic")
@@ -121,6 +124,7 @@ def main() -> None:
                 systems=arguments.systems, copies=arguments.copies, use_gateway=arguments.gateway,
                 repeat_count=arguments.repeats, seconds=arguments.seconds, scale=arguments.scale,
                 connection_count=arguments.connections, move_count=arguments.moves,
+                fault_count=arguments.faults,
                 think_seconds=arguments.think_seconds, mover_megabytes=arguments.mover_megabytes,
                 active_database_count=arguments.active_databases,
                 report_path=arguments.report, loads=arguments.loads, rates=arguments.rates,

@@ -44,14 +44,6 @@ def measure_restart(options: Options) -> Figures:
         )
 
 
-def measure_failover(options: Options, signal_name: str) -> Figures:
-    system = TenantDb(
-        options.environment, copies=2, server_count=3, use_gateway=True, etcd_member_count=3
-    )
-    with closing(system):
-        return measure_outage(options, system, f"kill -{signal_name} {system.get_pid()}")
-
-
 def get_resident_mebibytes(pid: int) -> float:
     return int(re.findall(r"VmRSS:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) / 1024
 

@@ -27,6 +27,7 @@ class Options:
     scale: float
     connection_count: int
     move_count: int
+    fault_count: int
     think_seconds: float
     mover_megabytes: int
     active_database_count: int
