@@ -116,6 +116,12 @@ DEFECTS = [
         "read_without_confirmation", "src/txn/transaction/local_transaction.cpp",
         "TDB_TRY(shared_.pipeline.confirm_ownership());", ""),
     Defect(
+        "delete_copy_before_replacement", "src/cluster/replication/retired_copies.cpp",
+        "return copy.is_awaiting_snapshot();", "return true;"),
+    Defect(
+        "give_up_copy_without_reading_the_other", "src/cluster/replication/damage_review.cpp",
+        "other_copy, Duration::zero(), copy}", "other_copy, std::nullopt, copy}"),
+    Defect(
         "confirm_closed_feed", "src/cluster/replication/outgoing_link.cpp",
         "if (answer.has_lease_ns()) {", "{"),
     Defect(

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "simulator/damage_phase.h"
 #include "simulator/fault_injector.h"
 #include "simulator/workload/clients.h"
 #include "simulator/workload/final_state.h"
@@ -104,6 +105,9 @@ void run_phases(World& world) {
   check_accounts(world);
   check_routes(world);
   world.gateway.reset();
+  if (world.scenario.cluster.copy_count == 2 && world.random.draw_chance(0.3)) {
+    run_damage_phase(world);
+  }
   for (Machine& machine : world.machines) {
     machine.stop(/*hands_over_accounts=*/false);
   }

@@ -73,7 +73,10 @@ bool Disk::flip_bit(std::string_view suffix) {
 }
 
 Result<void> Disk::begin_read(std::string_view path) {
-  if (scheduler_.get_random().draw_chance(error_probability_)) {
+  const bool is_broken = broken_files_ &&
+                         path.find(broken_files_->first) != std::string_view::npos &&
+                         path.ends_with(broken_files_->second);
+  if (scheduler_.get_random().draw_chance(error_probability_) || is_broken) {
     TDB_PROBE("disk.io_error");
     log_info("injected EIO: path={}", path);
     return make_error(ErrorCode::kIoError, "Input/output error: path={}", path);

@@ -75,6 +75,10 @@ class Disk {
   // Flips one bit in the first half of a file whose name ends in `suffix`. Returns false if there
   // is no such file.
   bool flip_bit(std::string_view suffix);
+  // Makes every access fail to the files whose path contains `directory` and ends with `suffix`.
+  void break_files(std::string directory, std::string suffix) {
+    broken_files_.emplace(std::move(directory), std::move(suffix));
+  }
   // Runs before each operation that changes the disk. It may kill the calling process.
   std::function<void()> on_change;
 
@@ -120,6 +124,7 @@ class Disk {
   std::uint64_t last_change_number_ = 0;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t foreign_bytes_ = 0;
+  std::optional<std::pair<std::string, std::string>> broken_files_;
   double error_probability_ = 0;
   int sync_time_factor_ = 1;
 };

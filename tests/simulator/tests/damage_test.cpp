@@ -122,6 +122,22 @@ TEST(DamageTest, AReplacedCopyIsDeletedOnceItsReplacementIsTheStandby) {
   });
 }
 
+TEST(DamageTest, ACopyWithUnreadableFilesIsReplaced) {
+  for (const char* suffix : {".sst", ".log"}) {
+    ScriptedCluster::run(make_uncached_scenario(2), [&](ScriptedCluster& cluster) {
+      create_flushed_account(cluster);
+      const CopyId copy_id = cluster.get_record("shop").owner.copy_id;
+      cluster.get_machine("s0").get_disk().break_files(fmt::format("{:016x}", to_number(copy_id)),
+                                                       suffix);
+      EXPECT_EQ(count_damaged_copies(cluster, "s0"), 1);
+      cluster.root.sleep_for(10s);
+      EXPECT_TRUE(cluster.is_converged("shop"));
+      EXPECT_EQ(cluster.get_record("shop").owner.server, "s1");
+      EXPECT_EQ(count_damaged_copies(cluster, "s0"), 0);
+    });
+  }
+}
+
 TEST(DamageTest, ADrainToASingleCopyKeepsTheIntactOne) {
   ScriptedCluster::run(make_uncached_scenario(2), [](ScriptedCluster& cluster) {
     create_flushed_account(cluster);
