@@ -1,103 +1,102 @@
-"""The standard server's commit latency beside one account that takes all the resources it can."""
+"""The standard server's commits and moves beside accounts that take all the resources they can."""
 
-import base64
-import os
 import random
-import threading
+import statistics
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
-from functools import partial
-from typing import Callable
+from contextlib import ExitStack, closing
+from dataclasses import replace
 
+from driver.abuses import Workload, connect_account, create_tables, make_workloads, run_workloads
 from driver.cpus import use_cpus
 from driver.options import STANDARD_RATE, Figures, Options
 from driver.systems import TenantDb
-from harness.load import PASSWORD, Group, make_group
-from harness.sql import Connection, open_connection, query_rows, query_value
+from harness.isolation import read_memory_status
+from harness.load import Group, list_account_names, make_group
 
 CONNECTION_COUNT = 32
+ACCOUNT_COUNT = 10
 ARCHIVE_BYTES = 300_000_000
-ROWS_PER_INSERT = 200
-ROW_BYTES = 1000
-SCAN_STATEMENT = "SELECT COUNT(*), SUM(LENGTH(payload)) FROM archive"
+MOVE_COUNT = 4
+SETTINGS = {"limits.server_memory": "4GiB"}
 
 
-def measure_beside_statement(
-    options: Options, neighbours: Group, connect: Callable[[], Connection],
-    run_statement: Callable[[Connection], object], connection_count: int,
-) -> tuple[float, int, float]:
-    """Returns the neighbours' p99, and the count and seconds of the `run_statement` calls."""
-    stop_event = threading.Event()
+def time_moves(system: TenantDb) -> list[float]:
+    """Moves an account from s0 and back, each time to a server that has no copy of it."""
+    durations = []
+    for index in range(MOVE_COUNT):
+        standby = system.cluster.run_json("account", "show", "mover0", "--placement")["standby"]
+        destination = "s0" if index % 2 else "s1" if standby == "s2" else "s2"
+        move = system.cluster.run_json("move", "mover0", "--to", destination)
+        durations.append(float(move["duration_ms"]))
+    return durations
 
-    def repeat_until_stopped() -> int:
-        statement_count = 0
-        with connect() as connection:
-            while not stop_event.is_set():
-                run_statement(connection)
-                statement_count += 1
-        return statement_count
 
-    start_time = time.monotonic()
-    with ThreadPoolExecutor(max(1, connection_count)) as executor:
+def measure_case(
+    options: Options, system: TenantDb, neighbours: Group, clients: list[tuple[str, Workload]]
+) -> Figures:
+    server = system.cluster.servers[0]
+    metrics_before = server.read_metrics()
+    with ExitStack() as stack:
+        start_time = time.monotonic()
         with use_cpus(options.environment.cpu_plan.get_client_cpus()):
-            futures = [executor.submit(repeat_until_stopped) for _ in range(connection_count)]
-        try:
-            report = options.run_load(neighbours, seed=random.getrandbits(63))
-        finally:
-            stop_event.set()
-    return (
-        report["groups"]["shop"]["latency_ms"]["p99"],
-        sum(future.result() for future in futures), time.monotonic() - start_time,
-    )
-
-
-def make_insert_statement() -> str:
-    payloads = (base64.b64encode(os.urandom(ROW_BYTES * 3 // 4)) for _ in range(ROWS_PER_INSERT))
-    return "INSERT INTO uploads (payload) VALUES " + ",".join(
-        f"('{payload.decode()}')" for payload in payloads
-    )
+            outcomes = stack.enter_context(run_workloads(system.port, clients))
+        report = options.run_load(neighbours, seed=random.getrandbits(63))
+        move_durations = time_moves(system)
+    metrics = {name: value - metrics_before[name] for name, value in server.read_metrics().items()}
+    return {
+        "p99_ms": report["groups"]["shop"]["latency_ms"]["p99"],
+        "move_ms": statistics.mean(move_durations),
+        "statements_per_second": outcomes.count(True) / (time.monotonic() - start_time),
+        "refusal_count": outcomes.count(False),
+        "long_iteration_count": metrics["tenantdb_long_loop_iterations_total"],
+    }
 
 
 def measure_abusive_tenant(options: Options) -> Figures:
-    """Runs the neighbours alone, beside full table scans, and beside bulk inserts."""
-    with closing(TenantDb(options.environment, options.copies)) as system:
+    """Runs the neighbours alone, beside each workload, and beside ten accounts that mix them."""
+    environment = replace(options.environment, settings=SETTINGS | options.environment.settings)
+    with closing(TenantDb(environment, options.copies, 3, options.use_gateway)) as system:
         neighbours = options.make_standard_group(
             system.port, rate=options.scale_count(STANDARD_RATE)
         )
-        options.prepare_groups(system, neighbours, make_group(
-            "abuser", system.port, archive_bytes=options.scale_count(ARCHIVE_BYTES)
-        ))
-        connect = partial(open_connection, system.port, "abuser0", PASSWORD, "abuser0_d0")
-        with connect() as connection:
-            expected_rows = query_rows(connection, SCAN_STATEMENT)
-            query_rows(
-                connection, "CREATE TABLE uploads (id BIGINT AUTO_INCREMENT PRIMARY KEY,"
-                " payload BLOB NOT NULL)",
-            )
-
-        def scan_archive(connection: Connection) -> None:
-            rows = query_rows(connection, SCAN_STATEMENT)
-            assert rows == expected_rows, f"rows={rows} expected_rows={expected_rows}"
-
-        measure = partial(measure_beside_statement, options, neighbours, connect)
-        connection_count = options.scale_count(CONNECTION_COUNT)
-        measure(scan_archive, 0)  # Fills the caches and flushes the loaded data.
-        alone_p99, _, _ = measure(scan_archive, 0)
-        scan_p99, scan_count, scan_seconds = measure(scan_archive, connection_count)
-        insert_p99, insert_count, insert_seconds = measure(
-            partial(query_rows, statement=make_insert_statement()), connection_count
+        mixers = make_group("mixer", system.port, account_count=ACCOUNT_COUNT)
+        options.prepare_groups(
+            system, neighbours, mixers,
+            make_group("abuser", system.port, archive_bytes=options.scale_count(ARCHIVE_BYTES)),
+            make_group("mover", system.port,
+                       archive_bytes=options.scale_count(options.mover_megabytes * 1_000_000)),
         )
-        with connect() as connection:
-            row_count = query_value(connection, "SELECT COUNT(*) FROM uploads")
-        assert row_count == insert_count * ROWS_PER_INSERT, f"{row_count=} {insert_count=}"
-        scan_bytes = int(expected_rows[0][1])
-        return {
-            "alone.p99_ms": alone_p99,
-            "scans.p99_ms": scan_p99,
-            "scans.p99_ratio": scan_p99 / alone_p99,
-            "scans.megabytes_per_second": scan_count * scan_bytes / scan_seconds / 1e6,
-            "inserts.p99_ms": insert_p99,
-            "inserts.p99_ratio": insert_p99 / alone_p99,
-            "inserts.megabytes_per_second": row_count * ROW_BYTES / insert_seconds / 1e6,
+        for name in ["abuser0", *list_account_names(mixers)]:
+            with connect_account(system.port, name) as connection:
+                create_tables(connection)
+
+        workloads = make_workloads()
+        cases = {
+            name: [("abuser0", workload)] * options.scale_count(CONNECTION_COUNT)
+            for name, workload in workloads.items()
+        }
+        cases["ten_accounts"] = [
+            (account_name, workloads[name]) for account_name in list_account_names(mixers)
+            for name in ["expensive_rows", "wide_results", "slow_readers", "large_texts"]
+        ] * options.scale_count(2)
+
+        options.run_load(neighbours)  # Fills the caches and flushes the loaded data.
+        time_moves(system)
+        alone = measure_case(options, system, neighbours, [])
+        figures = {"alone.p99_ms": alone["p99_ms"], "alone.move_ms": alone["move_ms"]}
+        for name, clients in cases.items():
+            case = measure_case(options, system, neighbours, clients)
+            case["p99_ratio"] = case.pop("p99_ms") / alone["p99_ms"]
+            case["move_ratio"] = case.pop("move_ms") / alone["move_ms"]
+            figures |= {f"{name}.{figure}": value for figure, value in case.items()}
+        cluster = system.cluster
+        return figures | {
+            "standby_removal_count": sum(
+                server.read_metrics()["tenantdb_standby_removals_total"]
+                for server in cluster.servers
+            ),
+            "peak_memory_mebibytes": max(
+                read_memory_status(member, "VmHWM") >> 20
+                for member in [*cluster.servers, *cluster.gateways]
+            ),
         }
