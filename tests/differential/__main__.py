@@ -14,6 +14,7 @@ from differential.client import Endpoint
 from differential.runner import Report, run_seed
 from differential.scenarios import SCENARIOS
 from harness import Cluster, MariaDb
+from harness.isolation import IsolationChecker
 
 
 def start_servers(stack: ExitStack, directory: Path) -> tuple[Endpoint, Endpoint]:
@@ -23,6 +24,7 @@ def start_servers(stack: ExitStack, directory: Path) -> tuple[Endpoint, Endpoint
     cluster = Cluster(directory / "cluster", server_count=1)
     stack.callback(cluster.close)
     cluster.start()
+    stack.callback(IsolationChecker(cluster.servers[0], max_cpu_ms=10).require_no_violation)
     account = cluster.create_account()
     return (Endpoint(mariadb.port, mariadb.user, mariadb.password),
             Endpoint(cluster.servers[0].sql_port, account.name, account.password))

@@ -1,7 +1,10 @@
+from typing import Iterator
+
 import pytest
 
 from differential.client import Endpoint
 from harness import Account, MariaDb
+from harness.isolation import IsolationChecker
 
 
 @pytest.fixture
@@ -10,5 +13,8 @@ def oracle(mariadb: MariaDb) -> Endpoint:
 
 
 @pytest.fixture
-def subject(account: Account) -> Endpoint:
-    return Endpoint(account.cluster.get_server("s0").sql_port, account.name, account.password)
+def subject(account: Account) -> Iterator[Endpoint]:
+    server = account.cluster.get_server("s0")
+    checker = IsolationChecker(server)
+    yield Endpoint(server.sql_port, account.name, account.password)
+    checker.require_no_violation()

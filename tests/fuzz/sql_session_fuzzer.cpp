@@ -1,5 +1,6 @@
 // Executes the input on a real store with sample tables, and encodes the results. Every value must
-// fit its column's type, and after a commit every index must match its table.
+// fit its column's type, and after a commit every index must match its table. No input may
+// block the event loop or evade its memory limit.
 
 #include <spdlog/spdlog.h>
 
@@ -8,6 +9,7 @@
 #include "mysql/protocol/result_encoder.h"
 #include "sql/inspect.h"
 #include "sql/session.h"
+#include "support/isolation_checker.h"
 #include "support/temporary_directory.h"
 #include "txn/store.h"
 
@@ -70,7 +72,7 @@ class SampleAccount final : private SessionHost {
       create_account();
     }
     const Sequence start = account_->get_progress().sequenced.sequence;
-    run_statements(text, "d");
+    isolation_checker_.run_request([&] { run_statements(text, "d"); }).value();
     if (account_->get_progress().sequenced.sequence != start) {
       check_all_indexes();
       // The next input starts from the sample again, so that a failing one fails by itself.
@@ -121,9 +123,11 @@ class SampleAccount final : private SessionHost {
 
   const SqlOptions options_{.max_allowed_packet = 1 << 20,
                             .max_statement_time = 200ms,
-                            .max_query_memory_bytes = 16 << 20};
+                            .max_query_memory_bytes = 16 << 20,
+                            .max_transaction_memory_bytes = 64 << 20};
   TemporaryDirectory directory_;
   SystemRuntime runtime_{1};
+  IsolationChecker isolation_checker_{runtime_, {}};
   const std::unique_ptr<txn::Store> store_ =
       txn::Store::open(runtime_, get_posix_file_system(), {.directory = directory_.get_path()})
           .value();

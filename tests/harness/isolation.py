@@ -31,6 +31,10 @@ class IsolationChecker:
         self.initial_log_length = len(member.read_log())
         self.initial_peak_bytes = read_memory_status(member, "VmHWM")
 
+    def require_no_violation(self) -> None:
+        violations = self.list_violations()
+        assert not violations, "\n".join(violations)
+
     def list_violations(self) -> list[str]:
         metrics = self.member.read_metrics()
         iterations = ITERATION_PATTERN.finditer(self.member.read_log(), self.initial_log_length)

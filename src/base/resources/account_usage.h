@@ -34,6 +34,7 @@ class MemoryCharge {
   // The sum of all charges in the process.
   static std::int64_t get_process_bytes() { return process_bytes_; }
   static std::int64_t get_peak_process_bytes() { return peak_process_bytes_; }
+  static void reset_peak_process_bytes() { peak_process_bytes_ = process_bytes_.load(); }
 
   std::int64_t get_bytes() const { return bytes_; }
   void add_bytes(std::int64_t byte_count) {

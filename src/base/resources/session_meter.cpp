@@ -91,8 +91,8 @@ Result<void> SessionMeter::admit_work(std::size_t input_bytes) {
   }
   const bool is_long = ++preemption_point_count_ >= kMinPreemptionPointCount &&
                        request_cpu_time_ + unreported_.cpu_time >= kMaxTimeOnLoop;
-  if (!is_on_worker_ && (is_long || input_bytes >= kLargeInputBytes)) {
-    leave_event_loop();
+  if (is_long || input_bytes >= kLargeInputBytes) {
+    continue_on_worker();
   }
   const auto byte_count = static_cast<std::int64_t>(input_bytes);
   while (true) {
@@ -120,7 +120,7 @@ Result<void> SessionMeter::admit_request(std::size_t byte_count) {
   return result;
 }
 
-void SessionMeter::leave_event_loop() {
+void SessionMeter::continue_on_worker() {
   if (EventLoop::get_current() == nullptr) {
     return;
   }

@@ -55,7 +55,7 @@ class SessionMeter {
     MeterBinding binding_;
   };
 
-  // One request. It may continue on a worker thread from any call of admit_work(), and is back on
+  // One request. It may continue on a worker thread from any preemption point, and is back on
   // its event loop when the destructor returns. No reference to a thread-local variable may be
   // kept across either.
   class Request {
@@ -82,6 +82,8 @@ class SessionMeter {
   // memory. Fails with kResourceExhausted, but only while limits are set.
   // Requires: no std::mutex or SpinLock is held.
   Result<void> admit_work(std::size_t input_bytes = 0);
+  // Leaves the event loop, unless the request has done so or no worker is free.
+  void continue_on_worker();
   // As admit_work(), before a request of `byte_count` bytes is buffered. It needs no limits to
   // fail.
   Result<void> admit_request(std::size_t byte_count);
@@ -119,7 +121,6 @@ class SessionMeter {
 
   void begin_request();
   void end_request();
-  void leave_event_loop();
   void renew_slot();
   void restart_timer();
   void report_usage();
@@ -150,10 +151,10 @@ class SessionMeter {
 
 // These do nothing outside a request.
 
-// A preemption point before work on `byte_count` bytes that must not fail.
+// Call it before work on `byte_count` bytes that must neither fail nor wait.
 inline void leave_loop_if_large(std::size_t byte_count) {
   if (byte_count >= kLargeInputBytes && SessionMeter::get_current() != nullptr) [[unlikely]] {
-    static_cast<void>(SessionMeter::get_current()->admit_work(byte_count));
+    SessionMeter::get_current()->continue_on_worker();
   }
 }
 

@@ -19,8 +19,9 @@ using rocksdb::Slice;
 
 // Large files are written back in steps, so that their final sync does not delay the WAL's.
 constexpr std::uint64_t kWriteBackBytes = std::uint64_t{1} << 20;
-// A larger block takes too long to copy and decompress on an event loop.
-constexpr std::size_t kMaxNonBlockingReadBytes = std::size_t{64} << 10;
+// A larger block takes too long to copy and decompress on an event loop: LZ4 can expand it 255
+// times.
+constexpr std::size_t kMaxNonBlockingReadBytes = std::size_t{16} << 10;
 
 enum class ReadMode : std::uint8_t { kBlocking, kNonBlocking, kRefused };
 thread_local constinit ReadMode read_mode = ReadMode::kBlocking;

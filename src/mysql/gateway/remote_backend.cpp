@@ -1,6 +1,7 @@
 #include "mysql/gateway/remote_backend.h"
 
 #include "base/coding.h"
+#include "mysql/split_messages.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -62,6 +63,14 @@ bool RemoteBackend::has_old_known_sequence() const {
 }
 
 bool RemoteBackend::pipeline_request(const Request& request) {
+  // A split request needs credit, which the owner cannot give while it sends a split reply.
+  const std::size_t statement_bytes =
+      request.statement != nullptr ? request.statement->text.size() : 0;
+  if (request.text.size() + request.data.size() + request.trace.size() + request.journal.size() +
+          statement_bytes >
+      kMaxUnsplitMessageBytes / 2) {
+    return false;
+  }
   pipelined_request_ = &request;
   return true;
 }
@@ -72,8 +81,9 @@ Result<void> RemoteBackend::send_request(const Request& request, ReplyChannel& c
                                request.text.data() == remaining_text_.data();
   remaining_text_ = {};
   encode_request({request, channel.get_writer().get_sequence_id(), continues_query}, message_);
-  Result<void> sent =
-      wait_for_owner(deadline, [&](TimePoint until) { return stream_->send(message_, until); });
+  Result<void> sent = send_split_message(message_, [&](std::string_view part) {
+    return wait_for_owner(deadline, [&](TimePoint until) { return stream_->send(part, until); });
+  });
   clear_buffer(message_);
   if (sent) {
     context_.counters.increment(&ServerStatistics::forwarded_request_count);
@@ -129,9 +139,14 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
                                          TimePoint deadline) {
   reply_ = {};
   partial_trace_.clear();
+  const auto receive_message = [&] {
+    return wait_for_owner(deadline, [&](TimePoint until) { return stream_->receive(until); });
+  };
   for (bool has_sent_rows = false;; has_sent_rows = true) {
-    auto message =
-        wait_for_owner(deadline, [&](TimePoint until) { return stream_->receive(until); });
+    auto message = receive_message();
+    if (const std::size_t byte_count = message ? get_announced_bytes(*message) : 0) [[unlikely]] {
+      message = receive_message_parts(byte_count, receive_message);
+    }
     auto reply = message ? decode_reply(reply_message_ = std::move(*message)) : message.error();
     if (!reply) {
       // Nothing can follow half a packet.

@@ -6,6 +6,7 @@
 #include "mysql/forwarding.h"
 #include "mysql/owner/hosted_session.h"
 #include "mysql/owner/reply_trace.h"
+#include "mysql/split_messages.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -38,9 +39,15 @@ class ForwardedSession final : private ReplyChannel {
     });
     const absl::Cleanup remove_callback = [this] { stream_.set_idle_callback(nullptr); };
     while (true) {
-      TDB_ASSIGN(const std::string message, stream_.receive());
+      TDB_ASSIGN(std::string message, stream_.receive());
       const SessionMeter::Request metered_request(meter_);
-      leave_loop_if_large(message.size());
+      if (const std::size_t byte_count = get_announced_bytes(message)) [[unlikely]] {
+        if (!meter_.admit_request(byte_count)) {
+          return {};  // The gateway closes the client's connection, as for a refused local command.
+        }
+        TDB_ASSIGN(message,
+                   receive_message_parts(byte_count, [this] { return stream_.receive(); }));
+      }
       TDB_ASSIGN(ForwardedRequest forwarded, decode_request(message, statement_));
       begin_request(forwarded);
       if (exceeds_session_limit(forwarded.request.kind)) {
@@ -147,7 +154,9 @@ class ForwardedSession final : private ReplyChannel {
   Result<void> send_message(const ForwardedReply& reply) {
     TDB_TRY(send_result_);
     encode_reply(reply, message_);
-    send_result_ = stream_.send(message_, context_.runtime.now() + context_.options.write_timeout);
+    send_result_ = send_split_message(message_, [this](std::string_view part) {
+      return stream_.send(part, context_.runtime.now() + context_.options.write_timeout);
+    });
     clear_buffer(message_);
     return send_result_;
   }

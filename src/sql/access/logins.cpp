@@ -217,14 +217,8 @@ void LoginStore::put_logins(std::string_view name, const std::vector<Login>& log
               logins.empty() ? std::nullopt : txn::Transaction::OptionalValue(bytes));
 }
 
-AccountLimits LoginStore::get_limits() {
-  std::string buffer;
-  const auto value =
-      get_or_throw(transaction_.get(kSystemSpace, kLimitsKey, buffer, read_options_));
-  if (!value) {
-    return {};
-  }
-  const stored::Limits stored = decode_stored_limits(*value);
+AccountLimits decode_limits(std::string_view bytes) {
+  const stored::Limits stored = decode_stored_limits(bytes);
   const auto read_limit = [](bool is_present, auto limit) {
     return is_present ? std::optional(limit) : std::nullopt;
   };
@@ -236,6 +230,13 @@ AccountLimits LoginStore::get_limits() {
       read_limit(stored.has_max_storage_bytes(), stored.max_storage_bytes()),
       read_limit(stored.has_max_commits_per_second(), stored.max_commits_per_second()),
   };
+}
+
+AccountLimits LoginStore::get_limits() {
+  std::string buffer;
+  const auto value =
+      get_or_throw(transaction_.get(kSystemSpace, kLimitsKey, buffer, read_options_));
+  return value ? decode_limits(*value) : AccountLimits();
 }
 
 void LoginStore::put_limits(const AccountLimits& limits) {

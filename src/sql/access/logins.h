@@ -81,4 +81,7 @@ const std::string& get_cached_session_key(CatalogCache& catalog);
 PasswordHash parse_password_hash(std::string_view text);
 std::string format_password_hash(const PasswordHash& hash);
 
+// Reads any released format version of the stored limits.
+AccountLimits decode_limits(std::string_view bytes);
+
 }  // namespace tenantdb::sql

@@ -8,6 +8,7 @@
 namespace tenantdb::txn {
 
 Result<void> LocalTransaction::commit(const CommitLimits& limits, OptionalValue outcome) {
+  leave_loop_if_large(writes_.get_mark());
   Result<void> status = commit_changes(limits, outcome);
   release_resources();
   return status;
