@@ -1,6 +1,7 @@
 #include "server/service.h"
 
 #include <unistd.h>
+#include <fstream>
 
 #include "base/log.h"
 #include "cluster/directory/membership.h"
@@ -22,6 +23,26 @@ cluster::ServerIdentity make_identity(const Configuration& configuration) {
           .admin_address = configuration.admin_endpoint.get_public_address(),
           .data_directory = configuration.store.directory,
           .pid = getpid()};
+}
+
+// A stack takes two mappings, and the process aborts if it cannot map one.
+std::size_t limit_connections_to_mappings(std::size_t max_connections) {
+  // For libraries, the heap, workers, and connections that have changed their loop.
+  constexpr std::size_t kOtherMappingCount = 20'384;
+  std::size_t mapping_count = 0;
+  if (!(std::ifstream("/proc/sys/vm/max_map_count") >> mapping_count)) {
+    return max_connections;
+  }
+  const std::size_t stack_count =
+      (mapping_count - std::min(mapping_count / 2, kOtherMappingCount)) / 2;
+  const std::size_t limit = stack_count * 10 / 11;  // Resumed sessions may exceed it by a tenth.
+  if (limit < max_connections) {
+    log_warning(
+        "vm.max_map_count is too low for sql.max_connections: max_map_count={} "
+        "effective_max_connections={}",
+        mapping_count, limit);
+  }
+  return std::min(limit, max_connections);
 }
 
 }  // namespace
@@ -116,6 +137,7 @@ Result<void> Service::open_storage() {
 
 Result<void> Service::create_mysql_server() {
   mysql::ServerOptions options = configuration_.mysql;
+  options.max_connections = limit_connections_to_mappings(options.max_connections);
   if (!configuration_.sql_endpoint.listen.empty()) {
     options.listen_addresses.push_back(configuration_.sql_endpoint.listen);
   }

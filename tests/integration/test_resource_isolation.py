@@ -80,12 +80,14 @@ def test_neighbour_commits_and_moves_while_scans_run(make_cluster):
     "SELECT id FROM files ORDER BY {expressions}",
     "INSERT INTO wide SELECT {columns} FROM files",
     "SELECT 1 IN ({literals})",
+    "SELECT {matches} FROM posts",
 ])
 def test_oversized_statement_fails_within_the_memory_limit(small_cluster, statement):
     account = create_blog(small_cluster)
     account.execute(f"CREATE TABLE d.wide ({','.join(f'c{n} LONGBLOB' for n in range(200))})")
     text = statement.format(
         columns=",".join(["body"] * 200), literals=",".join(["1"] * 7_000_000),
+        matches=",".join(f"body REGEXP '^(.|{index})*$'" for index in range(50)),
         expressions=",".join(f"SUBSTR(body, {index + 1})" for index in range(200)),
     )
     with account.connect("d", "g0") as connection:
@@ -111,6 +113,36 @@ def test_accounts_together_stay_within_the_memory_limit(small_cluster):
         assert sum(run.exception() is not None for run in runs) >= 10
     assert read_metric(small_cluster, "memory_evictions_total") > 0
     assert read_memory_status(small_cluster.servers[0], "VmHWM") < SERVER_MEMORY_BYTES
+
+
+@pytest.mark.parametrize("member", ["s0", "g0"])
+def test_eviction_ends_a_lock_wait(small_cluster, member):
+    def make_statement(megabytes, last_expression):
+        return f"SELECT {'CRC32(REPEAT(1, 10000000)), ' * (megabytes // 10)}{last_expression}"
+
+    account, neighbour = small_cluster.create_account(), small_cluster.create_account()
+    with ThreadPoolExecutor() as pool, account.connect() as holder:
+        query_rows(holder, "DO GET_LOCK('gate', 0)")
+        run = pool.submit(get_error_number, account.connect(server=member),
+                          make_statement(160, "GET_LOCK('gate', 600)"))
+        wait_until(lambda: read_metric(small_cluster, "session_memory_bytes") >= 160e6)
+        assert neighbour.execute(make_statement(120, "7"))[0][-1] == 7
+        assert run.result() is not None
+
+
+def test_repeated_statement_does_not_exhaust_the_next_owner(make_cluster):
+    cluster = make_cluster(
+        server_count=2, gateway_count=1, settings={"limits.server_memory": SERVER_MEMORY_BYTES}
+    )
+    statement = f"SELECT SLEEP(3), {','.join(['body'] * 200)} FROM files"
+    with create_blog(cluster).connect("d", "g0") as connection, ThreadPoolExecutor() as pool:
+        run = pool.submit(get_error_number, connection, statement)
+        wait_until(lambda: read_metric(cluster, "long_requests") == 1)
+        cluster.servers[0].kill()
+        assert run.result() == OUT_OF_MEMORY_ERROR
+        assert query_value(connection, "SELECT COUNT(*) FROM files") == 1
+    assert cluster.servers[1].read_metrics()["tenantdb_statements_failed_total"] == 1
+    assert read_memory_status(cluster.servers[1], "VmHWM") < SERVER_MEMORY_BYTES
 
 
 def test_slow_readers_stay_within_the_memory_limit(small_cluster):

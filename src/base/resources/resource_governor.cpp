@@ -126,8 +126,7 @@ void ResourceGovernor::evict_largest_session(TimePoint now) {
   const std::int64_t session_bytes = victim_->get_required_bytes();
   const bool fails_request = victim_->try_evict_request();
   victim_deadline_ = now + kEvictionTimeout;
-  is_victim_closed_ = !fails_request;
-  if (is_victim_closed_) {
+  if (!fails_request) {
     victim_->close_session();
   }
   lock.unlock();
@@ -138,11 +137,11 @@ void ResourceGovernor::evict_largest_session(TimePoint now) {
 }
 
 bool ResourceGovernor::is_eviction_pending(TimePoint now) {
-  if (victim_ == nullptr || !(is_victim_closed_ || victim_->is_request_evicted())) {
+  if (victim_ == nullptr || !(victim_->is_closed() || victim_->is_request_evicted())) {
     return false;
   }
   // A request that waits for its client or for a lock reaches no preemption point.
-  if (now >= victim_deadline_ && !std::exchange(is_victim_closed_, true)) {
+  if (now >= victim_deadline_ && !victim_->is_closed()) {
     victim_->close_session();
     victim_deadline_ = now + kEvictionTimeout;
   }

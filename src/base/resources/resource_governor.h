@@ -84,10 +84,9 @@ class ResourceGovernor {
   PreemptionTicker ticker_;
   RequestWorkers workers_;
 
-  mutable Mutex mutex_;  // Guards the next four members.
+  mutable Mutex mutex_;  // Guards the next three members.
   absl::flat_hash_map<std::string, Account> accounts_;
   SessionMeter* victim_ = nullptr;  // The evicted session whose memory is awaited.
-  bool is_victim_closed_ = false;
   TimePoint victim_deadline_;
 
   Event is_stopping_;

@@ -183,7 +183,7 @@ Result<void> SessionMeter::check_memory_limits(std::int64_t input_bytes) const {
                       "the account's sessions together need more than {} bytes",
                       limits_->get_max_account_bytes());
   }
-  if (is_request_evicted() || request_bytes > governor_.get_memory_budget()) {
+  if (is_request_evicted() || is_closed_ || request_bytes > governor_.get_memory_budget()) {
     return make_error(ErrorCode::kResourceExhausted,
                       "the server has reached limits.server_memory, and this statement is its "
                       "largest consumer: statement_bytes={}",

@@ -68,7 +68,8 @@ class SessionMeter {
     const Scope scope_;
   };
 
-  // Another thread calls `close_session` to reclaim the session's memory.
+  // Another thread calls `close_session` to reclaim the session's memory. It must also cancel the
+  // running statement.
   SessionMeter(ResourceGovernor& governor, const std::string& account_name,
                std::function<void()> close_session);
   SessionMeter(const SessionMeter&) = delete;
@@ -103,12 +104,18 @@ class SessionMeter {
 
   // These are callable from any thread.
   const std::shared_ptr<AccountUsage>& get_account() const { return account_; }
-  // Includes the memory that it waits for.
-  std::int64_t get_required_bytes() const { return charge_->get_bytes() + awaited_bytes_; }
+  // Includes the memory that it waits for. 0 once it is closed, since no eviction can free more.
+  std::int64_t get_required_bytes() const {
+    return is_closed_ ? 0 : charge_->get_bytes() + awaited_bytes_;
+  }
   // Makes the running request fail, if that holds most of the session's memory.
   bool try_evict_request();
   bool is_request_evicted() const { return state_ == State::kEvicted; }
-  void close_session() const { close_session_(); }
+  void close_session() {
+    is_closed_ = true;
+    close_session_();
+  }
+  bool is_closed() const { return is_closed_; }
 
  private:
   enum class State : std::uint8_t { kIdle, kRunning, kEvicted };
@@ -133,6 +140,7 @@ class SessionMeter {
   const std::function<void()> close_session_;
   const std::shared_ptr<AccountUsage> account_;
   const std::shared_ptr<MemoryCharge> charge_;
+  std::atomic<bool> is_closed_ = false;
   Usage unreported_;  // Collected here, because all of an account's sessions share its totals.
   TimePoint report_time_;
   TimePoint timer_start_;

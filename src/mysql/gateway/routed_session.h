@@ -32,6 +32,7 @@ class RoutedSession {
   std::optional<TimePoint> follow_owner(ReplyChannel& channel);
 
   AccountId get_account_id() const { return header_.account_id; }
+  std::uint64_t get_connection_id() const { return header_.identity.connection_id; }
   const std::string& get_account_name() const { return header_.account_name; }
   bool is_local() const { return backend_ != nullptr && route_->local_account != nullptr; }
   // As of the last response.

@@ -21,7 +21,12 @@ class ForwardedSession final : private ReplyChannel {
       : context_(context),
         stream_(stream),
         header_(std::move(header)),
-        meter_(context.governor, header_.account_name, [&stream] { stream.close(); }),
+        meter_(context.governor, header_.account_name,
+               [this] {
+                 stream_.close();
+                 context_.registry.kill_connection(header_.account_id,
+                                                   header_.identity.connection_id, false);
+               }),
         session_(
             context, header_, [&stream] { stream.close(); },
             /*requires_resume_token=*/caller != net::PeerRole::kServer) {

@@ -1,9 +1,24 @@
 #include "mysql/owner/result_sinks.h"
 
+#include "base/resources/preemption_tick.h"
 #include "mysql/protocol/replies.h"
 #include "sql/error.h"
 
 namespace tenantdb::mysql {
+namespace {
+
+// Growing by doubling would copy the row again, and allocate up to four times its size.
+void reserve_large_row(std::string& buffer, std::span<const sql::Value> row) {
+  std::size_t row_bytes = 0;
+  for (const sql::Value value : row) {
+    row_bytes += value.get_external_bytes().size();
+  }
+  if (row_bytes >= kLargeInputBytes) [[unlikely]] {
+    buffer.reserve(buffer.size() + row_bytes + kFlushThresholdBytes);
+  }
+}
+
+}  // namespace
 namespace {
 
 // Holds less than kFlushThresholdBytes.
@@ -30,10 +45,12 @@ void StreamingSink::send_columns(std::span<const sql::ResultColumn> columns,
 
 void StreamingSink::send_row(std::span<const sql::Value> row) {
   PacketWriter& writer = channel_.get_writer();
+  std::string& packet = writer.begin_packet();
+  reserve_large_row(packet, row);
   if (row_format_ == RowFormat::kText) {
-    encoder_.append_text_row(writer.begin_packet(), row);
+    encoder_.append_text_row(packet, row);
   } else {
-    encoder_.append_binary_row(writer.begin_packet(), row);
+    encoder_.append_binary_row(packet, row);
   }
   writer.end_packet();
   if (writer.get_bytes().size() >= kFlushThresholdBytes) {

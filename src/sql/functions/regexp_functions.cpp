@@ -15,6 +15,20 @@ namespace {
 constexpr std::uint32_t kMatchLimit = 10'000'000;
 constexpr std::uint32_t kHeapLimitKibibytes = 64 * 1024;
 
+// Allocates with operator new, so that the statement is charged for PCRE's backtracking memory.
+pcre2_general_context* get_charged_allocator() {
+  static pcre2_general_context* const allocator = pcre2_general_context_create(
+      [](std::size_t size, void*) { return ::operator new(size, std::nothrow); },
+      [](void* memory, void*) { ::operator delete(memory); }, nullptr);
+  return allocator;
+}
+
+pcre2_compile_context* get_compile_context() {
+  static pcre2_compile_context* const context =
+      pcre2_compile_context_create(get_charged_allocator());
+  return context;
+}
+
 // Gives a long match the chance to yield and to be cancelled. The match limit does not bound its
 // time, because it applies to each start position anew.
 struct MatchMonitor {
@@ -109,13 +123,13 @@ class Regexp {
     int error = 0;
     PCRE2_SIZE error_offset = 0;
     code_.reset(pcre2_compile(get_code_units(pattern), pattern.size(), options | PCRE2_AUTO_CALLOUT,
-                              &error, &error_offset, nullptr));
+                              &error, &error_offset, get_compile_context()));
     steps_per_callout_ = 1;
     // A callout before each item makes the code four times as large, and PCRE limits it to 64 KiB.
     if (!code_ && error == PCRE2_ERROR_PATTERN_TOO_LARGE) {
       const std::string sparse_pattern = insert_callouts(pattern);
       code_.reset(pcre2_compile(get_code_units(sparse_pattern), sparse_pattern.size(), options,
-                                &error, &error_offset, nullptr));
+                                &error, &error_offset, get_compile_context()));
       steps_per_callout_ = pattern.size();
     }
     if (!code_) {
@@ -156,7 +170,7 @@ class Regexp {
   std::string pattern_;
   PcrePointer<pcre2_code> code_{nullptr, pcre2_code_free};
   PcrePointer<pcre2_match_data> match_{nullptr, pcre2_match_data_free};
-  PcrePointer<pcre2_match_context> limits_{pcre2_match_context_create(nullptr),
+  PcrePointer<pcre2_match_context> limits_{pcre2_match_context_create(get_charged_allocator()),
                                            pcre2_match_context_free};
   std::string_view text_;
   int group_count_ = 0;

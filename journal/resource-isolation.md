@@ -1,0 +1,58 @@
+# Isolating accounts' CPU time, memory and disk
+
+## Problem
+
+At `24c602a`, a statement yielded every 256 rows, whatever a row cost. A scan with 1,000 `LIKE` terms
+held its event loop for 76 s, and with it other accounts' commits, replication and moves. Only arenas
+were charged, so one row of 625 copies of a 16 MB value exhausted the owner and then the standby.
+Nothing bounded the sum over accounts. [The manual](../docs/isolation.md) describes the result.
+
+## CPU
+
+Only the last option was built; the others were rejected by reasoning.
+
+| Option | Judgement |
+|---|---|
+| A clock read at each row and function | About 20 ns, more than evaluating a column. It cannot interrupt one `UPPER` of 64 MB. |
+| A check inside every loop over a value | Hundreds of sites, and none inside OpenSSL or zlib |
+| Preemption by signal | Unsafe while a fiber holds a spin lock or is inside the allocator |
+| Handing a blocked loop to a spare thread, as Go does | Every fiber would change threads at arbitrary suspensions, and the compiler caches the address of `errno` across them |
+| A shared tick, and the request's own stack continues on a worker | One load per check. The thread changes at two known points, with only SQL frames on the stack, and all primitives already work on plain threads. |
+
+A low-priority thread can be preempted while it holds a lock that a loop needs. The slots keep the
+number of runnable workers near the number of CPUs, so that the holder soon runs again. For the same
+reason, a worker that wakes takes a slot only at its next preemption point.
+
+## Memory
+
+| Option | Judgement |
+|---|---|
+| A charge at each site | What `24c602a` did, and it missed most sites |
+| jemalloc's per-thread counters, read at each fiber switch | Free, but it drifts: a result buffer is allocated by the statement and freed by the RPC writer, so a long dump would exceed any limit |
+| A header on every allocation | Exact, but 16 bytes and two atomic additions for each |
+| Sampling in `operator new`, as in a heap profiler | Chosen. A sample remembers its session, so it does not matter who frees it. The fast path is one subtraction, and `operator delete` tests the address's alignment. |
+
+`operator new` never fails for a limit, because the transaction layer is not exception-safe. Limits apply
+at preemption points. Touching memory takes time, so the tick bounds the overshoot, and the few functions
+that copy a whole value ask first. PCRE needed its own allocator hook: it keeps up to 64 MiB per pattern.
+
+## What the checks found
+
+`tests/integration/test_loop_iterations.py` first ran with a limit of 10 ms, on a busy machine:
+
+| Cause | Blocked, ms of CPU time | Fix |
+|---|---|---|
+| `COMMIT` of 200,000 updated rows: a short text and no preemption point | 188–204 | A large write set leaves the loop |
+| A forwarded 40 MB statement, or 16 MB of user variables, as one RPC message | 26 | Parts of 64 KiB, admitted before they are received |
+| A block of under 64 KiB that LZ4 expands to 16 MB, read on the loop | 19–25 each | Loops read blocks of up to 16 KiB |
+
+Wrong guesses: staged memtable entries are allocated by the committing fiber, and stayed charged to its
+session until the next checkpoint. The command line has event loops too, and its first warning about one
+corrupted its JSON output.
+
+## Disk
+
+A transfer was admitted at the same threshold as a commit, so fifty moves left the residents nothing.
+Transfers now leave a headroom. For inodes, a fixed share per account would let ten accounts take all.
+A share of what *remains* cannot. Change log files are created only at a flush, so the budget also counts
+the segments that have no file yet.
