@@ -22,7 +22,7 @@ def assert_login_refused(account: Account, name: str, password: str = "x") -> No
 @pytest.fixture
 def user(account: Account) -> str:
     """A login with no privileges, beside the databases `shop` and `secret`."""
-    name = f"{account.name}_user"
+    name = f"user_{account.name}"
     account.execute(
         "CREATE DATABASE shop", "CREATE DATABASE secret", "CREATE TABLE shop.t (a INT)",
         "CREATE TABLE secret.t (a INT)", "INSERT INTO secret.t VALUES (42)",

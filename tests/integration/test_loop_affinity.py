@@ -4,16 +4,25 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Account, Cluster, Connection, query_rows, query_value, wait_until
+from pymysql.constants import COMMAND
 
-ROW_COUNT = 100
-SLOW_QUERY = "SELECT SUM(a.id + b.id + c.id > 0) FROM numbers a, numbers b, numbers c"
+from harness import Account, Cluster, Connection, query_rows, wait_until
+
+# The query is short enough to stay on its loop, which pipelining then saturates.
+ROW_COUNT = 20
+PIPELINE_DEPTH = 100
+QUERY = "SELECT SUM(a.id + b.id + c.id > 0) FROM numbers a, numbers b, numbers c"
 
 
-def run_slow_queries(connection: Connection) -> None:
+def run_pipelined_queries(connection: Connection) -> None:
     deadline = time.monotonic() + 1
     while time.monotonic() < deadline:
-        assert query_value(connection, SLOW_QUERY) == ROW_COUNT**3
+        for _ in range(PIPELINE_DEPTH):
+            connection._execute_command(COMMAND.COM_QUERY, QUERY)
+        for _ in range(PIPELINE_DEPTH):
+            connection._next_seq_id = 1
+            connection._read_query_result()
+            assert connection._result.rows == ((ROW_COUNT**3,),)
 
 
 def test_migrated_connection_keeps_its_session(cluster: Cluster, account: Account) -> None:
@@ -30,7 +39,7 @@ def test_migrated_connection_keeps_its_session(cluster: Cluster, account: Accoun
 
     def load_next_pair() -> bool:
         with ThreadPoolExecutor(2) as executor:
-            list(executor.map(run_slow_queries, next(pairs)))
+            list(executor.map(run_pipelined_queries, next(pairs)))
         return owner.read_metrics()["tenantdb_connection_migrations_total"] > 0
 
     wait_until(load_next_pair, "a connection has migrated")
