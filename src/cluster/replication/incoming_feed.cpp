@@ -27,6 +27,7 @@ void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::Welcome w
     const std::lock_guard guard(account_mutex_);
     account_ = std::move(account);
   }
+  is_accepted_ = true;
   if (!is_closed_) {
     wire::FeedMessage message;
     *message.mutable_welcome() = std::move(welcome);
@@ -36,7 +37,7 @@ void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::Welcome w
     std::unique_lock lock(lock_);
     std::vector<wire::FeedMessage> messages = std::exchange(deferred_messages_, {});
     has_messages = !messages.empty();
-    is_accepted_ = !has_messages;
+    is_deferring_ = has_messages;
     lock.unlock();
     for (wire::FeedMessage& message : messages) {
       apply_message(message);
@@ -97,10 +98,10 @@ void IncomingFeed::handle_message(wire::FeedMessage& message) {
 
 bool IncomingFeed::defer_message(wire::FeedMessage& message) {
   const std::lock_guard guard(lock_);
-  if (!is_accepted_) {
+  if (is_deferring_) {
     deferred_messages_.push_back(std::move(message));
   }
-  return !is_accepted_;
+  return is_deferring_;
 }
 
 void IncomingFeed::apply_message(wire::FeedMessage& message) {
@@ -208,7 +209,10 @@ Result<void> IncomingFeed::append_records(std::string_view records, Sequence com
 Result<void> IncomingFeed::run_probe(Sequence sequence, std::string_view transactions_ahead) {
   TDB_TRY(context_.check_admission());
   TDB_ASSIGN(const auto account, get_account());
-  // The new owner needs a link to the source and an open account.
+  // The new owner needs connections to the source and an open account.
+  if (const auto address = context_.addresses.find_address(link_->get_owner())) {
+    context_.rpc.warm_up(*address, net::Lane::kConfirmation);
+  }
   if (const auto host = host_.lock()) {
     TDB_TRY(host->open_link(link_->get_owner())
                 ->check_round_trip(context_.runtime.now() + context_.options.probe_timeout));

@@ -42,6 +42,8 @@ class IncomingFeed final : public Link::Endpoint,
   // Ends the feed without telling the owner. Afterwards it does not touch the account, and
   // confirms none of the owner's reads. Call it before this copy serves.
   void close();
+  // Only an accepted feed confirms the owner's reads.
+  bool is_accepted() const { return is_accepted_; }
   // A feed stays open after an error of its own, until the owner ends it.
   bool is_closed() const { return is_closed_; }
   // Set once the owner has begun to send on the link: a log that reaches this sequence holds every
@@ -76,6 +78,7 @@ class IncomingFeed final : public Link::Endpoint,
   const std::shared_ptr<IncomingLink> link_;
   const std::string account_name_;
   const std::weak_ptr<Host> host_;
+  std::atomic<bool> is_accepted_ = false;
   std::atomic<bool> is_closed_ = false;
   Sequence reported_applied_{};  // Guarded by the account's lock.
 
@@ -85,7 +88,7 @@ class IncomingFeed final : public Link::Endpoint,
   bool is_writable_ = true;
 
   mutable SpinLock lock_;  // Guards the members below. Taken under the account's lock.
-  bool is_accepted_ = false;
+  bool is_deferring_ = true;
   std::vector<wire::FeedMessage> deferred_messages_;  // They arrived before accept().
   Sequence durable_{};
   Sequence applied_{};

@@ -45,10 +45,11 @@ void OutgoingFeed::start() {
   }
 }
 
-// Waiting for the Welcome would add a round trip to the first commit.
+// Waiting for the Welcome would add a round trip to the first commit and the first read.
 Result<void> OutgoingFeed::continue_handover() {
   const Sequence base = parameters_.base.sequence;
   TDB_ASSIGN(auto records, account_.open_stream(base, txn::StreamEnd::kSequenced));
+  parameters_.quorum->record_acceptance(parameters_.replica.copy_id, get_id(), link_);
   report_replica(base, base);
   start_following(std::move(records));
   return {};

@@ -19,7 +19,7 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
 
   // Returns the read lease if the replica had the feed open at some time during the call. Each
   // event loop has its own stream, so the requests of one loop iteration share a write, wake no
-  // other thread and never queue behind records. Requires: the replica has accepted the feed.
+  // other thread and never queue behind records.
   std::optional<Duration> confirm_feed(FeedId id, TimePoint deadline);
   // Fails the waiting confirmations. Requires: the link has failed.
   void close_confirmation_streams();

@@ -16,7 +16,7 @@ namespace tenantdb::cluster {
 class ReadConfirmer final : public txn::OwnershipConfirmer {
  public:
   struct Replica {
-    std::shared_ptr<OutgoingLink> link;  // Set while the replica has accepted `feed`.
+    std::shared_ptr<OutgoingLink> link;  // Set once the replica is expected to confirm `feed`.
     FeedId feed{};
     bool is_disconnected = false;  // A feed has failed, and the replica has accepted no later one.
   };

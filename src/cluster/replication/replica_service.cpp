@@ -120,7 +120,8 @@ Result<void> ReplicaService::serve_confirmations(net::RpcStream& stream) {
   const auto link = find_link(address.server(), LinkId{address.link_id()});
   for (wire::Confirmation message;;) {
     TDB_TRY(receive_message(stream, message));
-    if (link && link->get_link().find_endpoint(FeedId{message.feed_id()})) {
+    const auto feed = link ? link->get_link().find_endpoint(FeedId{message.feed_id()}) : nullptr;
+    if (feed && static_cast<IncomingFeed&>(*feed).is_accepted()) {
       message.set_lease_ns(context_.options.read_lease.count());
     }
     TDB_TRY(send_message(stream, message));

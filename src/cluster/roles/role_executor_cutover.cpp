@@ -108,6 +108,12 @@ void RoleExecutor::report_cutover_end(TimePoint import_time) {
   const Duration import_duration = context_.now() - import_time;
   received_handover_.reset();
   replicas_->report_cutover_end(sync_duration + import_duration);
+  // Reads will wait for the former standby as soon as its promotion begins.
+  for (const CopyLocation& candidate : machine_.get_record().candidates) {
+    if (const auto address = context_.replication.addresses.find_address(candidate.server)) {
+      context_.replication.rpc.warm_up(*address, net::Lane::kConfirmation);
+    }
+  }
   context_.replication.tasks.spawn(
       "first write",
       [&runtime = context_.replication.runtime, account = copies_.get_named_copy(),

@@ -61,7 +61,10 @@ TEST_P(HandoverTest, PauseIsHalfARoundTripAndOneSyncWithoutTheDirectory) {
         cluster.root.sleep_for(100us);
       }
       const TimePoint serving_time = cluster.root.now();
+      TaskGroup reader(cluster.root);
+      reader.spawn("reader", [&] { EXPECT_EQ(cluster.count_missing_keys("shop", {"login"}), 0); });
       cluster.insert_key("shop", "first").value();
+      reader.join();
       EXPECT_LE(cluster.root.now() - serving_time, 2 * latency + 2ms);
 
       const MoveStatus status = wait_for_move(cluster);
@@ -129,6 +132,28 @@ TEST_P(HandoverTest, WritesResumeWithoutTheDirectoryAfterConnectionsResetAtAnyMe
     }
   }
   EXPECT_GT(get_probe_count("cluster.handover_unanswered"), unanswered_count);
+}
+
+TEST_P(HandoverTest, LateStoreDoesNotUndoATakeoverByTheSource) {
+  ScriptedCluster::run(make_scripted_scenario(3, GetParam()), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.insert_key("shop", "before").value();
+    const std::string destination = start_move_and_cut_off_directory(cluster);
+    ASSERT_EQ(wait_for_move(cluster).phase, MovePhase::kCompleted);
+    cluster.fabric.unblock_all_links();
+    cluster.isolate_host(destination);
+    ASSERT_TRUE(cluster.wait_until([&] { return get_copy_status(cluster, "s0").serving; }));
+    cluster.root.sleep_for(1s);
+    cluster.insert_key("shop", "after").value();
+    cluster.fabric.unblock_all_links();
+    for (const Machine& machine : cluster.machines) {
+      cluster.fabric.block_link(machine.get_name(), destination);
+    }
+    cluster.root.sleep_for(2s);
+    EXPECT_EQ(cluster.get_record("shop").owner.server, "s0");
+    cluster.fabric.unblock_all_links();
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"before", "after"}), 0);
+  });
 }
 
 TEST_P(HandoverTest, NoCommitIsLostIfAServerRestartsBeforeTheHandoverIsStored) {
