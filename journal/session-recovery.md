@@ -53,8 +53,8 @@ snapshot under locks fails if such a receipt follows the session's last reply.
 replay fail. The new owner cannot know which gateways will come, so it holds statements for 20 ms, and
 longer only while replays that gateways have announced are running.
 
-Sessions on the owner itself record nothing: when the process dies, so does their connection. They
-still get known outcomes after a pause or a partition.
+At first, sessions on the owner itself recorded nothing, since their connections die with the process.
+But they outlive a pause, a partition and a takeover by mistake, so they now take the same path.
 
 One wrong guess: a metadata lock counted as a lock that a snapshot relies on, whenever another
 session's `LOCK TABLES` had sent it down the slow path. The stricter history check found read-only

@@ -24,6 +24,7 @@ struct Route {
   // Rises whenever the account's route is replaced; meaningful only within one AccountRoute.
   std::uint64_t version = 0;
   std::string server;
+  Epoch epoch{};             // One in which `server` was the owner.
   std::string peer_address;  // A relayed one while this process cannot reach `server` itself.
   // Set if and only if `server` is this process.
   std::shared_ptr<txn::Account> local_account;

@@ -74,6 +74,9 @@ struct Request {
   Sequence known_sequence{};        // From the last SessionSummary.
   bool is_outcome_unknown = false;  // The next request may have run before.
   std::string_view journal;         // From ReplayJournal::encode().
+  // The route's, if the next request is sent along; otherwise 0. A server that became the owner
+  // later refuses both: they were delayed, and another owner may have run the request meanwhile.
+  Epoch pipelining_epoch{};
 };
 
 // The numeric values cross the network: append new ones at the end.
@@ -119,15 +122,21 @@ inline constexpr std::size_t kFlushThresholdBytes = 48 << 10;
 // Where reply packets go: to a client, or to its gateway.
 class ReplyChannel {
  public:
+  ReplyChannel(const ReplyChannel&) = delete;
+
   PacketWriter& get_writer() { return writer_; }
   // Sends and clears the writer's packets. After one failure, every call fails.
   virtual Result<void> flush() = 0;
 
  protected:
+  ReplyChannel() = default;
+  // For a channel that stands in front of another.
+  explicit ReplyChannel(PacketWriter& shared_writer) : writer_(shared_writer) {}
   ~ReplyChannel() = default;
 
  private:
-  PacketWriter writer_;
+  PacketWriter own_writer_;
+  PacketWriter& writer_ = own_writer_;
 };
 
 // One stay of a session on one server. Destroying it ends the session there.

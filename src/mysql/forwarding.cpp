@@ -139,6 +139,7 @@ void encode_request(const ForwardedRequest& forwarded, std::string& message) {
   fields.set_is_outcome_only(request.is_outcome_only);
   fields.set_known_sequence(to_number(request.known_sequence));
   fields.set_is_outcome_unknown(request.is_outcome_unknown);
+  fields.set_pipelining_epoch(to_number(request.pipelining_epoch));
   std::string_view text = forwarded.continues_query ? "" : request.text;
   if (request.kind == RequestKind::kExecute) {
     encode_statement(*request.statement, *fields.mutable_statement());
@@ -166,6 +167,7 @@ Result<ForwardedRequest> decode_request(std::string_view message,
   request.is_outcome_only = fields.is_outcome_only();
   request.known_sequence = Sequence{fields.known_sequence()};
   request.is_outcome_unknown = fields.is_outcome_unknown();
+  request.pipelining_epoch = Epoch{fields.pipelining_epoch()};
   request.statement = &statement;
   if (request.kind == RequestKind::kExecute) {
     decode_statement(fields.statement(), std::exchange(request.text, {}), statement);

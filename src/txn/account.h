@@ -183,6 +183,8 @@ class Account {
   virtual Result<std::shared_ptr<TransactionManager>> get_transactions() = 0;
 
   virtual bool is_owner() const = 0;
+  // That of the last become_owner().
+  virtual Epoch get_first_owner_epoch() const = 0;
   // Discards an incomplete last commit. Opens the account only for carried transactions, and then
   // first waits for all commits to be applied. Requires: a replica.
   virtual Result<void> become_owner(const OwnerOptions& options) = 0;

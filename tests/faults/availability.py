@@ -20,7 +20,9 @@ def is_error_allowed(operation: Operation, fault: Fault) -> bool:
         return operation.error_number in {NO_REACHABLE_OWNER, ROLLED_BACK, *CONNECTION_ERRORS}
     if operation.server in fault.killed_servers and operation.error_number in CONNECTION_ERRORS:
         return True
-    return operation.error_number == ROLLED_BACK and operation.role != "insert"
+    # Only an increment's replay can differ, and no statement is sent to a third owner.
+    may_roll_back = operation.role == "increment" or len(fault.killed_servers) > 1
+    return operation.error_number == ROLLED_BACK and may_roll_back
 
 
 def check_errors(history: list[Operation], faults: list[Fault]) -> Iterator[str]:

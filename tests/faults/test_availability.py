@@ -17,6 +17,7 @@ PAUSE = Fault("pause_server", 10, 14, silent_servers={"s0"})
     (11, "s1", "insert", 2013, True, False),
     (11, "s1", "increment", 1213, False, True),
     (15, "s1", "increment", 1213, False, False),
+    (11, "s1", "read", 1213, False, False),
     (11, "s1", "read", 2003, False, False),
     (11, "s1", "read", 2013, False, False),
     (11, "s1", "insert", 1213, True, False),

@@ -7,16 +7,14 @@ from collections import Counter
 from typing import Any, Iterator
 
 from histories.record import (
-    CONFLICT_ERRORS, CONNECTION_LOST, CONTENDED_KINDS, DUPLICATE_KEY, GATEWAY, ROLLED_BACK,
+    CONFLICT_ERRORS, CONNECTION_LOST, CONTENDED_KINDS, DUPLICATE_KEY, ROLLED_BACK,
     SESSION_STATE_KINDS, WRITE_KINDS, Operation, Record, Rows,
 )
 
 
 def list_allowed_errors(record: Record, operation: Operation) -> Iterator[int]:
     yield from [0, CONFLICT_ERRORS.get(operation.kind, 0)]
-    # A server does not record its own accounts' transactions for a replay.
-    may_roll_back = operation.kind in SESSION_STATE_KINDS + CONTENDED_KINDS or (
-        operation.member != GATEWAY and operation.has_begun)
+    may_roll_back = operation.kind in SESSION_STATE_KINDS + CONTENDED_KINDS
     for fault in record.faults:
         if fault.overlaps(operation):
             if operation.member in fault.killed_members:

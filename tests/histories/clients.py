@@ -33,14 +33,12 @@ class Client:
         self._connection: Any = None
         self._variable = 0
         self._statement = ""
-        self._has_begun = False
         self.history: list[Operation] = []
 
     def run_until(self, stop_event: threading.Event) -> None:
         while not stop_event.wait(PAUSE_SECONDS.get(self.kind, 0.01)):
             token = f"{self.member}-{self.kind}-{len(self.history)}"
             operation = Operation(self.kind, token, self.member, time.monotonic())
-            self._has_begun = False
             try:
                 self._connection = self._connection or self._open_session()
                 getattr(self, f"run_{self.kind}")(operation)
@@ -50,7 +48,6 @@ class Client:
                 if not is_reply:
                     self._close_session()
             operation.end, operation.statement = time.monotonic(), self._statement
-            operation.has_begun |= self._has_begun
             self.history.append(operation)
         self._close_session()
 
@@ -159,7 +156,7 @@ class Client:
 
     def run_batch(self, operation: Operation) -> None:
         """A multi-statement command must run each statement once."""
-        operation.value, operation.is_committing, operation.has_begun = 1, True, True
+        operation.value, operation.is_committing = 1, True
         with self._connection.cursor() as cursor:
             cursor.execute(
                 "SET @step = 0; DO SLEEP(0.005); SET @step = @step + 1; BEGIN; INSERT INTO batch"
@@ -270,7 +267,6 @@ class Client:
     def _execute(self, *statements: str) -> None:
         for statement in statements:
             self._statement = statement
-            self._has_begun |= statement == "BEGIN"
             query_rows(self._connection, statement)
 
     def _query(self, statement: str) -> Any:

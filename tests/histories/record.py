@@ -31,7 +31,6 @@ class Operation:
     end: float = 0
     value: Optional[int] = None  # The value of the inserted row, if an insert was sent.
     insert_id: Optional[int] = None
-    has_begun: bool = False  # Whether it opened a transaction.
     is_committing: bool = False
     is_acknowledged: bool = False
     error: int = 0

@@ -215,6 +215,18 @@ def test_transaction_survives_consecutive_failovers_and_moves(shop):
     assert query_value(connection, "SELECT SUM(amount) FROM stock") == 304
 
 
+def test_transaction_of_a_paused_owners_own_client_continues(shop):
+    connection = open_session(
+        shop, "BEGIN; INSERT INTO orders (note) VALUES (UUID())",
+        "SELECT 1; SELECT REPEAT(id, 9000) FROM stock FOR UPDATE", member="s0")
+    rows = query_rows(connection, "SELECT * FROM orders")
+    shop.cluster.servers[0].pause()
+    wait_until(lambda: shop.get_owner() == "s1", "s1 has taken over")
+    shop.cluster.servers[0].resume()
+    connection.commit()
+    assert shop.execute("SELECT * FROM shop.orders") == rows
+
+
 def fail_over_behind_gateway(account, *statements):
     """Commits `statements` on the new owner before the gateway can replay anything."""
     gateway = account.cluster.gateways[0]

@@ -57,7 +57,8 @@ def test_move_rolls_back_only_a_spilled_transaction(make_cluster: Callable[..., 
     with account.connect("d", autocommit=False) as small, account.connect("d") as spilled:
         query_rows(small, "INSERT INTO t VALUES (1, REPEAT('x', 1000000))")
         spilled.begin()
-        query_rows(spilled, "INSERT INTO t VALUES (2, REPEAT('x', 9000000))")
+        # The statement's text is too large for a replay.
+        query_rows(spilled, "INSERT INTO t VALUES (2, %s)", "x" * 9_000_000)
         account.move_to("s1")
         assert get_error_number(spilled, "COMMIT") == 1213
         small.commit()

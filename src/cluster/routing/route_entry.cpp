@@ -74,7 +74,7 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_route(TimePoint deadline) {
   Lock lock(lock_);
   while (!route_) {
     TDB_TRY(wait_for_local_service(lock, deadline));
-    Route route{.version = version_, .server = get_owner()};
+    Route route{.version = version_, .server = get_owner(), .epoch = record_.epoch};
     if (route.server == context_.local_server) {
       route.local_account = local_.account;
     }

@@ -162,7 +162,7 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
     if (reply_.response) {
       Response response = *reply_.response;
       response.has_sent_rows = has_sent_rows;
-      response.trace = has_reply(response.completion) ? reply_.trace : partial_trace_;
+      response.trace = reply_.trace;
       if (response.completion == Completion::kHasMoreStatements) {
         remaining_text_ =
             request.text.substr(std::min(request.text.size(), response.executed_text_bytes));

@@ -88,10 +88,9 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
     if (response.completion == Completion::kOwnerLost) {
       request.is_outcome_only |= ++lost_count >= kMaxLostAttemptCount;
     }
-    if (backend_ != nullptr) {
-      detach_backend();
-    }
-    if (client_.is_closed()) {
+    destroy_backend();
+    // A statement whose commit of the open transaction was found runs despite `is_outcome_only`.
+    if (client_.is_closed() || lost_count > kMaxLostAttemptCount + 1) {
       return kClosedResponse;
     }
   }
@@ -182,25 +181,12 @@ bool RoutedSession::check_backend(ReplyChannel& channel) {
     }
   }
   if (health != Completion::kAnswered) {
-    detach_backend();
+    destroy_backend();
   }
   return health != Completion::kClosed;
 }
 
-void RoutedSession::detach_backend() {
-  if (remote_ == nullptr) {
-    update_state();
-  }
-  destroy_backend();
-}
-
-void RoutedSession::update_state() {
-  if (std::optional<std::string> old_settings = backend_->update_state(state_)) {
-    journal_.record_old_settings(std::move(*old_settings));
-  }
-}
-
-Response RoutedSession::attach_backend(const Request& first_request, ReplyChannel& channel,
+Response RoutedSession::attach_backend(Request first_request, ReplyChannel& channel,
                                        TimePoint deadline, const Request* next_request) {
   for (TimePoint now = context_.runtime.now(); now < deadline; now = context_.runtime.now()) {
     const TimePoint until = std::min(deadline, now + kRouteWaitInterval);
@@ -216,6 +202,7 @@ Response RoutedSession::attach_backend(const Request& first_request, ReplyChanne
       create_backend();
       const bool is_pipelined =
           next_request != nullptr && is_new_owner && backend_->pipeline_request(*next_request);
+      first_request.pipelining_epoch = is_pipelined ? route_->epoch : Epoch{};
       const Response response = run_on_backend(first_request, channel);
       if (response.completion != Completion::kAnswered || response.error_code != 0) {
         destroy_backend();
@@ -278,8 +265,8 @@ Response RoutedSession::run_on_backend(const Request& request, ReplyChannel& cha
     handover_.has_transaction.store(summary_.transaction_id != TransactionId{},
                                     std::memory_order_relaxed);
     journal_.record_request(request, response, state_.progress);
-    if (remote_ != nullptr) {
-      update_state();
+    if (std::optional<std::string> old_settings = backend_->update_state(state_)) {
+      journal_.record_old_settings(std::move(*old_settings));
     }
   }
   return response;

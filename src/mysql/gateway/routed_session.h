@@ -46,12 +46,10 @@ class RoutedSession {
   bool needs_replay();
   // Drops a backend that is no longer on the owner. Returns false if the session was killed.
   bool check_backend(ReplyChannel& channel);
-  void detach_backend();
-  void update_state();
   // Creates backends until one answers `first_request`; keeps it if the answer is no error. Returns
   // kNotOwner at `deadline`. It may send `next_request` along, and returns kOwnerLost if that may
   // have run.
-  Response attach_backend(const Request& first_request, ReplyChannel& channel, TimePoint deadline,
+  Response attach_backend(Request first_request, ReplyChannel& channel, TimePoint deadline,
                           const Request* next_request = nullptr);
   void create_backend();
   void destroy_backend();
@@ -72,7 +70,7 @@ class RoutedSession {
   SessionSummary summary_;
   std::atomic<bool> needs_attention_ = false;
   std::shared_ptr<const cluster::Route> route_;  // Of the current or last backend.
-  SessionState state_;                           // Outdated while the backend is local.
+  SessionState state_;                           // As of the last response.
   ReplayJournal journal_{context_.journal_budget, header_.account_id};
   bool is_outcome_unknown_ = false;      // Of the running request; the next resumption settles it.
   TimePoint follow_time_ = kNoDeadline;  // When an idle session acts on a change.

@@ -5,7 +5,6 @@
 #include "base/resources/session_meter.h"
 #include "mysql/forwarding.h"
 #include "mysql/owner/hosted_session.h"
-#include "mysql/owner/reply_trace.h"
 #include "mysql/split_messages.h"
 
 namespace tenantdb::mysql {
@@ -83,10 +82,6 @@ class ForwardedSession final : private ReplyChannel {
 
   void begin_request(ForwardedRequest& forwarded) {
     get_writer().set_sequence_id(forwarded.sequence_id);
-    reply_trace_ = {.first_sequence_id = forwarded.sequence_id};
-    if (std::string inputs; !forwarded.request.trace.empty()) {
-      reply_trace_ = ReplyTrace::decode(forwarded.request.trace, inputs).value_or(reply_trace_);
-    }
     if (forwarded.continues_query) {
       forwarded.request.text = remaining_text_;
     }
@@ -103,40 +98,22 @@ class ForwardedSession final : private ReplyChannel {
     }
   }
 
-  // Returns the trace of the reply, including the writer's packets.
-  std::string_view update_trace() {
-    reply_trace_.add_packets(get_writer().get_bytes());
-    reply_trace_.encode(*session_.get_sql_session(), trace_);
-    return trace_;
-  }
-
   Result<void> flush() override {
-    ForwardedReply reply{.trace = update_trace()};
+    ForwardedReply reply{.trace = session_.get_trace()};
     return send_reply(reply);
   }
 
   // Every reply carries the session's state, so that the gateway can resume it elsewhere without
   // this server's help.
   Result<void> send_final_reply(const Request& request, const Response& response) {
-    ForwardedReply reply{.response = response};
+    ForwardedReply reply{.trace = response.trace, .response = response};
     std::string settings;
-    progress_.clear();
-    if (const sql::Session* session = session_.get_sql_session()) {
-      session->export_progress(progress_);
-      if (has_reply(response.completion) && session->get_transaction_id() != TransactionId{}) {
-        reply.trace = update_trace();
+    if (response.session) {
+      if (session_.update_state(state_)) {
+        reply.settings = settings = std::exchange(state_.settings, {});
       }
-      const std::uint64_t version = session->get_settings_version();
-      // The gateway stores the resume token as a prefix of the settings.
-      if (std::exchange(sent_settings_version_, version) != version) {
-        settings = session_.get_resume_token();
-        session->export_settings(settings);
-        reply.settings = settings;
-      } else if (request.kind == RequestKind::kLogIn) {
-        reply.settings = session_.get_resume_token();
-      }
+      reply.progress = state_.progress;
     }
-    reply.progress = progress_;
     if (request.kind == RequestKind::kPrepare) {
       reply.statement = std::exchange(statement_, {});
     }
@@ -176,9 +153,7 @@ class ForwardedSession final : private ReplyChannel {
   std::uint64_t sent_settings_version_ = 0;
   std::string query_text_;
   std::string_view remaining_text_;  // The part of `query_text_` that has not run.
-  ReplyTrace reply_trace_;
-  std::string trace_;
-  std::string progress_;
+  SessionState state_;               // Its settings are empty between replies.
   std::string message_;
   Result<void> send_result_;
 };

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "cluster/node.h"
 #include "cluster/router.h"
+#include "mysql/owner/reply_trace.h"
 #include "mysql/owner/resume_token.h"
 #include "mysql/owner/session_recovery.h"
 #include "mysql/owner/slow_query.h"
@@ -59,9 +60,15 @@ Response HostedSession::execute(const Request& request, ReplyChannel& channel) {
 }
 
 std::optional<std::string> HostedSession::update_state(SessionState& state) {
-  std::string old_settings = std::exchange(state, {}).settings;
-  session_->export_settings(state.settings);
+  state.progress.clear();
   session_->export_progress(state.progress);
+  const std::uint64_t version = session_->get_settings_version();
+  if (std::exchange(exported_settings_version_, version) == version) [[likely]] {
+    return std::nullopt;
+  }
+  // The gateway stores the resume token as a prefix of the settings.
+  std::string old_settings = std::exchange(state.settings, resume_token_);
+  session_->export_settings(state.settings);
   return old_settings;
 }
 
@@ -88,12 +95,24 @@ Response HostedSession::dispatch_request(const Request& request, ReplyChannel& c
       return {.completion = current && *current == transactions_ ? Completion::kAnswered
                                                                  : Completion::kNotOwner};
     }
-    case RequestKind::kQuery:
-    case RequestKind::kExecute:
-      return run_statement(request, channel);
     default:
-      return runner_->run_request(request, channel);
+      return run_traced_request(request, channel);
   }
+}
+
+Response HostedSession::run_traced_request(const Request& request, ReplyChannel& channel) {
+  TracedReply reply(request, *session_, channel, trace_);
+  Response response = request.kind == RequestKind::kQuery || request.kind == RequestKind::kExecute
+                          ? run_statement(request, reply)
+                          : runner_->run_request(request, reply);
+  if (has_reply(response.completion)) {
+    if (session_->get_transaction_id() == TransactionId{}) {
+      return response;
+    }
+    reply.update_trace();
+  }
+  response.trace = trace_;
+  return response;
 }
 
 Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
@@ -169,7 +188,7 @@ Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
 }
 
 Response HostedSession::resume_session(const Request& request, ReplyChannel& channel) {
-  auto transactions = find_transactions();
+  auto transactions = find_transactions(request.pipelining_epoch);
   if (!transactions) {
     return report_account_error(transactions.error(), channel);
   }
@@ -225,11 +244,18 @@ Response HostedSession::run_statement(const Request& request, ReplyChannel& chan
   return response;
 }
 
-Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transactions() const {
+Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transactions(
+    Epoch pipelining_epoch) const {
   TDB_ASSIGN(const auto account,
              context_.router.get_local_account(header_.account_id,
                                                context_.runtime.now() + kOwnershipTimeout));
-  return account->get_transactions();
+  TDB_ASSIGN(auto transactions, account->get_transactions());
+  if (pipelining_epoch != Epoch{} && pipelining_epoch < account->get_first_owner_epoch()) {
+    log_info("refused a request that was sent to an earlier owner: account={} epoch={}",
+             header_.account_name, to_number(pipelining_epoch));
+    return Error{ErrorCode::kNotOwner, "the request's route is outdated"};
+  }
+  return transactions;
 }
 
 Result<std::string> HostedSession::compute_required_token() const {

@@ -30,10 +30,10 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   std::optional<std::string> update_state(SessionState& state) override;
   Completion check_health() override { return Completion::kAnswered; }
 
-  // Null until kLogIn or kResume has succeeded.
-  const sql::Session* get_sql_session() const { return runner_ ? session_.get() : nullptr; }
   // See resume_token.h. Empty unless it is required and the session has been created.
   const std::string& get_resume_token() const { return resume_token_; }
+  // Of the part of the running request's reply that has been flushed, or is being flushed.
+  std::string_view get_trace() const { return trace_; }
   // Callable from any task.
   void cancel_statement() override;
 
@@ -46,10 +46,13 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   };
 
   Response dispatch_request(const Request& request, ReplyChannel& channel);
+  Response run_traced_request(const Request& request, ReplyChannel& channel);
   Response log_in(const Request& request, ReplyChannel& channel);
   Response resume_session(const Request& request, ReplyChannel& channel);
   Response run_statement(const Request& request, ReplyChannel& channel);
-  Result<std::shared_ptr<txn::TransactionManager>> find_transactions() const;
+  // See Request::pipelining_epoch.
+  Result<std::shared_ptr<txn::TransactionManager>> find_transactions(
+      Epoch pipelining_epoch = {}) const;
   // Empty if none is required.
   Result<std::string> compute_required_token() const;
   // Errors are those of SessionRegistry::add_session().
@@ -75,7 +78,9 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   std::string resume_token_;
   std::shared_ptr<txn::TransactionManager> transactions_;
   Sequence known_sequence_{};  // See SessionSummary.
-  mutable SpinLock lock_;      // Guards the writes of the next two, and their reads by other tasks.
+  std::string trace_;
+  std::optional<std::uint64_t> exported_settings_version_;
+  mutable SpinLock lock_;  // Guards the writes of the next two, and their reads by other tasks.
   std::unique_ptr<sql::Session> session_;
   Activity activity_;
   std::optional<RequestRunner> runner_;  // Set once the session is established.

@@ -33,6 +33,31 @@ void ReplyTrace::add_packets(std::string_view packets) {
   }
 }
 
+TracedReply::TracedReply(const Request& request, const sql::Session& session, ReplyChannel& target,
+                         std::string& trace)
+    : ReplyChannel(target.get_writer()),
+      session_(session),
+      target_(target),
+      trace_(trace),
+      reply_{.first_sequence_id = get_writer().get_sequence_id()},
+      traced_bytes_(get_writer().get_bytes().size()) {
+  trace_ = request.trace;
+  if (std::string inputs; !trace_.empty()) [[unlikely]] {
+    reply_ = ReplyTrace::decode(trace_, inputs).value_or(reply_);
+  }
+}
+
+Result<void> TracedReply::flush() {
+  update_trace();
+  traced_bytes_ = 0;
+  return target_.flush();
+}
+
+void TracedReply::update_trace() {
+  reply_.add_packets(get_writer().get_bytes().substr(traced_bytes_));
+  reply_.encode(session_, trace_);
+}
+
 RepeatedReply::RepeatedReply(const ReplyTrace& expected, ReplyChannel* client)
     : expected_(expected), client_(client) {
   get_writer().set_sequence_id(expected.first_sequence_id);

@@ -25,6 +25,25 @@ struct ReplyTrace {
   std::uint64_t hash = 0;
 };
 
+// Computes the trace of one request's reply while that passes to `target`.
+class TracedReply final : public ReplyChannel {
+ public:
+  // Whenever `target` is flushed, `trace` covers its packets.
+  TracedReply(const Request& request, const sql::Session& session, ReplyChannel& target,
+              std::string& trace);
+
+  Result<void> flush() override;
+  // Adds the packets that have not been flushed.
+  void update_trace();
+
+ private:
+  const sql::Session& session_;
+  ReplyChannel& target_;
+  std::string& trace_;
+  ReplyTrace reply_;
+  std::size_t traced_bytes_;  // Of those in the writer.
+};
+
 // Receives the reply of a repeated request, and compares its start with a trace.
 class RepeatedReply final : public ReplyChannel {
  public:

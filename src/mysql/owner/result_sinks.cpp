@@ -53,7 +53,8 @@ void StreamingSink::send_row(std::span<const sql::Value> row) {
     encoder_.append_binary_row(packet, row);
   }
   writer.end_packet();
-  if (writer.get_bytes().size() >= kFlushThresholdBytes) {
+  // Earlier replies do not count, so that equal results are flushed at the same rows.
+  if (writer.get_bytes().size() - (has_flushed_ ? 0 : start_.byte_count) >= kFlushThresholdBytes) {
     has_flushed_ = true;
     if (const Result<void> result = channel_.flush(); !result) {
       sql::throw_error(sql::ErrorNumber::kQueryInterrupted, "Sending the result failed: {}",

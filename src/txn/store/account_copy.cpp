@@ -219,6 +219,7 @@ Result<void> AccountCopy::become_owner(const OwnerOptions& options) {
              log_.begin_term(options.requires_acknowledgement));
   order_lock.unlock();
   ownership_start_time_ = context_.runtime.now();
+  first_owner_epoch_ = options.epoch;
   policy_.set_epoch(options.epoch);
   policy_.set_confirmer(options.confirmer);
   policy_.set_write_rate_limit(0);

@@ -55,6 +55,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
 
   Result<std::shared_ptr<TransactionManager>> get_transactions() override;
   bool is_owner() const override;
+  Epoch get_first_owner_epoch() const override { return first_owner_epoch_; }
   Result<void> become_owner(const OwnerOptions& options) override;
   void become_replica(TimePoint decision_deadline = TimePoint::min()) override;
   void set_epoch(Epoch epoch) override { policy_.set_epoch(epoch); }
@@ -124,6 +125,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   CopyCheckpointer checkpointer_;
   OwnerPolicy policy_;
   std::atomic<TimePoint> ownership_start_time_;
+  std::atomic<Epoch> first_owner_epoch_{};
   Mutex order_mutex_;      // Held by whoever changes the end of `log_`.
   Mutex sequencer_mutex_;  // Held while a sequencer is prepared, or opened or closed within a term.
   TimePoint last_use_time_;  // Used by close_if_idle() only.

@@ -96,5 +96,20 @@ TEST_F(ResumeTokenTest, TokenIsBoundToItsAccountLoginAndSession) {
   }
 }
 
+TEST_F(ResumeTokenTest, LaterOwnerRefusesAPipelinedRequest) {
+  const auto account = store_->find_copy({header_.account_id, CopyId{1}});
+  account->become_replica();
+  account->become_owner({.epoch = Epoch{3}}).value();
+  account->set_epoch(Epoch{4});
+  const auto resume_session = [&](Epoch epoch) {
+    return HostedSession(context_, header_, {})
+        .execute({.kind = RequestKind::kResume, .pipelining_epoch = epoch}, channel_)
+        .completion;
+  };
+  EXPECT_EQ(resume_session(Epoch{1}), Completion::kNotOwner);
+  EXPECT_EQ(resume_session(Epoch{3}), Completion::kAnswered);
+  EXPECT_EQ(resume_session(Epoch{}), Completion::kAnswered);
+}
+
 }  // namespace
 }  // namespace tenantdb::mysql
