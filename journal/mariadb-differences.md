@@ -47,7 +47,7 @@ undefined. The verdicts are a model's judgement; those marked * were probed on b
 | Difference | Verdict |
 |---|---|
 | No compression, session tracking or bulk execution | Stays: negotiated. |
-| Cursors are declined | Silent: a driver lost the first row. It must be fixed in the protocol. |
+| Cursors are declined | Silent: a driver lost the first row. Fixed: the gateway keeps real cursors. |
 | `COM_FIELD_LIST` has no defaults | Stays: clients use it to complete names. |
 | Error messages are UTF-8 | Stays: numbers and states are the same. |
 | Unsupported character sets and parameter types; a failed `COM_CHANGE_USER` | Stay: errors. |

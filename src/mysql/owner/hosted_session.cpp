@@ -193,7 +193,10 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
     return report_account_error(transactions.error(), channel);
   }
   // On a replaced owner the session must not resume, so that the gateway's routing timeout applies.
-  if (const Result<void> owned = (*transactions)->check_ownership(); !owned) {
+  // The first attempt at a new owner saves that round trip: its statement confirms by itself.
+  if (const Result<void> owned =
+          request.pipelining_epoch == Epoch{} ? (*transactions)->check_ownership() : Result<void>();
+      !owned) {
     return report_account_error(owned.error(), channel);
   }
   transactions_ = std::move(*transactions);
