@@ -15,6 +15,8 @@
 #include "base/check.h"
 #include "base/descriptor.h"
 #include "base/probe.h"
+#include "simulator/environment/scheduler.h"
+#include "simulator/scenario.h"
 #include "simulator/simulation.h"
 
 namespace tenantdb::simulator {
@@ -30,7 +32,14 @@ struct Options {
   std::size_t max_failure_count = 10;
   std::size_t log_line_count = 1;
   bool prints_probes = false;
+  std::string scenario_text;
 };
+
+// A simulation draws its scenario first.
+std::string describe_scenario(std::uint64_t seed) {
+  Scheduler scheduler(seed);
+  return Scenario::draw(scheduler.get_random()).describe();
+}
 
 std::ifstream reopen_file(const Descriptor& descriptor) {
   return std::ifstream(fmt::format("/proc/self/fd/{}", descriptor.get()));
@@ -44,7 +53,10 @@ class SeedRunner {
   bool run() {
     for (std::uint64_t index = 0;
          index < options_.seed_count && failure_count_ < options_.max_failure_count; ++index) {
-      start_child(options_.first_seed + index);
+      const std::uint64_t seed = options_.first_seed + index;
+      if (describe_scenario(seed).find(options_.scenario_text) != std::string::npos) {
+        start_child(seed);
+      }
       if (children_.size() == options_.job_count) {
         reap_child();
       }
@@ -158,6 +170,8 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--verbose", is_verbose, "With --seed: include debug messages");
   app.add_option("--first", options.first_seed, "The first seed");
   app.add_option("--count", options.seed_count, "The number of seeds");
+  app.add_option("--scenario", options.scenario_text,
+                 "Skip the seeds whose scenario lacks this text, such as a fault's name");
   app.add_option("--jobs", options.job_count, "Seeds to run at a time")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failures");
   app.add_option("--log-lines", options.log_line_count, "Log lines to print for each failure");
