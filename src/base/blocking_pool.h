@@ -33,11 +33,11 @@ class BlockingPool {
 
   const ThreadKind thread_kind_;
   const std::size_t max_worker_count_;
-  std::mutex mutex_;  // Guards the members below, except `workers_`.
-  std::deque<Job*> jobs_;
+  ThreadMutex mutex_;
+  std::deque<Job*> jobs_ TDB_GUARDED_BY(mutex_);
   std::vector<ConditionVariable*> idle_workers_;  // A stack, so that surplus workers stay idle.
-  std::size_t worker_count_ = 0;
-  bool is_stopping_ = false;
+  std::size_t worker_count_ TDB_GUARDED_BY(mutex_) = 0;
+  bool is_stopping_ TDB_GUARDED_BY(mutex_) = false;
   TaskCounter workers_;
 };
 

@@ -95,16 +95,16 @@ class EventLoop {
   IterationMonitor iteration_monitor_;
   absl::btree_set<std::pair<TimePoint, FiberTask*>> timers_;
 
-  alignas(64) SpinLock remote_lock_;  // Guards the members below.
-  std::vector<FiberTask*> remote_ready_;
-  std::vector<std::shared_ptr<ReadinessObserver>> retired_observers_;
-  bool is_sleeping_ = false;
-  bool is_stopping_ = false;
+  alignas(64) SpinLock remote_lock_;
+  std::vector<FiberTask*> remote_ready_ TDB_GUARDED_BY(remote_lock_);
+  std::vector<std::shared_ptr<ReadinessObserver>> retired_observers_ TDB_GUARDED_BY(remote_lock_);
+  bool is_sleeping_ TDB_GUARDED_BY(remote_lock_) = false;
+  bool is_stopping_ TDB_GUARDED_BY(remote_lock_) = false;
 
   // Orders an observer's construction before its events, which ThreadSanitizer cannot infer from
   // epoll_pwait2().
   std::atomic<std::uint32_t> watch_count_ = 0;
-  std::thread thread_;
+  std::thread thread_ TDB_GUARDED_BY(remote_lock_);
 };
 
 }  // namespace tenantdb

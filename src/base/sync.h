@@ -1,10 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <concepts>
 #include <cstddef>
 #include <mutex>
+#include <utility>
 
 #include "base/task.h"
+#include "base/thread_annotations.h"
 #include "base/time.h"
 
 // Synchronization that suspends only the calling task, be it a fiber or a thread. An object may be
@@ -12,27 +15,39 @@
 namespace tenantdb {
 
 // For critical sections of a few hundred instructions that never suspend.
-class SpinLock {
+class TDB_MUTEX_TYPE SpinLock {
  public:
-  void lock() {
+  void lock() TDB_ACQUIRE() TDB_NO_LOCK_ANALYSIS {
     if (!try_lock()) [[unlikely]] {
       lock_contended();
     }
   }
-  bool try_lock() { return !locked_.exchange(true, std::memory_order_acquire); }
-  void unlock() { locked_.store(false, std::memory_order_release); }
+  bool try_lock() TDB_TRY_ACQUIRE { return !locked_.exchange(true, std::memory_order_acquire); }
+  void unlock() TDB_RELEASE() { locked_.store(false, std::memory_order_release); }
 
  private:
-  void lock_contended();
+  void lock_contended() TDB_NO_LOCK_ANALYSIS;
 
   std::atomic<bool> locked_ = false;
+};
+
+// A std::mutex that the thread safety analysis knows. It blocks the thread, so its critical
+// sections never suspend.
+class TDB_MUTEX_TYPE ThreadMutex {
+ public:
+  void lock() TDB_ACQUIRE() { mutex_.lock(); }
+  bool try_lock() TDB_TRY_ACQUIRE { return mutex_.try_lock(); }
+  void unlock() TDB_RELEASE() { mutex_.unlock(); }
+
+ private:
+  std::mutex mutex_;
 };
 
 // A FIFO of suspended tasks. Every call requires the SpinLock that guards the queue.
 class WaitQueue {
  public:
   // Releases `lock` while suspended. Returns false if `deadline` passed without a wake-up.
-  bool wait(SpinLock& lock, TimePoint deadline);
+  bool wait(SpinLock& lock, TimePoint deadline) TDB_REQUIRES(lock);
   void wake_one();
   void wake_all();
   bool empty() const { return head_ == nullptr; }
@@ -46,20 +61,20 @@ class WaitQueue {
 };
 
 // May be held across suspension. Spins briefly before it suspends. Use it with std::lock_guard.
-class Mutex {
+class TDB_MUTEX_TYPE Mutex {
  public:
   ~Mutex();
 
-  void lock() {
+  void lock() TDB_ACQUIRE() TDB_NO_LOCK_ANALYSIS {
     if (!try_lock()) [[unlikely]] {
       lock_contended();
     }
   }
-  bool try_lock() {
+  bool try_lock() TDB_TRY_ACQUIRE {
     State expected = kUnlocked;
     return state_.compare_exchange_strong(expected, kLocked, std::memory_order_acquire);
   }
-  void unlock() {
+  void unlock() TDB_RELEASE() {
     State expected = kLocked;
     if (!state_.compare_exchange_strong(expected, kUnlocked, std::memory_order_release)) {
       unlock_contended();
@@ -68,7 +83,7 @@ class Mutex {
 
  private:
   enum State : char { kUnlocked, kLocked, kLockedWithWaiters };
-  void lock_contended();
+  void lock_contended() TDB_NO_LOCK_ANALYSIS;
   void unlock_contended();
 
   std::atomic<State> state_ = kUnlocked;
@@ -76,12 +91,12 @@ class Mutex {
   WaitQueue waiters_;
 };
 
-// Works with any std::unique_lock: of a Mutex, a SpinLock or a std::mutex.
+// Works with any std::unique_lock: of a Mutex, a SpinLock or a ThreadMutex.
 class ConditionVariable {
  public:
   // Returns false if `deadline` passed without a notification.
   template <typename Lock>
-  bool wait_until(Lock& lock, TimePoint deadline) {
+  bool wait_until(Lock& lock, TimePoint deadline) TDB_NO_LOCK_ANALYSIS {
     waiters_lock_.lock();
     lock.unlock();
     const bool notified = waiters_.wait(waiters_lock_, deadline);
@@ -92,7 +107,7 @@ class ConditionVariable {
 
   // Returns the last value of `predicate`.
   template <typename Lock, typename Predicate>
-  bool wait_until(Lock& lock, TimePoint deadline, Predicate predicate) {
+  bool wait_until(Lock& lock, TimePoint deadline, Predicate predicate) TDB_NO_LOCK_ANALYSIS {
     while (!predicate()) {
       if (!wait_until(lock, deadline)) {
         return predicate();
@@ -150,4 +165,65 @@ class Semaphore {
   WaitQueue waiters_;
 };
 
+template <typename T>
+concept AnnotatedMutex =
+    std::same_as<T, SpinLock> || std::same_as<T, ThreadMutex> || std::same_as<T, Mutex>;
+
 }  // namespace tenantdb
+
+// The guards of libstdc++ have no annotations, so Clang gets these equivalents.
+#ifdef __clang__
+template <tenantdb::AnnotatedMutex T>
+class TDB_GUARD_TYPE std::lock_guard<T> {
+ public:
+  using mutex_type = T;
+
+  explicit lock_guard(T& mutex) TDB_ACQUIRE(mutex) : mutex_(mutex) { mutex.lock(); }
+  lock_guard(const lock_guard&) = delete;
+  ~lock_guard() TDB_RELEASE() { mutex_.unlock(); }
+
+ private:
+  T& mutex_;
+};
+
+template <tenantdb::AnnotatedMutex T>
+class TDB_GUARD_TYPE std::unique_lock<T> {
+ public:
+  using mutex_type = T;
+
+  unique_lock() = default;
+  explicit unique_lock(T& mutex) TDB_ACQUIRE(mutex) : mutex_(&mutex), owns_lock_(true) {
+    mutex.lock();
+  }
+  unique_lock(T& mutex, std::adopt_lock_t) TDB_REQUIRES(mutex) : mutex_(&mutex), owns_lock_(true) {}
+  // The analysis assumes that the caller checks owns_lock().
+  unique_lock(T& mutex, std::try_to_lock_t) TDB_ACQUIRE(mutex)
+      : mutex_(&mutex), owns_lock_(mutex.try_lock()) {}
+  unique_lock(unique_lock&& other) noexcept
+      : mutex_(other.mutex_), owns_lock_(std::exchange(other.owns_lock_, false)) {}
+  unique_lock& operator=(unique_lock other) noexcept {
+    std::swap(mutex_, other.mutex_);
+    std::swap(owns_lock_, other.owns_lock_);
+    return *this;
+  }
+  ~unique_lock() TDB_RELEASE() {
+    if (owns_lock_) {
+      mutex_->unlock();
+    }
+  }
+
+  void lock() TDB_ACQUIRE() {
+    mutex_->lock();
+    owns_lock_ = true;
+  }
+  void unlock() TDB_RELEASE() {
+    owns_lock_ = false;
+    mutex_->unlock();
+  }
+  bool owns_lock() const { return owns_lock_; }
+
+ private:
+  T* mutex_ = nullptr;
+  bool owns_lock_ = false;
+};
+#endif

@@ -63,11 +63,11 @@ class FragmentStore {
   // Makes all fragments durable. After an error, the next call writes them again. Suspends.
   Result<void> sync_files();
   // No file is created while the result is held.
-  std::unique_lock<Mutex> lock_files() { return std::unique_lock(write_mutex_); }
+  Mutex& get_write_mutex() { return write_mutex_; }
 
   // Everything except the fragments. Decoding assumes that all of them have been synced.
   void encode_manifest(std::string& output) const;
-  void decode_manifest(ByteReader& reader);
+  void decode_manifest(ByteReader& reader) TDB_NO_LOCK_ANALYSIS;
 
  private:
   struct FragmentFile : Extent {
@@ -93,10 +93,9 @@ class FragmentStore {
   Mutex write_mutex_;  // Taken before `mutex_`.
 
   mutable Mutex mutex_;
-  // Guarded by `mutex_`.
-  FileMap uncommitted_;
-  FileMap committed_;  // These are synced.
-  std::map<DatabaseId, std::uint64_t> database_bytes_;
+  FileMap uncommitted_ TDB_GUARDED_BY(mutex_);
+  FileMap committed_ TDB_GUARDED_BY(mutex_);  // These are synced.
+  std::map<DatabaseId, std::uint64_t> database_bytes_ TDB_GUARDED_BY(mutex_);
 };
 
 // Checks the fragments in the first `size` bytes of a file. Blocks.

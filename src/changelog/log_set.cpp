@@ -24,6 +24,7 @@ Result<std::unique_ptr<LogSet>> LogSet::open(Runtime& runtime, FileSystem& file_
                                              std::string_view manifest) {
   auto logs = std::make_unique<LogSet>(runtime, file_system, std::move(directory), limits);
   if (!manifest.empty()) {
+    const std::lock_guard guard(logs->mutex_);
     TDB_TRY(logs->decode_manifest(manifest));
     logs->recount_totals();
   }
@@ -304,7 +305,7 @@ Result<void> LogSet::remove_unlisted_files(
   if (!may_have_unlisted_files_) {
     return {};
   }
-  const std::unique_lock fragment_lock = fragments_.lock_files();
+  const std::lock_guard fragment_guard(fragments_.get_write_mutex());
   absl::flat_hash_set<std::string> listed_names;
   for (SegmentFile& file : list_files()) {
     listed_names.insert(std::move(file.name));

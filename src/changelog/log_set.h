@@ -127,12 +127,13 @@ class LogSet {
 
  private:
   std::string get_path(DatabaseId database, const Segment& segment) const;
-  Result<void> decode_manifest(std::string_view manifest);
+  Result<void> decode_manifest(std::string_view manifest) TDB_REQUIRES(mutex_);
   Result<void> write_segments(const LogFlush& flush);
   // These require `mutex_`.
-  void recount_totals();
-  void set_pending_file_count(std::int64_t count);
-  void expire_first_segment(DatabaseId database, Sequence recent_after, RemovedHistory& removed);
+  void recount_totals() TDB_REQUIRES(mutex_);
+  void set_pending_file_count(std::int64_t count) TDB_REQUIRES(mutex_);
+  void expire_first_segment(DatabaseId database, Sequence recent_after, RemovedHistory& removed)
+      TDB_REQUIRES(mutex_);
   std::uint64_t get_log_bytes(DatabaseId database, const DatabaseLog& log) const;
   Error make_removed_error(DatabaseId database, const DatabaseLog& log) const;
 
@@ -147,10 +148,9 @@ class LogSet {
   bool may_have_unlisted_files_ = true;  // Used by the flushing task only.
 
   mutable Mutex mutex_;
-  // Guarded by `mutex_`.
-  absl::btree_map<DatabaseId, DatabaseLog> logs_;
-  Sequence removed_sequence_{};
-  std::int64_t pending_file_count_ = 0;
+  absl::btree_map<DatabaseId, DatabaseLog> logs_ TDB_GUARDED_BY(mutex_);
+  Sequence removed_sequence_ TDB_GUARDED_BY(mutex_){};
+  std::int64_t pending_file_count_ TDB_GUARDED_BY(mutex_) = 0;
   std::atomic<std::int64_t>* pending_file_counter_ = nullptr;
 };
 

@@ -70,7 +70,7 @@ void Actor::run_until_idle() {
       due_time_ = next_time;
       return;
     }
-    woken_.wait_until(lock, next_time, [this] { return is_woken_; });
+    woken_.wait_until(lock, next_time, [this]() TDB_REQUIRES(lock_) { return is_woken_; });
   }
 }
 

@@ -44,12 +44,12 @@ class Actor : public std::enable_shared_from_this<Actor> {
 
   Runtime& runtime_;
   TaskGroup& tasks_;
-  SpinLock lock_;  // Guards the members below.
+  SpinLock lock_;
   ConditionVariable woken_;
-  std::vector<TaskFunction> messages_;
-  bool is_woken_ = false;
-  bool is_running_ = false;
-  TimePoint due_time_ = kNoDeadline;  // Only while it is not running.
+  std::vector<TaskFunction> messages_ TDB_GUARDED_BY(lock_);
+  bool is_woken_ TDB_GUARDED_BY(lock_) = false;
+  bool is_running_ TDB_GUARDED_BY(lock_) = false;
+  TimePoint due_time_ TDB_GUARDED_BY(lock_) = kNoDeadline;  // Only while it is not running.
 };
 
 }  // namespace tenantdb::cluster

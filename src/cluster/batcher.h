@@ -98,9 +98,9 @@ class Batcher {
   const Executor executor_;
   SpinLock lock_;  // Guards the members below, and the waiters.
   ConditionVariable changed_;
-  std::deque<Waiter*> queue_;
-  std::size_t running_count_ = 0;
-  bool is_collecting_ = false;
+  std::deque<Waiter*> queue_ TDB_GUARDED_BY(lock_);
+  std::size_t running_count_ TDB_GUARDED_BY(lock_) = 0;
+  bool is_collecting_ TDB_GUARDED_BY(lock_) = false;
 };
 
 }  // namespace tenantdb::cluster

@@ -30,7 +30,7 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
   const TimePoint now = runtime_.now();
   std::erase_if(avoided_until_, [&](const auto& entry) { return entry.second <= now; });
   std::vector<ServerRecord> servers = successors_;
-  std::erase_if(servers, [&](const ServerRecord& server) {
+  std::erase_if(servers, [&](const ServerRecord& server) TDB_REQUIRES(mutex_) {
     return avoided_until_.contains(server.identity.name) ||
            std::ranges::count(excluded_servers, server.identity.name) != 0;
   });

@@ -33,18 +33,17 @@ class PeerSelector {
   Result<bool> is_misplaced(const std::string& server, std::size_t link_count);
 
  private:
-  // Requires: `mutex_` is held.
-  Result<void> refresh_successors();
+  Result<void> refresh_successors() TDB_REQUIRES(mutex_);
 
   Runtime& runtime_;
   const Registry registry_;
   const ServerIdentity identity_;
   const ClusterOptions options_;
-  Mutex mutex_;  // Guards the members below. Held during a read, which its waiters then share.
-  std::vector<ServerRecord> successors_;
-  Result<void> read_result_;
-  TimePoint expiry_time_ = TimePoint::min();
-  std::map<std::string, TimePoint> avoided_until_;
+  Mutex mutex_;  // Held during a read, which its waiters then share.
+  std::vector<ServerRecord> successors_ TDB_GUARDED_BY(mutex_);
+  Result<void> read_result_ TDB_GUARDED_BY(mutex_);
+  TimePoint expiry_time_ TDB_GUARDED_BY(mutex_) = TimePoint::min();
+  std::map<std::string, TimePoint> avoided_until_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

@@ -242,11 +242,10 @@ class LayeredEngine final : public Engine {
   }
 
   // Takes `write_lock_` without spinning for the length of a large stage().
-  std::unique_lock<SpinLock> lock_writes() {
+  void lock_writes() TDB_ACQUIRE(write_lock_) {
     while (!write_lock_.try_lock()) {
       resources_.runtime.sleep_for(20us);
     }
-    return {write_lock_, std::adopt_lock};
   }
 
   // Returns the previous generation, to be destroyed without locks.
@@ -271,7 +270,8 @@ class LayeredEngine final : public Engine {
 
   void install_generation(Generation::Layers layers) {
     std::shared_ptr<const Generation> previous;
-    const std::unique_lock lock = lock_writes();
+    lock_writes();
+    const std::unique_lock lock(write_lock_, std::adopt_lock);
     previous = replace_generation(std::move(layers));
   }
 
@@ -285,7 +285,8 @@ class LayeredEngine final : public Engine {
           [&] { source.copy_writes(to_number(after), published, *layers.active); });
     }
     std::shared_ptr<const Generation> previous;
-    const std::unique_lock lock = lock_writes();
+    lock_writes();
+    const std::unique_lock lock(write_lock_, std::adopt_lock);
     source.copy_writes(published, Memtable::kNewest, *layers.active);
     previous = replace_generation(std::move(layers));
   }
@@ -419,7 +420,7 @@ class LayeredEngine final : public Engine {
   std::atomic<std::size_t> unflushed_bytes_ = 0;
   alignas(64) mutable SpinLock generation_lock_;
   std::shared_ptr<const Generation> generation_;
-  std::shared_ptr<PendingIngestion> pending_;   // Guarded by `generation_lock_`.
+  std::shared_ptr<PendingIngestion> pending_ TDB_GUARDED_BY(generation_lock_);
   std::span<const std::string> pending_paths_;  // Constant while `pending_` is set.
   std::atomic<Sequence> staged_sequence_{};
   std::atomic<Sequence> published_sequence_{};

@@ -37,7 +37,7 @@ class PendingIngestion {
   const std::vector<OwnedKeyRange> ranges_;
   Event has_outcome_;
   SpinLock lock_;
-  Result<std::shared_ptr<const Generation>> outcome_ = nullptr;  // Guarded by `lock_`.
+  Result<std::shared_ptr<const Generation>> outcome_ TDB_GUARDED_BY(lock_) = nullptr;
 };
 
 }  // namespace tenantdb::engine

@@ -15,6 +15,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/sync.h"
 #include "base/task_group.h"
 #include "engine/key_range.h"
 
@@ -108,10 +109,10 @@ class RangeCache {
 
   const std::size_t capacity_bytes_;
   std::atomic<std::size_t> used_bytes_ = 0;
-  std::mutex mutex_;  // Guards the three members below. Taken before an index's.
-  std::list<Index*> indexes_;
-  Index* victim_ = nullptr;
-  std::size_t victim_visited_bytes_ = 0;
+  ThreadMutex mutex_;  // Taken before an index's.
+  std::list<Index*> indexes_ TDB_GUARDED_BY(mutex_);
+  Index* victim_ TDB_GUARDED_BY(mutex_) = nullptr;
+  std::size_t victim_visited_bytes_ TDB_GUARDED_BY(mutex_) = 0;
   TaskGroup tasks_;
 };
 

@@ -80,12 +80,12 @@ class RowCache {
   std::atomic<std::size_t> entry_count_ = 0;
   std::atomic<std::size_t> clock_hand_ = 0;
 
-  std::mutex owners_mutex_;  // Guards the five members below.
-  absl::btree_set<OwnerId> owners_;
-  std::uint64_t last_owner_id_ = 0;
-  std::size_t released_count_ = 0;  // Since the last sweep began.
-  bool is_sweep_scheduled_ = false;
-  std::size_t running_sweep_count_ = 0;
+  ThreadMutex owners_mutex_;
+  absl::btree_set<OwnerId> owners_ TDB_GUARDED_BY(owners_mutex_);
+  std::uint64_t last_owner_id_ TDB_GUARDED_BY(owners_mutex_) = 0;
+  std::size_t released_count_ TDB_GUARDED_BY(owners_mutex_) = 0;  // Since the last sweep began.
+  bool is_sweep_scheduled_ TDB_GUARDED_BY(owners_mutex_) = false;
+  std::size_t running_sweep_count_ TDB_GUARDED_BY(owners_mutex_) = 0;
   Event is_stopping_;
   TaskGroup tasks_;
 };

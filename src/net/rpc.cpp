@@ -6,6 +6,7 @@
 
 #include "base/coding.h"
 #include "base/log.h"
+#include "base/sync.h"
 #include "base/task_group.h"
 #include "net/rpc_connection.h"
 #include "net/rpc_relay.h"
@@ -146,8 +147,7 @@ class RpcNode::Implementation {
  private:
   using Key = std::tuple<std::string, Lane, std::size_t>;
 
-  // Requires: `mutex_` is held.
-  std::size_t choose_connection_index(Lane lane) {
+  std::size_t choose_connection_index(Lane lane) TDB_REQUIRES(mutex_) {
     if (is_per_loop(lane)) {
       return runtime_.get_current_loop_index();
     }
@@ -175,8 +175,8 @@ class RpcNode::Implementation {
     }
   }
 
-  // Requires: `mutex_` is held.
-  void start_connection(const Key& key, std::shared_ptr<RpcConnection> connection) {
+  void start_connection(const Key& key, std::shared_ptr<RpcConnection> connection)
+      TDB_REQUIRES(mutex_) {
     const Lane lane = std::get<Lane>(key);
     const std::size_t loop_index =
         is_per_loop(lane) ? std::get<std::size_t>(key) : next_loop_index_++;
@@ -251,13 +251,13 @@ class RpcNode::Implementation {
   Network& network_;
   std::function<bool(const std::string&)> is_relay_target_;
   std::unique_ptr<StreamServer> server_;
-  std::mutex mutex_;  // Guards the members below, except `tasks_`.
-  std::map<std::pair<std::string, PeerRole>, StreamHandler> handlers_;
-  std::map<Key, std::shared_ptr<RpcConnection>> connections_;
-  std::size_t bulk_stream_count_ = 0;
-  std::size_t probe_count_ = 0;
-  std::size_t next_loop_index_ = runtime_.generate_random();
-  bool is_stopped_ = false;
+  ThreadMutex mutex_;
+  std::map<std::pair<std::string, PeerRole>, StreamHandler> handlers_ TDB_GUARDED_BY(mutex_);
+  std::map<Key, std::shared_ptr<RpcConnection>> connections_ TDB_GUARDED_BY(mutex_);
+  std::size_t bulk_stream_count_ TDB_GUARDED_BY(mutex_) = 0;
+  std::size_t probe_count_ TDB_GUARDED_BY(mutex_) = 0;
+  std::size_t next_loop_index_ TDB_GUARDED_BY(mutex_) = runtime_.generate_random();
+  bool is_stopped_ TDB_GUARDED_BY(mutex_) = false;
   TaskGroup tasks_;
 };
 

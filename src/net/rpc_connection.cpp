@@ -136,17 +136,18 @@ Result<void> RpcConnection::write_frames(Stream& transport, Duration idle_timeou
     // With no buffer to release, an idle connection wakes only to check its idle timeout.
     const Duration timeout = idle_time == 0s ? kBufferReleaseDelay : Duration(10s);
     const bool has_work = output_ready_.wait_until(
-        lock, runtime_.now() + timeout, [&] { return !output_.empty() || !failure_.ok(); });
+        lock, runtime_.now() + timeout,
+        [&]() TDB_REQUIRES(mutex_) { return !output_.empty() || !failure_.ok(); });
     idle_time = has_work ? 0s : idle_time + timeout;
     if (streams_.empty() && idle_time >= idle_timeout) {
       fail_streams({ErrorCode::kTimeout, "closed when idle"});
     }
     TDB_TRY(failure_);
     batch.swap(output_);
+    const bool is_paced = delay_window_.has_value();
     lock.unlock();
 
-    TDB_TRY(delay_window_ ? write_paced(transport, batch)
-                          : transport.write_all(batch, kNoDeadline));
+    TDB_TRY(is_paced ? write_paced(transport, batch) : transport.write_all(batch, kNoDeadline));
     const bool has_payload = batch.size() > kFrameHeaderBytes;
     batch.clear();
     if (!has_payload || batch.capacity() > kMaxRetainedOutputBytes) {
@@ -158,7 +159,9 @@ Result<void> RpcConnection::write_frames(Stream& transport, Duration idle_timeou
 Result<void> RpcConnection::write_paced(Stream& transport, std::string_view data) {
   while (!data.empty()) {
     std::unique_lock lock(mutex_);
-    output_ready_.wait(lock, [&] { return delay_window_->get_allowance() > 0 || !failure_.ok(); });
+    output_ready_.wait(lock, [&]() TDB_REQUIRES(mutex_) {
+      return delay_window_->get_allowance() > 0 || !failure_.ok();
+    });
     TDB_TRY(failure_);
     const std::string_view part = data.substr(0, delay_window_->get_allowance());
     delay_window_->record_write(runtime_.now(), part.size());
@@ -288,7 +291,7 @@ Result<void> RpcConnection::MessageStream::send(std::string_view message, TimePo
   }
   std::unique_lock lock(connection_->mutex_);
   // On a long path, bytes in transit would otherwise use up the credit for the peer's buffer.
-  const auto has_credit = [this] {
+  const auto has_credit = [this]() TDB_NO_LOCK_ANALYSIS {
     const std::optional<DelayWindow>& window = connection_->delay_window_;
     return send_credit_bytes_ + static_cast<std::int64_t>(window ? window->get_path_bytes() : 0) >
            0;

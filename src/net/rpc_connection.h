@@ -55,21 +55,22 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   Result<void> handle_frame(FrameType type, std::uint64_t stream_id, std::string payload,
                             OpenHandler on_open);
   // These require `mutex_`.
-  void queue_frame(FrameType type, std::uint64_t stream_id, std::string_view payload);
-  void fail_streams(const Error& cause);
+  void queue_frame(FrameType type, std::uint64_t stream_id, std::string_view payload)
+      TDB_REQUIRES(mutex_);
+  void fail_streams(const Error& cause) TDB_REQUIRES(mutex_);
 
   Runtime& runtime_;
   const std::int64_t window_bytes_;
   const bool sends_receipts_;
-  std::mutex mutex_;  // Guards the members below and the state of all streams.
-  Result<void> failure_;
-  absl::btree_map<std::uint64_t, MessageStream*> streams_;
-  std::uint64_t last_stream_id_ = 0;
-  std::string output_;
+  ThreadMutex mutex_;  // Guards the members below and the state of all streams.
+  Result<void> failure_ TDB_GUARDED_BY(mutex_);
+  absl::btree_map<std::uint64_t, MessageStream*> streams_ TDB_GUARDED_BY(mutex_);
+  std::uint64_t last_stream_id_ TDB_GUARDED_BY(mutex_) = 0;
+  std::string output_ TDB_GUARDED_BY(mutex_);
   ConditionVariable output_ready_;
   // On the bulk lane, the dialer paces its writes by the acceptor's receipts.
-  std::optional<DelayWindow> delay_window_;
-  Stream* transport_ = nullptr;
+  std::optional<DelayWindow> delay_window_ TDB_GUARDED_BY(mutex_);
+  Stream* transport_ TDB_GUARDED_BY(mutex_) = nullptr;
 };
 
 class RpcConnection::MessageStream final : public RpcStream {
@@ -92,7 +93,7 @@ class RpcConnection::MessageStream final : public RpcStream {
 
   // These require the connection's mutex.
   void notify_receiver();
-  void end_stream(Error reason);
+  void end_stream(Error reason) TDB_NO_LOCK_ANALYSIS;
 
   const std::shared_ptr<RpcConnection> connection_;
   const std::uint64_t id_;

@@ -35,7 +35,7 @@ class StreamServer {
   const std::string address_;
   const Handler handler_;
   Mutex mutex_;
-  std::list<std::unique_ptr<Stream>> streams_;  // Guarded by `mutex_`.
+  std::list<std::unique_ptr<Stream>> streams_ TDB_GUARDED_BY(mutex_);
   TaskGroup handlers_;
   TaskGroup acceptor_;
 };

@@ -32,16 +32,17 @@ void LocalLogins::read_changed_copies() {
   for (const auto& copy : stored_copies) {
     copies_[copy->get_key()] = std::move(previous_copies[copy->get_key()]);
   }
-  run_in_parallel(runtime_, stored_copies.size(), kMaxParallelReads, [&](std::size_t index) {
-    txn::Account& copy = *stored_copies[index];
-    CopyLogins& logins = copies_.at(copy.get_key());
-    const Sequence sequence = copy.get_progress().applied;
-    if (logins.sequence != sequence && !copy.is_awaiting_snapshot()) {
-      if (auto names = list_logins(copy); names.ok()) {
-        logins = {sequence, std::move(*names)};
-      }
-    }
-  });
+  run_in_parallel(runtime_, stored_copies.size(), kMaxParallelReads,
+                  [&](std::size_t index) TDB_REQUIRES(mutex_) {
+                    txn::Account& copy = *stored_copies[index];
+                    CopyLogins& logins = copies_.at(copy.get_key());
+                    const Sequence sequence = copy.get_progress().applied;
+                    if (logins.sequence != sequence && !copy.is_awaiting_snapshot()) {
+                      if (auto names = list_logins(copy); names.ok()) {
+                        logins = {sequence, std::move(*names)};
+                      }
+                    }
+                  });
   accounts_by_login_.clear();
   for (const auto& copy : stored_copies) {
     for (const std::string& name : copies_.at(copy->get_key()).names) {

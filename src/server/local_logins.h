@@ -29,15 +29,14 @@ class LocalLogins {
     std::vector<std::string> names;
   };
 
-  // Requires: `mutex_` is held.
-  void read_changed_copies();
+  void read_changed_copies() TDB_REQUIRES(mutex_);
 
   Runtime& runtime_;
   txn::Store& store_;
-  Mutex mutex_;  // Guards the members below.
-  std::map<txn::CopyKey, CopyLogins> copies_;
-  std::map<std::string, AccountId> accounts_by_login_;
-  TimePoint expiry_time_ = TimePoint::min();
+  Mutex mutex_;
+  std::map<txn::CopyKey, CopyLogins> copies_ TDB_GUARDED_BY(mutex_);
+  std::map<std::string, AccountId> accounts_by_login_ TDB_GUARDED_BY(mutex_);
+  TimePoint expiry_time_ TDB_GUARDED_BY(mutex_) = TimePoint::min();
 };
 
 }  // namespace tenantdb::server

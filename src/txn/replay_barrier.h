@@ -49,11 +49,11 @@ class ReplayBarrier {
   std::atomic<bool> is_holding_ = false;  // Changes under `mutex_`.
   Mutex mutex_;
   ConditionVariable replays_finished_;
-  // Guarded by `mutex_`.
-  bool has_announcement_ = false;
-  TimePoint start_time_;
-  absl::flat_hash_set<SessionId> pending_sessions_;
-  absl::flat_hash_set<SessionId> finished_sessions_;  // An announcement may follow its replay.
+  bool has_announcement_ TDB_GUARDED_BY(mutex_) = false;
+  TimePoint start_time_ TDB_GUARDED_BY(mutex_);
+  absl::flat_hash_set<SessionId> pending_sessions_ TDB_GUARDED_BY(mutex_);
+  // An announcement may follow its replay.
+  absl::flat_hash_set<SessionId> finished_sessions_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::txn

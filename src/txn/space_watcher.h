@@ -37,8 +37,8 @@ class SpaceWatcher {
   const Space space_;
   const std::size_t max_bytes_;
   Mutex mutex_;
-  std::optional<std::vector<Change>> changes_{std::in_place};  // Guarded by `mutex_`.
-  std::size_t byte_count_ = 0;                                 // Guarded by `mutex_`.
+  std::optional<std::vector<Change>> changes_ TDB_GUARDED_BY(mutex_){std::in_place};
+  std::size_t byte_count_ TDB_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace tenantdb::txn

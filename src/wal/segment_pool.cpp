@@ -83,7 +83,8 @@ auto SegmentPool::run_with_descriptor(auto operation) {
     }
     log_warning("the WAL waits for a file descriptor: {}", result.error().message);
     std::unique_lock lock(mutex_);
-    if (changed_.wait_until(lock, runtime_.now() + kRetryInterval, [&] { return is_stopped_; })) {
+    if (changed_.wait_until(lock, runtime_.now() + kRetryInterval,
+                            [&]() TDB_REQUIRES(mutex_) { return is_stopped_; })) {
       return result;
     }
   }
@@ -94,7 +95,7 @@ Result<std::unique_ptr<File>> SegmentPool::acquire_segment(std::uint64_t index) 
     std::unique_lock lock(mutex_);
     active_index_ = index;
     changed_.notify_all();
-    changed_.wait(lock, [&] { return is_stopped_ || index < end_index_; });
+    changed_.wait(lock, [&]() TDB_REQUIRES(mutex_) { return is_stopped_ || index < end_index_; });
     if (index >= end_index_) {
       return make_error(ErrorCode::kCancelled, "the WAL has stopped: segment_index={}", index);
     }
@@ -159,7 +160,8 @@ void SegmentPool::run_maintenance() {
       changed_.notify_all();
     } else {
       log_warning("cannot prepare a WAL segment, will retry: {}", result.error().message);
-      changed_.wait_until(lock, runtime_.now() + kRetryInterval, [&] { return is_stopped_; });
+      changed_.wait_until(lock, runtime_.now() + kRetryInterval,
+                          [&]() TDB_REQUIRES(mutex_) { return is_stopped_; });
     }
   }
 }

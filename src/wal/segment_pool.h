@@ -52,12 +52,12 @@ class SegmentPool {
 
   Mutex mutex_;
   ConditionVariable changed_;
-  // Guarded by `mutex_`. The segments in [first_index_, end_index_) exist.
-  std::uint64_t first_index_;
-  std::uint64_t end_index_;
-  std::uint64_t released_index_;
-  std::uint64_t active_index_;
-  bool is_stopped_ = false;
+  // The segments in [first_index_, end_index_) exist.
+  std::uint64_t first_index_ TDB_GUARDED_BY(mutex_);
+  std::uint64_t end_index_ TDB_GUARDED_BY(mutex_);
+  std::uint64_t released_index_ TDB_GUARDED_BY(mutex_);
+  std::uint64_t active_index_ TDB_GUARDED_BY(mutex_);
+  bool is_stopped_ TDB_GUARDED_BY(mutex_) = false;
 
   TaskGroup tasks_;
 };

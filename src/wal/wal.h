@@ -90,7 +90,7 @@ class Wal {
 
   void run_writer();
   // Requires: `lock_`.
-  void wait_for_entries();
+  void wait_for_entries() TDB_REQUIRES(lock_);
   // Also empties `batch_` for reuse.
   void notify_durable(std::uint64_t batch_number);
   Result<void> write_entries(std::string_view entries);
@@ -113,16 +113,15 @@ class Wal {
 
   // Every commit takes this lock, so it starts a cache line of its own.
   alignas(64) mutable SpinLock lock_;
-  // Guarded by `lock_`.
-  Batch open_batch_;
-  std::uint64_t open_batch_number_ = 1;
-  std::uint64_t durable_batch_number_ = 0;
-  bool is_stopping_ = false;
-  bool has_writer_ended_ = false;
-  WaitQueue idle_writer_;
-  WaitQueue sync_waiters_;
-  WaitQueue share_waiters_;
-  WalStatistics statistics_;
+  Batch open_batch_ TDB_GUARDED_BY(lock_);
+  std::uint64_t open_batch_number_ TDB_GUARDED_BY(lock_) = 1;
+  std::uint64_t durable_batch_number_ TDB_GUARDED_BY(lock_) = 0;
+  bool is_stopping_ TDB_GUARDED_BY(lock_) = false;
+  bool has_writer_ended_ TDB_GUARDED_BY(lock_) = false;
+  WaitQueue idle_writer_ TDB_GUARDED_BY(lock_);
+  WaitQueue sync_waiters_ TDB_GUARDED_BY(lock_);
+  WaitQueue share_waiters_ TDB_GUARDED_BY(lock_);
+  WalStatistics statistics_ TDB_GUARDED_BY(lock_);
 
   TaskGroup tasks_;
 };

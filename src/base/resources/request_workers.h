@@ -38,17 +38,17 @@ class RequestWorkers {
   };
 
   // These require `lock_`.
-  bool try_grant_slot(AccountUsage& account);
-  bool wake_next_waiter();
+  bool try_grant_slot(AccountUsage& account) TDB_REQUIRES(lock_);
+  bool wake_next_waiter() TDB_REQUIRES(lock_);
 
   const std::size_t slot_count_;
   std::atomic<std::size_t> thread_count_ = 0;
   BlockingPool pool_{ThreadKind::kLongRequest, kMaxThreadCount};
 
-  SpinLock lock_;  // Guards the members below.
-  std::vector<Waiter*> waiters_;
-  std::size_t running_count_ = 0;
-  std::uint64_t grant_count_ = 0;
+  SpinLock lock_;
+  std::vector<Waiter*> waiters_ TDB_GUARDED_BY(lock_);
+  std::size_t running_count_ TDB_GUARDED_BY(lock_) = 0;
+  std::uint64_t grant_count_ TDB_GUARDED_BY(lock_) = 0;
 };
 
 }  // namespace tenantdb

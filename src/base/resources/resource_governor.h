@@ -73,8 +73,8 @@ class ResourceGovernor {
   void update_memory_budget();
   void evict_largest_session(TimePoint now);
   // These two require `mutex_`.
-  bool is_eviction_pending(TimePoint now);
-  SessionMeter* find_largest_session() const;
+  bool is_eviction_pending(TimePoint now) TDB_REQUIRES(mutex_);
+  SessionMeter* find_largest_session() const TDB_REQUIRES(mutex_);
   void update_rates(TimePoint now, Duration interval);
 
   const std::int64_t max_process_bytes_;
@@ -84,10 +84,11 @@ class ResourceGovernor {
   PreemptionTicker ticker_;
   RequestWorkers workers_;
 
-  mutable Mutex mutex_;  // Guards the next three members.
-  absl::flat_hash_map<std::string, Account> accounts_;
-  SessionMeter* victim_ = nullptr;  // The evicted session whose memory is awaited.
-  TimePoint victim_deadline_;
+  mutable Mutex mutex_;
+  absl::flat_hash_map<std::string, Account> accounts_ TDB_GUARDED_BY(mutex_);
+  // The evicted session whose memory is awaited.
+  SessionMeter* victim_ TDB_GUARDED_BY(mutex_) = nullptr;
+  TimePoint victim_deadline_ TDB_GUARDED_BY(mutex_);
 
   Event is_stopping_;
   std::thread monitor_;

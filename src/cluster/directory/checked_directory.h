@@ -59,10 +59,10 @@ class CheckedDirectory final : public Directory {
 
   Runtime& runtime_;
   Directory& store_;
-  mutable SpinLock lock_;  // Guards the members below.
-  Position position_;
-  DirectoryHealth health_;
-  TimePoint outage_start_time_;
+  mutable SpinLock lock_;
+  Position position_ TDB_GUARDED_BY(lock_);
+  DirectoryHealth health_ TDB_GUARDED_BY(lock_);
+  TimePoint outage_start_time_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::cluster

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/sync.h"
 #include "cluster/directory/copy_label.h"
 #include "cluster/directory/local_records.h"
 #include "cluster/directory/registration.h"
@@ -66,8 +67,8 @@ class CopyInventory {
   LocalRecords& local_records_;
   txn::Store& store_;
   const std::string server_;
-  mutable std::mutex mutex_;
-  std::map<AccountId, UnexplainedCopy> unexplained_copies_;  // Guarded by `mutex_`.
+  mutable ThreadMutex mutex_;
+  std::map<AccountId, UnexplainedCopy> unexplained_copies_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

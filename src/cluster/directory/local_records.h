@@ -53,12 +53,13 @@ class LocalRecords final : public RecordObserver {
   txn::Store& store_;
   const std::string dropped_path_;
   Mutex dropped_file_mutex_;
-  std::size_t saved_drop_count_ = 0;  // Guarded by `dropped_file_mutex_`.
-  mutable std::mutex mutex_;          // Guards the members below.
-  std::map<AccountId, std::shared_ptr<Entry>> entries_;
-  std::map<txn::CopyKey, Revision> saved_revisions_;
-  DroppedAccounts dropped_accounts_;
-  std::size_t drop_count_ = 0;  // The changes of `dropped_accounts_` by this process.
+  std::size_t saved_drop_count_ TDB_GUARDED_BY(dropped_file_mutex_) = 0;
+  mutable ThreadMutex mutex_;
+  std::map<AccountId, std::shared_ptr<Entry>> entries_ TDB_GUARDED_BY(mutex_);
+  std::map<txn::CopyKey, Revision> saved_revisions_ TDB_GUARDED_BY(mutex_);
+  DroppedAccounts dropped_accounts_ TDB_GUARDED_BY(mutex_);
+  // The changes of `dropped_accounts_` by this process.
+  std::size_t drop_count_ TDB_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace tenantdb::cluster

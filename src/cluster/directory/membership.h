@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/sync.h"
 #include "cluster/directory/copy_inventory.h"
 #include "cluster/directory/survey.h"
 #include "cluster/options.h"
@@ -55,8 +56,7 @@ class Membership {
   Result<void> discard_copies(const std::string& name);
 
  private:
-  // Requires: `join_mutex_` is held.
-  Result<void> load_local_records();
+  Result<void> load_local_records() TDB_REQUIRES(join_mutex_);
   bool is_in_use(const std::string& name, AccountId id) const;
   // Returns the accounts of Host::list_confirmed_records().
   std::set<AccountId> observe_confirmed_records();
@@ -70,12 +70,12 @@ class Membership {
   DirectoryWriter writer_;
   Registration registration_;
   CopyInventory inventory_;
-  Mutex join_mutex_;                // Held while copies are matched, adopted or discarded.
-  bool has_local_records_ = false;  // Guarded by `join_mutex_`.
-  bool needs_assignment_ = false;   // Guarded by `join_mutex_`.
-  std::string logged_join_error_;   // Used only by run_maintenance().
-  mutable std::mutex creations_mutex_;
-  std::set<AccountId> creations_;  // Guarded by `creations_mutex_`.
+  Mutex join_mutex_;  // Held while copies are matched, adopted or discarded.
+  bool has_local_records_ TDB_GUARDED_BY(join_mutex_) = false;
+  bool needs_assignment_ TDB_GUARDED_BY(join_mutex_) = false;
+  std::string logged_join_error_;  // Used only by run_maintenance().
+  mutable ThreadMutex creations_mutex_;
+  std::set<AccountId> creations_ TDB_GUARDED_BY(creations_mutex_);
 };
 
 }  // namespace tenantdb::cluster

@@ -62,9 +62,10 @@ Result<DirectoryOutcome> MemoryDirectory::commit(const DirectoryTransaction& tra
   TDB_TRY(check_transaction(transaction));
   std::lock_guard lock(mutex_);
   DirectoryOutcome outcome;
-  outcome.applied = std::ranges::all_of(transaction.conditions, [&](const auto& condition) {
-    return find_entry(condition.key).revision == condition.revision;
-  });
+  outcome.applied =
+      std::ranges::all_of(transaction.conditions, [&](const auto& condition) TDB_REQUIRES(mutex_) {
+        return find_entry(condition.key).revision == condition.revision;
+      });
   if (!outcome.applied) {
     for (const auto& condition : transaction.conditions) {
       outcome.current_entries.push_back(find_entry(condition.key));
@@ -90,9 +91,11 @@ DirectoryEntry MemoryDirectory::find_entry(const std::string& key) const {
 }
 
 void MemoryDirectory::copy_from(MemoryDirectory& source) {
-  const std::scoped_lock lock(mutex_, source.mutex_);
-  entries_ = source.entries_;
-  revision_ = source.revision_;
+  std::unique_lock source_lock(source.mutex_);
+  std::pair contents(source.entries_, source.revision_);
+  source_lock.unlock();
+  const std::lock_guard guard(mutex_);
+  std::tie(entries_, revision_) = std::move(contents);
 }
 
 }  // namespace tenantdb::cluster

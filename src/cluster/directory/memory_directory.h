@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/sync.h"
 #include "cluster/directory/directory.h"
 
 namespace tenantdb::cluster {
@@ -21,12 +22,11 @@ class MemoryDirectory final : public Directory {
   void copy_from(MemoryDirectory& source);
 
  private:
-  // Requires: `mutex_` is held.
-  DirectoryEntry find_entry(const std::string& key) const;
+  DirectoryEntry find_entry(const std::string& key) const TDB_REQUIRES(mutex_);
 
-  std::mutex mutex_;
-  std::map<std::string, DirectoryEntry> entries_;
-  Revision revision_ = kAbsent;
+  ThreadMutex mutex_;
+  std::map<std::string, DirectoryEntry> entries_ TDB_GUARDED_BY(mutex_);
+  Revision revision_ TDB_GUARDED_BY(mutex_) = kAbsent;
 };
 
 }  // namespace tenantdb::cluster

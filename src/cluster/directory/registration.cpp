@@ -67,8 +67,9 @@ Result<ServerRecord> Registration::register_server() {
   }
   TDB_TRY(check_directory_age(entry, previous, entries->back().revision));
   TDB_TRY(writer_.begin_incarnation());
+  const ServerRecord record = make_successor(entry, previous);
   revision_ = entry.revision;
-  if (const Result<void> result = write_record(make_successor(previous)); !result.ok()) {
+  if (const Result<void> result = write_record(record); !result.ok()) {
     writer_.end_incarnation();
     return result.error();
   }
@@ -114,10 +115,8 @@ Result<void> Registration::check_directory_age(const DirectoryEntry& entry,
     return request_rebuild(fmt::format("the registration is outdated: revision={} expected={}",
                                        to_number(entry.revision), to_number(expected_revision)));
   }
-  const bool has_missed_rebuild =
-      get_generation(entry.read_revision) > get_generation(expected_revision);
   // `remove-server` rewrites the incarnation key.
-  const bool was_removed = incarnation > expected_revision && !has_missed_rebuild;
+  const bool was_removed = incarnation > expected_revision && !has_missed_rebuild(entry);
   if (was_removed && revision_ != kAbsent && entry.revision == kAbsent) {
     return make_error(ErrorCode::kFailedPrecondition, "the server was removed: server={}",
                       identity_.name);
@@ -136,7 +135,7 @@ Result<void> Registration::check_directory_age(const DirectoryEntry& entry,
                         identity_.data_directory, identity_.name, server.identity.name);
     }
   }
-  if (has_missed_rebuild || was_removed) {
+  if (has_missed_rebuild(entry) || was_removed) {
     return {};
   }
   // A disk from another cluster must not stop a directory that is in use.
@@ -148,7 +147,12 @@ Result<void> Registration::check_directory_age(const DirectoryEntry& entry,
                   identity_.data_directory, copy_count));
 }
 
-ServerRecord Registration::make_successor(const ServerRecord& previous) const {
+bool Registration::has_missed_rebuild(const DirectoryEntry& entry) const {
+  return get_generation(entry.read_revision) > get_generation(std::max(saved_revision_, revision_));
+}
+
+ServerRecord Registration::make_successor(const DirectoryEntry& entry,
+                                          const ServerRecord& previous) const {
   ServerRecord record = record_;
   record.draining = previous.draining;
   record.unknown_fields = previous.unknown_fields;
@@ -164,9 +168,10 @@ ServerRecord Registration::make_successor(const ServerRecord& previous) const {
   }
   const Lsn recovered_lsn = store_.get_identity().recovered_lsn;
   const DiskRecord* disk = find_disk(previous, record.disk.store_id);
-  // Without a watermark, nothing shows that the disk is the latest image of itself.
+  // Without a watermark, nothing shows that the disk is the latest image of itself. After a rebuild
+  // without it, no record relies on its copies.
   record.disk.is_rolled_back = disk == nullptr
-                                   ? !store_.list_copies().empty()
+                                   ? !store_.list_copies().empty() && !has_missed_rebuild(entry)
                                    : disk->is_rolled_back || recovered_lsn < disk->wal_watermark;
   if (record.disk.is_rolled_back && disk != nullptr) {
     TDB_PROBE("cluster.disk_rolled_back");

@@ -58,14 +58,16 @@ class Registration {
   Error await_rebuild(DataLoss data_loss, const std::string& reason);
   Result<void> write_rebuild_request(DataLoss data_loss);
 
-  // These require: `mutex_` is held. `previous` is the registration that `entry` holds.
-  Result<void> load_saved_revision();
+  // `previous` is the registration that `entry` holds.
+  Result<void> load_saved_revision() TDB_REQUIRES(mutex_);
   Result<void> check_directory_age(const DirectoryEntry& entry, const ServerRecord& previous,
-                                   Revision incarnation);
-  Result<void> check_name_is_free(const ServerRecord& previous);
-  ServerRecord make_successor(const ServerRecord& previous) const;
-  Result<void> write_record(ServerRecord record);
-  Result<void> save_revision(Revision revision);
+                                   Revision incarnation) TDB_REQUIRES(mutex_);
+  Result<void> check_name_is_free(const ServerRecord& previous) TDB_REQUIRES(mutex_);
+  bool has_missed_rebuild(const DirectoryEntry& entry) const TDB_REQUIRES(mutex_);
+  ServerRecord make_successor(const DirectoryEntry& entry, const ServerRecord& previous) const
+      TDB_REQUIRES(mutex_);
+  Result<void> write_record(ServerRecord record) TDB_REQUIRES(mutex_);
+  Result<void> save_revision(Revision revision) TDB_REQUIRES(mutex_);
 
   Runtime& runtime_;
   FileSystem& file_system_;
@@ -78,14 +80,14 @@ class Registration {
   const std::string key_;
   const std::string revision_path_;  // A file with a past revision of `key_`, in decimal.
   mutable SpinLock reason_lock_;
-  std::optional<std::string> rebuild_reason_;  // Guarded by `reason_lock_`.
-  Mutex mutex_;                                // Guards the members below. Held during a write.
-  ServerRecord record_;
-  bool has_registered_ = false;
-  Revision revision_ = kAbsent;
-  Revision saved_revision_ = kAbsent;
-  TimePoint write_time_;
-  TimePoint check_time_;
+  std::optional<std::string> rebuild_reason_ TDB_GUARDED_BY(reason_lock_);
+  Mutex mutex_;  // Held during a write.
+  ServerRecord record_ TDB_GUARDED_BY(mutex_);
+  bool has_registered_ TDB_GUARDED_BY(mutex_) = false;
+  Revision revision_ TDB_GUARDED_BY(mutex_) = kAbsent;
+  Revision saved_revision_ TDB_GUARDED_BY(mutex_) = kAbsent;
+  TimePoint write_time_ TDB_GUARDED_BY(mutex_);
+  TimePoint check_time_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

@@ -28,20 +28,19 @@ class AdmissionControl {
   Duration draw_resend_delay() const;
 
  private:
-  // These require: `lock_` is held.
-  Duration get_decayed_latency() const;
-  std::size_t get_window() const;
+  Duration get_decayed_latency() const TDB_REQUIRES(lock_);
+  std::size_t get_window() const TDB_REQUIRES(lock_);
 
   Duration add_jitter(Duration duration) const;
 
   Runtime& runtime_;
-  mutable SpinLock lock_;  // Guards the members below.
+  mutable SpinLock lock_;
   ConditionVariable changed_;
-  std::size_t running_count_ = 0;
-  Duration latency_{};
-  TimePoint sample_time_;
-  Duration backoff_{};
-  TimePoint backoff_end_ = TimePoint::min();
+  std::size_t running_count_ TDB_GUARDED_BY(lock_) = 0;
+  Duration latency_ TDB_GUARDED_BY(lock_){};
+  TimePoint sample_time_ TDB_GUARDED_BY(lock_);
+  Duration backoff_ TDB_GUARDED_BY(lock_){};
+  TimePoint backoff_end_ TDB_GUARDED_BY(lock_) = TimePoint::min();
 };
 
 }  // namespace tenantdb::cluster::etcd

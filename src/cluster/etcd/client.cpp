@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "base/sync.h"
 
 namespace tenantdb::cluster::etcd {
 namespace {
@@ -22,13 +23,13 @@ struct Client::Call {
   Request request;
   TimePoint deadline;
 
-  Mutex mutex;  // Guards the members below.
+  Mutex mutex;
   ConditionVariable changed;
-  std::size_t started_count = 0;
-  std::size_t failed_count = 0;
-  bool may_have_applied = false;  // By a failed attempt.
-  std::optional<Error> last_error;
-  std::optional<std::string> response;
+  std::size_t started_count TDB_GUARDED_BY(mutex) = 0;
+  std::size_t failed_count TDB_GUARDED_BY(mutex) = 0;
+  bool may_have_applied TDB_GUARDED_BY(mutex) = false;  // By a failed attempt.
+  std::optional<Error> last_error TDB_GUARDED_BY(mutex);
+  std::optional<std::string> response TDB_GUARDED_BY(mutex);
 };
 
 Client::Client(Runtime& runtime, Connector connector, const std::vector<std::string>& endpoints)
@@ -91,7 +92,7 @@ Result<std::string> Client::run_call(const Request& request, Delivery delivery,
     } else if (!is_pending) {
       break;
     }
-    const auto has_attempt_ended = [&] {
+    const auto has_attempt_ended = [&]() TDB_REQUIRES(call->mutex) {
       return call->response || call->failed_count > failed_count;
     };
     if (!call->changed.wait_until(lock, std::min(deadline, runtime_.now() + resend_delay),
@@ -177,7 +178,7 @@ Result<std::unique_ptr<net::GrpcConnection>> Client::acquire_connection(Member& 
                                                                         TimePoint deadline) {
   std::unique_ptr<net::GrpcConnection> connection;
   std::unique_lock lock(mutex_);
-  if (!connections_changed_.wait_until(lock, deadline, [&] {
+  if (!connections_changed_.wait_until(lock, deadline, [&]() TDB_REQUIRES(mutex_) {
         std::erase_if(member.idle_connections, [](auto& idle) { return !idle->is_reusable(); });
         return is_stopped_ || !member.is_connecting || !member.idle_connections.empty();
       })) {

@@ -78,8 +78,8 @@ class Client {
   std::atomic<std::uint64_t> opened_connection_count_ = 0;
   Mutex mutex_;
   ConditionVariable connections_changed_;
-  std::vector<net::GrpcConnection*> busy_connections_;  // Guarded by `mutex_`.
-  bool is_stopped_ = false;                             // Guarded by `mutex_`.
+  std::vector<net::GrpcConnection*> busy_connections_ TDB_GUARDED_BY(mutex_);
+  bool is_stopped_ TDB_GUARDED_BY(mutex_) = false;
   TaskGroup attempts_;
 };
 

@@ -35,9 +35,9 @@ class ReadCoalescer {
 
   Runtime& runtime_;
   const Reader reader_;
-  Mutex mutex_;  // Guards the two members below.
-  std::deque<std::shared_ptr<Read>> queue_;
-  bool has_sender_ = false;
+  Mutex mutex_;
+  std::deque<std::shared_ptr<Read>> queue_ TDB_GUARDED_BY(mutex_);
+  bool has_sender_ TDB_GUARDED_BY(mutex_) = false;
   TaskGroup tasks_;
 };
 

@@ -39,13 +39,13 @@ class MoveTable {
   MoveStatus get_status(const Entry& entry) const;
 
   Runtime& runtime_;
-  mutable Mutex mutex_;  // Guards the members below.
+  mutable Mutex mutex_;
   ConditionVariable ended_;
-  std::map<std::string, Entry> entries_;
-  MoveTotals totals_;
-  TimePoint start_time_ = TimePoint::min();  // Of the latest group.
-  std::size_t start_group_size_ = 0;
-  bool is_stopped_ = false;
+  std::map<std::string, Entry> entries_ TDB_GUARDED_BY(mutex_);
+  MoveTotals totals_ TDB_GUARDED_BY(mutex_);
+  TimePoint start_time_ TDB_GUARDED_BY(mutex_) = TimePoint::min();  // Of the latest group.
+  std::size_t start_group_size_ TDB_GUARDED_BY(mutex_) = 0;
+  bool is_stopped_ TDB_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace tenantdb::cluster

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/sync.h"
 #include "cluster/replication/context.h"
 #include "cluster/status.h"
 
@@ -52,8 +53,7 @@ class FailureDetector {
     TimePoint verdict_time;  // When `verdict` last changed.
   };
 
-  // Requires: `lock_` is held.
-  Peer& get_peer(const std::string& server);
+  Peer& get_peer(const std::string& server) TDB_REQUIRES(lock_);
   void run_probes(const std::string& server, Peer& peer);
   Verdict probe_peer(const std::string& server, TimePoint contact_time);
 
@@ -62,7 +62,7 @@ class FailureDetector {
   std::atomic<bool> is_running_ = false;
   Event stopped_;
   SpinLock lock_;
-  std::map<std::string, Peer> peers_;  // Guarded by `lock_`. Entries are never removed.
+  std::map<std::string, Peer> peers_ TDB_GUARDED_BY(lock_);  // Entries are never removed.
 };
 
 // Follows the heartbeats at one end of a link. Used by one task.

@@ -28,8 +28,8 @@ class FeedStreams {
   const std::string server_;
   wire::FeedAddress address_;
   Event cancelled_;
-  std::mutex mutex_;
-  std::vector<std::weak_ptr<net::RpcStream>> streams_;  // Guarded by `mutex_`.
+  ThreadMutex mutex_;
+  std::vector<std::weak_ptr<net::RpcStream>> streams_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

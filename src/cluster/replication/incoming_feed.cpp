@@ -141,7 +141,7 @@ void IncomingFeed::apply_message(wire::FeedMessage& message) {
 }
 
 Result<void> IncomingFeed::start_following(Sequence owner_sequence) {
-  return modify_account([&](txn::Account& account) {
+  return modify_account([&](txn::Account& account) TDB_REQUIRES(account_mutex_) {
     if (!std::exchange(is_observing_, true)) {
       account.add_observer(*this);
     }
@@ -189,7 +189,7 @@ Result<void> IncomingFeed::modify_account(absl::FunctionRef<Result<void>(txn::Ac
 
 Result<std::shared_ptr<txn::Account>> IncomingFeed::get_account() {
   std::shared_ptr<txn::Account> account;
-  TDB_TRY(modify_account([&](txn::Account&) {
+  TDB_TRY(modify_account([&](txn::Account&) TDB_REQUIRES(account_mutex_) {
     account = account_;
     return Result<void>();
   }));

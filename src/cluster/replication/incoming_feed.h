@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/sync.h"
 #include "cluster/replication/incoming_link.h"
 #include "txn/account.h"
 
@@ -82,18 +83,19 @@ class IncomingFeed final : public Link::Endpoint,
   std::atomic<bool> is_closed_ = false;
   Sequence reported_applied_{};  // Guarded by the account's lock.
 
-  Mutex account_mutex_;  // Guards the next three members.
-  std::shared_ptr<txn::Account> account_;
-  bool is_observing_ = false;
-  bool is_writable_ = true;
+  Mutex account_mutex_;
+  std::shared_ptr<txn::Account> account_ TDB_GUARDED_BY(account_mutex_);
+  bool is_observing_ TDB_GUARDED_BY(account_mutex_) = false;
+  bool is_writable_ TDB_GUARDED_BY(account_mutex_) = true;
 
-  mutable SpinLock lock_;  // Guards the members below. Taken under the account's lock.
-  bool is_deferring_ = true;
-  std::vector<wire::FeedMessage> deferred_messages_;  // They arrived before accept().
-  Sequence durable_{};
-  Sequence applied_{};
-  std::optional<Sequence> current_sequence_;
-  std::shared_ptr<txn::DiskReservation> reservation_;
+  mutable SpinLock lock_;  // Taken under the account's lock.
+  bool is_deferring_ TDB_GUARDED_BY(lock_) = true;
+  // They arrived before accept().
+  std::vector<wire::FeedMessage> deferred_messages_ TDB_GUARDED_BY(lock_);
+  Sequence durable_ TDB_GUARDED_BY(lock_){};
+  Sequence applied_ TDB_GUARDED_BY(lock_){};
+  std::optional<Sequence> current_sequence_ TDB_GUARDED_BY(lock_);
+  std::shared_ptr<txn::DiskReservation> reservation_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::cluster

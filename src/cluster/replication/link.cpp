@@ -67,8 +67,9 @@ Result<void> Link::check_round_trip(TimePoint deadline) {
   std::unique_lock lock(lock_);
   const std::uint64_t ping = unsent_ping_ = ++ping_count_;
   has_work_.notify_one();
-  if (!pong_received_.wait_until(lock, deadline,
-                                 [&] { return received_pong_ >= ping || !status_.ok(); })) {
+  if (!pong_received_.wait_until(lock, deadline, [&]() TDB_REQUIRES(lock_) {
+        return received_pong_ >= ping || !status_.ok();
+      })) {
     return Error{ErrorCode::kUnavailable, "the link does not answer"};
   }
   return status_;
@@ -122,7 +123,7 @@ Result<void> Link::send_batches(net::RpcStream& stream) {
   for (;;) {
     {
       std::unique_lock lock(lock_);
-      has_work_.wait(lock, [this] {
+      has_work_.wait(lock, [this]() TDB_REQUIRES(lock_) {
         return !status_.ok() || !queued_messages_.empty() || !fill_requests_.empty() ||
                unsent_ping_ > 0 || unsent_pong_ > 0;
       });

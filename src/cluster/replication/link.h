@@ -75,16 +75,16 @@ class Link {
   const LinkId id_;
   Event failed_;
 
-  mutable SpinLock lock_;  // Guards the members below. Taken under account locks, never around one.
+  mutable SpinLock lock_;  // Taken under account locks, never around one.
   ConditionVariable has_work_;
-  Result<void> status_;
-  std::map<FeedId, std::shared_ptr<Endpoint>> endpoints_;
-  std::vector<wire::FeedMessage> queued_messages_;
-  std::vector<FeedId> fill_requests_;
-  std::uint64_t ping_count_ = 0;
-  std::uint64_t unsent_ping_ = 0;
-  std::uint64_t unsent_pong_ = 0;
-  std::uint64_t received_pong_ = 0;
+  Result<void> status_ TDB_GUARDED_BY(lock_);
+  std::map<FeedId, std::shared_ptr<Endpoint>> endpoints_ TDB_GUARDED_BY(lock_);
+  std::vector<wire::FeedMessage> queued_messages_ TDB_GUARDED_BY(lock_);
+  std::vector<FeedId> fill_requests_ TDB_GUARDED_BY(lock_);
+  std::uint64_t ping_count_ TDB_GUARDED_BY(lock_) = 0;
+  std::uint64_t unsent_ping_ TDB_GUARDED_BY(lock_) = 0;
+  std::uint64_t unsent_pong_ TDB_GUARDED_BY(lock_) = 0;
+  std::uint64_t received_pong_ TDB_GUARDED_BY(lock_) = 0;
   ConditionVariable pong_received_;
 };
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/sync.h"
 #include "cluster/replication/catch_up.h"
 #include "cluster/replication/outgoing_links.h"
 #include "cluster/replication/quorum.h"
@@ -79,8 +80,8 @@ class OutgoingFeed final : public OutgoingEndpoint,
   Result<void> catch_up_replica(const wire::Welcome& welcome);
   Result<void> continue_handover();
   void start_following(std::unique_ptr<txn::CommitStream> records);
-  // Whether the replica has left a commit unacknowledged for too long. Requires: `lock_` is held.
-  bool check_stall(Sequence durable, TimePoint now);
+  // Whether the replica has left a commit unacknowledged for too long.
+  bool check_stall(Sequence durable, TimePoint now) TDB_REQUIRES(lock_);
   void fail(Error error);
 
   ReplicationContext& context_;
@@ -95,17 +96,17 @@ class OutgoingFeed final : public OutgoingEndpoint,
   // Set before `is_following_`, and then used only by the link's sending task.
   std::unique_ptr<txn::CommitStream> records_;
 
-  mutable SpinLock lock_;  // Guards the members below.
-  FeedStatus status_;
-  std::optional<Sequence> watched_sequence_;
-  std::optional<Sequence> unsent_follow_;
-  std::optional<Sequence> unsent_probe_;
-  std::string unsent_transactions_;  // Of `unsent_probe_`.
-  std::optional<wire::Handover> unsent_handover_;
-  TimePoint probe_time_;
-  Sequence sent_committed_{};
-  Sequence stall_sequence_{};  // Was durable on the owner at `stall_time_`.
-  TimePoint stall_time_;
+  mutable SpinLock lock_;
+  FeedStatus status_ TDB_GUARDED_BY(lock_);
+  std::optional<Sequence> watched_sequence_ TDB_GUARDED_BY(lock_);
+  std::optional<Sequence> unsent_follow_ TDB_GUARDED_BY(lock_);
+  std::optional<Sequence> unsent_probe_ TDB_GUARDED_BY(lock_);
+  std::string unsent_transactions_ TDB_GUARDED_BY(lock_);  // Of `unsent_probe_`.
+  std::optional<wire::Handover> unsent_handover_ TDB_GUARDED_BY(lock_);
+  TimePoint probe_time_ TDB_GUARDED_BY(lock_);
+  Sequence sent_committed_ TDB_GUARDED_BY(lock_){};
+  Sequence stall_sequence_ TDB_GUARDED_BY(lock_){};  // Was durable on the owner at `stall_time_`.
+  TimePoint stall_time_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::cluster

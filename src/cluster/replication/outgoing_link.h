@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/sync.h"
 #include "cluster/replication/link.h"
 
 namespace tenantdb::cluster {
@@ -31,10 +32,12 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
   };
 
   struct alignas(64) Channel {
-    SpinLock lock;                           // Guards the members below.
-    std::shared_ptr<net::RpcStream> stream;  // Opened on demand, and closed when idle.
-    std::uint64_t request_count = 0;
-    absl::btree_map<std::uint64_t, Request*> requests;  // The unanswered ones of `stream`.
+    SpinLock lock;
+    // Opened on demand, and closed when idle.
+    std::shared_ptr<net::RpcStream> stream TDB_GUARDED_BY(lock);
+    std::uint64_t request_count TDB_GUARDED_BY(lock) = 0;
+    // The unanswered ones of `stream`.
+    absl::btree_map<std::uint64_t, Request*> requests TDB_GUARDED_BY(lock);
   };
 
   // Does nothing if the link has failed, or if another task has opened the stream meanwhile.

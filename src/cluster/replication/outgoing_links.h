@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "base/sync.h"
 #include "cluster/replication/context.h"
 #include "cluster/replication/failure_detector.h"
 #include "cluster/replication/outgoing_link.h"
@@ -59,9 +60,9 @@ class OutgoingLinks {
   ReplicationContext& context_;
   FailureDetector& detector_;
   std::atomic<std::uint64_t> feed_count_ = 0;
-  mutable std::mutex mutex_;  // Guards the members below.
-  std::map<std::string, Entry> links_;
-  bool is_stopped_ = false;
+  mutable ThreadMutex mutex_;
+  std::map<std::string, Entry> links_ TDB_GUARDED_BY(mutex_);
+  bool is_stopped_ TDB_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace tenantdb::cluster

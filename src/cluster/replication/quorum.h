@@ -42,18 +42,17 @@ class Quorum {
     Sequence durable{};
   };
 
-  // These require: `mutex_` is held.
-  Member* find_member(CopyId copy, FeedId feed);
-  void update_confirmer();
-  void publish_watermark();
+  Member* find_member(CopyId copy, FeedId feed) TDB_REQUIRES(mutex_);
+  void update_confirmer() TDB_REQUIRES(mutex_);
+  void publish_watermark() TDB_REQUIRES(mutex_);
 
   const std::shared_ptr<txn::Account> account_;
   const std::shared_ptr<ReadConfirmer> confirmer_;
-  Mutex mutex_;  // Guards the members below.
-  std::map<CopyId, Member> members_;
-  std::vector<CopyId> required_copies_;
-  bool is_serving_ = false;
-  bool is_deciding_tail_ = false;
+  Mutex mutex_;
+  std::map<CopyId, Member> members_ TDB_GUARDED_BY(mutex_);
+  std::vector<CopyId> required_copies_ TDB_GUARDED_BY(mutex_);
+  bool is_serving_ TDB_GUARDED_BY(mutex_) = false;
+  bool is_deciding_tail_ TDB_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace tenantdb::cluster

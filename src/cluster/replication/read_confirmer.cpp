@@ -42,7 +42,7 @@ bool ReadConfirmer::wait_until_connected(Duration timeout) {
   if (!is_connected_) {
     std::unique_lock lock(lock_);
     changed_.wait_until(lock, runtime_.now() + timeout,
-                        [this] { return is_connected_ || is_stopped_; });
+                        [this]() TDB_REQUIRES(lock_) { return is_connected_ || is_stopped_; });
     return is_connected_;
   }
   return true;
@@ -77,7 +77,8 @@ bool ReadConfirmer::confirm_ownership(Duration timeout) {
       break;
     }
     lock.lock();
-    changed_.wait_until(lock, now + kRetryDelay, [&] { return change_count_ != change_count; });
+    changed_.wait_until(lock, now + kRetryDelay,
+                        [&]() TDB_REQUIRES(lock_) { return change_count_ != change_count; });
   }
   return false;
 }

@@ -33,11 +33,11 @@ class ReadConfirmer final : public txn::OwnershipConfirmer {
 
  private:
   Runtime& runtime_;
-  SpinLock lock_;  // Guards the members below. The atomic ones may be read without it.
+  SpinLock lock_;  // The atomic ones may be read without it.
   ConditionVariable changed_;
-  Replicas replicas_;
-  std::uint64_t change_count_ = 0;
-  bool is_stopped_ = false;
+  Replicas replicas_ TDB_GUARDED_BY(lock_);
+  std::uint64_t change_count_ TDB_GUARDED_BY(lock_) = 0;
+  bool is_stopped_ TDB_GUARDED_BY(lock_) = false;
   // Reads need no confirmation before this time, which is kNoDeadline without replicas.
   std::atomic<TimePoint> lease_deadline_ = kNoDeadline;
   std::atomic<bool> is_connected_ = true;

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string>
 
+#include "base/sync.h"
 #include "cluster/replication/failure_detector.h"
 #include "cluster/replication/incoming_feed.h"
 
@@ -43,9 +44,9 @@ class ReplicaService {
   ReplicationContext& context_;
   FailureDetector& detector_;
   const AttachHandler handle_attach_;
-  std::mutex mutex_;  // Guards the members below.
-  std::map<std::string, std::shared_ptr<IncomingLink>> links_;
-  bool is_running_ = false;
+  ThreadMutex mutex_;
+  std::map<std::string, std::shared_ptr<IncomingLink>> links_ TDB_GUARDED_BY(mutex_);
+  bool is_running_ TDB_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace tenantdb::cluster

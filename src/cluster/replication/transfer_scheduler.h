@@ -64,8 +64,7 @@ class TransferScheduler {
   void sample_wal_latency();
 
  private:
-  // Requires: `mutex_` is held.
-  void adjust_rate(TimePoint now);
+  void adjust_rate(TimePoint now) TDB_REQUIRES(mutex_);
 
   Runtime& runtime_;
   txn::Store& store_;
@@ -76,15 +75,15 @@ class TransferScheduler {
   std::array<Semaphore, 2> receive_slots_;
   std::atomic<std::uint64_t> pinned_bytes_ = 0;
 
-  Mutex mutex_;           // Guards the members below, and orders admissions.
-  double rate_;           // In bytes per second.
-  double peak_rate_ = 0;  // Since the last sample without transfers.
-  TimePoint next_send_time_;
-  TimePoint sample_time_;
-  std::uint64_t sampled_sync_count_ = 0;
-  Duration sampled_sync_time_{};
-  std::uint64_t bytes_since_sample_ = 0;
-  Duration idle_sync_latency_{};
+  Mutex mutex_;                                  // Guards the members below, and orders admissions.
+  double rate_ TDB_GUARDED_BY(mutex_);           // In bytes per second.
+  double peak_rate_ TDB_GUARDED_BY(mutex_) = 0;  // Since the last sample without transfers.
+  TimePoint next_send_time_ TDB_GUARDED_BY(mutex_);
+  TimePoint sample_time_ TDB_GUARDED_BY(mutex_);
+  std::uint64_t sampled_sync_count_ TDB_GUARDED_BY(mutex_) = 0;
+  Duration sampled_sync_time_ TDB_GUARDED_BY(mutex_){};
+  std::uint64_t bytes_since_sample_ TDB_GUARDED_BY(mutex_) = 0;
+  Duration idle_sync_latency_ TDB_GUARDED_BY(mutex_){};
 };
 
 }  // namespace tenantdb::cluster

@@ -36,8 +36,9 @@ AccountController::State AccountController::get_state() const {
 AccountController::State AccountController::wait_for_state(
     absl::FunctionRef<bool(const State&)> predicate, TimePoint deadline) const {
   std::unique_lock lock(state_lock_);
-  state_changed_.wait_until(lock, deadline,
-                            [&] { return state_.is_finished || predicate(state_); });
+  state_changed_.wait_until(lock, deadline, [&]() TDB_REQUIRES(state_lock_) {
+    return state_.is_finished || predicate(state_);
+  });
   return state_;
 }
 
@@ -133,7 +134,8 @@ Result<void> AccountController::run_command(Command command) {
   const std::lock_guard guard(command_mutex_);
   TDB_TRY(call([&] { return submit_command(std::move(command)); }));
   std::unique_lock lock(state_lock_);
-  state_changed_.wait(lock, [this] { return command_result_.has_value(); });
+  state_changed_.wait(lock,
+                      [this]() TDB_REQUIRES(state_lock_) { return command_result_.has_value(); });
   return *std::exchange(command_result_, std::nullopt);
 }
 

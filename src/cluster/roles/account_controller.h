@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/sync.h"
 #include "cluster/actor.h"
 #include "cluster/roles/role_executor.h"
 
@@ -70,13 +71,13 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   std::atomic<bool> is_finished_ = false;
   Mutex command_mutex_;  // Held while a command runs.
 
-  mutable SpinLock state_lock_;  // Guards the members below.
+  mutable SpinLock state_lock_;
   mutable ConditionVariable state_changed_;
-  State state_;
-  std::optional<Result<void>> command_result_;
-  std::shared_ptr<txn::Account> published_account_;
-  TimePoint tick_time_;
-  std::uint64_t tick_commit_count_ = 0;
+  State state_ TDB_GUARDED_BY(state_lock_);
+  std::optional<Result<void>> command_result_ TDB_GUARDED_BY(state_lock_);
+  std::shared_ptr<txn::Account> published_account_ TDB_GUARDED_BY(state_lock_);
+  TimePoint tick_time_ TDB_GUARDED_BY(state_lock_);
+  std::uint64_t tick_commit_count_ TDB_GUARDED_BY(state_lock_) = 0;
 };
 
 }  // namespace tenantdb::cluster

@@ -124,14 +124,10 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_next_route(const Route& fai
   return get_route(deadline);
 }
 
-bool RouteEntry::take_lookup_turn(TimePoint& next_time) {
+bool RouteEntry::take_lookup_turn(std::atomic<TimePoint>& next_time) {
   const TimePoint now = context_.runtime.now();
-  const Lock lock(lock_);
-  if (now < next_time) {
-    return false;
-  }
-  next_time = now + kRefreshInterval;
-  return true;
+  TimePoint due_time = next_time;
+  return now >= due_time && next_time.compare_exchange_strong(due_time, now + kRefreshInterval);
 }
 
 std::unique_ptr<RouteSubscription> RouteEntry::subscribe(std::function<void()> callback) {
@@ -140,7 +136,7 @@ std::unique_ptr<RouteSubscription> RouteEntry::subscribe(std::function<void()> c
 
 Result<std::shared_ptr<txn::Account>> RouteEntry::get_local_account(TimePoint deadline) {
   Lock lock(lock_);
-  const auto is_settled = [&] {
+  const auto is_settled = [&]() TDB_REQUIRES(lock_) {
     return !allows_handover(record_) || record_.standby->server != context_.local_server ||
            close_reason_;
   };
@@ -157,7 +153,7 @@ Result<std::shared_ptr<txn::Account>> RouteEntry::get_local_account(TimePoint de
 }
 
 Result<void> RouteEntry::wait_for_local_service(Lock& lock, TimePoint deadline) {
-  const bool is_decided = changed_.wait_until(lock, deadline, [&] {
+  const bool is_decided = changed_.wait_until(lock, deadline, [&]() TDB_REQUIRES(lock_) {
     return close_reason_ || get_owner() != context_.local_server || local_.account || local_.error;
   });
   if (close_reason_) {
@@ -178,12 +174,10 @@ void RouteEntry::observe_record(const std::optional<AccountRecord>& record) {
     close(make_error(ErrorCode::kNotFound, "the account was dropped: account={}", name_));
     return;
   }
-  Lock lock(lock_);
-  if (apply_record(*record)) {
+  if (Lock lock(lock_); apply_record(*record)) {
     raise_version(lock);
-    lock.lock();
   }
-  if (!watched_owner_.empty()) {
+  if (Lock lock(lock_); !watched_owner_.empty()) {
     update_watches(lock);
   }
 }
@@ -239,7 +233,7 @@ void RouteEntry::update_watches(Lock& lock) {
   std::vector<std::string> servers = list_remote_servers();
   const std::vector<std::string> previous_servers = std::exchange(watched_servers_, servers);
   const bool has_new_owner = std::exchange(watched_owner_, get_owner()) != get_owner();
-  std::erase_if(servers, [&](const std::string& server) {
+  std::erase_if(servers, [&](const std::string& server) TDB_REQUIRES(lock_) {
     return std::ranges::count(previous_servers, server) != 0 &&
            !(has_new_owner && server == watched_owner_);
   });

@@ -95,41 +95,40 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   class Subscription;
   using Lock = std::unique_lock<SpinLock>;
 
-  // These require: `lock_` is held.
-  const std::string& get_owner() const { return record_.owner.server; }
+  const std::string& get_owner() const TDB_REQUIRES(lock_) { return record_.owner.server; }
   // The owner, the standby and the move's destination, except for this process.
-  std::vector<std::string> list_remote_servers() const;
+  std::vector<std::string> list_remote_servers() const TDB_REQUIRES(lock_);
   // Returns whether the owner has changed.
-  bool apply_record(const AccountRecord& record);
+  bool apply_record(const AccountRecord& record) TDB_REQUIRES(lock_);
 
   // Starts the watches that a used route lacks. Releases `lock`.
-  void update_watches(Lock& lock);
+  void update_watches(Lock& lock) TDB_REQUIRES(lock_) TDB_NO_LOCK_ANALYSIS;
   // Discards the route and tells waiters and subscribers. Releases `lock`.
-  void raise_version(Lock& lock);
-  Result<void> wait_for_local_service(Lock& lock, TimePoint deadline);
+  void raise_version(Lock& lock) TDB_REQUIRES(lock_) TDB_NO_LOCK_ANALYSIS;
+  Result<void> wait_for_local_service(Lock& lock, TimePoint deadline) TDB_REQUIRES(lock_);
   // Returns whether `next_time` has come, and then advances it.
-  bool take_lookup_turn(TimePoint& next_time);
+  bool take_lookup_turn(std::atomic<TimePoint>& next_time);
 
   RoutingContext& context_;
   const std::string name_;
   const AccountId id_;
   std::atomic<std::uint64_t> version_ = 1;  // Written under `lock_`.
 
-  mutable SpinLock lock_;  // Guards the members below, except `callbacks_`.
+  mutable SpinLock lock_;
   ConditionVariable changed_;
-  AccountRecord record_;
-  std::string former_owner_;
-  bool is_owner_unreachable_ = false;
-  std::string relay_;
-  std::vector<std::string> published_servers_;
-  LocalService local_;
-  std::optional<Error> close_reason_;
-  std::shared_ptr<const Route> route_;  // Built on demand.
-  std::vector<std::string> watched_servers_;
-  std::string watched_owner_;
-  TimePoint use_time_;
-  TimePoint next_query_time_ = TimePoint::min();
-  TimePoint next_read_time_ = TimePoint::min();
+  AccountRecord record_ TDB_GUARDED_BY(lock_);
+  std::string former_owner_ TDB_GUARDED_BY(lock_);
+  bool is_owner_unreachable_ TDB_GUARDED_BY(lock_) = false;
+  std::string relay_ TDB_GUARDED_BY(lock_);
+  std::vector<std::string> published_servers_ TDB_GUARDED_BY(lock_);
+  LocalService local_ TDB_GUARDED_BY(lock_);
+  std::optional<Error> close_reason_ TDB_GUARDED_BY(lock_);
+  std::shared_ptr<const Route> route_ TDB_GUARDED_BY(lock_);  // Built on demand.
+  std::vector<std::string> watched_servers_ TDB_GUARDED_BY(lock_);
+  std::string watched_owner_ TDB_GUARDED_BY(lock_);
+  TimePoint use_time_ TDB_GUARDED_BY(lock_);
+  std::atomic<TimePoint> next_query_time_ = TimePoint::min();
+  std::atomic<TimePoint> next_read_time_ = TimePoint::min();
 
   std::mutex callbacks_mutex_;  // Held while the callbacks run.
   std::list<std::function<void()>> callbacks_;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 
+#include "base/sync.h"
 #include "base/task_group.h"
 #include "cluster/routing/route_entry.h"
 #include "net/rpc.h"
@@ -50,9 +51,9 @@ class RouteLookup {
 
   RoutingContext& context_;
   net::RpcNode& rpc_;
-  std::mutex mutex_;                  // Guards the two members below.
-  std::map<Source, Entries> queues_;  // Each has a task.
-  bool is_stopped_ = false;
+  ThreadMutex mutex_;
+  std::map<Source, Entries> queues_ TDB_GUARDED_BY(mutex_);  // Each has a task.
+  bool is_stopped_ TDB_GUARDED_BY(mutex_) = false;
   TaskGroup tasks_;
 };
 

@@ -1,7 +1,5 @@
 #include "cluster/routing/route_publisher.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
@@ -87,12 +85,7 @@ void RoutePublisher::broadcast_event(const AccountRecord& record, bool is_announ
 Result<void> RoutePublisher::serve_watcher(net::RpcStream& stream) {
   std::unique_lock lock(lock_);
   const auto queue = queues_.emplace(queues_.end());
-  const absl::Cleanup unregister = [&] {
-    if (!lock.owns_lock()) {
-      lock.lock();
-    }
-    queues_.erase(queue);
-  };
+  Result<void> result;
   while (!is_stopped_ || !queue->empty()) {
     std::vector<std::string> events = std::exchange(*queue, {});
     wire::RouteEvent heartbeat;
@@ -101,14 +94,18 @@ Result<void> RoutePublisher::serve_watcher(net::RpcStream& stream) {
     if (events.empty()) {
       events.push_back(heartbeat.SerializeAsString());
     }
-    for (const std::string& event : events) {
-      TDB_TRY(stream.send(event, runtime_.now() + kSendTimeout));
+    for (std::size_t index = 0; result.ok() && index < events.size(); ++index) {
+      result = stream.send(events[index], runtime_.now() + kSendTimeout);
     }
     lock.lock();
+    if (!result.ok()) {
+      break;
+    }
     changed_.wait_until(lock, runtime_.now() + kRouteHeartbeatInterval,
-                        [&] { return is_stopped_ || !queue->empty(); });
+                        [&]() TDB_REQUIRES(lock_) { return is_stopped_ || !queue->empty(); });
   }
-  return {};
+  queues_.erase(queue);
+  return result;
 }
 
 void RoutePublisher::stop() {

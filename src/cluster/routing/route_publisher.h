@@ -43,11 +43,12 @@ class RoutePublisher {
   Runtime& runtime_;
   net::RpcNode& rpc_;
   RouteTable& routes_;
-  SpinLock lock_;  // Guards the members below.
+  SpinLock lock_;
   ConditionVariable changed_;
-  std::list<std::vector<std::string>> queues_;  // The unsent events of each watcher.
-  TimePoint isolated_until_ = TimePoint::min();
-  bool is_stopped_ = false;
+  // The unsent events of each watcher.
+  std::list<std::vector<std::string>> queues_ TDB_GUARDED_BY(lock_);
+  TimePoint isolated_until_ TDB_GUARDED_BY(lock_) = TimePoint::min();
+  bool is_stopped_ TDB_GUARDED_BY(lock_) = false;
 };
 
 }  // namespace tenantdb::cluster

@@ -63,7 +63,7 @@ Result<std::shared_ptr<AccountRoute>> RouteTable::resolve_login(const std::strin
 Result<std::shared_ptr<AccountRoute>> RouteTable::try_resolve_login(const std::string& login,
                                                                     LoginLookup lookup,
                                                                     TimePoint deadline) {
-  std::shared_ptr<RouteEntry> cached = find_entry(accounts_by_login_, login);
+  std::shared_ptr<RouteEntry> cached = find_entry(&RouteTable::accounts_by_login_, login);
   if (cached && lookup == LoginLookup::kCached) {
     return cached;
   }
@@ -90,14 +90,14 @@ Result<std::shared_ptr<AccountRoute>> RouteTable::try_resolve_login(const std::s
 
 std::shared_ptr<RouteEntry> RouteTable::find_login_locally(const std::string& login) {
   // An account's main login has its name.
-  std::shared_ptr<RouteEntry> entry = find_entry(accounts_by_name_, login);
+  std::shared_ptr<RouteEntry> entry = find_entry(&RouteTable::accounts_by_name_, login);
   if (!entry && login_fallback_) {
     if (const std::optional<AccountId> account_id = login_fallback_(login)) {
       entry = find_entry(*account_id);
     }
   }
   if (!entry) {
-    return find_entry(accounts_by_login_, login);
+    return find_entry(&RouteTable::accounts_by_login_, login);
   }
   const std::lock_guard guard(mutex_);
   accounts_by_login_[login] = entry->get_account_id();
@@ -110,12 +110,14 @@ Result<std::shared_ptr<RouteEntry>> RouteTable::read_login(const std::string& lo
     return make_error(ErrorCode::kTimeout, "too many lookups: limit={}", kMaxConcurrentReads);
   }
   const absl::Cleanup release_permit = [&] { read_permits_.release(); };
-  if (auto entry = find_entry(accounts_by_login_, login); entry && lookup == LoginLookup::kCached) {
+  if (auto entry = find_entry(&RouteTable::accounts_by_login_, login);
+      entry && lookup == LoginLookup::kCached) {
     return entry;
   }
   TDB_ASSIGN(const LoginRecord holder,
              context_.registry.get_login(login, context_.get_read_deadline(deadline)));
-  std::shared_ptr<RouteEntry> entry = find_entry(accounts_by_name_, holder.account_name);
+  std::shared_ptr<RouteEntry> entry =
+      find_entry(&RouteTable::accounts_by_name_, holder.account_name);
   if (!entry || entry->get_account_id() != holder.account_id) {
     TDB_ASSIGN(
         const AccountRecord record,
@@ -178,11 +180,11 @@ std::shared_ptr<RouteEntry> RouteTable::observe_record(const AccountRecord& reco
   return entry;
 }
 
-std::shared_ptr<RouteEntry> RouteTable::find_entry(const NameIndex& index,
+std::shared_ptr<RouteEntry> RouteTable::find_entry(NameIndex RouteTable::*index,
                                                    const std::string& name) const {
   const std::lock_guard guard(mutex_);
-  const auto account_id = index.find(name);
-  if (account_id == index.end()) {
+  const auto account_id = (this->*index).find(name);
+  if (account_id == (this->*index).end()) {
     return nullptr;
   }
   const auto entry = entries_.find(account_id->second);
@@ -191,7 +193,8 @@ std::shared_ptr<RouteEntry> RouteTable::find_entry(const NameIndex& index,
 
 void RouteTable::evict_unused_entries() {
   std::erase_if(entries_, [](const auto& entry) { return entry.second.use_count() == 1; });
-  const auto is_evicted = [&](const auto& entry) { return !entries_.contains(entry.second); };
+  const auto is_evicted = [&](const auto& entry)
+                              TDB_REQUIRES(mutex_) { return !entries_.contains(entry.second); };
   absl::erase_if(accounts_by_name_, is_evicted);
   absl::erase_if(accounts_by_login_, is_evicted);
   eviction_size_ = std::max(kMinEvictionSize, 2 * (entries_.size() + accounts_by_login_.size()));

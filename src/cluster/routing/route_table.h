@@ -43,15 +43,15 @@ class RouteTable final : public Router {
   using NameIndex = absl::flat_hash_map<std::string, AccountId>;
 
   // nullptr unless `name` leads to an account that is not known to be dropped.
-  std::shared_ptr<RouteEntry> find_entry(const NameIndex& index, const std::string& name) const;
+  std::shared_ptr<RouteEntry> find_entry(NameIndex RouteTable::*index,
+                                         const std::string& name) const;
   Result<std::shared_ptr<AccountRoute>> try_resolve_login(const std::string& login,
                                                           LoginLookup lookup, TimePoint deadline);
   Result<std::shared_ptr<RouteEntry>> read_login(const std::string& login, LoginLookup lookup,
                                                  TimePoint deadline);
   // Without the directory. nullptr if the login is unknown.
   std::shared_ptr<RouteEntry> find_login_locally(const std::string& login);
-  // Requires: `mutex_` is held.
-  void evict_unused_entries();
+  void evict_unused_entries() TDB_REQUIRES(mutex_);
 
   AddressBook addresses_;
   RoutingContext context_;
@@ -61,11 +61,11 @@ class RouteTable final : public Router {
   // After a failed read, logins that are known locally do not wait for the directory until then.
   std::atomic<TimePoint> directory_retry_time_ = TimePoint::min();
   Semaphore read_permits_;
-  mutable std::mutex mutex_;  // Guards the members below.
-  std::map<AccountId, std::shared_ptr<RouteEntry>> entries_;
-  NameIndex accounts_by_name_;
-  NameIndex accounts_by_login_;
-  std::size_t eviction_size_;
+  mutable ThreadMutex mutex_;
+  std::map<AccountId, std::shared_ptr<RouteEntry>> entries_ TDB_GUARDED_BY(mutex_);
+  NameIndex accounts_by_name_ TDB_GUARDED_BY(mutex_);
+  NameIndex accounts_by_login_ TDB_GUARDED_BY(mutex_);
+  std::size_t eviction_size_ TDB_GUARDED_BY(mutex_);
   std::atomic<bool> is_stopped_ = false;
 };
 

@@ -52,8 +52,8 @@ class RouteWatcher {
   net::RpcNode& rpc_;
   RouteLookup& lookup_;
   Event stopped_;
-  std::mutex mutex_;
-  std::map<std::string, Watch> watches_;  // By server. Guarded by `mutex_`. Each has a task.
+  ThreadMutex mutex_;
+  std::map<std::string, Watch> watches_ TDB_GUARDED_BY(mutex_);  // By server. Each has a task.
   TaskGroup tasks_;
 };
 

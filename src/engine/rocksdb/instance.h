@@ -127,9 +127,9 @@ class Instance {
   std::unique_ptr<rocksdb::DB> db_;
 
   SpinLock lock_;
-  Result<void> damage_;                                          // Guarded by `lock_`.
-  std::uint64_t layout_number_ = 0;                              // Guarded by `lock_`.
-  std::vector<std::unique_ptr<CachedIterator>> idle_iterators_;  // Guarded by `lock_`.
+  Result<void> damage_ TDB_GUARDED_BY(lock_);
+  std::uint64_t layout_number_ TDB_GUARDED_BY(lock_) = 0;
+  std::vector<std::unique_ptr<CachedIterator>> idle_iterators_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::engine

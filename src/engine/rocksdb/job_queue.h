@@ -52,7 +52,7 @@ class JobQueue final : public rocksdb::EnvWrapper {
   };
 
   // Requires: `lock_`.
-  void spawn_runner_if_needed();
+  void spawn_runner_if_needed() TDB_REQUIRES(lock_);
   std::optional<Job> peek_job();
   void run_first_job();
   void run_jobs();
@@ -61,8 +61,8 @@ class JobQueue final : public rocksdb::EnvWrapper {
   const CompactionRunner run_compaction_;
   std::atomic<bool> is_stopped_ = true;
   SpinLock lock_;
-  std::deque<Job> jobs_;     // Guarded by `lock_`.
-  bool has_runner_ = false;  // Guarded by `lock_`.
+  std::deque<Job> jobs_ TDB_GUARDED_BY(lock_);
+  bool has_runner_ TDB_GUARDED_BY(lock_) = false;
   TaskGroup tasks_;
 };
 

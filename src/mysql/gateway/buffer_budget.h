@@ -25,7 +25,7 @@ class BufferBudget {
 
   const std::size_t max_account_bytes_;
   SpinLock lock_;
-  absl::flat_hash_map<AccountId, std::size_t> charged_bytes_;  // Guarded by `lock_`. None is 0.
+  absl::flat_hash_map<AccountId, std::size_t> charged_bytes_ TDB_GUARDED_BY(lock_);  // None is 0.
 };
 
 // One connection's share of a budget, released by the destructor.

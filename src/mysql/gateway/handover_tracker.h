@@ -60,11 +60,10 @@ class HandoverTracker {
 
   // Returns when the account has nothing more to report.
   void send_reports(cluster::AccountRoute& route, Account& account);
-  // Adds the pending sessions to `report`, and forgets the others. Requires: `lock_` is held.
-  static void collect_pending_sessions(const cluster::AccountRoute& route, Account& account,
-                                       HandoverReport& report);
-  // Requires: `lock_` is held.
-  static void announce_takeover(Account& account, std::uint64_t route_version);
+  // Adds the pending sessions to `report`, and forgets the others.
+  void collect_pending_sessions(const cluster::AccountRoute& route, Account& account,
+                                HandoverReport& report) TDB_REQUIRES(lock_);
+  void announce_takeover(Account& account, std::uint64_t route_version) TDB_REQUIRES(lock_);
   // Returns the route's version if its server has taken the account over.
   std::optional<std::uint64_t> send_report(cluster::AccountRoute& route,
                                            const HandoverReport& report);
@@ -72,8 +71,9 @@ class HandoverTracker {
   Runtime& runtime_;
   net::RpcNode& rpc_;
   SpinLock lock_;
-  // Guarded by `lock_`. Each has one task, which also owns the key.
-  absl::flat_hash_map<const cluster::AccountRoute*, std::unique_ptr<Account>> accounts_;
+  // Each has one task, which also owns the key.
+  absl::flat_hash_map<const cluster::AccountRoute*, std::unique_ptr<Account>> accounts_
+      TDB_GUARDED_BY(lock_);
   TaskGroup tasks_;
 };
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/sync.h"
 #include "base/time.h"
 
 namespace tenantdb::mysql {
@@ -45,12 +46,13 @@ class LoopBalancer {
     double get_total() const { return current + previous; }
   };
 
-  void advance_epoch(TimePoint now);
-  std::size_t find_best_loop(const Assignment& assignment, AccountId account) const;
+  void advance_epoch(TimePoint now) TDB_REQUIRES(mutex_);
+  std::size_t find_best_loop(const Assignment& assignment, AccountId account) const
+      TDB_REQUIRES(mutex_);
 
-  std::mutex mutex_;  // Guards the members below.
-  std::vector<LoopLoad> loops_;
-  std::int64_t epoch_ = 0;
+  ThreadMutex mutex_;
+  std::vector<LoopLoad> loops_ TDB_GUARDED_BY(mutex_);
+  std::int64_t epoch_ TDB_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace tenantdb::mysql

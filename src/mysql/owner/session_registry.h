@@ -67,15 +67,16 @@ class SessionRegistry {
   struct alignas(64) Shard {
     mutable Mutex mutex;
     ConditionVariable session_removed;
-    absl::flat_hash_map<AccountId, Sessions> accounts;         // Guarded by `mutex`. None is empty.
-    absl::flat_hash_map<std::uint64_t, Exclusion> exclusions;  // Guarded by `mutex`. By session.
-    TimePoint next_expiry_time;                                // Guarded by `mutex`.
+    absl::flat_hash_map<AccountId, Sessions> accounts TDB_GUARDED_BY(mutex);  // None is empty.
+    absl::flat_hash_map<std::uint64_t, Exclusion> exclusions TDB_GUARDED_BY(mutex);  // By session.
+    TimePoint next_expiry_time TDB_GUARDED_BY(mutex);
   };
 
   Shard& get_shard(AccountId account) { return shards_[to_number(account) % shards_.size()]; }
 
   // Requires: the shard's mutex is held.
-  void add_exclusion(Shard& shard, std::uint64_t session_id, std::uint64_t min_backend_number);
+  void add_exclusion(Shard& shard, std::uint64_t session_id, std::uint64_t min_backend_number)
+      TDB_REQUIRES(shard.mutex);
 
   Runtime& runtime_;
   std::array<Shard, 64> shards_;

@@ -1,5 +1,6 @@
 #include "sql/catalog/catalog_cache.h"
 
+#include "base/sync.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/storage_error.h"
 
@@ -11,8 +12,8 @@ constexpr std::string_view kDatabaseScope("\0", 1);
 
 struct CatalogAttachment final : txn::Attachment {
   AccountMemory account_memory = 0;
-  std::mutex mutex;
-  std::shared_ptr<CatalogCache> cache;  // Guarded by `mutex`.
+  ThreadMutex mutex;
+  std::shared_ptr<CatalogCache> cache TDB_GUARDED_BY(mutex);
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/sync.h"
 #include "sql/catalog/definitions.h"
 #include "sql/types/arena.h"
 #include "txn/transaction_manager.h"
@@ -60,8 +61,8 @@ class CatalogCache {
   txn::TransactionManager& transactions_;
   const Sequence version_;
   AccountMemory& account_memory_;
-  std::mutex mutex_;
-  absl::flat_hash_map<Key, OwnedEntry> entries_;  // Guarded by `mutex_`.
+  ThreadMutex mutex_;
+  absl::flat_hash_map<Key, OwnedEntry> entries_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::sql

@@ -131,12 +131,12 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   TimePoint last_use_time_;  // Used by close_if_idle() only.
 
   mutable SpinLock lock_;
-  // Guarded by `lock_`.
-  std::shared_ptr<const Term> term_;
-  std::shared_ptr<Sequencer> sequencer_;
-  bool is_sequencer_used_ = false;
-  std::shared_ptr<Sequencer> prepared_sequencer_;  // Of prepare_ownership(); it has no term.
-  TimePoint preparation_time_;
+  std::shared_ptr<const Term> term_ TDB_GUARDED_BY(lock_);
+  std::shared_ptr<Sequencer> sequencer_ TDB_GUARDED_BY(lock_);
+  bool is_sequencer_used_ TDB_GUARDED_BY(lock_) = false;
+  // Of prepare_ownership(); it has no term.
+  std::shared_ptr<Sequencer> prepared_sequencer_ TDB_GUARDED_BY(lock_);
+  TimePoint preparation_time_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::txn

@@ -43,9 +43,10 @@ struct AccountLog::Committer {
 };
 
 // Holds the lock, and defers the system calls of wake-ups until it is released.
-class AccountLog::Guard {
+class TDB_GUARD_TYPE AccountLog::Guard {
  public:
-  explicit Guard(SpinLock& lock) : guard_(lock) {}
+  explicit Guard(SpinLock& lock) TDB_ACQUIRE(lock) : guard_(lock) {}
+  ~Guard() TDB_RELEASE() {}
 
  private:
   const WakeBatch batch_;

@@ -146,14 +146,13 @@ class AccountLog final : private wal::DurabilityListener {
 
   void on_durable(std::uint64_t token) override;
 
-  // These require `lock_`.
-  void write_entry(EntryType type, std::string_view body);
-  void truncate_to(Head head);
-  void end_term_locked();
-  void fail_locked(Error reason);
-  void trim_queue();
-  void end_batch_wait();
-  void publish_progress();
+  void write_entry(EntryType type, std::string_view body) TDB_REQUIRES(lock_);
+  void truncate_to(Head head) TDB_REQUIRES(lock_);
+  void end_term_locked() TDB_REQUIRES(lock_);
+  void fail_locked(Error reason) TDB_REQUIRES(lock_);
+  void trim_queue() TDB_REQUIRES(lock_);
+  void end_batch_wait() TDB_REQUIRES(lock_);
+  void publish_progress() TDB_REQUIRES(lock_);
 
   StoreContext& context_;
   const CopyKey key_;
@@ -162,29 +161,30 @@ class AccountLog final : private wal::DurabilityListener {
   std::atomic<std::uint64_t> discard_count_ = 0;
 
   mutable SpinLock lock_;
-  // Guarded by `lock_`.
-  RecordQueue queue_;
-  LogEnd end_;
-  Progress progress_;
-  std::uint64_t applied_hash_;
-  Sequence decided_;
-  std::uint64_t entry_number_;
-  std::uint64_t owner_commit_count_ = 0;
-  std::uint64_t rewind_count_ = 0;  // Rises whenever complete commits are discarded.
-  std::shared_ptr<Term> term_;
-  bool requires_acknowledgement_ = false;
-  bool is_applying_ = true;
-  bool is_awaiting_snapshot_;
-  bool is_closed_ = false;
-  bool is_deleted_ = false;
-  Result<void> health_;
-  std::deque<Committer*> committers_;  // Ascending by sequence.
-  WaitQueue progress_waiters_;
-  WaitQueue batch_waiter_;
-  TimePoint eager_until_;  // Replay does not wait for a batch before this time.
-  std::vector<ProgressObserver*> observers_;
-  std::vector<Pin*> pins_;
-  std::string metadata_;
+  RecordQueue queue_ TDB_GUARDED_BY(lock_);
+  LogEnd end_ TDB_GUARDED_BY(lock_);
+  Progress progress_ TDB_GUARDED_BY(lock_);
+  std::uint64_t applied_hash_ TDB_GUARDED_BY(lock_);
+  Sequence decided_ TDB_GUARDED_BY(lock_);
+  std::uint64_t entry_number_ TDB_GUARDED_BY(lock_);
+  std::uint64_t owner_commit_count_ TDB_GUARDED_BY(lock_) = 0;
+  // Rises whenever complete commits are discarded.
+  std::uint64_t rewind_count_ TDB_GUARDED_BY(lock_) = 0;
+  std::shared_ptr<Term> term_ TDB_GUARDED_BY(lock_);
+  bool requires_acknowledgement_ TDB_GUARDED_BY(lock_) = false;
+  bool is_applying_ TDB_GUARDED_BY(lock_) = true;
+  bool is_awaiting_snapshot_ TDB_GUARDED_BY(lock_);
+  bool is_closed_ TDB_GUARDED_BY(lock_) = false;
+  bool is_deleted_ TDB_GUARDED_BY(lock_) = false;
+  Result<void> health_ TDB_GUARDED_BY(lock_);
+  std::deque<Committer*> committers_ TDB_GUARDED_BY(lock_);  // Ascending by sequence.
+  WaitQueue progress_waiters_ TDB_GUARDED_BY(lock_);
+  WaitQueue batch_waiter_ TDB_GUARDED_BY(lock_);
+  // Replay does not wait for a batch before this time.
+  TimePoint eager_until_ TDB_GUARDED_BY(lock_);
+  std::vector<ProgressObserver*> observers_ TDB_GUARDED_BY(lock_);
+  std::vector<Pin*> pins_ TDB_GUARDED_BY(lock_);
+  std::string metadata_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::txn

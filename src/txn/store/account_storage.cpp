@@ -160,14 +160,15 @@ Result<Head> AccountStorage::commit_bulk(
   // Readers see none of these records before the commit is published.
   auto files = std::make_unique<engine::PreparedFiles>(
       context_.engine_environment, context_.scratch.get_directory(), kSpacePrefixBytes);
-  TDB_TRY(visit_parts([&](const changelog::Record& record) -> Result<void> {
-    TDB_TRY(state.apply_record(record));
-    TDB_TRY(write_to_engine(record, *files));
-    logs_->append(record.bytes);
-    yield_if_due();
-    return logs_->get_unsynced_bytes() < kBulkLogBytes ? Result<void>()
-                                                       : write_logs(logs_->begin_flush());
-  }));
+  TDB_TRY(
+      visit_parts([&](const changelog::Record& record) TDB_REQUIRES(flush_mutex_) -> Result<void> {
+        TDB_TRY(state.apply_record(record));
+        TDB_TRY(write_to_engine(record, *files));
+        logs_->append(record.bytes);
+        yield_if_due();
+        return logs_->get_unsynced_bytes() < kBulkLogBytes ? Result<void>()
+                                                           : write_logs(logs_->begin_flush());
+      }));
   TDB_TRY(files->finish_files());
   lock.lock();
   state_ = std::move(state);

@@ -122,18 +122,19 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   std::shared_ptr<const Ingestion> get_ingestion() const;
 
   // These require `flush_mutex_`.
-  Result<void> flush_locked(AccountContents* contents = nullptr);
+  Result<void> flush_locked(AccountContents* contents = nullptr) TDB_REQUIRES(flush_mutex_);
   Result<void> complete_ingestion_locked();
-  Result<void> write_flush(const CapturedFlush& flush);
-  Result<void> write_logs(changelog::LogFlush log_flush);
+  Result<void> write_flush(const CapturedFlush& flush) TDB_REQUIRES(flush_mutex_);
+  Result<void> write_logs(changelog::LogFlush log_flush) TDB_REQUIRES(flush_mutex_);
   void remove_unlisted_files();
 
   // These require `mutex_`.
-  Result<void> apply_to_state(std::string_view records);
+  Result<void> apply_to_state(std::string_view records) TDB_REQUIRES(mutex_);
   // `files` may be null.
-  Head publish_state(std::string_view records, std::unique_ptr<engine::PreparedFiles> files);
-  CapturedFlush capture_flush();
-  AccountContents get_contents_locked() const;
+  Head publish_state(std::string_view records, std::unique_ptr<engine::PreparedFiles> files)
+      TDB_REQUIRES(mutex_);
+  CapturedFlush capture_flush() TDB_REQUIRES(mutex_);
+  AccountContents get_contents_locked() const TDB_REQUIRES(mutex_);
 
   StoreContext& context_;
   const std::string directory_;
@@ -148,16 +149,15 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   std::atomic<Sequence> flushed_sequence_;
 
   Mutex flush_mutex_;  // Taken before `mutex_`.
-  // Guarded by `flush_mutex_`.
-  bool is_directory_durable_;
-  bool has_unflushed_retention_ = false;
+  bool is_directory_durable_ TDB_GUARDED_BY(flush_mutex_);
+  bool has_unflushed_retention_ TDB_GUARDED_BY(flush_mutex_) = false;
 
   mutable Mutex mutex_;  // Never held across I/O.
-  // Guarded by `mutex_`.
-  AccountState state_;
-  Head flushed_head_;
-  Result<void> health_;
-  std::shared_ptr<const Ingestion> ingestion_;  // The next flush, if it is set.
+  AccountState state_ TDB_GUARDED_BY(mutex_);
+  Head flushed_head_ TDB_GUARDED_BY(mutex_);
+  Result<void> health_ TDB_GUARDED_BY(mutex_);
+  // The next flush, if it is set.
+  std::shared_ptr<const Ingestion> ingestion_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::txn

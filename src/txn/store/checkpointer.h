@@ -32,8 +32,8 @@ class Checkpointer {
   };
 
   // These require `mutex_`.
-  bool is_due();
-  Result<void> run();
+  bool is_due() TDB_REQUIRES(mutex_);
+  Result<void> run() TDB_REQUIRES(mutex_);
   Result<std::vector<CopyImage>> checkpoint_copies();
   void wait_for_turn(const Pace& pace, std::size_t turn) const;
   void divide_log_budget();
@@ -46,12 +46,12 @@ class Checkpointer {
   std::atomic<int> waiter_count_ = 0;  // In run_now().
 
   Mutex mutex_;
-  // Guarded by `mutex_`. The last durable checkpoint, then failed ones that may have replaced it.
+  // The last durable checkpoint, then failed ones that may have replaced it.
   // They keep their backlog files from removal.
-  std::vector<Checkpoint> checkpoints_;
+  std::vector<Checkpoint> checkpoints_ TDB_GUARDED_BY(mutex_);
   const TimePoint start_time_;
-  TimePoint next_time_;
-  TimePoint retry_time_;
+  TimePoint next_time_ TDB_GUARDED_BY(mutex_);
+  TimePoint retry_time_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::txn

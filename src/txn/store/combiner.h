@@ -74,9 +74,8 @@ class Combiner {
   }
 
   SpinLock lock_;
-  // Guarded by `lock_`.
-  std::deque<Entry*> queue_;
-  bool is_running_ = false;
+  std::deque<Entry*> queue_ TDB_GUARDED_BY(lock_);
+  bool is_running_ TDB_GUARDED_BY(lock_) = false;
 };
 
 }  // namespace tenantdb::txn

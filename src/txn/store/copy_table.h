@@ -30,11 +30,10 @@ class CopyTable {
 
  private:
   mutable Mutex mutex_;
-  // Guarded by `mutex_`.
-  std::map<CopyKey, std::shared_ptr<AccountCopy>> copies_;
-  Copies deleted_copies_;
-  std::uint64_t deleted_commit_count_ = 0;
-  bool is_closed_ = false;
+  std::map<CopyKey, std::shared_ptr<AccountCopy>> copies_ TDB_GUARDED_BY(mutex_);
+  Copies deleted_copies_ TDB_GUARDED_BY(mutex_);
+  std::uint64_t deleted_commit_count_ TDB_GUARDED_BY(mutex_) = 0;
+  bool is_closed_ TDB_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace tenantdb::txn

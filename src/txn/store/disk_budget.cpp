@@ -50,7 +50,7 @@ class DiskBudget::Reservation final : public DiskReservation {
   DiskBudget& budget_;
   const std::int64_t file_count_;
   SpinLock lock_;
-  std::uint64_t byte_count_;  // Guarded by `lock_`.
+  std::uint64_t byte_count_ TDB_GUARDED_BY(lock_);
 };
 
 void DiskBudget::update_space(DiskSpace space, Lsn lsn) {

@@ -37,8 +37,7 @@ class FilePreparer {
   StoreContext& context_;
   const changelog::FragmentStore& fragments_;
   Mutex mutex_;
-  std::map<changelog::StagingId, std::shared_ptr<Preparation>>
-      preparations_;  // Guarded by `mutex_`.
+  std::map<changelog::StagingId, std::shared_ptr<Preparation>> preparations_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::txn

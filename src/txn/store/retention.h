@@ -29,10 +29,9 @@ class Retention {
   const AccountLog& log_;
 
   mutable SpinLock lock_;
-  // Guarded by `lock_`.
-  HistoryAge age_;
+  HistoryAge age_ TDB_GUARDED_BY(lock_);
   // Set while the history exceeds its target because the commits after this one had to stay.
-  std::optional<Sequence> spared_after_;
+  std::optional<Sequence> spared_after_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::txn

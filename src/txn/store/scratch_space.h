@@ -47,7 +47,7 @@ class ScratchSpace {
   std::atomic<std::uint64_t> path_count_ = 0;
   std::atomic<std::uint64_t> released_snapshot_bytes_ = 0;
   mutable SpinLock lock_;
-  std::vector<Removal> removals_;  // Guarded by `lock_`.
+  std::vector<Removal> removals_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::txn

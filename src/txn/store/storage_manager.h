@@ -97,16 +97,15 @@ class StorageManager {
   Retention retention_;
   std::atomic<bool> is_used_ = false;
   Mutex open_mutex_;  // Held while the storage opens or closes.
-  // The awaited snapshot's files that have passed their check. Guarded by `open_mutex_`.
-  VerifiedSegments verified_segments_;
-  std::set<std::string, std::less<>> verified_sst_names_;
+  // The awaited snapshot's files that have passed their check.
+  VerifiedSegments verified_segments_ TDB_GUARDED_BY(open_mutex_);
+  std::set<std::string, std::less<>> verified_sst_names_ TDB_GUARDED_BY(open_mutex_);
 
   mutable SpinLock lock_;
-  // Guarded by `lock_`.
-  std::shared_ptr<AccountStorage> storage_;
-  StorageSummary closed_summary_;
-  std::optional<ToleratedDamage> damage_;
-  std::optional<TimePoint> verification_time_;
+  std::shared_ptr<AccountStorage> storage_ TDB_GUARDED_BY(lock_);
+  StorageSummary closed_summary_ TDB_GUARDED_BY(lock_);
+  std::optional<ToleratedDamage> damage_ TDB_GUARDED_BY(lock_);
+  std::optional<TimePoint> verification_time_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::txn

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/sync.h"
 #include "txn/replay.h"
 #include "txn/store/checkpointer.h"
 #include "txn/store/copy_table.h"
@@ -320,7 +321,7 @@ class LocalStore final : public Store {
   std::optional<Checkpointer> checkpointer_;
 
   Mutex handler_mutex_;
-  std::function<void(CopyKey)> damage_handler_;  // Guarded by `handler_mutex_`.
+  std::function<void(CopyKey)> damage_handler_ TDB_GUARDED_BY(handler_mutex_);
   Mutex stop_mutex_;
   Event stop_requested_;
   TaskGroup tasks_;

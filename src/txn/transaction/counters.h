@@ -57,13 +57,13 @@ class Counters {
   Result<Counter> load_counter(Space space);
   Counter get_counter(Space space);
   // A value of 0 removes a reservation. Returns nullopt if all are stored already.
-  // Requires: `reservation_mutex_` is held.
-  Result<std::optional<Sequence>> store_reservations(std::span<const CounterValue> reservations);
+  Result<std::optional<Sequence>> store_reservations(std::span<const CounterValue> reservations)
+      TDB_REQUIRES(reservation_mutex_);
 
   SharedState* const shared_;
   Mutex reservation_mutex_;  // Taken before `lock_`.
   SpinLock lock_;
-  absl::btree_map<Space, Counter> counters_;  // Guarded by `lock_`.
+  absl::btree_map<Space, Counter> counters_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::txn

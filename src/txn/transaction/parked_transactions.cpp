@@ -63,7 +63,7 @@ void ParkedTransactions::roll_back_session(SessionId session_id) {
 
 void ParkedTransactions::visit_deadlines(absl::FunctionRef<void(DeadlineLookup)> function) const {
   const std::lock_guard guard(lock_);
-  function([this](SessionId session_id) {
+  function([this](SessionId session_id) TDB_REQUIRES(lock_) {
     const auto session = sessions_.find(session_id);
     return session == sessions_.end() ? std::nullopt : std::optional(session->second.deadline);
   });

@@ -51,7 +51,7 @@ class ParkedTransactions {
   Runtime& runtime_;
   // Transactions are destroyed outside it, since that takes other locks and wakes lock waiters.
   mutable SpinLock lock_;
-  absl::btree_map<SessionId, Session> sessions_;  // Guarded by `lock_`.
+  absl::btree_map<SessionId, Session> sessions_ TDB_GUARDED_BY(lock_);
   Event closed_;
   TaskGroup tasks_;
 };

@@ -93,7 +93,7 @@ Result<SessionHistory> ReceiptIndex::find_session_history(SessionId session_id,
                                                           Sequence after, Sequence through) {
   ++caller_count_;
   const std::lock_guard guard(mutex_);
-  const absl::Cleanup release_memory = [this] {
+  const absl::Cleanup release_memory = [this]() TDB_REQUIRES(mutex_) {
     if (--caller_count_ == 0 && contents_.last_outcomes.size() > kMaxRetainedOutcomeCount) {
       contents_ = {};
     }
@@ -111,9 +111,8 @@ Result<SessionHistory> ReceiptIndex::find_session_history(SessionId session_id,
 }
 
 Result<void> ReceiptIndex::extend_range(Sequence after, Sequence through) {
-  const auto add = [this](Sequence sequence, std::string_view receipt) {
-    return add_receipt(sequence, receipt);
-  };
+  const auto add = [this](Sequence sequence, std::string_view receipt)
+                       TDB_REQUIRES(mutex_) { return add_receipt(sequence, receipt); };
   if (after > contents_.through) {
     contents_ = {.after = after, .through = after};
   }

@@ -45,7 +45,7 @@ class PendingLockLosses {
  private:
   std::atomic<bool> is_empty_ = true;
   mutable SpinLock lock_;
-  LockLosses losses_;  // Guarded by `lock_`.
+  LockLosses losses_ TDB_GUARDED_BY(lock_);
 };
 
 // Implements TransactionManager::find_session_history(). Sessions that recover together share one
@@ -72,13 +72,13 @@ class ReceiptIndex {
   };
 
   // Both require `mutex_`.
-  Result<void> extend_range(Sequence after, Sequence through);
-  Result<void> add_receipt(Sequence sequence, std::string_view receipt);
+  Result<void> extend_range(Sequence after, Sequence through) TDB_REQUIRES(mutex_);
+  Result<void> add_receipt(Sequence sequence, std::string_view receipt) TDB_REQUIRES(mutex_);
 
   CommitPipeline& pipeline_;
   std::atomic<std::size_t> caller_count_ = 0;
   Mutex mutex_;
-  Contents contents_;  // Guarded by `mutex_`.
+  Contents contents_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::txn

@@ -38,7 +38,7 @@ class WatcherList {
  private:
   std::atomic<bool> is_empty_ = true;
   SpinLock lock_;
-  std::vector<std::weak_ptr<SpaceWatcher>> watchers_;  // Guarded by `lock_`.
+  std::vector<std::weak_ptr<SpaceWatcher>> watchers_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::txn
