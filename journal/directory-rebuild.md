@@ -38,6 +38,11 @@ the account is undecided.
 A scripted test found that the induction failed while a move's destination could become the owner without
 first being published as the standby. The hand-over now publishes it first.
 
+Random simulation found two more faults, both only with several rebuilds or losses within seconds. A server that
+had missed a rebuild registered as rolled back, and a crash before it cleared that left intact accounts needing
+recovery. And servers that lost power just after a rebuild forgot its generation, so the next rebuild reused the
+number, and a gateway ignored its records. A survey now reserves the next generation on the disk.
+
 ## Empty starts and duplicate names
 
 Refusing every new disk would have made each disk replacement manual. Accepting it is harmless once a

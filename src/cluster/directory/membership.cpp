@@ -76,10 +76,11 @@ Result<ServerSurvey> Membership::survey_disk() {
   const std::lock_guard guard(join_mutex_);
   TDB_TRY(load_local_records());
   TDB_ASSIGN(ServerRecord record, registration_.suspend_registration());
+  TDB_ASSIGN(const Generation generation, registration_.reserve_generation());
   const std::set<AccountId> active_ids = observe_confirmed_records();
   const std::vector<std::shared_ptr<txn::Account>> copies = store_.list_copies();
   ServerSurvey survey{.server = std::move(record),
-                      .generation = registration_.get_known_generation(),
+                      .generation = generation,
                       .copy_count = copy_count_,
                       .copies = std::vector<SurveyedCopy>(copies.size()),
                       .dropped_accounts = local_records_.get_dropped_accounts()};

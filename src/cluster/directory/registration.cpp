@@ -199,9 +199,7 @@ bool Registration::has_expired() {
 Result<ServerRecord> Registration::suspend_registration() {
   const std::lock_guard guard(mutex_);
   TDB_TRY(load_saved_revision());
-  TDB_ASSIGN(const auto entries, directory_.get_store().get_entries({std::string(kGenerationKey)},
-                                                                    writer_.make_deadline()));
-  TDB_ASSIGN(const GenerationRecord generation, decode_generation(entries.front()));
+  TDB_ASSIGN(const GenerationRecord generation, read_generation());
   if (!generation.needs_rebuild) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the server's directory is not being rebuilt: server={}", identity_.name);
@@ -270,23 +268,50 @@ ServerRecord Registration::get_record() {
   return record_;
 }
 
-Generation Registration::get_known_generation() {
+Result<Generation> Registration::reserve_generation() {
   const std::lock_guard guard(mutex_);
-  return get_generation(std::max(saved_revision_, directory_.get_known_revision()));
+  const std::string path = identity_.data_directory + "/directory_generation";
+  TDB_ASSIGN(const GenerationRecord current, read_generation());
+  TDB_ASSIGN(const std::int64_t reserved, read_number(path));
+  const Generation generation =
+      std::max({current.generation, static_cast<Generation>(reserved),
+                get_generation(std::max(saved_revision_, directory_.get_known_revision()))});
+  // A server with a full disk must take part in a rebuild too.
+  if (const Result<void> result = write_number(path, to_number(generation) + 1);
+      !result.has_error(ErrorCode::kNoSpace)) {
+    TDB_TRY(result);
+  }
+  return generation;
+}
+
+Result<GenerationRecord> Registration::read_generation() const {
+  TDB_ASSIGN(const auto entries, directory_.get_store().get_entries({std::string(kGenerationKey)},
+                                                                    writer_.make_deadline()));
+  return decode_generation(entries.front());
+}
+
+Result<std::int64_t> Registration::read_number(const std::string& path) const {
+  const Result<std::string> text =
+      runtime_.run_blocking([&] { return read_file(file_system_, path); });
+  if (text.has_error(ErrorCode::kNotFound)) {
+    return 0;
+  }
+  TDB_TRY(text);
+  std::int64_t number = 0;
+  if (!absl::SimpleAtoi(*text, &number)) {
+    return make_error(ErrorCode::kCorruption, "expected a number: path={}", path);
+  }
+  return number;
+}
+
+Result<void> Registration::write_number(const std::string& path, std::int64_t number) const {
+  return runtime_.run_blocking(
+      [&] { return replace_file(file_system_, path, fmt::format("{}\n", number)); });
 }
 
 Result<void> Registration::load_saved_revision() {
-  const Result<std::string> text =
-      runtime_.run_blocking([&] { return read_file(file_system_, revision_path_); });
-  if (text.has_error(ErrorCode::kNotFound)) {
-    return {};
-  }
-  TDB_TRY(text);
-  std::int64_t saved_revision = 0;
-  if (!absl::SimpleAtoi(*text, &saved_revision)) {
-    return make_error(ErrorCode::kCorruption, "expected a number: path={}", revision_path_);
-  }
-  saved_revision_ = Revision{saved_revision};
+  TDB_ASSIGN(const std::int64_t revision, read_number(revision_path_));
+  saved_revision_ = Revision{revision};
   return {};
 }
 
@@ -294,9 +319,7 @@ Result<void> Registration::save_revision(Revision revision) {
   if (revision == saved_revision_) {
     return {};
   }
-  TDB_TRY(runtime_.run_blocking([&] {
-    return replace_file(file_system_, revision_path_, fmt::format("{}\n", to_number(revision)));
-  }));
+  TDB_TRY(write_number(revision_path_, to_number(revision)));
   saved_revision_ = revision;
   return {};
 }

@@ -38,8 +38,9 @@ class Registration {
   // Why this server waits for a rebuild, if it does. Never suspends.
   std::optional<std::string> get_rebuild_reason() const;
   ServerRecord get_record();
-  // The highest generation that this process or its disk has seen.
-  Generation get_known_generation();
+  // Returns the highest generation that this process or its disk has seen. It first notes the next
+  // one on the disk, so that no later rebuild reuses a generation that only gateways remember.
+  Result<Generation> reserve_generation();
 
   // Call it once every record that names this server reflects a rolled-back disk.
   Result<void> clear_rollback();
@@ -57,6 +58,10 @@ class Registration {
   // Leaves this server's addresses for `directory rebuild`, and returns a kUnavailable error.
   Error await_rebuild(DataLoss data_loss, const std::string& reason);
   Result<void> write_rebuild_request(DataLoss data_loss);
+  Result<GenerationRecord> read_generation() const;
+  // A missing file counts as 0.
+  Result<std::int64_t> read_number(const std::string& path) const;
+  Result<void> write_number(const std::string& path, std::int64_t number) const;
 
   // `previous` is the registration that `entry` holds.
   Result<void> load_saved_revision() TDB_REQUIRES(mutex_);
