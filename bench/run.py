@@ -65,6 +65,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--faults", type=int, default=5, help="failures per run")
     add("--think-seconds", type=float, default=0, help="pause in the mover's transactions")
     add("--mover-megabytes", type=int, default=300, help="size of the moving account")
+    add("--mover-workload", choices=["transaction", "autocommit"], default="transaction",
+        help="the moving account's writes")
     add("--active-databases", type=int, default=1, help="the mover's databases with traffic")
     add("--set", action="append", default=[], metavar="NAME=JSON", help="a tenantdb setting")
     add("--directory", type=Path, default=Path("/var/tmp"), help="where to keep the data")
@@ -126,6 +128,7 @@ def main() -> None:
                 connection_count=arguments.connections, move_count=arguments.moves,
                 fault_count=arguments.faults,
                 think_seconds=arguments.think_seconds, mover_megabytes=arguments.mover_megabytes,
+                mover_workload=arguments.mover_workload,
                 active_database_count=arguments.active_databases,
                 report_path=arguments.report, loads=arguments.loads, rates=arguments.rates,
                 sync_delay_ms=arguments.sync_delay_ms, mysqld_path=arguments.mysqld,

@@ -30,7 +30,7 @@ def make_mover_group(options: Options, port: int) -> Group:
     return make_group(
         "mover", port, database_count=40, row_count=MOVER_ROW_COUNT,
         active_database_count=options.active_database_count,
-        archive_bytes=options.scale_count(archive_bytes), workload="transaction",
+        archive_bytes=options.scale_count(archive_bytes), workload=options.mover_workload,
         connection_count=options.connection_count or 32, rate=options.scale_count(MOVER_RATE),
         think_time=options.think_seconds,
     )

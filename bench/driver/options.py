@@ -29,6 +29,7 @@ class Options:
     move_count: int
     fault_count: int
     think_seconds: float
+    mover_workload: str
     mover_megabytes: int
     active_database_count: int
     report_path: str
