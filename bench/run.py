@@ -21,6 +21,7 @@ from driver.moves import measure_drain, measure_moves
 from driver.options import Figures, Options, Results
 from driver.replays import measure_replays
 from driver.remote_moves import measure_remote_drain, measure_remote_moves
+from driver.stability import measure_stability
 from driver.systems import Environment
 
 # Each run of these starts from a new cluster.
@@ -31,6 +32,8 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "failover-kill": partial(measure_failover, kind="kill"),
     "failover-pause": partial(measure_failover, kind="pause"),
     "failover-partition": partial(measure_failover, kind="partition"),
+    "saturation": partial(measure_stability, drops_packets=False),
+    "packet-loss": partial(measure_stability, drops_packets=True),
     "replay-kill": partial(measure_replays, is_paused=False),
     "replay-pause": partial(measure_replays, is_paused=True),
     "idle": measure_idle_cost,

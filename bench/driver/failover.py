@@ -6,7 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import cache, partial
-from typing import Any, Optional
+from typing import Any
 
 from driver.cpus import use_cpus
 from driver.options import STANDARD_RATE, Figures, Options, get_quantile
@@ -23,31 +23,44 @@ MOVING_ACCOUNT_COUNT = 4
 enable_loopback_once = cache(enable_private_loopback)
 
 
+def start_system(options: Options, use_firewall: bool) -> TenantDb:
+    if use_firewall:
+        enable_loopback_once()
+    return TenantDb(
+        options.environment, copies=2, server_count=3, use_gateway=True, etcd_member_count=3
+    )
+
+
+def install_firewall(system: TenantDb) -> Firewall:
+    """Restarts each process under the group that identifies its packets."""
+    cluster = system.cluster
+    processes = [*cluster.servers, *cluster.gateways]
+    firewall = Firewall([member.name for member in [*cluster.etcd_members, *processes]])
+
+    def restart_member(member: Member) -> None:
+        member.kill()
+        run_tenantdb(
+            "cluster", "start-server", member.name, "--data-dir", cluster.directory,
+            group=firewall.group_ids[member.name],
+        )
+        firewall.record_listening_ports(member.name, member.pid)
+
+    for member in cluster.etcd_members:
+        restart_member(member)
+    for index, member in enumerate(processes):
+        with use_cpus(system.cpu_plan.get_server_cpus(index)):
+            restart_member(member)
+    return firewall
+
+
 class ServerFault:
     """Makes s0 fail and return. `kind` is kill, pause or partition."""
 
     def __init__(self, system: TenantDb, kind: str) -> None:
         self.system = system
         self.kind = kind
-        cluster = system.cluster
-        self.server = cluster.servers[0]
-        self.firewall: Optional[Firewall] = None
-        if kind == "partition":
-            members = [*cluster.etcd_members, *cluster.servers, *cluster.gateways]
-            self.firewall = Firewall([member.name for member in members])
-            for member in cluster.etcd_members:
-                self.restart_in_group(self.firewall, member)
-            for index, member in enumerate([*cluster.servers, *cluster.gateways]):
-                with use_cpus(system.cpu_plan.get_server_cpus(index)):
-                    self.restart_in_group(self.firewall, member)
-
-    def restart_in_group(self, firewall: Firewall, member: Member) -> None:
-        member.kill()
-        run_tenantdb(
-            "cluster", "start-server", member.name, "--data-dir", self.system.cluster.directory,
-            group=firewall.group_ids[member.name],
-        )
-        firewall.record_listening_ports(member.name, member.pid)
+        self.server = system.cluster.servers[0]
+        self.firewall = install_firewall(system) if kind == "partition" else None
 
     def inject_fault(self) -> None:
         if self.firewall:
@@ -109,12 +122,7 @@ def run_round(options: Options, group: Group, fault: ServerFault) -> Any:
 
 
 def measure_failover(options: Options, kind: str) -> Figures:
-    if kind == "partition":
-        enable_loopback_once()
-    system = TenantDb(
-        options.environment, copies=2, server_count=3, use_gateway=True, etcd_member_count=3
-    )
-    with closing(system):
+    with closing(start_system(options, use_firewall=kind == "partition")) as system:
         fault = ServerFault(system, kind)
         group = options.make_standard_group(system.port, rate=options.scale_count(STANDARD_RATE))
         options.prepare_groups(system, group)

@@ -67,5 +67,13 @@ class Firewall:
             for name in receivers
         ))
 
+    def drop_random_packets(self, percent: int) -> None:
+        """Applies to the packets of every process, also those to its clients."""
+        marks = ",".join(map(str, self.group_ids.values()))
+        run_nft(
+            f"add rule inet faults input meta mark {{ {marks} }} "
+            f"numgen random mod 100 < {percent} drop\n"
+        )
+
     def heal_partitions(self) -> None:
         run_nft("flush chain inet faults input\n")
