@@ -14,6 +14,7 @@
 #include "base/iteration_monitor.h"
 #include "base/log.h"
 #include "base/task_group.h"
+#include "server/memory_holder.h"
 #include "server/service.h"
 #include "server/version.h"
 
@@ -153,6 +154,11 @@ Result<void> run_process(ProcessKind kind, const Configuration& configuration) {
   // An expired certificate must not keep the process from serving the clients that use no TLS.
   if (const Result<void> result = check_sql_certificate(configuration); !result) {
     log_error("{}", result.error().message);
+  }
+  // Without the holder, a failover is only slower.
+  if (const auto result = kind == ProcessKind::kServer ? start_memory_holder() : Result<void>();
+      !result) {
+    log_warning("{}", result.error().message);
   }
 
   SystemRuntime runtime(configuration.thread_count, configuration.pins_threads);
