@@ -129,10 +129,24 @@ bool RemoteBackend::is_owner_lost() {
   } else if (handover_.takeover_version > route_->version) {
     return true;
   }
-  std::string request;
-  append_fixed(request, account_.get_account_id());
-  return !context_.rpc.call(route_->peer_address, net::Lane::kControl, kPingMethod, request,
-                            now + context_.options.owner_ping_timeout);
+  return has_ping_failed(now);
+}
+
+// It does not wait for the answer, since a reply or the report of a takeover may come first.
+bool RemoteBackend::has_ping_failed(TimePoint now) {
+  if (!ping_stream_) {
+    ping_stream_ = context_.rpc.open_stream(route_->peer_address, net::Lane::kControl, kPingMethod);
+    ping_deadline_ = now + context_.options.owner_ping_timeout;
+    std::string request;
+    append_fixed(request, account_.get_account_id());
+    static_cast<void>(ping_stream_->send(request));
+  }
+  const Result<std::string> answer = ping_stream_->receive(now);
+  if (answer.has_error(ErrorCode::kTimeout) && now < ping_deadline_) {
+    return false;
+  }
+  ping_stream_.reset();
+  return !answer;
 }
 
 Response RemoteBackend::receive_response(const Request& request, ReplyChannel& channel,
@@ -158,6 +172,7 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
     }
     reply_ = std::move(*reply);
     path_change_time_ = kNoDeadline;
+    ping_stream_.reset();
     channel.get_writer().append_packets(reply_.packets, reply_.next_sequence_id);
     if (reply_.response) {
       Response response = *reply_.response;

@@ -41,6 +41,7 @@ class RemoteBackend final : public Backend {
   template <typename Operation>
   auto wait_for_owner(TimePoint deadline, Operation operation);
   bool is_owner_lost();
+  bool has_ping_failed(TimePoint now);
   Result<void> send_request(const Request& request, ReplyChannel& channel, TimePoint deadline);
   Response receive_response(const Request& request, ReplyChannel& channel, TimePoint deadline);
   Completion classify_failure(const Error& error, Completion otherwise) const;
@@ -60,6 +61,8 @@ class RemoteBackend final : public Backend {
   const Request* pipelined_request_ = nullptr;  // Not sent yet.
   bool is_next_request_sent_ = false;
   const std::unique_ptr<net::RpcStream> stream_;
+  std::unique_ptr<net::RpcStream> ping_stream_;  // Set while a ping is unanswered.
+  TimePoint ping_deadline_;
 };
 
 }  // namespace tenantdb::mysql
