@@ -72,10 +72,9 @@ void print_status_tables(const json::array& servers, json::array degraded_accoun
                {"FREE DISK", "usable_disk_bytes", CellFormat::kByteCount}},
               servers);
   for (const json::value& server : servers) {
-    if (const std::string problem = get_text(server.as_object(), "disk_problem");
-        !problem.empty()) {
-      print_line(fmt::format("{} gives up its accounts: {}", get_text(server.as_object(), "name"),
-                             problem));
+    if (const json::object& row = server.as_object(); row.contains("disk_problem")) {
+      print_line(fmt::format("{} gives up its accounts: {}", get_text(row, "name"),
+                             get_text(row, "disk_problem")));
     }
   }
   const std::size_t count = degraded_accounts.size();

@@ -34,6 +34,7 @@ void FailureDetector::stop() {
   const std::lock_guard guard(lock_);
   is_running_ = false;
   stopped_.set();
+  probe_requested_.notify_all();
 }
 
 FailureDetector::Peer& FailureDetector::get_peer(const std::string& server) {
@@ -48,7 +49,13 @@ void FailureDetector::record_contact(const std::string& server) {
   if (now - std::exchange(peer.contact_time, now) >= context_.options.standby_timeout) {
     peer.first_contact_time = now;
   }
-  peer.verdict = Verdict::kAnswered;
+  peer.verdict = Verdict::kUnknown;
+}
+
+void FailureDetector::record_disconnection(const std::string& server) {
+  const std::lock_guard guard(lock_);
+  get_peer(server).is_probe_requested = true;
+  probe_requested_.notify_all();
 }
 
 bool FailureDetector::is_peer_lost(const std::string& server, CopyRole role) {
@@ -84,14 +91,21 @@ void FailureDetector::run_probes(const std::string& server, Peer& peer) {
   const ClusterOptions& options = context_.options;
   Duration retry_delay = options.heartbeat_interval;
   std::unique_lock lock(lock_);
-  // The first probe starts at once, since a closed link may mean that the process has ended.
-  for (bool is_first = true; !stopped_.is_set() && runtime.now() < peer.query_time + kQueryTimeout;
-       is_first = false) {
+  const auto wait_for_request = [&](TimePoint deadline) {
+    probe_requested_.wait_until(lock, deadline, [&] {
+      return stopped_.is_set() || (peer.is_probe_requested && peer.verdict == Verdict::kUnknown);
+    });
+  };
+  while (!stopped_.is_set() && runtime.now() < peer.query_time + kQueryTimeout) {
     const TimePoint start_time = runtime.now();
     const TimePoint contact_time = peer.contact_time;
-    const bool is_due = is_first || start_time - contact_time >= options.get_suspicion_timeout();
+    const TimePoint suspicion_time = contact_time + options.get_suspicion_timeout();
+    if (!std::exchange(peer.is_probe_requested, false) && start_time < suspicion_time) {
+      wait_for_request(suspicion_time);
+      continue;
+    }
     lock.unlock();
-    const Verdict verdict = is_due ? probe_peer(server, contact_time) : Verdict::kUnknown;
+    const Verdict verdict = probe_peer(server, contact_time);
     if (verdict == Verdict::kAnswered) {
       record_contact(server);
     }
@@ -114,8 +128,8 @@ void FailureDetector::run_probes(const std::string& server, Peer& peer) {
     }
     retry_delay =
         is_lost ? std::min(kMaxProbeInterval, 2 * retry_delay) : options.heartbeat_interval;
-    stopped_.wait_until(start_time + retry_delay);
     lock.lock();
+    wait_for_request(start_time + retry_delay);
   }
   peer.is_probing = false;
   peer.verdict = Verdict::kUnknown;

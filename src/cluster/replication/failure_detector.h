@@ -33,6 +33,8 @@ class FailureDetector {
   void stop();
 
   void record_contact(const std::string& server);
+  // A closed link may mean that the process has ended, so the next probe does not wait for silence.
+  void record_disconnection(const std::string& server);
 
   // These start the probes, which go on while the calls are repeated. `role` is the peer's.
 
@@ -49,8 +51,9 @@ class FailureDetector {
     TimePoint first_contact_time;  // Since then, no gap between contacts has reached a timeout.
     TimePoint query_time;
     bool is_probing = false;
-    Verdict verdict = Verdict::kUnknown;
-    TimePoint verdict_time;  // When `verdict` last changed.
+    bool is_probe_requested = false;
+    Verdict verdict = Verdict::kUnknown;  // Unless the peer is lost.
+    TimePoint verdict_time;               // When `verdict` last changed.
   };
 
   Peer& get_peer(const std::string& server) TDB_REQUIRES(lock_);
@@ -62,6 +65,7 @@ class FailureDetector {
   std::atomic<bool> is_running_ = false;
   Event stopped_;
   SpinLock lock_;
+  ConditionVariable probe_requested_;
   std::map<std::string, Peer> peers_ TDB_GUARDED_BY(lock_);  // Entries are never removed.
 };
 

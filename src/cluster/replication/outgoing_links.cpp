@@ -41,6 +41,7 @@ std::shared_ptr<OutgoingLink> OutgoingLinks::open_link(const std::string& server
     if (!result.ok()) {
       link->fail(result.error());
     }
+    detector_.record_disconnection(server);
     link->close_confirmation_streams();
     context_.runtime.sleep_for(kReconnectDelay);
     std::unique_lock lock(mutex_);

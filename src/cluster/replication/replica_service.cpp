@@ -80,6 +80,7 @@ Result<void> ReplicaService::serve_heartbeats(net::RpcStream& stream) {
     TDB_TRY(receive_message(stream, heartbeat, context_.runtime.now() + kReceiveTimeout));
     if (const auto link = find_link(heartbeat.server(), LinkId{heartbeat.link_id()})) {
       Result<void> result = monitor_heartbeats(stream, *link, std::move(heartbeat));
+      detector_.record_disconnection(link->get_owner());
       link->get_link().fail(result.error());
       return result;
     }

@@ -29,6 +29,17 @@ TEST(DetectionTest, ADeadProcessIsReplacedWithoutATimeout) {
   }
 }
 
+TEST(DetectionTest, AProcessThatDiesJustAfterAnAnsweredProbeIsReplacedAsPromptly) {
+  constexpr Duration kDelay = 200ms;
+  EXPECT_LT(measure_detection("s0",
+                              [&](auto& cluster) {
+                                cluster.get_machine("s0").pause(150ms);
+                                cluster.root.sleep_for(kDelay);
+                                cluster.get_machine("s0").kill(std::nullopt);
+                              }),
+            kDelay + 30ms);
+}
+
 TEST(DetectionTest, ASilentMachineIsReplacedAfterItsTimeout) {
   for (const std::string server : {"s0", "s1"}) {
     EXPECT_LT(
