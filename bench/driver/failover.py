@@ -2,6 +2,7 @@
 
 import itertools
 import shlex
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -15,7 +16,7 @@ from faults.partitions import Firewall, enable_private_loopback
 from harness import Cluster, wait_until
 from harness.background import run_in_background
 from harness.cluster import Member
-from harness.commands import run_tenantdb
+from harness.commands import make_command
 from harness.load import Group, list_account_names
 
 MOVING_ACCOUNT_COUNT = 4
@@ -39,8 +40,8 @@ def install_firewall(system: TenantDb) -> Firewall:
 
     def restart_member(member: Member) -> None:
         member.kill()
-        run_tenantdb(
-            "cluster", "start-server", member.name, "--data-dir", cluster.directory,
+        subprocess.check_output(
+            make_command("cluster", "start-server", member.name, "--data-dir", cluster.directory),
             group=firewall.group_ids[member.name],
         )
         firewall.record_listening_ports(member.name, member.pid)

@@ -1,6 +1,9 @@
-"""Failures that leave a process running."""
+"""How servers notice that a peer is dead, paused or slow."""
 
-from harness import query_rows
+from pathlib import Path
+
+from harness import query_rows, wait_until
+from harness.commands import get_build_directory
 
 
 def test_paused_gateway_loses_its_locks(make_cluster):
@@ -18,3 +21,32 @@ def test_paused_gateway_loses_its_locks(make_cluster):
         "SET innodb_lock_wait_timeout = 20", "UPDATE shop.stock SET amount = amount + 1",
         "SELECT amount, GET_LOCK('import', 20) FROM shop.stock",
     ) == [(11, 1)]
+
+
+def test_account_leaves_a_slow_disk_and_status_says_why(make_cluster, monkeypatch, tmp_path):
+    cluster = make_cluster()
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(get_build_directory() / "libtenantdb-slow-sync.so"))
+        patch.setenv("SLOW_SYNC_FILE", str(tmp_path / "slow"))
+        patch.setenv("SLOW_SYNC_MICROSECONDS", "600000")
+        cluster.get_server("s0").restart()
+    account = cluster.create_account(server="s0")
+    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.orders (id SERIAL)")
+    (tmp_path / "slow").touch()
+    with account.connect("shop") as connection:
+        def has_left():
+            query_rows(connection, "INSERT INTO orders VALUES ()")
+            placement = cluster.run_json("account", "show", account.name, "--placement")
+            return {placement["server"], placement["standby"]} == {"s1", "s2"}
+
+        wait_until(has_left)
+    assert "s0 gives up its accounts: the disk is slower" in cluster.run("status").stdout
+
+
+def test_memory_holder_keeps_no_file_and_ends_with_its_server(make_cluster):
+    server = make_cluster(server_count=1).servers[0]
+    (holder_pid,) = Path(f"/proc/{server.pid}/task/{server.pid}/children").read_text().split()
+    descriptors = Path(f"/proc/{holder_pid}/fd")
+    assert [path.readlink().name[:5] for path in descriptors.iterdir()] == ["pipe:"]
+    server.kill()
+    wait_until(lambda: not (descriptors / "0").exists(), ignored=(OSError,))
