@@ -87,7 +87,7 @@ def test_configuration_with_byte_order_mark_and_crlf(configuration_path: Path) -
     ("[storage]\nblock_cache = '1 parsec'", "storage.block_cache: expected a size"),
     ("[replication]\ncopies = 3", "replication.copies: expected 1 to 2, found 3"),
     ("[replication]\nlease_duration = 800", "replication.lease_duration: expected a duration"),
-    ("[replication]\nlease_duration = '20ms'", "standby_timeout < lease_duration"),
+    ("[replication]\nlease_duration = '20ms'", "standby_timeout < replication.lease_duration"),
     ("[log\n", "tenantdb.toml:"),
 ])
 def test_invalid_configuration_is_refused_by_name(
