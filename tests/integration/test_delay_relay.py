@@ -2,11 +2,12 @@
 
 import random
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 
-from harness import Cluster
+from harness import Cluster, query_rows
 from harness.delay_relay import DelayRelay, delay_cluster_traffic
 
 
@@ -32,6 +33,11 @@ def test_a_move_crosses_the_delayed_links(tmp_path: Path) -> None:
             "CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)",
             "INSERT INTO d.t VALUES (7)",
         )
-        # The pause holds a round trip between the servers and one to etcd.
-        assert account.move_to("s1")["write_pause_ms"] >= 60
+        with account.connect() as connection:
+            start_time = time.monotonic()
+            query_rows(connection, f"CREATE USER {account.name}_web IDENTIFIED BY 'secret'")
+            # Claiming the name takes a round trip to etcd, and none to another server.
+            assert time.monotonic() - start_time >= 0.03
+        # The pause is half of a round trip over both servers' links.
+        assert account.move_to("s1")["write_pause_ms"] >= 15
         assert list(account.execute("SELECT id FROM d.t")) == [(7,)]
