@@ -131,6 +131,9 @@ DEFECTS = [
         "reply_before_read_commit_is_durable", "src/txn/transaction/local_transaction.cpp",
         "if (dependency_ > shared_.engine.get_published_sequence() &&", "if (false &&"),
     Defect(
+        "publish_standby_before_label", "src/cluster/directory/local_records.cpp",
+        "if (!adds_standby && !retires_standby) {", "if (true) {"),
+    Defect(
         "ignore_recovered_outcome", "src/mysql/owner/session_recovery.cpp",
         "if (history->last_outcome) {", "if (false) {", HISTORY_TEST),
     Defect(

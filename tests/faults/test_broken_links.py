@@ -1,0 +1,101 @@
+"""Scripted partitions of real processes. Each scenario runs in a network namespace of its own."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pymysql
+import pytest
+
+from faults.partitions import Firewall, enable_private_loopback
+from harness import Cluster, query_rows, query_value, wait_until
+from harness.commands import make_command
+
+
+def start_member(member, firewall):
+    command = make_command(
+        "cluster", "start-server", member.name, "--data-dir", member.directory.parent)
+    subprocess.run(command, group=firewall.group_ids[member.name], check=True)
+    firewall.record_listening_ports(member.name, member.pid)
+
+
+def check_relay(cluster, firewall, account, owner="s0"):
+    """The link stays broken, so every statement after the cut needs the relay."""
+    with account.connect("d", server="g0") as connection:
+        query_rows(connection, "BEGIN")
+        query_rows(connection, "INSERT INTO t VALUES (1)")
+        firewall.drop_packets(["g0"], [owner])
+        account.move_to(owner)
+        query_rows(connection, "INSERT INTO t VALUES (2)")
+        query_rows(connection, "COMMIT")
+        assert len(query_value(connection, "SELECT REPEAT('x', 5000000)")) == 5_000_000
+    with account.connect("d", server="g0") as connection:
+        assert query_rows(connection, "SELECT id FROM t ORDER BY id") == [(1,), (2,)]
+
+
+def check_relay_after_move(cluster, firewall, account):
+    check_relay(cluster, firewall, account, owner="s2")
+
+
+def check_rebuild_with_partitioned_owner(cluster, firewall, account):
+    """The owner commits alone, while the disk of its former standby still names the pair."""
+    standby = cluster.get_server(account.get_status()["standby"])
+    etcd = cluster.etcd_members[0]
+    with account.connect("d", server="s0") as connection:
+        standby.kill()
+        query_rows(connection, "INSERT INTO t VALUES (1)")
+        firewall.drop_packets(["s0"], ["s1", "s2", "etcd0"])
+        etcd.kill()
+        shutil.rmtree(etcd.directory / "data")
+        start_member(etcd, firewall)
+        standby.configure({"sql.routing_timeout": "2s"})
+        start_member(standby, firewall)
+
+        result = cluster.run("directory", "rebuild", "--wait", 6, check=False)
+        assert result.returncode == 1 and account.name in result.stdout
+        with pytest.raises(pymysql.OperationalError, match="1053"):
+            account.connect("d", server=standby.name)
+        query_rows(connection, "INSERT INTO t VALUES (2)")
+
+        firewall.heal_partitions()
+        wait_until(lambda: "a copy is set aside" in cluster.servers[0].read_log(), "s0 is back")
+        query_rows(connection, "INSERT INTO t VALUES (3)")
+        cluster.run("directory", "rebuild")
+        account.move_to(standby.name)
+        assert query_rows(connection, "SELECT id FROM t ORDER BY id") == [(1,), (2,), (3,)]
+
+
+SCENARIOS = {
+    scenario.__name__: scenario
+    for scenario in [check_relay, check_relay_after_move, check_rebuild_with_partitioned_owner]
+}
+
+
+def run_scenario(directory, name):
+    enable_private_loopback()
+    cluster = Cluster(Path(directory), gateway_count=1)
+    members = [*cluster.etcd_members, *cluster.servers, *cluster.gateways]
+    firewall = Firewall([member.name for member in members])
+    try:
+        for member in members:
+            start_member(member, firewall)
+        account = cluster.create_account(server="s0")
+        account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT)")
+        SCENARIOS[name](cluster, firewall, account)
+    finally:
+        cluster.close()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="network faults require root")
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_scenario(tmp_path, name):
+    subprocess.run(
+        ["unshare", "--net", sys.executable, "-m", __name__, tmp_path / "cluster", name],
+        cwd=Path(__file__).parents[1], check=True,
+    )
+
+
+if __name__ == "__main__":
+    run_scenario(*sys.argv[1:])
