@@ -61,6 +61,16 @@ The first version checked again only after a failed request, on the theory that 
 A test disproved it: another client's writes took the empty etcd past an idle server's last revision. It now
 checks after every new connection.
 
+Listing one server's 1,000 records took 104-112 ms with access control and 108-121 ms without (three alternating
+runs of 20, on a busy machine). With it enabled, etcd 3.4.23 still granted a lease and ran a compaction for a
+gateway's certificate.
+
+## Results
+
+A rebuild of 1,500 accounts on three servers took 4.0 s after a crash, and 2.2 s while they ran. 914 simulator
+seeds with a lost directory pass. Without the label's sync before a publication, the 162nd such seed loses an
+acknowledged commit. Leaving the standby out of the members went unnoticed in 330 seeds, so that rule has a unit test.
+
 ## What remains
 
 A backup of etcd is noticed only by a server that has seen a later state. In the simulator, a server that had
