@@ -119,7 +119,8 @@ def summarize_first_writes(log: str) -> Figures:
 def summarize_steps(log: str, account_prefix: str) -> Figures:
     """Returns the median time of each step of a copy and of a switch, from the servers' logs."""
     samples: dict[str, list[float]] = {}
-    for line in re.findall(rf"(?:copied a snapshot|switched): account={account_prefix}(.*)", log):
+    events = "copied a snapshot|switched|fetched the history"
+    for line in re.findall(rf"(?:{events}): account={account_prefix}(.*)", log):
         for name, value in re.findall(r"(\w+_ms)=([0-9.]+)", line):
             samples.setdefault(f"step_{name}", []).append(float(value))
     return {name: statistics.median(values) for name, values in samples.items()}
@@ -139,6 +140,12 @@ def summarize_moves(report: Any) -> Figures:
         "write_pause_p50_ms": statistics.median(move["write_pause_ms"] for move in moves),
         "copying_move_count": len(copying_moves),
         "first_duration_ms": moves[0]["duration_ms"],
+        "switch_p50_ms": statistics.median(
+            move.get("switch_ms", move["duration_ms"]) for move in copying_moves
+        ),
+        "copied_before_switch_p50_mb": statistics.median(
+            move.get("bytes_before_switch", move["bytes_copied"]) for move in copying_moves
+        ) / 1e6,
         "duration_p50_ms": statistics.median(move["duration_ms"] for move in copying_moves),
         "copied_p50_mb": statistics.median(move["bytes_copied"] for move in copying_moves) / 1e6,
         "copy_p50_mb_per_second": statistics.median(

@@ -49,7 +49,7 @@ enum class OpenMode : std::uint8_t {
 
 struct OpenOptions {
   OpenMode mode = OpenMode::kRead;
-  bool direct = false;  // Bypass the page cache.
+  bool direct = false;  // Bypass the page cache, if the file system can.
 };
 
 struct FileStatus {

@@ -184,6 +184,9 @@ class PosixFileSystem final : public FileSystem {
  public:
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenOptions options) override {
     Descriptor descriptor(open(path.c_str(), get_open_flags(options), 0600));
+    if (descriptor.get() < 0 && errno == EINVAL && options.direct) {
+      return open_file(path, {.mode = options.mode});
+    }
     TDB_TRY(check_return_value(descriptor.get(), "open", path));
     return std::make_unique<PosixFile>(std::move(descriptor), path);
   }

@@ -9,6 +9,12 @@ constexpr std::size_t kBlockTargetBytes = std::size_t{128} << 10;
 
 }  // namespace
 
+bool follows_in_log(const RecordHeader& header, const RecordHeader& previous) {
+  const bool is_same_commit = header.sequence == previous.sequence;
+  return header.get_index() > previous.get_index() &&
+         header.position == (is_same_commit ? previous.position : get_successor(previous.position));
+}
+
 void DatabaseLog::append(const Record& record, const SegmentLimits& limits) {
   const RecordHeader& header = record.header;
   const bool starts_commit = header.sequence != last_index_.sequence;
@@ -18,8 +24,10 @@ void DatabaseLog::append(const Record& record, const SegmentLimits& limits) {
 
   // A staged commit's fragments count towards its segment, so each one starts a new segment.
   if (segments_.empty() ||
-      (starts_commit && (header.is_staged() || segments_.back().size >= limits.max_bytes ||
-                         header.time - segments_.back().first_time >= limits.max_age))) {
+      (starts_commit &&
+       (header.is_staged() || segments_.back().last_sequence <= limits.sealed_through ||
+        segments_.back().size >= limits.max_bytes ||
+        header.time - segments_.back().first_time >= limits.max_age))) {
     freeze_tail();
     segments_.push_back({.offset = end_,
                          .first_position = header.position,

@@ -37,7 +37,11 @@ struct SegmentFile {
 struct SegmentLimits {
   std::uint64_t max_bytes = 0;
   Duration max_age{};  // Between its first and last record, so that slow logs can expire too.
+  Sequence sealed_through{};  // A segment that ends by this commit is not extended.
 };
+
+// Whether a record may follow `previous` in one database's log.
+bool follows_in_log(const RecordHeader& header, const RecordHeader& previous);
 
 // Whole records of one segment that are not yet synced.
 struct Block {

@@ -143,6 +143,7 @@ Result<std::shared_ptr<const std::string>> FragmentStore::read_fragment(
       return block->bytes;
     }
     lock.unlock();
+    TDB_TRY(missing_files_.wait_for_file(get_fragment_file_name(staging)));
     Result<std::string> bytes = runtime_.run_blocking(
         [&] { return read_fragment_from_file(file_system_, get_path(staging), offset); });
     if (bytes.ok()) {
@@ -156,6 +157,20 @@ Result<std::shared_ptr<const std::string>> FragmentStore::read_fragment(
   return make_error(ErrorCode::kNotFound,
                     "a staged transaction's fragments have been removed: staging_id={} offset={}",
                     to_number(staging), offset);
+}
+
+Result<std::string> FragmentStore::read_bytes(StagingId staging, std::uint64_t offset,
+                                              std::size_t byte_count) const {
+  return runtime_.run_blocking([&]() -> Result<std::string> {
+    // What a missing or short file lacks stays zero, which the caller's check finds.
+    std::string bytes(byte_count, '\0');
+    if (auto file = file_system_.open_file(get_path(staging), {});
+        !file.has_error(ErrorCode::kNotFound)) {
+      TDB_TRY(file);
+      TDB_TRY((*file)->read_at(offset, bytes));
+    }
+    return bytes;
+  });
 }
 
 std::uint64_t FragmentStore::get_uncommitted_bytes() const {
@@ -193,6 +208,28 @@ std::vector<SegmentFile> FragmentStore::list_files() const {
     }
   }
   return listed;
+}
+
+std::vector<HistoryFile> FragmentStore::list_committed_files() const {
+  std::vector<HistoryFile> files;
+  const std::lock_guard guard(mutex_);
+  for (const auto& [staging, file] : committed_) {
+    files.push_back({.name = get_fragment_file_name(staging),
+                     .range = {.staging = staging, .size = file.size},
+                     .last_sequence = file.commit_sequence});
+  }
+  return files;
+}
+
+std::vector<DatabaseId> FragmentStore::list_databases(StagingId staging) const {
+  std::vector<DatabaseId> databases;
+  const std::lock_guard guard(mutex_);
+  if (const auto entry = committed_.find(staging); entry != committed_.end()) {
+    for (const auto& [database, byte_count] : entry->second.database_bytes) {
+      databases.push_back(database);
+    }
+  }
+  return databases;
 }
 
 std::uint64_t FragmentStore::release_commits(DatabaseId database, Sequence through) {

@@ -12,6 +12,7 @@
 #include "base/sync.h"
 #include "changelog/database_log.h"
 #include "changelog/fragment.h"
+#include "changelog/missing_files.h"
 
 namespace tenantdb::changelog {
 
@@ -28,8 +29,12 @@ class FragmentStore {
     bool is_complete = false;  // It includes the transaction's last fragment.
   };
 
-  FragmentStore(Runtime& runtime, FileSystem& file_system, std::string directory)
-      : runtime_(runtime), file_system_(file_system), directory_(std::move(directory)) {}
+  FragmentStore(Runtime& runtime, FileSystem& file_system, std::string directory,
+                const MissingFiles& missing_files)
+      : runtime_(runtime),
+        file_system_(file_system),
+        directory_(std::move(directory)),
+        missing_files_(missing_files) {}
 
   // Both take checked records, in the account's order, once their place in it is final.
   void add_fragment(const Record& fragment);
@@ -47,6 +52,10 @@ class FragmentStore {
   Result<std::shared_ptr<const std::string>> read_fragment(StagingId staging,
                                                            std::uint64_t offset) const;
 
+  // Returns unchecked bytes of a committed transaction's file. Suspends.
+  Result<std::string> read_bytes(StagingId staging, std::uint64_t offset,
+                                 std::size_t byte_count) const;
+
   std::uint64_t get_unsynced_bytes() const { return unsynced_bytes_; }
   std::uint64_t get_uncommitted_bytes() const;
   std::uint64_t get_database_bytes(DatabaseId database) const;
@@ -54,6 +63,9 @@ class FragmentStore {
   std::uint64_t get_bytes_after(Sequence sequence) const;
   // With their synced sizes.
   std::vector<SegmentFile> list_files() const;
+  std::vector<HistoryFile> list_committed_files() const;
+  // The databases whose logs retain the transaction's commit.
+  std::vector<DatabaseId> list_databases(StagingId staging) const;
 
   // The change log of `database` no longer retains the commits up to `through`. Returns their size.
   std::uint64_t release_commits(DatabaseId database, Sequence through);
@@ -89,6 +101,7 @@ class FragmentStore {
   Runtime& runtime_;
   FileSystem& file_system_;
   const std::string directory_;
+  const MissingFiles& missing_files_;
   std::atomic<std::uint64_t> unsynced_bytes_ = 0;
   Mutex write_mutex_;  // Taken before `mutex_`.
 

@@ -61,7 +61,7 @@ class Cursor {
       return make_damage_error(record.error().message);
     }
     TDB_TRY(record);
-    if (!follows_previous(header)) {
+    if (header.database != database_ || (previous_ && !follows_in_log(header, *previous_))) {
       return make_damage_error(fmt::format("unexpected record: database_id={} position={}",
                                            to_number(header.database), to_number(header.position)));
     }
@@ -89,16 +89,6 @@ class Cursor {
       }
     }
     return {};
-  }
-
-  bool follows_previous(const RecordHeader& header) const {
-    if (!previous_.has_value() || header.database != database_) {
-      return header.database == database_;
-    }
-    const bool is_same_commit = header.sequence == previous_->sequence;
-    return header.get_index() > previous_->get_index() &&
-           header.position ==
-               (is_same_commit ? previous_->position : get_successor(previous_->position));
   }
 
   Error make_damage_error(std::string_view reason) const {

@@ -37,7 +37,8 @@ LogSet::LogSet(Runtime& runtime, FileSystem& file_system, std::string directory,
       file_system_(file_system),
       directory_(std::move(directory)),
       limits_(limits),
-      fragments_(runtime, file_system, directory_) {}
+      missing_files_(runtime),
+      fragments_(runtime, file_system, directory_, missing_files_) {}
 
 LogSet::~LogSet() {
   set_pending_file_count(0);
@@ -166,10 +167,11 @@ RemovedHistory LogSet::apply_retention(const RetentionPolicy& policy) {
     const std::uint64_t byte_count = get_log_bytes(database, log);
     const Segment& first = log.get_segments().front();
     return byte_count > policy.max_database_bytes ||
+           first.last_sequence <= expired_through_[database] ||
            (first.last_sequence <= policy.recent_after &&
             (byte_count > policy.target_database_bytes || first.last_time < policy.oldest_time));
   };
-  const std::lock_guard guard(mutex_);
+  std::unique_lock lock(mutex_);
 
   std::uint64_t total_bytes = 0;
   RemovedHistory removed;
@@ -191,6 +193,10 @@ RemovedHistory LogSet::apply_retention(const RetentionPolicy& policy) {
     expire_first_segment(candidate->second, policy.recent_after, removed);
   }
   recount_totals();
+  lock.unlock();
+  if (removed.byte_count > 0 && missing_files_.get_byte_count() > 0) {
+    missing_files_.retain_files(list_history_files());
+  }
   return removed;
 }
 
@@ -323,6 +329,84 @@ Result<void> LogSet::remove_unlisted_files(
   return may_have_unlisted_files_ ? result : Result<void>();
 }
 
+Result<void> LogSet::find_missing_files() {
+  TDB_ASSIGN(const std::vector<std::string> names,
+             runtime_.run_blocking([&]() -> Result<std::vector<std::string>> {
+               TDB_TRY(file_system_.create_directory(directory_));
+               return file_system_.list_directory(directory_);
+             }));
+  for (const HistoryFile& file : list_history_files()) {
+    if (file.last_sequence <= limits_.sealed_through &&
+        !std::ranges::binary_search(names, file.name)) {
+      missing_files_.add_file(file);
+    }
+  }
+  return {};
+}
+
+void LogSet::expire_file(const HistoryFile& file) {
+  const std::vector<DatabaseId> databases = file.range.staging
+                                                ? fragments_.list_databases(*file.range.staging)
+                                                : std::vector{file.range.database};
+  const std::lock_guard guard(mutex_);
+  for (const DatabaseId database : databases) {
+    Sequence& sequence = expired_through_[database];
+    sequence = std::max(sequence, file.last_sequence);
+  }
+}
+
+std::vector<HistoryFile> LogSet::list_history_files() const {
+  const std::lock_guard guard(mutex_);
+  std::vector<HistoryFile> files = fragments_.list_committed_files();
+  for (const auto& [database, log] : logs_) {
+    for (const Segment& segment : log.get_segments()) {
+      files.push_back({get_segment_name(database, segment.first_position),
+                       {.database = database, .offset = segment.offset, .size = segment.size},
+                       segment.first_position,
+                       segment.last_sequence});
+    }
+  }
+  return files;
+}
+
+Result<std::string> LogSet::read_range(const HistoryRange& range) const {
+  const Error absence_error{ErrorCode::kFailedPrecondition,
+                            "the copy has not received that history: directory=" + directory_};
+  std::string name;
+  std::unique_lock lock(mutex_);
+  if (range.staging) {
+    if (to_number(*range.staging) > to_number(get_published_sequence()) ||
+        fragments_.find_uncommitted(*range.staging)) {
+      return absence_error;
+    }
+    if (fragments_.list_databases(*range.staging).empty()) {
+      return make_error(ErrorCode::kNotFound, "retention has removed the fragments: staging_id={}",
+                        to_number(*range.staging));
+    }
+    name = get_fragment_file_name(*range.staging);
+  } else {
+    const auto entry = logs_.find(range.database);
+    if (entry == logs_.end() || range.offset >= entry->second.get_end()) {
+      return absence_error;
+    }
+    if (range.offset < entry->second.get_start()) {
+      return make_removed_error(range.database, entry->second);
+    }
+    name =
+        get_segment_name(range.database, entry->second.find_segment(range.offset).first_position);
+  }
+  lock.unlock();
+  if (missing_files_.contains_file(name)) {
+    return absence_error;
+  }
+  if (range.staging) {
+    return fragments_.read_bytes(*range.staging, range.offset, range.size);
+  }
+  std::string bytes;
+  TDB_TRY(read_bytes(range.database, range.offset, range.size, bytes));
+  return bytes;
+}
+
 Error LogSet::make_removed_error(DatabaseId database, const DatabaseLog& log) const {
   return make_error(ErrorCode::kNotFound,
                     "retention has removed the change log position: database_id={} "
@@ -378,6 +462,7 @@ Result<void> LogSet::read_bytes(DatabaseId database, LogOffset offset, std::size
       std::min<std::size_t>(max_bytes, std::min(segment.get_end(), log.get_synced_end()) - offset);
   lock.unlock();
 
+  TDB_TRY(missing_files_.wait_for_file(get_segment_name(database, segment.first_position)));
   const std::size_t old_size = output.size();
   const Result<std::size_t> result = runtime_.run_blocking([&]() -> Result<std::size_t> {
     TDB_ASSIGN(auto file, file_system_.open_file(get_path(database, segment), {}));

@@ -114,6 +114,22 @@ class LogSet {
   Result<void> remove_unlisted_files(
       absl::FunctionRef<Result<void>(const std::string& path)> remove_file);
 
+  // For a copy that receives its history after its tables.
+
+  // Registers the absent files of the commits through SegmentLimits::sealed_through. Suspends.
+  Result<void> find_missing_files();
+  MissingFiles& get_missing_files() { return missing_files_; }
+  const MissingFiles& get_missing_files() const { return missing_files_; }
+  // Lets the next retention remove `file`, and the older segments of its databases.
+  void expire_file(const HistoryFile& file);
+
+  // For the copies that supply it.
+
+  std::vector<HistoryFile> list_history_files() const;
+  // Returns the start of `range`, at least one byte, unchecked. kNotFound if retention has removed
+  // it, and kFailedPrecondition if this copy has not received it. Suspends.
+  Result<std::string> read_range(const HistoryRange& range) const;
+
   // For readers.
 
   Result<LogOffset> seek_position(DatabaseId database, LogPosition position) const;
@@ -141,6 +157,7 @@ class LogSet {
   FileSystem& file_system_;
   const std::string directory_;
   const SegmentLimits limits_;
+  MissingFiles missing_files_;
   FragmentStore fragments_;
   std::atomic<Sequence> published_{};
   std::atomic<std::uint64_t> unsynced_bytes_ = 0;
@@ -151,6 +168,7 @@ class LogSet {
   absl::btree_map<DatabaseId, DatabaseLog> logs_ TDB_GUARDED_BY(mutex_);
   Sequence removed_sequence_ TDB_GUARDED_BY(mutex_){};
   std::int64_t pending_file_count_ TDB_GUARDED_BY(mutex_) = 0;
+  absl::btree_map<DatabaseId, Sequence> expired_through_ TDB_GUARDED_BY(mutex_);
   std::atomic<std::int64_t>* pending_file_counter_ = nullptr;
 };
 

@@ -8,6 +8,7 @@
 #include "cluster/directory/membership.h"
 #include "cluster/directory/name_claims.h"
 #include "cluster/peer_protocol.h"
+#include "cluster/replication/history_fetcher.h"
 #include "cluster/replication/replica_service.h"
 #include "cluster/roles/controller_table.h"
 
@@ -76,6 +77,7 @@ class Node::Implementation final : public Membership::Host {
   OutgoingLinks links;
   NodeContext context;
   ControllerTable controllers;
+  HistoryFetcher history_fetcher;
   CopyCheckService copy_check_service;
   ReplicaService replica_service;
 
@@ -119,6 +121,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
                   .directory = writer,
                   .addresses = routes.get_addresses(),
                   .transfers = transfers,
+                  .history_fetcher = history_fetcher,
                   .disks = disks,
                   .tasks = tasks,
                   .identity = this->identity,
@@ -128,6 +131,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       links(replication, detector),
       context{replication, detector, links, peers, routes, route_publisher, moves},
       controllers(context),
+      history_fetcher(replication),
       copy_check_service(replication),
       replica_service(replication, detector,
                       std::bind_front(&Implementation::handle_attach, this)) {
@@ -146,6 +150,7 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
   TDB_TRY(retry_until(deadline, [&] { return membership.join_cluster(); }));
   detector.start();
   replica_service.start();
+  history_fetcher.start();
   tasks.spawn("cluster housekeeping", [this] { run_housekeeping(); });
   tasks.spawn("disk monitor", [this] {
     while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
@@ -208,6 +213,7 @@ void Node::Implementation::stop() {
   replication.store.set_damage_handler([](txn::CopyKey) {});
   detector.stop();
   replica_service.stop();
+  history_fetcher.stop();
   wake_controllers();
   links.stop();
   route_publisher.stop();
@@ -438,6 +444,10 @@ Result<MoveStatus> Node::start_move(const std::string& account_name, const std::
 
 Result<MoveStatus> Node::wait_for_move(const std::string& account_name, TimePoint deadline) {
   return implementation_->moves.wait_for_move(account_name, deadline);
+}
+
+Result<HistoryStatus> Node::wait_for_history(txn::Account& copy, TimePoint deadline) {
+  return implementation_->history_fetcher.wait_for_history(copy, deadline);
 }
 
 Result<MoveStatus> Node::cancel_move(const std::string& account_name, TimePoint deadline) {

@@ -18,6 +18,7 @@ inline constexpr char kProbeMethod[] = "cluster.v1.probe";
 inline constexpr char kConfirmationMethod[] = "cluster.v1.confirmation";
 inline constexpr char kCatchUpMethod[] = "cluster.v1.catch_up";
 inline constexpr char kFileMethod[] = "cluster.v1.files";
+inline constexpr char kHistoryMethod[] = "cluster.v1.history";
 inline constexpr char kCopyCheckMethod[] = "cluster.v1.copy_check";
 inline constexpr char kRecordHintMethod[] = "cluster.v1.record_hint";
 inline constexpr char kRouteWatchMethod[] = "cluster.v1.route_watch";

@@ -50,6 +50,14 @@ struct MoveStatus {
   Duration write_pause{};  // The longest time for which the account was fenced.
 };
 
+// Of the change logs that a move's destination fetches after the switch.
+struct HistoryStatus {
+  bool is_complete = false;
+  std::uint64_t fetched_bytes = 0;
+  std::uint64_t missing_bytes = 0;
+  std::string detail;  // Why the last attempt failed. It is repeated.
+};
+
 enum class CopyRole : std::uint8_t {
   kOwner,
   kStandby,
@@ -64,7 +72,8 @@ struct CopyStatus {
   AccountRecord record;  // As this server last saw it.
   CopyRole role = CopyRole::kRetired;
   bool serving = false;
-  bool is_damaged = false;  // It has tolerated damage, which `detail` describes.
+  bool is_damaged = false;        // It has tolerated damage, which `detail` describes.
+  bool supplies_history = false;  // Another copy may still need a retired copy's change logs.
   // Why an owner does not serve or lacks a standby, or why a replica is not current. Else empty.
   std::string detail;
   Sequence applied_sequence{};

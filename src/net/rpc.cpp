@@ -154,20 +154,20 @@ class RpcNode::Implementation {
     if (lane == Lane::kProbe) {
       return ++probe_count_;
     }
-    return lane == Lane::kBulk ? ++bulk_stream_count_ % kBulkConnectionCount : 0;
+    return is_bulk(lane) ? ++bulk_stream_count_ % kBulkConnectionCount : 0;
   }
 
   std::size_t count_connections(Lane lane) const {
     if (is_per_loop(lane)) {
       return runtime_.get_loop_count();
     }
-    return lane == Lane::kBulk ? kBulkConnectionCount : 1;
+    return is_bulk(lane) ? kBulkConnectionCount : 1;
   }
 
   void spawn_for_lane(TaskGroup& group, const Greeting& greeting, TaskFunction function) {
     if (greeting.lane == Lane::kControl || greeting.lane == Lane::kProbe) {
       group.spawn("rpc reader", std::move(function), Placement::kControlLoop);
-    } else if (greeting.lane == Lane::kBulk) {
+    } else if (is_bulk(greeting.lane)) {
       group.spawn("rpc reader", std::move(function), Placement::kBulkLoop);
     } else {
       group.spawn_on_loop(greeting.loop_index % runtime_.get_loop_count(), "rpc reader",

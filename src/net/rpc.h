@@ -26,6 +26,7 @@ enum class Lane : std::uint8_t {
   kBulk,          // Several connections, so that encryption runs in parallel.
   kConfirmation,  // As kSession, for the short messages that reads wait for.
   kProbe,         // As kControl, but on a new connection, which no earlier packet loss can delay.
+  kDownload,      // As kBulk, for data that flows from the handler to the caller.
 };
 
 // An ordered, flow-controlled, bidirectional sequence of messages. One task may send while another

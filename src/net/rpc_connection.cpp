@@ -21,7 +21,7 @@ constexpr Duration kHeartbeatInterval = 500ms;
 constexpr int kMaxSilentIntervalCount = 8;
 
 std::int64_t get_window_bytes(Lane lane) {
-  return lane == Lane::kBulk || lane == Lane::kReplication ? 4 << 20 : 256 << 10;
+  return is_bulk(lane) || lane == Lane::kReplication ? 4 << 20 : 256 << 10;
 }
 
 // The header counts, so that empty messages are limited too.
@@ -66,8 +66,8 @@ class BufferedReader {
 RpcConnection::RpcConnection(Runtime& runtime, Lane lane, Side side)
     : runtime_(runtime),
       window_bytes_(get_window_bytes(lane)),
-      sends_receipts_(lane == Lane::kBulk && side == Side::kAcceptor) {
-  if (lane == Lane::kBulk && side == Side::kDialer) {
+      sends_receipts_(lane == (side == Side::kAcceptor ? Lane::kBulk : Lane::kDownload)) {
+  if (is_bulk(lane) && !sends_receipts_) {
     delay_window_.emplace();
   }
 }

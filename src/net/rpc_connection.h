@@ -16,6 +16,10 @@
 
 namespace tenantdb::net {
 
+inline bool is_bulk(Lane lane) {
+  return lane == Lane::kBulk || lane == Lane::kDownload;
+}
+
 // Multiplexes message streams over one transport. Only the dialing side opens streams.
 //
 // A frame is a 4-byte payload length, a 1-byte type, an 8-byte stream identifier and the payload.

@@ -19,10 +19,16 @@
 #include "txn/ownership_confirmer.h"
 #include "txn/transaction_manager.h"
 
+namespace tenantdb::changelog {
+struct HistoryRange;
+}  // namespace tenantdb::changelog
+
 namespace tenantdb::txn {
 
 using changelog::Checksum;
 using changelog::Head;
+
+class HistoryBackfill;
 
 struct CopyKey {
   AccountId account{};
@@ -119,6 +125,11 @@ class FileSnapshot {
   virtual const AccountContents& get_contents() const = 0;
   virtual const std::vector<SnapshotFile>& get_files() const = 0;
   virtual const std::string& get_directory() const = 0;
+};
+
+enum class SnapshotScope : std::uint8_t {
+  kWithHistory,
+  kTablesOnly,  // And the fragments of uncommitted transactions.
 };
 
 struct OwnerOptions {
@@ -245,7 +256,8 @@ class Account {
   // Snapshots.
 
   // Flushes and links; commits continue meanwhile.
-  virtual Result<std::unique_ptr<FileSnapshot>> create_snapshot() = 0;
+  virtual Result<std::unique_ptr<FileSnapshot>> create_snapshot(
+      SnapshotScope scope = SnapshotScope::kWithHistory) = 0;
   // Whether the copy was created for a snapshot that has not been installed.
   virtual bool is_awaiting_snapshot() const = 0;
   // Opens or creates a file of the awaited snapshot, for the caller to write and sync.
@@ -259,7 +271,15 @@ class Account {
   virtual Result<void> sync_snapshot_directories() = 0;
   // Checks the head and every checksum in the received files, makes them durable as the copy's
   // contents, and starts replay. With `tolerates_log_damage`, the change logs may be damaged.
-  virtual Result<void> install_snapshot(bool tolerates_log_damage = false) = 0;
+  // A SnapshotScope::kTablesOnly needs `history_sources`, which are opaque and not empty. Reads of
+  // its history then wait for a HistoryBackfill.
+  virtual Result<void> install_snapshot(bool tolerates_log_damage = false,
+                                        std::string_view history_sources = {}) = 0;
+  // Empty once the history is complete. Reads a file, but does not open the account.
+  virtual Result<std::string> read_history_sources() = 0;
+  virtual Result<std::unique_ptr<HistoryBackfill>> open_backfill() = 0;
+  // For another copy's backfill; see LogSet::read_range(). Opens the account.
+  virtual Result<std::string> read_history_range(const changelog::HistoryRange& range) = 0;
 
   // Damage.
 

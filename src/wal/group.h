@@ -7,6 +7,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/block_buffer.h"
 #include "base/file_system.h"
 #include "base/ids.h"
 
@@ -44,22 +45,5 @@ std::string_view encode_group(GroupHeader header, std::string_view payload,
 // Returns nullopt unless `input` starts with an intact group that was written at `lsn`. Its
 // version may be unknown: every version keeps the header and its checksum.
 std::optional<Group> parse_group(std::string_view input, Lsn lsn, std::uint64_t checksum_seed);
-
-// Uninitialized memory for direct I/O.
-class BlockBuffer {
- public:
-  explicit BlockBuffer(std::size_t size)
-      : blocks_(std::make_unique_for_overwrite<Block[]>(size / kBlockBytes)), size_(size) {}
-
-  std::span<char> get_span() { return {reinterpret_cast<char*>(blocks_.get()), size_}; }
-
- private:
-  struct alignas(kBlockBytes) Block {
-    char bytes[kBlockBytes];
-  };
-
-  std::unique_ptr<Block[]> blocks_;
-  std::size_t size_;
-};
 
 }  // namespace tenantdb::wal

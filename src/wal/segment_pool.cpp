@@ -37,11 +37,7 @@ Result<std::vector<std::uint64_t>> list_segments(FileSystem& file_system,
 
 Result<std::unique_ptr<File>> open_segment_file(FileSystem& file_system, const std::string& path,
                                                 OpenMode mode) {
-  Result<std::unique_ptr<File>> file = file_system.open_file(path, {.mode = mode, .direct = true});
-  if (file.has_error(ErrorCode::kIoError)) {
-    return file_system.open_file(path, {.mode = mode});
-  }
-  return file;
+  return file_system.open_file(path, {.mode = mode, .direct = true});
 }
 
 Result<std::unique_ptr<SegmentPool>> SegmentPool::open(Runtime& runtime, FileSystem& file_system,

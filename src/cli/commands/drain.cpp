@@ -37,7 +37,7 @@ Result<DrainProgress> read_drain_progress(AdminClient& client) {
   DrainProgress progress;
   for (const json::value& element : response.at("copies").as_array()) {
     const json::object& copy = element.as_object();
-    if (copy.at("role") == "retired") {
+    if (copy.at("role") == "retired" && !get_flag(copy, "supplies_history")) {
       continue;
     }
     ++progress.remaining_count;

@@ -27,6 +27,10 @@ Result<void> run_move_command(Context& context, const MoveOptions& options) {
     return make_error(ErrorCode::kAborted, "the move of account={} ended with state={} {}",
                       options.account_name, get_text(move, "state"), get_text(move, "detail"));
   }
+  if (!get_text(move, "detail").empty()) {
+    fmt::print(stderr, "warning: the destination is still fetching the change logs: {}\n",
+               get_text(move, "detail"));
+  }
   print_result(
       context, move,
       fmt::format("{} is on {}: copied {} in {}, writes paused for {}.", options.account_name,

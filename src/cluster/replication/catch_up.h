@@ -31,6 +31,7 @@ struct CopyProgress {
   Mutex mutex;                                    // Held by the feed that is catching up.
   TransferScheduler::PinnedBytes snapshot_bytes;  // Outlives `transfer`.
   std::optional<SnapshotTransfer> transfer;       // Guarded by `mutex`. Until it is installed.
+  std::string history_sources;                    // Guarded by `mutex`. Of `transfer`.
   std::atomic<std::uint64_t> copied_bytes = 0;
   std::atomic<std::uint64_t> total_bytes = 0;
   std::atomic<TransferPurpose> purpose = TransferPurpose::kPlacement;
@@ -52,8 +53,9 @@ class CatchUp {
   };
 
   // Requires: `progress.mutex` is held while this object exists.
-  CatchUp(ReplicationContext& context, txn::Account& account, FeedStreams& streams,
-          CopyProgress& progress, Observer& observer);
+  CatchUp(ReplicationContext& context, txn::Account& account, const AccountRecord& record,
+          const CopyLocation& replica, FeedStreams& streams, CopyProgress& progress,
+          Observer& observer);
 
   // Carries out `action`, after which the replica's log ends at `start` unless it is created.
   // Returns the stream of the records that the replica still lacks.
@@ -61,6 +63,8 @@ class CatchUp {
 
  private:
   Result<void> create_copy();
+  // Returns the encoded HistorySources, or "" if the snapshot is to include the history.
+  Result<std::string> choose_history_sources(std::uint64_t history_bytes);
   // Waits for a slot on this server, and for disk space and a slot on the replica's.
   Result<TransferScheduler::Slot> admit_transfer(std::uint64_t byte_count);
   // Sends the files, and meanwhile the records that follow them.
@@ -72,6 +76,8 @@ class CatchUp {
 
   ReplicationContext& context_;
   txn::Account& account_;
+  const AccountRecord& record_;
+  const CopyLocation& replica_;
   FeedStreams& streams_;
   CopyProgress& progress_;
   Observer& observer_;

@@ -18,6 +18,8 @@
 
 namespace tenantdb::cluster {
 
+class HistoryFetcher;
+
 // Unique within one link.
 enum class FeedId : std::uint64_t {};
 // Random.
@@ -32,6 +34,7 @@ struct ReplicationContext {
   DirectoryWriter& directory;
   AddressBook& addresses;
   TransferScheduler& transfers;
+  HistoryFetcher& history_fetcher;
   DiskMonitor& disks;
   TaskGroup& tasks;
   const ServerIdentity& identity;

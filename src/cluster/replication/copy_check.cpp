@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/peer_protocol.h"
+#include "cluster/replication/history_fetcher.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -20,6 +21,17 @@ Result<CopyCondition> run_check(ReplicationContext& context, const CopyCheck::Re
   if (!request.location) {
     return Error{ErrorCode::kNotFound, "there is no other copy"};
   }
+  if (request.standby) {
+    TDB_ASSIGN(const CopyCondition condition,
+               run_check(context,
+                         {.account_id = request.account_id,
+                          .location = request.standby,
+                          .retired_copy_ids = request.retired_copy_ids},
+                         is_cancelled));
+    if (condition == CopyCondition::kNeedsHistory) {
+      return condition;
+    }
+  }
   TDB_ASSIGN(const std::string address,
              context.addresses.resolve_address(request.location->server,
                                                context.directory.make_deadline()));
@@ -27,6 +39,9 @@ Result<CopyCondition> run_check(ReplicationContext& context, const CopyCheck::Re
   wire::CopyCheck message;
   message.set_account_id(to_number(request.account_id));
   message.set_copy_id(to_number(request.location->copy_id));
+  for (const CopyId id : request.retired_copy_ids) {
+    message.add_retired_copy_ids(to_number(id));
+  }
   if (request.max_age) {
     message.set_max_age_ns(request.max_age->count());
   }
@@ -42,6 +57,9 @@ Result<CopyCondition> run_check(ReplicationContext& context, const CopyCheck::Re
                                                     context.directory.make_deadline());
   }
   TDB_TRY(received);
+  if (reply.needs_history()) {
+    return CopyCondition::kNeedsHistory;
+  }
   return reply.has_log_damage() ? CopyCondition::kLogDamaged : CopyCondition::kIntact;
 }
 
@@ -60,6 +78,14 @@ Result<void> CopyCheckService::serve_check(net::RpcStream& stream) {
   if (!copy || copy->is_awaiting_snapshot()) {
     return make_error(ErrorCode::kNotFound, "the copy is missing: server={} copy_id={:016x}",
                       context_.identity.name, request.copy_id());
+  }
+  wire::CopyCondition reply;
+  for (const std::uint64_t id : request.retired_copy_ids()) {
+    TDB_ASSIGN(const bool is_needed, context_.history_fetcher.needs_source(*copy, CopyId{id}));
+    if (is_needed) {
+      reply.set_needs_history(true);
+      return send_message(stream, reply);
+    }
   }
   const TimePoint min_time = context_.runtime.now() - Duration(request.max_age_ns());
   if (request.has_max_age_ns() && copy->get_verification_time() < min_time) {
@@ -81,7 +107,6 @@ Result<void> CopyCheckService::serve_check(net::RpcStream& stream) {
   if (damage && damage->affects_tables) {
     return damage->error;
   }
-  wire::CopyCondition reply;
   reply.set_has_log_damage(damage.has_value());
   return send_message(stream, reply);
 }

@@ -23,7 +23,11 @@ class CopyCheckService {
 };
 
 // Of a copy whose tables are intact.
-enum class CopyCondition : std::uint8_t { kIntact, kLogDamaged };
+enum class CopyCondition : std::uint8_t {
+  kIntact,
+  kLogDamaged,
+  kNeedsHistory,  // From one of CopyCheck::Request::retired_copy_ids.
+};
 
 // One check, which runs in the background. The destructor cancels it and never suspends.
 class CopyCheck {
@@ -36,6 +40,9 @@ class CopyCheck {
     std::optional<Duration> max_age;
     // If set, this local copy is verified first. The check fails with kCancelled if it is intact.
     std::shared_ptr<txn::Account> damaged_copy;
+    // The copies to be deleted. `standby` is asked too whether it needs their history.
+    std::vector<CopyId> retired_copy_ids;
+    std::optional<CopyLocation> standby;
   };
 
   // `notify` is called when the check has ended, and must not suspend.

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "cluster/peer_protocol.h"
+#include "cluster/replication/history_fetcher.h"
 #include "cluster/replication/snapshot_transfer.h"
 
 namespace tenantdb::cluster {
@@ -238,9 +239,7 @@ Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
   const auto release_transfer = [&] {
     file_reservation.reset();
     slot.reset();
-    std::unique_lock lock(lock_);
-    const auto reservation = std::exchange(reservation_, nullptr);
-    lock.unlock();
+    release_reservation();
   };
   const absl::Cleanup release_at_end = release_transfer;
   for (;;) {
@@ -279,6 +278,12 @@ Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
   }
 }
 
+void IncomingFeed::release_reservation() {
+  std::unique_lock lock(lock_);
+  const auto reservation = std::exchange(reservation_, nullptr);
+  lock.unlock();
+}
+
 Result<void> IncomingFeed::run_catch_up_step(const wire::CatchUpRequest& request) {
   switch (request.step_case()) {
     case wire::CatchUpRequest::kReserveBytes:
@@ -302,7 +307,12 @@ Result<void> IncomingFeed::run_catch_up_step(const wire::CatchUpRequest& request
     }
     case wire::CatchUpRequest::kInstallSnapshot: {
       TDB_ASSIGN(const auto account, get_account());
-      return account->install_snapshot(request.tolerates_log_damage());
+      TDB_TRY(account->install_snapshot(request.tolerates_log_damage(), request.history_sources()));
+      if (!request.history_sources().empty()) {
+        release_reservation();  // The fetch reserves the same space.
+        context_.history_fetcher.start_fetch(account);
+      }
+      return {};
     }
     case wire::CatchUpRequest::STEP_NOT_SET:
       break;

@@ -69,6 +69,7 @@ class IncomingFeed final : public Link::Endpoint,
   // Runs `function` on the account, which close() waits for.
   Result<void> modify_account(absl::FunctionRef<Result<void>(txn::Account&)> function);
   Result<void> append_records(std::string_view records, Sequence committed);
+  void release_reservation();
   Result<void> run_catch_up_step(const wire::CatchUpRequest& request);
   Result<void> create_copy(std::optional<changelog::Head> snapshot_head);
   Result<void> start_following(Sequence owner_sequence);

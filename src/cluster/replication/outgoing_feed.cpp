@@ -303,7 +303,8 @@ Result<void> OutgoingFeed::catch_up_replica(const wire::Welcome& welcome) {
     start = replica.committed.sequence;
   }
   report_replica(std::min(start, Sequence{welcome.durable()}), replica.committed.sequence);
-  CatchUp catch_up(context_, account_, streams_, *parameters_.progress, *this);
+  CatchUp catch_up(context_, account_, parameters_.record, parameters_.replica, streams_,
+                   *parameters_.progress, *this);
   TDB_ASSIGN(auto records, catch_up.run(action, start));
   start_following(std::move(records));
   return {};

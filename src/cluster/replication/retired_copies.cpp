@@ -8,6 +8,7 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr Duration kCheckInterval = 2s;
+constexpr Duration kHistoryCheckInterval = 100ms;
 // The check at a move's installation is enough for the source's deletion within this time.
 constexpr Duration kMaxVerificationAge = 10min;
 
@@ -17,6 +18,7 @@ void RetiredCopies::add_copy(std::shared_ptr<txn::Account> copy) {
   copies_.push_back(std::move(copy));
   check_.reset();
   check_time_ = TimePoint::min();
+  is_history_needed_.reset();
 }
 
 std::shared_ptr<txn::Account> RetiredCopies::take_copy(CopyId id) {
@@ -66,7 +68,7 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
        }).ok()) {
     return get_retry_time();
   }
-  if (copies_.empty() || !has_enough_copies(record)) {
+  if (copies_.empty() || (!has_enough_copies(record) && !supplies_history())) {
     check_.reset();
     description_ = "kept until its replacement is complete";
     return kNoDeadline;
@@ -74,14 +76,21 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
   if (!check_ && context_.runtime.now() < check_time_) {
     return check_time_;
   }
-  if (!check_ || check_epoch_ != record.epoch) {
+  if (!check_ || check_epoch_ != record.epoch || had_enough_copies_ != has_enough_copies(record)) {
+    had_enough_copies_ = has_enough_copies(record);
     // A standby was checked when it was installed. Without one, the owner's copy is the only one.
     std::optional<Duration> max_age;
-    if (!record.standby) {
+    if (!record.standby && had_enough_copies_) {
       max_age = context_.options.copy_count == 1 ? kMaxVerificationAge : Duration::zero();
     }
-    check_.emplace(context_, CopyCheck::Request{record.id, record.owner, max_age},
-                   actor.make_waker());
+    CopyCheck::Request request{.account_id = record.id,
+                               .location = record.owner,
+                               .max_age = max_age,
+                               .standby = record.standby};
+    for (const std::shared_ptr<txn::Account>& copy : copies_) {
+      request.retired_copy_ids.push_back(copy->get_key().copy);
+    }
+    check_.emplace(context_, std::move(request), actor.make_waker());
     check_epoch_ = record.epoch;
   }
   if (check_->get_result() == nullptr) {
@@ -89,6 +98,13 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
   }
   const Result<CopyCondition> condition = *check_->get_result();
   check_.reset();
+  is_history_needed_ = condition.ok() ? *condition == CopyCondition::kNeedsHistory
+                                      : is_history_needed_.value_or(false);
+  if (condition.ok() && (*is_history_needed_ || !had_enough_copies_)) {
+    TDB_PROBE("cluster.retired_copy_supplies_history");
+    description_ = "kept until its change logs have been copied";
+    return check_time_ = context_.runtime.now() + kHistoryCheckInterval;
+  }
   const Result<void> result =
       !condition.ok() ? condition.error() : delete_copies_if([&](const txn::Account& copy) {
         const std::optional<txn::ToleratedDamage> damage = copy.get_tolerated_damage();

@@ -12,7 +12,8 @@ namespace tenantdb::cluster {
 
 // This server's copies of one account that its record does not name. Each is deleted once the
 // account has its full number of copies without it, and the owner has confirmed that its own copy
-// is no worse. Runs on the account's actor.
+// is no worse. A copy whose history the owner or the standby is fetching stays until that has
+// arrived. Runs on the account's actor.
 class RetiredCopies {
  public:
   explicit RetiredCopies(ReplicationContext& context) : context_(context) {}
@@ -29,6 +30,8 @@ class RetiredCopies {
   // Deletes the copies that are no longer needed. Returns when to call it again, unless only a
   // newer record can change that.
   TimePoint step(Actor& actor, const AccountRecord& record);
+  // Whether the owner or the standby may still need their change logs.
+  bool supplies_history() const { return !copies_.empty() && is_history_needed_.value_or(true); }
   // Why the copies are kept.
   const std::string& get_description() const { return description_; }
 
@@ -40,6 +43,8 @@ class RetiredCopies {
   std::vector<std::shared_ptr<txn::Account>> copies_;
   std::optional<CopyCheck> check_;
   Epoch check_epoch_{};
+  bool had_enough_copies_ = false;         // When the check began.
+  std::optional<bool> is_history_needed_;  // Unknown until a check has ended.
   TimePoint check_time_ = TimePoint::min();
   std::string description_;
 };

@@ -211,6 +211,7 @@ void AccountController::publish_state() {
   State state{.status = {.record = machine_.get_record(),
                          .role = machine_.get_role(),
                          .serving = machine_.is_serving(),
+                         .supplies_history = copies_.supplies_history(),
                          .detail = error ? error->message : machine_.describe_delay()},
               .is_confirmed = machine_.get_state() != RoleState::kConfirming,
               .is_placement_settled = machine_.is_placement_settled(),

@@ -26,6 +26,7 @@ class LocalCopies {
     return damage_review_.get_replacement_reason();
   }
   std::string describe_copies(CopyRole role) const;
+  bool supplies_history() const { return retired_copies_.supplies_history(); }
   // The copy that an operator's recovery would serve from.
   std::optional<CopyId> choose_recovery_copy(CopyRole role) const;
 

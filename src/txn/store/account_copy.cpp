@@ -377,8 +377,24 @@ Result<AccountContents> AccountCopy::verify_contents() {
   return storage_manager_.verify_contents();
 }
 
-Result<std::unique_ptr<FileSnapshot>> AccountCopy::create_snapshot() {
-  return txn::create_snapshot(get_history());
+Result<std::unique_ptr<FileSnapshot>> AccountCopy::create_snapshot(SnapshotScope scope) {
+  return txn::create_snapshot(get_history(), scope);
+}
+
+Result<std::string> AccountCopy::read_history_sources() {
+  TDB_ASSIGN(const std::optional<HistorySources> file, context_.runtime.run_blocking([&] {
+    return txn::read_history_sources(context_.file_system, get_directory());
+  }));
+  return file ? file->sources : "";
+}
+
+Result<std::unique_ptr<HistoryBackfill>> AccountCopy::open_backfill() {
+  return txn::open_backfill(get_history());
+}
+
+Result<std::string> AccountCopy::read_history_range(const changelog::HistoryRange& range) {
+  TDB_ASSIGN(const auto storage, storage_manager_.open());
+  return storage_manager_.report_log_damage(storage->get_logs().read_range(range));
 }
 
 Result<std::unique_ptr<File>> AccountCopy::open_snapshot_file(std::string_view name) {

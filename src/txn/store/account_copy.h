@@ -78,16 +78,20 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Result<engine::Snapshot> get_snapshot() override;
   Result<AccountContents> verify_contents() override;
 
-  Result<std::unique_ptr<FileSnapshot>> create_snapshot() override;
+  Result<std::unique_ptr<FileSnapshot>> create_snapshot(SnapshotScope scope) override;
   bool is_awaiting_snapshot() const override { return log_.is_awaiting_snapshot(); }
   Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name) override;
   Result<void> sync_snapshot_directories() override;
   void verify_snapshot_file(std::string_view name) override {
     storage_manager_.verify_snapshot_file(name);
   }
-  Result<void> install_snapshot(bool tolerates_log_damage) override {
-    return storage_manager_.install_snapshot(tolerates_log_damage);
+  Result<void> install_snapshot(bool tolerates_log_damage,
+                                std::string_view history_sources) override {
+    return storage_manager_.install_snapshot(tolerates_log_damage, history_sources);
   }
+  Result<std::string> read_history_sources() override;
+  Result<std::unique_ptr<HistoryBackfill>> open_backfill() override;
+  Result<std::string> read_history_range(const changelog::HistoryRange& range) override;
 
   void quarantine(Error reason) override;
   std::optional<Error> get_quarantine_reason() const override;

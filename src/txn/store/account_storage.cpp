@@ -1,5 +1,6 @@
 #include "txn/store/account_storage.h"
 
+#include <set>
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/task_group.h"
@@ -60,8 +61,12 @@ Result<std::uint64_t> extend_file(FileSystem& file_system, const std::string& pa
 
 Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& context,
                                                              std::string directory, Head flushed) {
-  TDB_TRY(context.runtime.run_blocking(
-      [&] { return context.file_system.create_directory(directory); }));
+  TDB_ASSIGN(const auto history_sources,
+             context.runtime.run_blocking([&]() -> Result<std::optional<HistorySources>> {
+               TDB_TRY(context.file_system.create_directory(directory));
+               return read_history_sources(context.file_system, directory);
+             }));
+  const Head snapshot_head = history_sources ? history_sources->snapshot_head : Head{};
   TDB_ASSIGN(auto engine, engine::Engine::open(context.engine_environment,
                                                fmt::format("{}/{}", directory, kEngineDirectory)));
   const std::string metadata = engine->get_metadata();
@@ -79,20 +84,26 @@ Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& conte
       .max_bytes = std::min({context.options.log_segment_bytes,
                              context.options.log_target_bytes / kSegmentsPerRetentionAge,
                              context.options.log_retention_bytes / kSegmentsPerRetentionAge}),
-      .max_age = context.options.log_retention_age / kSegmentsPerRetentionAge};
+      .max_age = context.options.log_retention_age / kSegmentsPerRetentionAge,
+      .sealed_through = snapshot_head.sequence};
   TDB_ASSIGN(auto logs, changelog::LogSet::open(context.runtime, context.file_system,
                                                 fmt::format("{}/{}", directory, kLogDirectory),
                                                 limits, log_manifest));
+  if (history_sources) {
+    TDB_TRY(logs->find_missing_files());
+  }
   return std::make_shared<AccountStorage>(context, std::move(directory), std::move(engine),
-                                          std::move(logs), std::move(state), flushed);
+                                          std::move(logs), std::move(state), flushed,
+                                          snapshot_head);
 }
 
 AccountStorage::AccountStorage(StoreContext& context, std::string directory,
                                std::unique_ptr<engine::Engine> engine,
                                std::unique_ptr<changelog::LogSet> logs, AccountState state,
-                               Head flushed)
+                               Head flushed, Head snapshot_head)
     : context_(context),
       directory_(std::move(directory)),
+      snapshot_head_(snapshot_head),
       engine_(std::move(engine)),
       logs_(std::move(logs)),
       preparer_(context, logs_->get_fragments()),
@@ -273,6 +284,11 @@ Result<void> AccountStorage::flush(changelog::RetentionPolicy retention) {
   return has_unflushed_retention_ || !is_flushed() ? flush_locked() : Result<void>();
 }
 
+Result<void> AccountStorage::flush_retention() {
+  const std::lock_guard flush_guard(flush_mutex_);
+  return has_unflushed_retention_ ? flush_locked() : Result<void>();
+}
+
 Result<void> AccountStorage::flush_locked(AccountContents* contents) {
   std::unique_lock lock(mutex_);
   while (ingestion_ != nullptr) {
@@ -360,17 +376,34 @@ void AccountStorage::remove_unlisted_files() {
   }
 }
 
-Result<AccountStorage::LinkedFiles> AccountStorage::link_files(
-    const std::string& output_directory) {
+Result<AccountStorage::LinkedFiles> AccountStorage::link_files(const std::string& output_directory,
+                                                               SnapshotScope scope) {
+  if (scope == SnapshotScope::kWithHistory) {
+    for (const changelog::HistoryFile& file : logs_->get_missing_files().list_files()) {
+      TDB_TRY(logs_->get_missing_files().wait_for_file(file.name));
+    }
+  }
   FileSystem& file_system = context_.file_system;
   const std::lock_guard flush_guard(flush_mutex_);
   LinkedFiles linked;
   TDB_TRY(flush_locked(&linked.contents));
+  std::set<std::string> omitted_names;
+  if (scope == SnapshotScope::kTablesOnly) {
+    for (const changelog::HistoryFile& file : logs_->list_history_files()) {
+      // A transaction that has committed since the flush is uncommitted in the snapshot.
+      if (!file.range.staging || file.last_sequence <= linked.contents.head.sequence) {
+        omitted_names.insert(file.name);
+      }
+    }
+  }
 
   TDB_TRY(context_.runtime.run_blocking([&]() -> Result<void> {
     TDB_TRY(file_system.create_directory(output_directory));
     TDB_TRY(file_system.create_directory(fmt::format("{}/{}", output_directory, kLogDirectory)));
     for (const changelog::SegmentFile& file : logs_->list_files()) {
+      if (omitted_names.contains(file.name)) {
+        continue;
+      }
       const std::string name = fmt::format("{}/{}", kLogDirectory, file.name);
       TDB_TRY(file_system.link_file(directory_ + "/" + name, output_directory + "/" + name));
       linked.files.push_back({name, file.size});
@@ -388,7 +421,10 @@ Result<AccountStorage::LinkedFiles> AccountStorage::link_files(
 
 Result<std::optional<Error>> AccountStorage::restore_segment_sizes() {
   const std::lock_guard flush_guard(flush_mutex_);
-  const std::vector<changelog::SegmentFile> segments = logs_->list_files();
+  std::vector<changelog::SegmentFile> segments = logs_->list_files();
+  std::erase_if(segments, [&](const changelog::SegmentFile& segment) {
+    return logs_->get_missing_files().contains_file(segment.name);
+  });
   if (segments.empty()) {
     return std::nullopt;
   }
@@ -429,11 +465,20 @@ Result<void> AccountStorage::verify_logs(const VerifiedSegments& verified) {
   databases.push_back({.id = changelog::kFragmentStubLog,
                        .position = stubs.last_position,
                        .oldest_position = stubs.oldest_position});
+  // Until the history is complete, the check at each file's arrival stands for this one.
+  std::set<std::string> missing_names;
+  for (const changelog::HistoryFile& file : logs->get_missing_files().list_files()) {
+    missing_names.insert(file.name);
+    std::erase_if(databases, [&](const DatabaseStatus& database) {
+      return !file.range.staging && database.id == file.range.database;
+    });
+  }
   for (const DatabaseStatus& database : databases) {
     checks.emplace_back([&] { return verify_log(logs, database, verified); });
   }
   for (const changelog::StagingId staging : logs->get_fragments().list_stored()) {
-    if (!verified.contains(changelog::get_fragment_file_name(staging))) {
+    if (const std::string name = changelog::get_fragment_file_name(staging);
+        !verified.contains(name) && !missing_names.contains(name)) {
       checks.emplace_back([&, staging] { return logs->get_fragments().verify_fragments(staging); });
     }
   }

@@ -17,6 +17,7 @@
 #include "txn/store/account_state.h"
 #include "txn/store/checkpoint_file.h"
 #include "txn/store/file_preparer.h"
+#include "txn/store/history_sources_file.h"
 #include "txn/store/participant.h"
 #include "txn/store/store_context.h"
 
@@ -51,10 +52,13 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
                                                       Head flushed);
   AccountStorage(StoreContext& context, std::string directory,
                  std::unique_ptr<engine::Engine> engine, std::unique_ptr<changelog::LogSet> logs,
-                 AccountState state, Head flushed);
+                 AccountState state, Head flushed, Head snapshot_head);
 
   engine::Engine& get_engine() { return *engine_; }
+  changelog::LogSet& get_logs() { return *logs_; }
   const changelog::LogSet& get_logs() const { return *logs_; }
+  // Of the HistorySources at the time of opening, if there were any.
+  Head get_snapshot_head() const { return snapshot_head_; }
   // The result keeps this object open.
   std::shared_ptr<const changelog::LogSet> share_logs() const;
 
@@ -96,8 +100,10 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
 
   // Applies `retention`, and makes the applied commits durable. It may be repeated after an error.
   Result<void> flush(changelog::RetentionPolicy retention);
-  // Flushes, and links all files into the new directory `output_directory`.
-  Result<LinkedFiles> link_files(const std::string& output_directory);
+  // Flushes if the change logs' durable manifest may list files that retention has removed.
+  Result<void> flush_retention();
+  // Flushes, and links the files into the new directory `output_directory`.
+  Result<LinkedFiles> link_files(const std::string& output_directory, SnapshotScope scope);
   // Extends missing and truncated change log segments with zeros, which readers report as damage.
   // Returns an error that names one such segment.
   Result<std::optional<Error>> restore_segment_sizes();
@@ -138,6 +144,7 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
 
   StoreContext& context_;
   const std::string directory_;
+  const Head snapshot_head_;
   const std::unique_ptr<engine::Engine> engine_;
   const std::unique_ptr<changelog::LogSet> logs_;
   FilePreparer preparer_;

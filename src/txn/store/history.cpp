@@ -14,6 +14,15 @@ constexpr Sequence kNoLimit{std::numeric_limits<std::uint64_t>::max()};
 // A reader of the change logs checks this often whether it has reached the queue.
 constexpr std::size_t kLogRunBytes = std::size_t{256} << 10;
 
+// Replication does without history that cannot be fetched, as if retention had removed it.
+template <typename T>
+Result<T> treat_unavailable_as_removed(Result<T> result) {
+  if (result.has_error(ErrorCode::kUnavailable)) {
+    return Error{ErrorCode::kNotFound, result.error().message};
+  }
+  return result;
+}
+
 class HistoryPin final : public RetentionPin {
  public:
   HistoryPin(const History& history, Sequence after, bool is_stream)
@@ -112,7 +121,8 @@ class HistoryStream final : public CommitStream {
                         to_number(get_sequence()));
     }
     if (output.size() == old_size) {
-      TDB_TRY(result);  // After some records, the next call repeats the error.
+      // After some records, the next call repeats the error.
+      TDB_TRY(end_ == StreamEnd::kSequenced ? treat_unavailable_as_removed(result) : result);
       return std::size_t{0};
     }
     pin_.advance(get_sequence());
@@ -186,9 +196,15 @@ Result<Head> find_head(const History& history, Sequence sequence) {
       return head;
     }
   }
+  // The previous standby of an idle account attaches at this commit, right after a move.
+  if (const auto storage = history.storage_manager.get_if_open();
+      storage != nullptr && storage->get_snapshot_head().sequence == sequence) {
+    return storage->get_snapshot_head();
+  }
   HistoryReader reader(history, Sequence{to_number(sequence) - 1});
   while (true) {
-    TDB_ASSIGN(const std::optional<changelog::Record> record, reader.read_next(sequence));
+    TDB_ASSIGN(const std::optional<changelog::Record> record,
+               treat_unavailable_as_removed(reader.read_next(sequence)));
     if (!record.has_value()) {
       return make_beyond_end_error(sequence, end);
     }
@@ -234,13 +250,13 @@ std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after
   return std::make_unique<HistoryPin>(history, after, false);
 }
 
-Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history) {
+Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history, SnapshotScope scope) {
   TDB_ASSIGN(const auto storage, history.storage_manager.open());
   TDB_TRY(history.storage_manager.restore_segment_sizes(*storage));
   auto pin = pin_history(history, history.log.get_applied_head().sequence);
   ScratchSpace& scratch = history.context.scratch;
   const std::string directory = scratch.generate_path();
-  Result<AccountStorage::LinkedFiles> linked = storage->link_files(directory);
+  Result<AccountStorage::LinkedFiles> linked = storage->link_files(directory, scope);
   if (!linked.ok()) {
     scratch.queue_removal(directory);
     return linked.error();

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "txn/account.h"
+#include "txn/history_backfill.h"
 #include "txn/store/account_log.h"
 #include "txn/store/storage_manager.h"
 #include "txn/store/store_context.h"
@@ -26,6 +27,7 @@ Result<std::unique_ptr<changelog::Reader>> open_log(const History& history, Data
 Result<void> visit_expanded(const History& history, const changelog::Record& record,
                             RecordVisitor visitor);
 std::unique_ptr<RetentionPin> pin_history(const History& history, Sequence after);
-Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history);
+Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history, SnapshotScope scope);
+Result<std::unique_ptr<HistoryBackfill>> open_backfill(const History& history);
 
 }  // namespace tenantdb::txn

@@ -283,13 +283,20 @@ Result<void> StorageManager::sync_snapshot_directories() {
   return context_.file_system.sync_directory(get_parent_path(directory_));
 }
 
-Result<void> StorageManager::install_snapshot(bool tolerates_log_damage) {
+Result<void> StorageManager::install_snapshot(bool tolerates_log_damage,
+                                              std::string_view history_sources) {
   const std::lock_guard open_guard(open_mutex_);
   TDB_TRY(log_.check_health());
   if (!log_.is_awaiting_snapshot()) {
     return context_.wal.sync();
   }
   const Head head = log_.get_applied_head();
+  if (!history_sources.empty()) {
+    TDB_TRY(context_.runtime.run_blocking([&] {
+      return write_history_sources(context_.file_system, directory_,
+                                   {head, std::string(history_sources)});
+    }));
+  }
   TDB_ASSIGN(auto storage, AccountStorage::open(context_, directory_, head));
   if (storage->get_end().head != head) {
     return make_error(ErrorCode::kFailedPrecondition,

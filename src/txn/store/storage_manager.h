@@ -45,7 +45,7 @@ class StorageManager {
   Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name);
   void verify_snapshot_file(std::string_view name);
   Result<void> sync_snapshot_directories();  // Blocks.
-  Result<void> install_snapshot(bool tolerates_log_damage);
+  Result<void> install_snapshot(bool tolerates_log_damage, std::string_view history_sources);
 
   // Requires: the history is pinned.
   Result<AccountContents> verify_contents();

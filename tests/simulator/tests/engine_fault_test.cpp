@@ -77,7 +77,9 @@ class EngineFaultRun {
       stage_commit(*engine);
       disk_.set_error_probability(random_.draw_chance(0.3) ? 0.05 : 0);
       disk_.limit_free_bytes(random_.draw_chance(0.1) ? random_.draw_below(4000) : 1 << 20);
-      if (engine->flush(through, "").ok()) {
+      const Result<void> flushed = engine->flush(through, "");
+      ASSERT_FALSE(flushed.has_error(ErrorCode::kCorruption)) << flushed.error().message;
+      if (flushed.ok()) {
         durable_sequence_ = to_number(through);
       }
       if (const Result<Contents> contents = read_contents(engine->get_latest()); contents.ok()) {

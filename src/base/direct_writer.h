@@ -1,0 +1,26 @@
+#pragma once
+
+#include "base/block_buffer.h"
+
+namespace tenantdb {
+
+// Appends to a file that was opened with OpenOptions::direct. All functions block.
+class DirectWriter {
+ public:
+  // `offset` is a multiple of kBlockBytes.
+  explicit DirectWriter(File& file, std::uint64_t offset = 0) : file_(file), offset_(offset) {}
+
+  Result<void> append(std::string_view data);
+  // Writes what is buffered. Unless that ends at a block boundary, it becomes the end of the file.
+  Result<void> flush();
+
+ private:
+  static constexpr std::size_t kBufferBytes = std::size_t{256} << 10;
+
+  File& file_;
+  std::uint64_t offset_;
+  BlockBuffer buffer_{kBufferBytes};
+  std::size_t buffered_bytes_ = 0;
+};
+
+}  // namespace tenantdb

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/replication/context.h"
+#include "cluster/status.h"
+#include "txn/history_backfill.h"
+
+namespace tenantdb::cluster {
+
+// Fetches the change log files that one copy lacks. It is independent of the copy's role, so it
+// goes on through cutovers and failovers. Thread-safe.
+class HistoryFetch {
+ public:
+  // Each file that is being fetched holds one of `stream_permits`.
+  HistoryFetch(ReplicationContext& context, std::shared_ptr<txn::Account> copy,
+               Semaphore& stream_permits, Event& stopped)
+      : context_(context),
+        copy_(std::move(copy)),
+        stream_permits_(stream_permits),
+        stopped_(stopped) {}
+
+  // Returns when the history is complete, the copy has been deleted or `stopped` is set.
+  void run();
+  // Returns early once a pass over the files has ended.
+  HistoryStatus wait_for_status(TimePoint deadline);
+  // Whether the last pass has shown that the copy `id` is of no use for the files still missing.
+  bool has_exhausted_source(CopyId id) const;
+
+ private:
+  struct Pass {
+    std::vector<CopyLocation> sources;
+    std::unique_ptr<txn::HistoryBackfill> backfill;
+    std::unique_ptr<txn::DiskReservation> reservation;
+    // Guarded by `mutex_`.
+    std::map<std::string, Error> unreachable_servers;
+    std::set<CopyId> unanswered_copy_ids;
+    Result<void> result;
+  };
+
+  // Returns whether the history is complete.
+  Result<bool> run_pass(bool is_first);
+  void add_current_members(std::vector<CopyLocation>& sources);
+  void wait_for_switch(const changelog::MissingFiles& missing_files);
+  void fetch_files(Pass& pass);
+  Result<void> fetch_file(Pass& pass, const changelog::HistoryFile& file);
+  Result<void> fetch_from_source(Pass& pass, const changelog::HistoryFile& file,
+                                 const CopyLocation& source, bool tolerates_damage);
+
+  ReplicationContext& context_;
+  std::shared_ptr<txn::Account> copy_;  // Until run() returns.
+  Semaphore& stream_permits_;
+  Event& stopped_;
+  Event pass_ended_;
+
+  mutable Mutex mutex_;  // Guards the members below.
+  HistoryStatus status_;
+  std::optional<std::set<CopyId>> unanswered_copy_ids_;  // In the last whole pass.
+};
+
+}  // namespace tenantdb::cluster

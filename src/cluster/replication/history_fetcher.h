@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/replication/history_fetch.h"
+
+namespace tenantdb::cluster {
+
+// Runs a HistoryFetch for each of this server's copies that lacks history, and serves those of
+// other servers. Thread-safe.
+class HistoryFetcher {
+ public:
+  // Registers the RPC handler.
+  explicit HistoryFetcher(ReplicationContext& context);
+
+  // Resumes the fetches of the previous process.
+  void start();
+  void stop() { stopped_.set(); }
+  // Does nothing if the copy has a fetch.
+  void start_fetch(const std::shared_ptr<txn::Account>& copy);
+
+  // Returns at `deadline`, or earlier if the history is complete or cannot be fetched now.
+  Result<HistoryStatus> wait_for_history(txn::Account& copy, TimePoint deadline);
+  // Whether the account's copy `source_id` may hold history that `copy` lacks.
+  Result<bool> needs_source(txn::Account& copy, CopyId source_id);
+
+ private:
+  std::shared_ptr<HistoryFetch> find_fetch(txn::CopyKey key);
+
+  ReplicationContext& context_;
+  Semaphore stream_permits_;
+  Event stopped_;
+  Mutex mutex_;
+  std::map<txn::CopyKey, std::shared_ptr<HistoryFetch>> fetches_;  // Guarded by `mutex_`.
+};
+
+}  // namespace tenantdb::cluster

@@ -1,0 +1,159 @@
+// Moves whose change logs follow the switch.
+
+#include <gmock/gmock.h>
+
+#include "simulator/tests/scripted_cluster.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+constexpr std::size_t kAccountBytes = 4 << 20;
+
+// The tables and the history each take about two seconds to copy.
+Scenario make_slow_scenario(std::size_t server_count, int copy_count) {
+  Scenario scenario = make_scripted_scenario(server_count, copy_count);
+  scenario.cluster.min_deferred_history_bytes = 0;
+  scenario.cluster.transfer_bytes_per_second = kAccountBytes / 2;
+  scenario.store.log_segment_bytes = 256 << 10;
+  return scenario;
+}
+
+// Returns the size of all retained records in the server's first copy.
+Result<std::size_t> read_history(ScriptedCluster& cluster, const std::string& server) {
+  const auto read_logs = [](txn::Account& copy) -> Result<std::size_t> {
+    std::size_t byte_count = 0;
+    TDB_ASSIGN(const txn::AccountContents contents, copy.get_contents());
+    for (const txn::DatabaseStatus& database : contents.databases) {
+      TDB_ASSIGN(const auto reader, copy.open_log(database.id, database.oldest_position));
+      for (bool has_record = true; has_record;) {
+        TDB_ASSIGN(const auto record, reader->read_next());
+        has_record = record.has_value();
+        byte_count += has_record ? record->bytes.size() : 0;
+      }
+    }
+    return byte_count;
+  };
+  Result<std::size_t> result = Error{ErrorCode::kInternal, "no copy: server=" + server};
+  cluster.get_machine(server).call("script", [&](Server& process) {
+    if (const auto copies = process.store->list_copies(); !copies.empty()) {
+      result = read_logs(*copies.front());
+    }
+  });
+  return result;
+}
+
+void discard_history(ScriptedCluster& cluster, const std::string& server) {
+  cluster.get_machine(server).call("script", [](Server& process) {
+    process.store->list_copies().at(0)->discard_history().value();
+  });
+}
+
+std::string find_unused_server(ScriptedCluster& cluster) {
+  return cluster.get_record("shop").standby.value().server == "s1" ? "s2" : "s1";
+}
+
+TEST(HistoryFetchTest, SwitchesAfterTheTablesAndReadersWaitForTheHistory) {
+  for (const std::uint64_t min_staged_bytes : {1 << 10, 1 << 30}) {
+    Scenario scenario = make_slow_scenario(2, 1);
+    scenario.store.min_staged_bytes = min_staged_bytes;
+    ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0", kAccountBytes);
+      const std::size_t history_bytes = read_history(cluster, "s0").value();
+      EXPECT_LT(cluster.move_account("shop", "s1")->copied_bytes, kAccountBytes * 11 / 10);
+      cluster.root.sleep_for(1s);
+      EXPECT_EQ(cluster.count_stored_copies("s0"), 1);
+      EXPECT_EQ(read_history(cluster, "s1").value(), history_bytes);
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_stored_copies("s0") == 0; }));
+    });
+  }
+}
+
+TEST(HistoryFetchTest, ResumesAfterAPowerLossAtAnyTime) {
+  for (Duration delay{}; delay < 3s; delay += 350ms) {
+    ScriptedCluster::run(
+        make_slow_scenario(2, 1),
+        [&](ScriptedCluster& cluster) {
+          cluster.create_account("shop", "s0", kAccountBytes);
+          cluster.move_account("shop", "s1").value();
+          cluster.insert_key("shop", "later").value();
+          cluster.root.sleep_for(delay);
+          for (Machine& machine : cluster.machines) {
+            machine.cut_power(10ms);
+          }
+          cluster.root.sleep_for(15s);
+          EXPECT_EQ(cluster.count_stored_copies("s0"), 0);
+          EXPECT_GT(read_history(cluster, "s1").value(), kAccountBytes);
+        },
+        delay.count());
+  }
+}
+
+TEST(HistoryFetchTest, BothCopiesGetTheHistoryAfterAnyServerIsLost) {
+  for (const std::size_t lost_index : {0, 1, 2}) {
+    ScriptedCluster::run(make_slow_scenario(4, 2), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0", kAccountBytes);
+      const std::vector<std::string> servers{"s0", cluster.get_record("shop").standby->server,
+                                             find_unused_server(cluster)};
+      cluster.move_account("shop", servers.back()).value();
+      cluster.root.sleep_for(500ms);
+      cluster.get_machine(servers[lost_index]).cut_power(std::nullopt);
+      cluster.root.sleep_for(40s);
+      const cluster::AccountRecord record = cluster.get_record("shop");
+      EXPECT_GT(read_history(cluster, record.owner.server).value(), kAccountBytes);
+      EXPECT_GT(read_history(cluster, record.standby.value().server).value(), kAccountBytes);
+    });
+  }
+}
+
+TEST(HistoryFetchTest, AccountMovesOnWhileItsHistoryIsUnreachable) {
+  ScriptedCluster::run(make_slow_scenario(3, 1), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", kAccountBytes);
+    cluster.move_account("shop", "s1").value();
+    cluster.root.sleep_for(1s);
+    cluster.get_machine("s0").kill(std::nullopt);
+    EXPECT_TRUE(read_history(cluster, "s1").has_error(ErrorCode::kUnavailable));
+    EXPECT_EQ(cluster.move_account("shop", "s2")->phase, cluster::MovePhase::kCompleted);
+    EXPECT_TRUE(cluster.insert_key("shop", "later").ok());
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_stored_copies("s1") == 0; }));
+
+    cluster.get_machine("s0").start();
+    cluster.root.sleep_for(20s);
+    EXPECT_EQ(cluster.count_stored_copies("s0"), 0);
+    EXPECT_GT(read_history(cluster, "s2").value(), kAccountBytes);
+  });
+}
+
+TEST(HistoryFetchTest, CompletesWhenEitherCopyHasDiscardedTheHistory) {
+  for (const std::string server : {"s0", "s1"}) {
+    ScriptedCluster::run(make_slow_scenario(2, 1), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0", kAccountBytes);
+      cluster.move_account("shop", "s1").value();
+      cluster.root.sleep_for(500ms);
+      discard_history(cluster, server);
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_stored_copies("s0") == 0; }));
+      cluster.get_machine("s1").cut_power(10ms);
+      cluster.root.sleep_for(5s);
+      EXPECT_LT(read_history(cluster, "s1").value(), kAccountBytes);
+    });
+  }
+}
+
+TEST(HistoryFetchTest, TakesADamagedFileOnlyIfNoSourceHasItIntact) {
+  for (const int copy_count : {1, 2}) {
+    ScriptedCluster::run(make_slow_scenario(3, copy_count), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0", kAccountBytes);
+      cluster.root.sleep_for(1s);
+      const cluster::AccountRecord record = cluster.get_record("shop");
+      Machine& first_source = cluster.get_machine(record.standby.value_or(record.owner).server);
+      first_source.call("script", [](Server& server) { server.store->run_checkpoint().value(); });
+      ASSERT_TRUE(first_source.get_disk().flip_bit(".log"));
+      const std::string destination = copy_count == 1 ? "s1" : find_unused_server(cluster);
+      cluster.move_account("shop", destination).value();
+      const Result<std::size_t> result = read_history(cluster, destination);
+      EXPECT_TRUE(copy_count == 1 ? result.has_error(ErrorCode::kCorruption) : result.ok());
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tenantdb::simulator
