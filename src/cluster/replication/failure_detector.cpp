@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kMaxProbeInterval = 1s;
+// One lost packet delays a handshake beyond the probe's timeout.
+constexpr std::size_t kMaxProbeConnectionCount = 5;
 // Probes end this long after the last query.
 constexpr Duration kQueryTimeout = 300ms;
 
@@ -148,18 +150,23 @@ FailureDetector::Verdict FailureDetector::probe_peer(const std::string& server,
   if (!address.ok()) {
     return Verdict::kRefused;
   }
-  const auto stream = context_.rpc.open_stream(*address, net::Lane::kProbe, kProbeMethod);
-  std::ignore = stream->send(server);  // The same error ends receive().
+  std::vector<std::unique_ptr<net::RpcStream>> streams;
   // The timeout is counted in short waits, so that a pause of this process uses up only one.
   const Duration silence = std::min(runtime.now() - contact_time, options.get_suspicion_timeout());
   for (Duration remaining = options.standby_timeout - silence; remaining > Duration::zero();) {
     const TimePoint wait_time = runtime.now();
-    const Result<std::string> reply = stream->receive(wait_time + kPollInterval);
-    if (stopped_.is_set()) {
-      return Verdict::kUnknown;
+    if (streams.size() < kMaxProbeConnectionCount) {
+      streams.push_back(context_.rpc.open_stream(*address, net::Lane::kProbe, kProbeMethod));
+      std::ignore = streams.back()->send(server);  // The same error ends receive().
     }
-    if (!reply.has_error(ErrorCode::kTimeout)) {
-      return reply.ok() ? Verdict::kAnswered : Verdict::kRefused;
+    for (const auto& stream : streams) {
+      const Result<std::string> reply = stream->receive(wait_time + kPollInterval);
+      if (stopped_.is_set()) {
+        return Verdict::kUnknown;
+      }
+      if (!reply.has_error(ErrorCode::kTimeout)) {
+        return reply.ok() ? Verdict::kAnswered : Verdict::kRefused;
+      }
     }
     remaining -= std::min(runtime.now() - wait_time, 2 * kPollInterval);
   }
