@@ -59,6 +59,9 @@ Service::~Service() {
     mysql_server_->stop();
   }
   if (node_) {
+    for (const std::shared_ptr<txn::Account>& account : store_->list_copies()) {
+      account->release_counter_reservations();
+    }
     node_->stop();
   }
   if (gateway_router_) {

@@ -194,6 +194,8 @@ class Account {
   virtual Result<std::shared_ptr<TransactionManager>> get_transactions() = 0;
 
   virtual bool is_owner() const = 0;
+  // Call it before an orderly stop; see TransactionManager::release_counter_reservations().
+  virtual void release_counter_reservations() = 0;
   // That of the last become_owner().
   virtual Epoch get_first_owner_epoch() const = 0;
   // Discards an incomplete last commit. Opens the account only for carried transactions, and then

@@ -47,6 +47,9 @@ class Client:
                 operation.error = error.args[0] if is_reply else CONNECTION_LOST
                 if not is_reply:
                     self._close_session()
+            except ValueError:  # The reply has another number of rows or columns.
+                operation.replies["shape"] = ("as the statement's", "another")
+                self._close_session()
             operation.end, operation.statement = time.monotonic(), self._statement
             self.history.append(operation)
         self._close_session()

@@ -207,6 +207,15 @@ Error AccountCopy::make_not_owner_error() const {
                     to_number(key_.account));
 }
 
+void AccountCopy::release_counter_reservations() {
+  std::unique_lock lock(lock_);
+  const std::shared_ptr<Sequencer> sequencer = sequencer_;
+  lock.unlock();
+  if (sequencer != nullptr) {
+    sequencer->get_transactions().release_counter_reservations();
+  }
+}
+
 bool AccountCopy::is_owner() const {
   const std::lock_guard guard(lock_);
   return term_ != nullptr;

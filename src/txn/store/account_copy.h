@@ -55,6 +55,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
 
   Result<std::shared_ptr<TransactionManager>> get_transactions() override;
   bool is_owner() const override;
+  void release_counter_reservations() override;
   Epoch get_first_owner_epoch() const override { return first_owner_epoch_; }
   Result<void> become_owner(const OwnerOptions& options) override;
   void become_replica(TimePoint decision_deadline = TimePoint::min()) override;
