@@ -305,6 +305,9 @@ Result<void> AccountCopy::append_records(std::string_view records) {
 }
 
 Result<void> AccountCopy::prepare_ownership(std::string_view exported_ahead) {
+  // A transaction that is being staged may commit just before the fence.
+  TDB_ASSIGN(const auto storage, storage_manager_.open());
+  TDB_TRY(storage->get_preparer().advance_all());
   const std::lock_guard sequencer_guard(sequencer_mutex_);
   std::shared_ptr<Sequencer> sequencer = take_prepared_sequencer();
   if (sequencer == nullptr) {
