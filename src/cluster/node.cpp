@@ -386,7 +386,8 @@ Result<void> Node::drop_account(const std::string& name, TimePoint deadline) {
   return {};
 }
 
-Result<void> Node::claim_login(AccountId account_id, const std::string& login, TimePoint deadline) {
+Result<void> Node::claim_login(AccountId account_id, const std::string& login, TimePoint deadline,
+                               LoginOrigin origin) {
   Implementation& node = *implementation_;
   const auto controller = node.controllers.find_controller(account_id);
   if (!controller) {
@@ -395,7 +396,7 @@ Result<void> Node::claim_login(AccountId account_id, const std::string& login, T
   }
   const LoginRecord holder{controller->get_state().status.record.name, account_id};
   return node.retry_until(deadline,
-                          [&] { return cluster::claim_login(node.writer, holder, login); });
+                          [&] { return cluster::claim_login(node.writer, holder, login, origin); });
 }
 
 Result<void> Node::release_login(AccountId account_id, const std::string& login,

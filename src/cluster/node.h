@@ -70,7 +70,8 @@ class Node {
 
   // Reserves a fleet-wide login name; call it before committing CREATE USER. Succeeds if the
   // account holds the name already, and fails with kAlreadyExists if another one does.
-  Result<void> claim_login(AccountId account_id, const std::string& login, TimePoint deadline);
+  Result<void> claim_login(AccountId account_id, const std::string& login, TimePoint deadline,
+                           LoginOrigin origin = LoginOrigin::kCreated);
   // Call it after committing DROP USER. Succeeds if the account does not hold the name.
   Result<void> release_login(AccountId account_id, const std::string& login, TimePoint deadline);
 

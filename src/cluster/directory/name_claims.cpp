@@ -107,11 +107,11 @@ Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord re
 }
 
 Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
-                         const std::string& login) {
+                         const std::string& login, LoginOrigin origin) {
   TDB_ASSIGN(const DirectoryEntry entry, find_free_login(directory, holder.account_id, login));
   const Result<LoginRecord> current = decode_login(entry);
   const bool is_unchanged = current.ok() && current->account_id == holder.account_id;
-  if (!is_unchanged) {
+  if (!is_unchanged && origin == LoginOrigin::kCreated) {
     TDB_TRY(check_login_prefix(directory, holder.account_name, login));
   }
   // Written even if it is unchanged, which voids a release whose outcome is unknown.

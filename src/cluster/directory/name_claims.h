@@ -25,7 +25,7 @@ Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord re
 
 // kAlreadyExists if another account holds `login`.
 Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
-                         const std::string& login);
+                         const std::string& login, LoginOrigin origin = LoginOrigin::kCreated);
 Result<void> release_login(DirectoryWriter& directory, AccountId account_id,
                            const std::string& login);
 

@@ -135,4 +135,8 @@ struct ServerRecord {
 // start with a letter, a digit or '_'. `kind` names the parameter in the kInvalidArgument error.
 Result<void> validate_name(std::string_view kind, std::string_view name);
 
+// A customer's new login may not start with another account's name. One that an operator restores
+// needs only a free name.
+enum class LoginOrigin : std::uint8_t { kCreated, kRestored };
+
 }  // namespace tenantdb::cluster

@@ -20,7 +20,8 @@ Result<void> claim_logins(const ServerParts& server, const std::string& account_
   TDB_ASSIGN(const auto logins, list_logins(*copy.account));
   Result<void> first_error;
   for (const std::string& login : logins) {
-    const Result<void> result = server.node.claim_login(copy.status.record.id, login, deadline);
+    const Result<void> result = server.node.claim_login(copy.status.record.id, login, deadline,
+                                                        cluster::LoginOrigin::kRestored);
     first_error = first_error.ok() ? result : first_error;
   }
   return first_error;

@@ -174,7 +174,8 @@ class Restore {
       return false;
     }
     const Result<void> claim =
-        server_.node.claim_login(record.id, name, server_.runtime.now() + kOperationTimeout);
+        server_.node.claim_login(record.id, name, server_.runtime.now() + kOperationTimeout,
+                                 cluster::LoginOrigin::kRestored);
     if (claim.has_error(ErrorCode::kAlreadyExists)) {
       return false;
     }
