@@ -1,5 +1,7 @@
 // The end of a LocalTransaction: commit and rollback.
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/resources/session_meter.h"
 #include "txn/transaction/effects.h"
 #include "txn/transaction/local_transaction.h"
@@ -112,6 +114,14 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
                         .annotations = effects.annotations,
                         .on_sequenced = on_sequenced,
                         .max_data_bytes = max_data_bytes};
+  if (request.is_spilled) {
+    ++shared_.large_commit_count;
+  }
+  const absl::Cleanup end_large_commit = [&] {
+    if (request.is_spilled) {
+      --shared_.large_commit_count;
+    }
+  };
   TDB_ASSIGN(const auto staged, shared_.pipeline.stage_changes(request, shared_.gate));
   request.staged = staged.get();
 

@@ -50,6 +50,8 @@ struct SharedState {
   CatalogVersions catalog_versions;
   WatcherList watchers;
   std::atomic<Sequence> budgeted_flush{};  // See enforce_snapshot_budget().
+  // Spilled transactions whose commit has begun. A new owner would start each of them again.
+  std::atomic<std::size_t> large_commit_count = 0;
   Gate gate;
   alignas(64) std::atomic<std::uint64_t> open_count = 0;
   alignas(64) LockTable locks;

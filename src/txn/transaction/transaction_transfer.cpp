@@ -105,6 +105,9 @@ AdvanceExport TransactionTransfer::export_ahead(bool is_first) {
 }
 
 Result<std::string> TransactionTransfer::export_transactions(Sequence catalog_version, bool force) {
+  if (!force && shared_.large_commit_count > 0) {
+    return Error{ErrorCode::kResourceExhausted, "a large transaction is committing"};
+  }
   carried::Export output;
   Result<void> result;
   parked_.visit_deadlines([&](ParkedTransactions::DeadlineLookup find_deadline) {

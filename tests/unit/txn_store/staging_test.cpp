@@ -119,6 +119,27 @@ TEST_F(StagingTest, AFenceDoesNotWaitForStagingAndStopsIt) {
   expect_large_commit(server_);
 }
 
+TEST_F(StagingTest, AMoveWaitsForASpilledStatementThatIsCommitting) {
+  const auto transactions = owner_.get_transactions().value();
+  const auto transaction = transactions->begin({.is_single_statement = true});
+  transaction->begin_statement({}).value();
+  for (int index = 0; index < kRowCount; ++index) {
+    write_row(*transaction, kShop, std::to_string(index), std::string(1000, 'v')).value();
+  }
+  const auto try_export = [&] {
+    transactions->fence(get_deadline()).value();
+    const Result<std::string> exported = transactions->export_transactions(/*force=*/false);
+    transactions->unfence();
+    return exported;
+  };
+  owner_.set_acknowledgement_required(true);
+  tasks_.spawn("large", [&] { transaction->commit().value(); });
+  wait_until([&] { return owner_.get_progress().durable > Sequence{0}; });
+  EXPECT_TRUE(try_export().has_error(ErrorCode::kResourceExhausted));
+  finish_large_commit();
+  EXPECT_TRUE(try_export().ok());
+}
+
 TEST_F(StagingTest, ALargeRowIsSplit) {
   commit_row(owner_, "key", std::string(100'000, 'a')).value();
   commit_row(owner_, "key", std::string(100'001, 'b')).value();
