@@ -252,6 +252,14 @@ ExpressionPtr build_in(const Call& call) {
   if (call.size() == 2) return call.factory.make_call("=", call.arguments);
   ExpressionList operands = call.arguments;
   EqualityMatcher matcher(call.factory, operands, call.name);
+  const ExpressionPtr& left = call.arguments.front();
+  if (matcher.get_common_domain() == nullptr && call.size() > kMinSortedListSize &&
+      left->volatility() != Volatility::kPerCall && !left->type().is_extracted_json) {
+    std::vector<ExpressionList> rows;
+    for (std::size_t index = 1; index < call.size(); ++index)
+      rows.push_back({call.arguments[index]});
+    return call.factory.make_row_in({left}, rows);
+  }
   return add_instant_conditions(call, std::make_shared<InExpression>(operands, std::move(matcher)));
 }
 

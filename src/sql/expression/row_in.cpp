@@ -1,6 +1,7 @@
 #include "sql/expression/row_in.h"
 
 #include <algorithm>
+#include <map>
 
 #include "sql/expression/comparison_domain.h"
 #include "sql/expression/expression_states.h"
@@ -12,9 +13,10 @@ namespace {
 // A shorter list is a disjunction of row comparisons.
 constexpr std::size_t kMinSortedRowCount = 8;
 
-// Returns null unless `rows` are constants and each column has one comparison domain.
+// Returns null unless `rows` are enough constants and each column has one comparison domain.
 ExpressionPtr try_make_sorted_list(const ExpressionFactory& factory, const ExpressionList& left,
                                    std::span<const ExpressionList> rows) {
+  if (rows.size() < kMinSortedRowCount) return nullptr;
   ExpressionList operands((rows.size() + 1) * left.size());
   std::vector<const Collation*> collations;
   for (std::size_t column = 0; column < left.size(); ++column) {
@@ -136,12 +138,24 @@ bool RowInExpression::has_partial_match(Row operand, EvaluationContext& context)
 
 ExpressionPtr ExpressionFactory::make_row_in(const ExpressionList& left,
                                              std::span<const ExpressionList> rows) const {
-  if (rows.size() >= kMinSortedRowCount) {
-    if (ExpressionPtr sorted_list = try_make_sorted_list(*this, left, rows)) return sorted_list;
+  if (ExpressionPtr sorted_list = try_make_sorted_list(*this, left, rows)) return sorted_list;
+  // A list that mixes numbers and strings needs several comparison domains, and so several lists.
+  std::map<std::vector<ValueKind>, std::vector<ExpressionList>> rows_by_kinds;
+  for (const ExpressionList& row : rows) {
+    std::vector<ValueKind> kinds;
+    for (const ExpressionPtr& value : row) kinds.push_back(value->type().get_value_kind());
+    rows_by_kinds[kinds].push_back(row);
   }
   ExpressionList alternatives;
-  for (const ExpressionList& row : rows)
-    alternatives.push_back(make_row_comparison("=", left, row));
+  for (const auto& [kinds, similar_rows] : rows_by_kinds) {
+    if (ExpressionPtr sorted_list = try_make_sorted_list(*this, left, similar_rows)) {
+      alternatives.push_back(std::move(sorted_list));
+      continue;
+    }
+    for (const ExpressionList& row : similar_rows) {
+      alternatives.push_back(make_row_comparison("=", left, row));
+    }
+  }
   return alternatives.size() == 1 ? alternatives.front() : make_call("or", std::move(alternatives));
 }
 
