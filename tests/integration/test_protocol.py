@@ -124,7 +124,7 @@ def test_query_may_end_with_a_terminator(client: RawClient) -> None:
 
 
 def test_unsupported_client_character_set_is_refused(account: Account, port: int) -> None:
-    for collation_id, expected_error in [(28, 1235), (8, None), (33, None), (255, None), (0, None)]:
+    for collation_id, expected_error in [(19, 1235), (8, None), (33, None), (255, None), (0, None)]:
         with RawClient(port) as client:
             reply = client.log_in(account.name, account.password, collation_id=collation_id)
             assert get_error_code(reply) == expected_error, collation_id
