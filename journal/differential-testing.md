@@ -62,6 +62,8 @@ The remaining differences are named rules in `known_differences.py`, counted in 
 | Seeds 800000 to 801950, `40a5364`; MariaDB crashed in the next one | About 997,000 | 2 |
 | Seeds 810000 to 811999, `b2b3041`, which fixes one of those | 1,021,932 | 2 |
 | Prepared statements, seeds 820000 to 820399, `b2b3041` | 204,400 | 0 |
+| Seeds 900000 to 901399, `79322fd`, with scenarios and 1,399 dumps | 1,049,136 | 3 |
+| Prepared statements, seeds 905000 to 905299, `79322fd` | 224,528 | 1 |
 
 Each of the large runs used new seeds. The two stopped runs found three new faults of ours in about a
 million statements, and the later ones two more in three million, so a clean run does not show that none is left. These differences of the later runs are not covered by a rule:
@@ -80,10 +82,31 @@ million statements, and the later ones two more in three million, so a clean run
 | 801810 | `FIND_IN_SET('Ä', …)` on a `SET` with the member `a` | Ours; fixed |
 | 810838 | `IS NULL` on a zero date of a derived table in an outer join that `WHERE` makes an inner one | Left. MariaDB and MySQL find the date. Doing so too broke the plain outer join, where MariaDB does not. |
 | 811038 | `<=> '1e3'` in a strict `INSERT … SELECT` | Left. MariaDB gives error 1292, and we run the statement. |
+| 900328 | `ALTER TABLE` of a `TIME` to `NOT NULL` | As 90677 |
+| 901288 | `FROM_UNIXTIME` of a negative quotient that is truncated to zero | MariaDB keeps the sign of that zero and returns `NULL`. Left, as the documented negative zero. |
+| 901297 | A negative number `DIV ROUND(unsigned decimal)` | Left. MariaDB gives error 1690, and we give the quotient. |
+| 905191, prepared | `SELECT @v, @v := 0.25` with text in `@v` | Left. MariaDB reports the first column as binary, probably because preparing the assignment changes the variable's character set. |
 | 81773, 200038 | The collation of a JSON result | Ours; fixed |
 | 200779 | 10^15 became 999999999999999.9 in a set operation with a `FLOAT(7,3)` | Ours; fixed |
 | 400476 | An upsert that conflicts with two rows, one through a unique `TEXT` key | Ours; fixed |
 | 200692 | Three rows of one upsert assign `NULL` to `NULL` | Ours, and known: both MariaDB and MySQL count such a row if its column has a default. The rule allowed an excess of 1 or 2 in any upsert, and now allows 1 per row. |
+
+## Scenarios
+
+The grammar had one session, one login and no state but tables, so applications found faults that it
+could not. A scenario is a set of templates with its own tables and connection. Tests rewrite the
+statements of one side to imitate each known fault, and damage a dump, to show that these comparisons
+fail.
+
+| Found | Result |
+|---|---|
+| `UPDATE t SET n = n + 1` and `ON DUPLICATE KEY UPDATE` ran without the `SELECT` privilege | Fixed |
+| `SET @total = ''` made a strict running total fail; `NULL` lost a variable's type | Fixed |
+| A computed `DOUBLE` stored as text kept trailing zeros; the types of `GREATEST(1, NULL)` and of a `UNION` of `NULL`s | Fixed |
+| `REPLACE` of an identical row counted 1 under MyISAM, and 2 if a `VIRTUAL` column differed | Fixed |
+| A denied access has error 1143 or 1356 in MariaDB; error 1761 beside a duplicate primary key | Two new rules: both servers refuse the statement |
+| MariaDB skips `SELECT` checks through views, ignores a prefix after a phrase, prints `0.` or text for a numeric variable, keeps `PAGE_CHECKSUM` after leaving Aria, and drops the old table when `CREATE OR REPLACE` fails | Not copied, and no longer generated |
+| A table made by `AS SELECT` has other column widths | Documented; those tables are temporary, so that their rows are compared but not their dumps |
 
 ## MySQL as a third opinion
 
@@ -125,9 +148,10 @@ Generated statements and directed probes found these, among others.
 - Integer literals first had one width, to suit cached plans. Widths decide whether `ROUND` returns
   an integer or a `DECIMAL`, and thereby whether a later subtraction overflows, so they are exact now.
 - Following MariaDB's `STR_TO_DATE('2020-02-30', …)`, which returns the invalid date, caused more
-  differences than it removed, because MariaDB makes it `NULL` inside any other function.
+  differences than it removed, because MariaDB makes it `NULL` inside any other function. That too was
+  wrong: only date arithmetic, `GREATEST`, `LEAST` and `UNIX_TIMESTAMP` do, and we now follow it.
 
 ## Not covered
 
-`FULLTEXT`, tables of more than 24 rows, several
-collations in one schema, and named time zones. Warnings are compared only in the fixed cases.
+Full-text ranking, tables of more than 24 rows, several collations in one schema, and logins
+restricted to hosts. Warnings are compared only in the fixed cases.

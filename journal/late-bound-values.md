@@ -45,7 +45,15 @@ A row `IN` list was a disjunction that each row evaluated in full. It is now sor
 version fell back to the disjunction if numbers and strings were mixed, as PHP's array keys mix them:
 3,000 rows took 2 s and 30,000 over 10 s. Such a list is now split by type.
 
-FIGURES
+Three alternating runs of each build, on a table of 200,000 rows and a 32-core machine with a load
+average above 30, so only the orders of magnitude count:
+
+| Query | Rows | `24c602a` | After |
+|---|---|---|---|
+| `SUM` from the current row to the partition's end | 3,000 | 75-124 ms | 4 ms |
+| | 30,000 | 8.8-9.2 s | 25-26 ms |
+| `(k, id) IN (…)` | 3,000 | 80-94 ms | 11-17 ms |
+| | 30,000 | 17-24 s | 127-234 ms |
 
 Still quadratic: `(a, b) NOT IN (SELECT …)` if either side has `NULL`s (0.3 s for 3,000 rows, over
 10 s for 30,000), and JSON aggregates over frames, whose output is quadratic too.

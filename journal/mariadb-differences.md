@@ -76,7 +76,7 @@ undefined. The verdicts are a model's judgement; those marked * were probed on b
 | `BIT` and `YEAR` in expressions* | **Fixed** for `MIN`, `MAX` and scalar subqueries. Of the other uses that were probed, only `JSON_ARRAY(bit)` differs, where MariaDB writes invalid JSON. |
 | Rounded constants in index lookups; zero dates and row comparisons in outer joins; `NULL` keys in `GROUP_CONCAT`*; `ALTER … CHANGE` that skips checks; the order of assignments to variables* | Stay: MariaDB's answer depends on its plan, and ours is one of its answers or that of its manual. |
 | A quoted numeric default of `TEXT` | Stays: metadata with the same meaning. |
-| `SET @v = NULL` keeps a numeric type*; privileges that views skip*; a prefix after a phrase*; `BIT_XOR` over `NULL`s* | Stay: faults of MariaDB that depend on unrelated earlier statements, on the order of terms, or that widen access. |
+| `SET @v = NULL` keeps a numeric type*; privileges that views skip*; a prefix after a phrase*; `BIT_XOR` over `NULL`s*; a row list of mixed types* | Stay: faults of MariaDB that widen access, or in which unrelated statements, rows or terms change an answer. |
 
 ## `docs/queries.md`
 

@@ -108,12 +108,12 @@ bool RowInExpression::has_partial_match(Row operand, EvaluationContext& context)
     has_null |= operand[column].is_null();
     if (operand[column].is_null()) continue;
     const auto find_rows = [&](Value value) -> std::span<const Row> {
-      return std::ranges::equal_range(
-          get_sorted_rows(column, context), value,
-          [&](Value left, Value right) {
-            return compare_values(left, right, collations_[column]) < 0;
-          },
-          [column](Row row) { return row[column]; });
+      const std::span<const Row> rows = get_sorted_rows(column, context);
+      const auto compare = [&](Row row) {
+        return compare_values(row[column], value, collations_[column]);
+      };
+      return {std::ranges::lower_bound(rows, 0, {}, compare),
+              std::ranges::upper_bound(rows, 0, {}, compare)};
     };
     const std::span<const Row> equal = find_rows(operand[column]);
     const std::span<const Row> nulls = find_rows(Value());

@@ -10,7 +10,7 @@ SELECT id, SUM(n) OVER w, AVG(n) OVER w, COUNT(n) OVER w, SUM(n * 0.5e0) OVER w,
 SELECT id FROM samples WHERE (n, letter) IN ((1, 'a'), (2, 'B'), (3, 'c '), (4, 'a'), (5, 'e'), ('6', 'b'), (7.5, 'a'), (8, 'd'), (1, 'a'));
 SELECT id, (n, letter) IN ((1, 'a'), (2, 'B'), (3, 'c '), (4, 'a'), (5, 'e'), ('6', 'b'), (7.5, 'a'), (8, 'd'), (1, 'a')) AS a, (n + 1, letter) NOT IN ((1, 'a'), (2, 'B'), (3, 'c '), (4, 'a'), (5, 'e'), ('6', 'b'), (7.5, 'a'), (8, 'd'), (1, 'a'), (NULL, 'f'), (9, NULL)) AS b FROM samples;
 SELECT a.id FROM samples a LEFT JOIN samples b ON b.id = a.id * 2 WHERE (b.n, b.letter) IN ((1, 'a'), (2, 'B'), (3, 'c '), (4, 'a'), (5, 'e'), ('6', 'b'), (7.5, 'a'), (8, 'd'), (1, 'a'));
-SELECT id, IF(id % 2, n, CONCAT(letter, 'X')) IN (1, 'ax', 2, 'bx', 3, 'cx', 4, 'dx', 5, 'ex', 6, 'fx', 7, 'gx', 8, 'hx', 9, 'ix') AS a, (n, letter) IN ((1, 0), (2, 'a'), (3, 0), (4, 'c'), (5, 0), (6, 'e'), (7, 0), (8, 'g'), (9, 0), (10, 'i'), (11, 0), (12, 'k'), (13, 0), (14, 'm'), (15, 0), (16, 'o'), (17, 0), (18, 'q')) AS b FROM samples;
+SELECT id, IF(id % 2, n, CONCAT(letter, 'X')) IN (1, 'ax', 2, 'bx', 3, 'cx', 4, 'dx', 5, 'ex', 6, 'fx', 7, 'gx', 8, 'hx', 9, 'ix') AS a FROM samples;
 -- Anchors and recursive operands, in any number and order.
 WITH RECURSIVE nodes (n) AS (SELECT 1 UNION ALL SELECT n * 3 FROM nodes WHERE n < 9 UNION ALL SELECT n * 3 + 1 FROM nodes WHERE n < 9 UNION ALL SELECT n + 8 FROM nodes WHERE n < 4) SELECT * FROM nodes;
 WITH RECURSIVE nodes (n) AS (SELECT 5 UNION SELECT n + 1 FROM nodes WHERE n < 9 UNION SELECT 20 UNION SELECT n - 1 FROM nodes WHERE n BETWEEN 2 AND 9) SELECT * FROM nodes;
