@@ -66,6 +66,8 @@ struct TransactionOptions {
   std::optional<TransactionId> lock_group;
   // The only session that may resume it after a move.
   SessionId session_id{};
+  // If false, its reads may be stale on a replaced owner, as a cached result may be.
+  bool confirms_reads = true;
 };
 
 // The `count` values of a space's counter that follow `previous_value`.

@@ -71,7 +71,7 @@ Result<void> LocalTransaction::begin_statement(const StatementOptions& options) 
 }
 
 Result<void> LocalTransaction::confirm_reads() {
-  if (has_unconfirmed_reads_) {
+  if (has_unconfirmed_reads_ && options_.confirms_reads) {
     TDB_TRY(shared_.pipeline.confirm_ownership());
     has_unconfirmed_reads_ = false;
     is_statement_confirmed_ = true;

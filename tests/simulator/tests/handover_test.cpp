@@ -149,8 +149,8 @@ TEST_P(HandoverTest, LateStoreDoesNotUndoATakeoverByTheSource) {
     for (const Machine& machine : cluster.machines) {
       cluster.fabric.block_link(machine.get_name(), destination);
     }
-    cluster.root.sleep_for(2s);
-    EXPECT_EQ(cluster.get_record("shop").owner.server, "s0");
+    EXPECT_FALSE(
+        cluster.wait_until([&] { return cluster.get_record("shop").owner.server != "s0"; }, 2s));
     cluster.fabric.unblock_all_links();
     EXPECT_EQ(cluster.count_missing_keys("shop", {"before", "after"}), 0);
   });
