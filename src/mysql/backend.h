@@ -74,7 +74,7 @@ struct Request {
   Sequence known_sequence{};        // From the last SessionSummary.
   bool is_outcome_unknown = false;  // The next request may have run before.
   std::string_view journal;         // From ReplayJournal::encode().
-  // The route's, if the next request is sent along; otherwise 0. A server that became the owner
+  // The route's, if the next request follows at once; otherwise 0. A server that became the owner
   // later refuses both: they were delayed, and another owner may have run the request meanwhile.
   Epoch pipelining_epoch{};
 };

@@ -1,7 +1,9 @@
-"""A cutover while etcd accepts no write, from before the fence on."""
+"""What a cutover does not wait for: etcd, and confirmations of catalog lookups."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor, wait
 
+import pymysql
 import pytest
 
 from harness import query_rows, query_value, wait_until
@@ -50,3 +52,22 @@ def test_cutover_needs_no_etcd(make_cluster, frozen_member_count):
     assert json.loads(move.communicate()[0])["state"] == "completed"
     assert account.get_owner() == destination.name
     account.verify()
+
+
+def test_a_cold_catalog_needs_the_standby_only_to_report_an_absent_table(make_cluster):
+    cluster = make_cluster(server_count=2, settings=SETTINGS)
+    connection = cluster.create_account(server="s0").connect()
+    query_rows(connection, "CREATE DATABASE shop")
+    # A schema change empties the catalog cache, as a change of owner does.
+    query_rows(connection, "CREATE TABLE shop.orders (id INT PRIMARY KEY)")
+    cluster.servers[1].pause()
+    query_rows(connection, "BEGIN")
+    query_rows(connection, "INSERT INTO shop.orders VALUES (1)")
+    assert "removed the standby" not in cluster.servers[0].read_log()
+
+    with ThreadPoolExecutor(1) as executor:
+        insert = executor.submit(query_rows, connection, "INSERT INTO shop.absent VALUES (1)")
+        assert not wait([insert], timeout=0.3).done
+        cluster.servers[1].resume()
+        with pytest.raises(pymysql.ProgrammingError, match="1146"):
+            insert.result()

@@ -200,9 +200,9 @@ Response RoutedSession::attach_backend(Request first_request, ReplyChannel& chan
       const bool is_new_owner = route_ != nullptr && route_->server != (*route)->server;
       route_ = std::move(*route);
       create_backend();
-      const bool is_pipelined =
-          next_request != nullptr && is_new_owner && backend_->pipeline_request(*next_request);
-      first_request.pipelining_epoch = is_pipelined ? route_->epoch : Epoch{};
+      const bool has_next_request = next_request != nullptr && is_new_owner;
+      const bool is_pipelined = has_next_request && backend_->pipeline_request(*next_request);
+      first_request.pipelining_epoch = has_next_request ? route_->epoch : Epoch{};
       const Response response = run_on_backend(first_request, channel);
       if (response.completion != Completion::kAnswered || response.error_code != 0) {
         destroy_backend();
