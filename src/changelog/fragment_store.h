@@ -93,8 +93,8 @@ class FragmentStore {
   using FileMap = std::map<StagingId, FragmentFile>;
 
   std::string get_path(StagingId staging) const;
-  // Requires: `mutex_`. Returns null if there is none.
-  const FragmentFile* find_file(StagingId staging) const;
+  // Returns null if there is none.
+  const FragmentFile* find_file(StagingId staging) const TDB_REQUIRES(mutex_);
   // Blocks.
   Result<void> write_file(StagingId staging, const std::vector<Block>& blocks);
 

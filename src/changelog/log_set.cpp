@@ -163,7 +163,7 @@ RemovedHistory LogSet::apply_retention(const RetentionPolicy& policy) {
   const auto is_removable = [&](const Segment& segment) {
     return segment.last_sequence <= last_removable;
   };
-  const auto exceeds_limit = [&](DatabaseId database, const DatabaseLog& log) {
+  const auto exceeds_limit = [&](DatabaseId database, const DatabaseLog& log) TDB_REQUIRES(mutex_) {
     const std::uint64_t byte_count = get_log_bytes(database, log);
     const Segment& first = log.get_segments().front();
     return byte_count > policy.max_database_bytes ||

@@ -145,13 +145,13 @@ class LogSet {
   std::string get_path(DatabaseId database, const Segment& segment) const;
   Result<void> decode_manifest(std::string_view manifest) TDB_REQUIRES(mutex_);
   Result<void> write_segments(const LogFlush& flush);
-  // These require `mutex_`.
   void recount_totals() TDB_REQUIRES(mutex_);
   void set_pending_file_count(std::int64_t count) TDB_REQUIRES(mutex_);
   void expire_first_segment(DatabaseId database, Sequence recent_after, RemovedHistory& removed)
       TDB_REQUIRES(mutex_);
-  std::uint64_t get_log_bytes(DatabaseId database, const DatabaseLog& log) const;
-  Error make_removed_error(DatabaseId database, const DatabaseLog& log) const;
+  std::uint64_t get_log_bytes(DatabaseId database, const DatabaseLog& log) const
+      TDB_REQUIRES(mutex_);
+  Error make_removed_error(DatabaseId database, const DatabaseLog& log) const TDB_REQUIRES(mutex_);
 
   Runtime& runtime_;
   FileSystem& file_system_;

@@ -49,11 +49,12 @@ class MissingFiles {
   std::atomic<std::uint64_t> byte_count_ = 0;
   std::atomic<TimePoint> progress_time_ = TimePoint::min();
 
-  mutable Mutex mutex_;  // Guards the members below.
+  mutable Mutex mutex_;
   mutable ConditionVariable changed_;
-  mutable std::size_t waiter_count_ = 0;
-  mutable std::vector<std::string> unclaimed_names_;  // The last one is next. May have duplicates.
-  std::map<std::string, Entry> entries_;
+  mutable std::size_t waiter_count_ TDB_GUARDED_BY(mutex_) = 0;
+  mutable std::vector<std::string> unclaimed_names_
+      TDB_GUARDED_BY(mutex_);  // The last one is next. May have duplicates.
+  std::map<std::string, Entry> entries_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::changelog

@@ -35,7 +35,7 @@ class Batcher {
     queue_.push_back(&waiter);
     while (!waiter.is_done) {
       if (!waiter.is_taken && !is_collecting_ && running_count_ < max_running_count_) {
-        execute_batch(lock);
+        execute_batch();
       } else {
         changed_.wait(lock);
       }
@@ -52,12 +52,12 @@ class Batcher {
     Result<void> result;
   };
 
-  void execute_batch(std::unique_lock<SpinLock>& lock) {
+  void execute_batch() TDB_REQUIRES(lock_) {
     // One event, such as a lost peer, wakes many callers at once.
     is_collecting_ = true;
-    lock.unlock();
+    lock_.unlock();
     get_current_task().yield();
-    lock.lock();
+    lock_.lock();
     is_collecting_ = false;
     if (queue_.empty()) {
       return;
@@ -74,9 +74,9 @@ class Batcher {
     if (++running_count_ < max_running_count_ && !queue_.empty()) {
       changed_.notify_all();
     }
-    lock.unlock();
+    lock_.unlock();
     const Result<void> result = executor_(requests);
-    lock.lock();
+    lock_.lock();
     --running_count_;
     finish_waiters(waiters, result);
     if (!result.ok()) {

@@ -58,7 +58,6 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   void send_receipt(std::uint64_t received_bytes);
   Result<void> handle_frame(FrameType type, std::uint64_t stream_id, std::string payload,
                             OpenHandler on_open);
-  // These require `mutex_`.
   void queue_frame(FrameType type, std::uint64_t stream_id, std::string_view payload)
       TDB_REQUIRES(mutex_);
   void fail_streams(const Error& cause) TDB_REQUIRES(mutex_);

@@ -89,7 +89,6 @@ class Wal {
   };
 
   void run_writer();
-  // Requires: `lock_`.
   void wait_for_entries() TDB_REQUIRES(lock_);
   // Also empties `batch_` for reuse.
   void notify_durable(std::uint64_t batch_number);

@@ -37,7 +37,6 @@ class RequestWorkers {
     Event granted;
   };
 
-  // These require `lock_`.
   bool try_grant_slot(AccountUsage& account) TDB_REQUIRES(lock_);
   bool wake_next_waiter() TDB_REQUIRES(lock_);
 

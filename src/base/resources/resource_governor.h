@@ -72,7 +72,6 @@ class ResourceGovernor {
   void run_monitor();
   void update_memory_budget();
   void evict_largest_session(TimePoint now);
-  // These two require `mutex_`.
   bool is_eviction_pending(TimePoint now) TDB_REQUIRES(mutex_);
   SessionMeter* find_largest_session() const TDB_REQUIRES(mutex_);
   void update_rates(TimePoint now, Duration interval);

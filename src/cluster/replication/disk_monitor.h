@@ -58,10 +58,11 @@ class DiskMonitor {
   DiskClassifier classifier_;
   txn::StoreStatistics previous_statistics_;
 
-  mutable SpinLock lock_;            // Guards the members below.
-  std::deque<Duration> sync_times_;  // Of the last few samples, newest first; 0 without a write.
-  std::string problem_;
-  std::map<std::string, Peer> peers_;
+  mutable SpinLock lock_;
+  std::deque<Duration> sync_times_
+      TDB_GUARDED_BY(lock_);  // Of the last few samples, newest first; 0 without a write.
+  std::string problem_ TDB_GUARDED_BY(lock_);
+  std::map<std::string, Peer> peers_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::cluster

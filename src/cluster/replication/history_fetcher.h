@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "base/sync.h"
 #include "cluster/replication/history_fetch.h"
 
 namespace tenantdb::cluster {
@@ -32,7 +33,7 @@ class HistoryFetcher {
   Semaphore stream_permits_;
   Event stopped_;
   Mutex mutex_;
-  std::map<txn::CopyKey, std::shared_ptr<HistoryFetch>> fetches_;  // Guarded by `mutex_`.
+  std::map<txn::CopyKey, std::shared_ptr<HistoryFetch>> fetches_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

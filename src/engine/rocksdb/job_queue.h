@@ -51,7 +51,6 @@ class JobQueue final : public rocksdb::EnvWrapper {
     bool is_compaction;
   };
 
-  // Requires: `lock_`.
   void spawn_runner_if_needed() TDB_REQUIRES(lock_);
   std::optional<Job> peek_job();
   void run_first_job();

@@ -127,14 +127,12 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
 
   std::shared_ptr<const Ingestion> get_ingestion() const;
 
-  // These require `flush_mutex_`.
   Result<void> flush_locked(AccountContents* contents = nullptr) TDB_REQUIRES(flush_mutex_);
-  Result<void> complete_ingestion_locked();
+  Result<void> complete_ingestion_locked() TDB_REQUIRES(flush_mutex_);
   Result<void> write_flush(const CapturedFlush& flush) TDB_REQUIRES(flush_mutex_);
   Result<void> write_logs(changelog::LogFlush log_flush) TDB_REQUIRES(flush_mutex_);
-  void remove_unlisted_files();
+  void remove_unlisted_files() TDB_REQUIRES(flush_mutex_);
 
-  // These require `mutex_`.
   Result<void> apply_to_state(std::string_view records) TDB_REQUIRES(mutex_);
   // `files` may be null.
   Head publish_state(std::string_view records, std::unique_ptr<engine::PreparedFiles> files)

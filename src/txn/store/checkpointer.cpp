@@ -106,12 +106,13 @@ Result<std::vector<CopyImage>> Checkpointer::checkpoint_copies() {
                   .turn_count = std::max<std::size_t>(work_count, 1)};
 
   std::vector<Result<CopyImage>> results(copies.size(), Error{ErrorCode::kCancelled, "stopping"});
-  run_in_parallel(context_.runtime, copies.size(), kConcurrency, [&](std::size_t index) {
-    wait_for_turn(pace, turns[index]);
-    if (!context_.is_stopping && !copies[index]->get_log().is_deleted()) {
-      results[index] = copies[index]->get_checkpointer().run();
-    }
-  });
+  run_in_parallel(context_.runtime, copies.size(), kConcurrency,
+                  [&](std::size_t index) TDB_REQUIRES(mutex_) {
+                    wait_for_turn(pace, turns[index]);
+                    if (!context_.is_stopping && !copies[index]->get_log().is_deleted()) {
+                      results[index] = copies[index]->get_checkpointer().run();
+                    }
+                  });
 
   std::vector<CopyImage> images;
   for (std::size_t index = 0; index < copies.size(); ++index) {

@@ -31,12 +31,11 @@ class Checkpointer {
     std::size_t turn_count = 0;
   };
 
-  // These require `mutex_`.
   bool is_due() TDB_REQUIRES(mutex_);
   Result<void> run() TDB_REQUIRES(mutex_);
-  Result<std::vector<CopyImage>> checkpoint_copies();
-  void wait_for_turn(const Pace& pace, std::size_t turn) const;
-  void divide_log_budget();
+  Result<std::vector<CopyImage>> checkpoint_copies() TDB_REQUIRES(mutex_);
+  void wait_for_turn(const Pace& pace, std::size_t turn) const TDB_REQUIRES(mutex_);
+  void divide_log_budget() TDB_REQUIRES(mutex_);
 
   bool is_disk_short() const;
 

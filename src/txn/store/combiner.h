@@ -35,7 +35,7 @@ class Combiner {
     is_running_ = true;
     for (std::size_t count = 0; !entry.is_done || (!queue_.empty() && count < kMaxBatchCount);
          ++count) {
-      run_batch(lock, processor);
+      run_batch(processor);
     }
     // A new submitter that arrives before this waiter runs takes over, so the queue never idles.
     is_running_ = false;
@@ -55,12 +55,12 @@ class Combiner {
     WaitQueue waiter;
   };
 
-  void run_batch(std::unique_lock<SpinLock>& lock, Processor processor) {
+  void run_batch(Processor processor) TDB_REQUIRES(lock_) {
     absl::InlinedVector<Request*, kMaxBatchSize> requests;
     for (std::size_t index = 0; index < std::min(queue_.size(), kMaxBatchSize); ++index) {
       requests.push_back(&queue_[index]->request);
     }
-    lock.unlock();
+    lock_.unlock();
     processor(requests);
     {
       const WakeBatch wake_batch;
@@ -70,7 +70,7 @@ class Combiner {
         queue_.front()->waiter.wake_one();
       }
     }
-    lock.lock();
+    lock_.lock();
   }
 
   SpinLock lock_;

@@ -71,7 +71,6 @@ class ReceiptIndex {
     std::vector<std::pair<Sequence, TransactionId>> last_lost_ids;
   };
 
-  // Both require `mutex_`.
   Result<void> extend_range(Sequence after, Sequence through) TDB_REQUIRES(mutex_);
   Result<void> add_receipt(Sequence sequence, std::string_view receipt) TDB_REQUIRES(mutex_);
 
