@@ -25,7 +25,7 @@ groups:
       - alert: TenantdbDiskDegraded
         expr: tenantdb_disk_degraded > 0
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} gives up accounts: its disk is slow or full"}
+        annotations: {summary: "{{ $labels.instance }} gives up accounts: its disk is degraded"}
       - alert: TenantdbCopyQuarantined
         expr: tenantdb_copies_quarantined > 0
         labels: {severity: critical}

@@ -92,6 +92,7 @@ struct StoreStatistics {
   Duration wal_write_delay{};
   std::uint64_t wal_bytes_since_checkpoint = 0;
   std::uint64_t checkpoint_count = 0;
+  std::uint64_t write_error_count = 0;  // Flushes and checkpoints that an I/O error has failed.
   std::uint64_t log_bytes = 0;
   std::uint64_t log_bytes_removed_early = 0;  // Before StoreOptions::log_min_age.
   std::uint64_t pinned_bytes = 0;

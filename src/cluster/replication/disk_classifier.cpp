@@ -9,12 +9,25 @@ constexpr int kSlowdownFactor = 8;
 constexpr int kSlowSampleCount = 8;
 constexpr int kRecoverySampleCount = 30;
 constexpr int kFullSampleCount = 4;
+constexpr int kErrorSampleCount = 3;
+// Spans three checkpoints.
+constexpr int kMaxSamplesBetweenErrors = 100;
 // A full disk has recovered once this fraction of it is usable.
 constexpr std::uint64_t kRecoveryDivisor = 50;
 
 }  // namespace
 
+bool DiskClassifier::is_failing() const {
+  return error_sample_count_ >= kErrorSampleCount;
+}
+
 void DiskClassifier::add_sample(DiskSample sample) {
+  if (sample.has_write_error) {
+    ++error_sample_count_;
+    samples_since_error_ = 0;
+  } else if (error_sample_count_ > 0 && ++samples_since_error_ == kMaxSamplesBetweenErrors) {
+    error_sample_count_ = 0;
+  }
   full_sample_count_ =
       sample.usable_bytes == 0 ? std::min(kFullSampleCount, full_sample_count_ + 1) : 0;
   is_full_ = is_full_ ? sample.usable_bytes <= sample.total_bytes / kRecoveryDivisor

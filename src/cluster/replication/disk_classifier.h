@@ -15,6 +15,7 @@ struct DiskSample {
   std::vector<Duration> peer_sync_times;  // Of the peers that have written recently.
   std::uint64_t usable_bytes = 0;
   std::uint64_t total_bytes = 0;
+  bool has_write_error = false;
 };
 
 class DiskClassifier {
@@ -25,6 +26,8 @@ class DiskClassifier {
 
   // For many samples, syncs have taken `slow_sync_time` and far longer than those of most peers.
   bool is_slow() const { return is_slow_; }
+  // Several samples have had write errors, without a long gap between them.
+  bool is_failing() const;
   bool is_full() const { return is_full_; }
 
  private:
@@ -33,6 +36,8 @@ class DiskClassifier {
   const Duration slow_sync_time_;
   bool is_slow_ = false;
   int contrary_sample_count_ = 0;  // Against `is_slow_`, less twice those for it.
+  int error_sample_count_ = 0;
+  int samples_since_error_ = 0;
   bool is_full_ = false;
   int full_sample_count_ = 0;  // Consecutive.
 };

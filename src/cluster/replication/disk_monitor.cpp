@@ -30,9 +30,12 @@ DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, txn::Store& 
 
 void DiskMonitor::take_sample() {
   const txn::StoreStatistics statistics = store_.get_statistics();
+  const bool has_write_error =
+      statistics.write_error_count > previous_statistics_.write_error_count;
   DiskSample sample{.sync_time = measure_sync_time(statistics),
                     .usable_bytes = statistics.disk_usable_bytes,
-                    .total_bytes = statistics.disk_total_bytes};
+                    .total_bytes = statistics.disk_total_bytes,
+                    .has_write_error = has_write_error};
   std::unique_lock lock(lock_);
   sync_times_.push_front(sample.sync_time.value_or(Duration::zero()));
   sync_times_.resize(kRecentSampleCount);
@@ -48,6 +51,8 @@ void DiskMonitor::take_sample() {
   std::string problem;
   if (classifier_.is_full()) {
     problem = fmt::format("the disk is full: usable_bytes={}", statistics.disk_usable_bytes);
+  } else if (classifier_.is_failing()) {
+    problem = fmt::format("writes to the disk fail: error_count={}", statistics.write_error_count);
   } else if (classifier_.is_slow()) {
     problem = fmt::format("the disk is slower than those of its peers: sync_ms={:.0f}",
                           to_milliseconds(get_peak_sync_time()));

@@ -14,8 +14,8 @@
 
 namespace tenantdb::cluster {
 
-// Knows whether this server's disk and those of its peers are degraded, which means slow or full.
-// Each server classifies its own, and heartbeats carry the results. Thread-safe.
+// Knows whether this server's disk and those of its peers are degraded, which means slow, failing
+// or full. Each server classifies its own, and heartbeats carry the results. Thread-safe.
 class DiskMonitor {
  public:
   // `on_change` is called when a disk degrades or recovers, and must not suspend.

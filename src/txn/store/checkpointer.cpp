@@ -33,6 +33,7 @@ void Checkpointer::run_if_due() {
   }
   if (const Result<void> result = run(); !result.ok() && !context_.is_stopping) {
     TDB_PROBE("checkpoint.failed");
+    context_.write_error_count += result.has_error(ErrorCode::kIoError) ? 1 : 0;
     log_warning("checkpoint failed, will retry: {}", result.error().message);
     retry_time_ = context_.runtime.now() + kRetryInterval;
   }

@@ -208,7 +208,9 @@ Result<void> StorageManager::flush() {
   }
   const changelog::RetentionPolicy policy = retention_.compute_policy();
   const Sequence flushed = storage->get_summary().flushed.sequence;
-  TDB_TRY(report_corruption(storage->flush(policy)));
+  const Result<void> result = report_corruption(storage->flush(policy));
+  context_.write_error_count += result.has_error(ErrorCode::kIoError) ? 1 : 0;
+  TDB_TRY(result);
   retention_.mark_applied(policy, flushed, storage->get_summary());
   return {};
 }

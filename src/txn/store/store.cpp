@@ -110,6 +110,7 @@ class LocalStore final : public Store {
         .wal_write_delay = get_wal_write_delay(),
         .wal_bytes_since_checkpoint = disk_budget_->get_wal_bytes_since_checkpoint(),
         .checkpoint_count = checkpointer_->get_checkpoint_count(),
+        .write_error_count = context_->write_error_count,
         .log_bytes_removed_early = context_->log_bytes_removed_early,
         .disk_total_bytes = disk_budget_->get_total_bytes(),
         .disk_reserved_bytes = disk_budget_->get_reserved_bytes(),

@@ -29,6 +29,7 @@ struct StoreContext {
   TaskGroup& tasks;
   std::function<void(CopyKey)> on_damage;
   std::atomic<bool> is_stopping = false;
+  std::atomic<std::uint64_t> write_error_count = 0;  // See StoreStatistics.
   // What each account may retain so that all of them stay within the change log budget.
   std::atomic<std::uint64_t> max_account_log_bytes = std::numeric_limits<std::uint64_t>::max();
   std::atomic<std::uint64_t> log_bytes_removed_early = 0;

@@ -225,6 +225,17 @@ TEST(FailoverTest, AccountLeavesAFullDisk) {
   });
 }
 
+TEST(FailoverTest, AccountLeavesADiskThatFailsItsCheckpoints) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    Writer writer(cluster, "shop", 500ms);
+    cluster.get_machine("s0").get_disk().break_files("/checkpoint", "");
+    expect_evacuation(cluster, "s0", 100s);
+    EXPECT_THAT(get_disk_problem(cluster, "s0"), testing::HasSubstr("writes to the disk fail"));
+    EXPECT_EQ(writer.get_error_count(), 0);
+  });
+}
+
 TEST(FailoverTest, NeitherABriefNorAFleetWideSlowdownChangesThePlacement) {
   ScriptedCluster::run(make_fixed_sync_scenario(3), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
