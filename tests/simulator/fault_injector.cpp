@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/directory/membership.h"
 #include "simulator/directory_rebuild.h"
 
 namespace tenantdb::simulator {
@@ -326,8 +327,15 @@ void FaultInjector::lose_directory() {
     }
     while (world_.directory.has_lost_data()) {
       world_.root.sleep_for(draw_outage());
-      std::ignore =
-          rebuild_directory(world_.root, world_.fabric, world_.directory, world_.machines);
+      if (const auto plan =
+              rebuild_directory(world_.root, world_.fabric, world_.directory, world_.machines);
+          plan.ok()) {
+        for (const cluster::RebuildProblem& warning : plan->warnings) {
+          if (warning.reason.starts_with("another account has had this name")) {
+            reused_names_.insert(warning.account_name);
+          }
+        }
+      }
     }
   });
 }
@@ -354,7 +362,26 @@ void FaultInjector::verify_all_copies() {
   world_.root.sleep_for(1s);
 }
 
+// A name is free while all servers of its account miss a rebuild. If it is then used again, the
+// next rebuild reports that, and an operator has to remove one of the two accounts.
+void FaultInjector::discard_displaced_accounts() {
+  for (const std::string& name : reused_names_) {
+    TDB_PROBE("fault.name_reused");
+    for (Machine& machine : world_.machines) {
+      machine.clear_trigger();
+      machine.kill(1ms);
+      for (bool is_done = false; !is_done; world_.root.sleep_for(100ms)) {
+        machine.call("discard", [&](Server& server) {
+          is_done =
+              server.node->get_membership().discard_copies(name).has_error(ErrorCode::kNotFound);
+        });
+      }
+    }
+  }
+}
+
 void FaultInjector::undo_faults() {
+  discard_displaced_accounts();
   if (has_damaged_file_) {
     verify_all_copies();
   }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/task_group.h"
 #include "simulator/workload/clients.h"
@@ -43,6 +44,7 @@ class FaultInjector {
   void lose_directory();
   void damage_file(Machine& machine);
   void verify_all_copies();
+  void discard_displaced_accounts();
   void undo_faults();
 
   World& world_;
@@ -50,6 +52,7 @@ class FaultInjector {
   Clients& clients_;
   std::map<std::string, std::unique_ptr<Disk>> old_images_;  // By machine name.
   bool has_damaged_file_ = false;
+  std::set<std::string> reused_names_;  // As rebuilds have reported them.
   TaskGroup tasks_;
 };
 

@@ -266,6 +266,14 @@ void add_accounts(const std::map<AccountId, Evidence>& accounts, const Fleet& fl
       decision.record.is_undecided = true;
       decision.undecided_reason = "several accounts have had this name";
     }
+    for (std::size_t index = 1; index < decisions.size(); ++index) {
+      for (const SurveyedCopy* copy : accounts.at(decisions[index].record.id).copies) {
+        plan.warnings.push_back(
+            {name,
+             fmt::format("another account has had this name, and its copy is set aside: server={}",
+                         copy->location.server)});
+      }
+    }
     if (decision.record.is_undecided) {
       plan.undecided_accounts.push_back({name, decision.undecided_reason});
     } else if (const Evidence& evidence = accounts.at(decision.record.id);

@@ -102,6 +102,15 @@ TEST_F(RebuildPlanTest, DamagedCopyWithLaterCommitsLeavesItUndecided) {
   EXPECT_THAT(decide_owner(true), HasSubstr("conflict"));
 }
 
+TEST_F(RebuildPlanTest, LaterOfTwoAccountsKeepsTheirNameAndTheOtherIsReported) {
+  add_copy("a", make_record(2, "a"), 2, 100);
+  SurveyedCopy& later = add_copy("b", make_record(9, "b"), 1, 1);
+  later.account_id = later.label.record->id = AccountId{8};
+  EXPECT_EQ(decide_owner(true), "b");
+  EXPECT_TRUE(plan_.contents.dropped_accounts.empty());
+  EXPECT_THAT(plan_.warnings.at(0).reason, HasSubstr("set aside: server=a"));
+}
+
 TEST_F(RebuildPlanTest, DropHoldsUnlessAnOperatorHasRecoveredTheAccountSince) {
   previous_.accounts["shop"] = make_record(2, "a");
   add_server("b").dropped_accounts[kId] = Generation{0};
