@@ -17,6 +17,7 @@ from driver.comparisons import (
 from driver.cpus import ALL_CPUS, CpuPlan
 from driver.failover import measure_failover
 from driver.failures import measure_idle_cost, measure_restart
+from driver.heavy_account import CASES, measure_heavy_account
 from driver.moves import measure_drain, measure_moves
 from driver.options import Figures, Options, Results
 from driver.replays import measure_replays
@@ -39,6 +40,7 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "idle": measure_idle_cost,
     "abusive-tenant": measure_abusive_tenant,
 }
+HEAVY_ACCOUNT = "heavy-account"
 REMOTE_BENCHMARKS = {"move": measure_remote_moves, "drain": measure_remote_drain}
 
 
@@ -47,12 +49,15 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
-    add("benchmarks", nargs="+", choices=[*PREPARATIONS, *CLUSTER_BENCHMARKS])
+    add("benchmarks", nargs="+", choices=[*PREPARATIONS, *CLUSTER_BENCHMARKS, HEAVY_ACCOUNT])
     add("--systems", nargs="+", choices=["tenantdb", "mariadb", "mariadb-thread-pool"],
         default=["tenantdb", "mariadb"], help="the systems to compare")
     add("--mysqld", default="", metavar="PATH", help="also compare with this MySQL server")
     add("--loads", nargs="*", choices=STANDARD_LOADS, default=list(STANDARD_LOADS),
         help="the loads of `standard` and `larger-than-memory`")
+    add("--heavy-loads", nargs="+", choices=CASES, default=CASES,
+        help="the loads of `heavy-account`")
+    add("--heavy-scale", type=float, default=1, help="factor for the sizes of those loads")
     add("--rates", nargs="+", type=int, default=[], help="further open-loop loads, in commits/s")
     add("--sync-delay-ms", type=float, default=0, help="added to every sync in comparisons")
     add("--round-trip-ms", type=float, default=0,
@@ -91,6 +96,8 @@ def parse_arguments() -> argparse.Namespace:
 def run_benchmark(name: str, options: Options, cluster_directory: Path | None) -> Results:
     if cluster_directory:
         return {"tenantdb": [REMOTE_BENCHMARKS[name](options, cluster_directory)]}
+    if name == HEAVY_ACCOUNT:
+        return measure_heavy_account(options)
     if name in PREPARATIONS:
         return compare_systems(PREPARATIONS[name], options)
     return {"tenantdb": [CLUSTER_BENCHMARKS[name](options) for _ in range(options.repeat_count)]}
@@ -134,6 +141,7 @@ def main() -> None:
                 mover_workload=arguments.mover_workload,
                 active_database_count=arguments.active_databases,
                 report_path=arguments.report, loads=arguments.loads, rates=arguments.rates,
+                heavy_loads=arguments.heavy_loads, heavy_scale=arguments.heavy_scale,
                 sync_delay_ms=arguments.sync_delay_ms, mysqld_path=arguments.mysqld,
             ), arguments.cluster)
         if arguments.json:

@@ -7,7 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from typing import Callable, Iterator
+from typing import Any, Callable, Iterator
 
 import pymysql
 
@@ -86,8 +86,8 @@ def make_workloads() -> dict[str, Workload]:
     }
 
 
-def connect_account(port: int, account_name: str) -> Connection:
-    return open_connection(port, account_name, PASSWORD, f"{account_name}_d0")
+def connect_account(port: int, account_name: str, **options: Any) -> Connection:
+    return open_connection(port, account_name, PASSWORD, f"{account_name}_d0", **options)
 
 
 @contextmanager

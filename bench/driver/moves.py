@@ -51,15 +51,19 @@ def make_neighbour_group(options: Options, port: int) -> Group:
     )
 
 
-def run_moves(options: Options, cluster_directory: Path, neighbours: Group, mover: Group) -> Any:
-    """Returns the load generator's report."""
-    # The operator's command would delay the clients on its CPU by whole scheduler ticks.
-    command_cpu, *client_cpus = options.environment.cpu_plan.get_client_cpus()
-    move_command = shlex.join([
+def make_move_command(cluster_directory: Path, command_cpu: int) -> str:
+    return shlex.join([
         "taskset", "--cpu-list", str(command_cpu),
         sys.executable, "-S", str(REPOSITORY / "bench/move_account.py"), "mover0",
         *make_command("--cluster", cluster_directory),
     ])
+
+
+def run_moves(options: Options, cluster_directory: Path, neighbours: Group, mover: Group) -> Any:
+    """Returns the load generator's report."""
+    # The operator's command would delay the clients on its CPU by whole scheduler ticks.
+    command_cpu, *client_cpus = options.environment.cpu_plan.get_client_cpus()
+    move_command = make_move_command(cluster_directory, command_cpu)
     report = options.run_load(
         neighbours, mover, event_commands=[move_command], event_count=options.move_count,
         duration=0, timeline_step=0.005 if options.report_path else 0, cpus=client_cpus,

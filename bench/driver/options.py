@@ -34,6 +34,8 @@ class Options:
     active_database_count: int
     report_path: str
     loads: list[str]
+    heavy_loads: list[str]
+    heavy_scale: float
     rates: list[int]
     sync_delay_ms: float
     mysqld_path: str

@@ -147,6 +147,7 @@ class TunedPeer(System):
             "--max-connections=5000", "--thread-cache-size=1024", "--back-log=4096",
             f"--open-files-limit={descriptor_limit}", "--table-definition-cache=20000",
             "--innodb-open-files=12000", "--max-prepared-stmt-count=1000000",
+            "--max-allowed-packet=256M",
         ]
         if use_thread_pool:
             options += [
