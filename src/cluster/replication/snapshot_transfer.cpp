@@ -50,6 +50,19 @@ Result<void> sync_files(Runtime& runtime, const std::vector<std::unique_ptr<File
   });
 }
 
+// An error that remains is taken for a bad sector.
+Result<std::size_t> read_with_retries(Runtime& runtime, File& file, std::uint64_t offset,
+                                      std::span<char> buffer) {
+  constexpr Duration kMaxRetryDelay = 200ms;
+  Result<std::size_t> result = file.read_at(offset, buffer);
+  for (Duration delay = 1ms; result.has_error(ErrorCode::kIoError) && delay < kMaxRetryDelay;
+       delay *= 2) {
+    runtime.sleep_for(delay);
+    result = file.read_at(offset, buffer);
+  }
+  return result;
+}
+
 // The replica's error, if it has sent one, says more than that of a failed send.
 Result<void> send_to_replica(net::RpcStream& stream, std::string_view message, TimePoint deadline) {
   const Result<void> result = stream.send(message, deadline);
@@ -159,7 +172,8 @@ Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const wire::Fi
   for (std::uint64_t sent_bytes = 0; sent_bytes < range.size(); sent_bytes += chunk.size()) {
     chunk.resize(std::min(kChunkBytes, range.size() - sent_bytes));
     context_.transfers.pace_transfer(chunk.size());
-    Result<std::size_t> read = file->read_at(range.offset() + sent_bytes, chunk);
+    Result<std::size_t> read =
+        read_with_retries(runtime, *file, range.offset() + sent_bytes, chunk);
     // The installation finds the zeros, and decides whether the copy is of use without those bytes.
     if (read.has_error(ErrorCode::kIoError) && range.name().starts_with("log/")) {
       std::ranges::fill(chunk, '\0');
