@@ -43,6 +43,9 @@ had missed a rebuild registered as rolled back, and a crash before it cleared th
 recovery. And servers that lost power just after a rebuild forgot its generation, so the next rebuild reused the
 number, and a gateway ignored its records. A survey now reserves the next generation on the disk.
 
+A third showed in one of 1,368 further seeds. After a takeover with one copy, the new owner retired the former one as a
+candidate, which synced no label, and the account stayed undecided. Retiring any former member now syncs it.
+
 ## Empty starts and duplicate names
 
 Refusing every new disk would have made each disk replacement manual. Accepting it is harmless once a

@@ -132,7 +132,7 @@ DEFECTS = [
         "if (dependency_ > shared_.engine.get_published_sequence() &&", "if (false &&"),
     Defect(
         "publish_standby_before_label", "src/cluster/directory/local_records.cpp",
-        "if (!adds_standby && !retires_standby) {", "if (true) {"),
+        "if (!adds_standby && !retires_copy) {", "if (true) {"),
     Defect(
         "ignore_recovered_outcome", "src/mysql/owner/session_recovery.cpp",
         "if (history->last_outcome) {", "if (false) {", HISTORY_TEST),

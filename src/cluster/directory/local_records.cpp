@@ -61,10 +61,16 @@ void LocalRecords::observe_record(const AccountRecord& record) {
 Result<void> LocalRecords::prepare_write(const AccountRecord& before, const AccountRecord& after) {
   const bool adds_standby =
       after.standby && after.standby != before.standby && after.standby != before.owner;
-  // The retired copy's label may be the only one that names this copy as a member.
-  const bool retires_standby =
-      before.standby && std::ranges::count(get_copy_servers(after), before.standby->server) == 0;
-  if (!adds_standby && !retires_standby) {
+  // A former member's label may be the only one that names this copy as a member. The destination
+  // of a cancelled move is no former member.
+  const std::vector<std::string> servers = get_copy_servers(after);
+  const bool retires_copy =
+      std::ranges::any_of(get_copy_servers(before), [&](const std::string& server) {
+        const bool is_cancelled =
+            before.move && before.move->destination == server && !allows_handover(before);
+        return !is_cancelled && std::ranges::count(servers, server) == 0;
+      });
+  if (!adds_standby && !retires_copy) {
     return {};
   }
   const std::shared_ptr<txn::Account> copy = store_.find_copy({after.id, after.owner.copy_id});

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/directory/membership.h"
 #include "simulator/directory_rebuild.h"
 #include "simulator/tests/scripted_cluster.h"
 
@@ -74,6 +75,23 @@ TEST(RebuildTest, LabelsLeadToAnAbsentDestination) {
       EXPECT_EQ(cluster.count_missing_keys("shop", {"moved"}), 0);
     });
   }
+}
+
+TEST(RebuildTest, NewOwnerSavesItsLabelBeforeItRetiresTheFormerOwner) {
+  ScriptedCluster::run(make_scripted_scenario(1, 1), [](ScriptedCluster& cluster) {
+    cluster.get_machine("s0").call("script", [](Server& server) {
+      const txn::CopyKey key{AccountId{1}, CopyId{2}};
+      const auto copy = server.store->create_copy(key, {.metadata = "shop"}).value();
+      const cluster::AccountRecord after{.name = "shop",
+                                         .id = key.account,
+                                         .owner = {"s0", key.copy},
+                                         .revision = cluster::Revision{5}};
+      cluster::AccountRecord before = after;
+      before.candidates.push_back({"s1", CopyId{3}});
+      server.node->get_membership().get_local_records().prepare_write(before, after).value();
+      EXPECT_EQ(cluster::get_label(*copy).record, before);
+    });
+  });
 }
 
 TEST(RebuildTest, RunningPairCommitsThroughARebuildFromABackup) {
