@@ -12,6 +12,8 @@ namespace {
 // While a backlog is replayed, its progress is reported after this many commits.
 constexpr std::uint64_t kReportIntervalCommits = 256;
 constexpr Duration kSyncTimeout = 30s;
+// Well below the default of StoreOptions::idle_timeout.
+constexpr Duration kKeepOpenInterval = 5s;
 
 }  // namespace
 
@@ -78,6 +80,27 @@ void IncomingFeed::close() {
 std::optional<Sequence> IncomingFeed::get_current_sequence() const {
   const std::lock_guard guard(lock_);
   return current_sequence_;
+}
+
+void IncomingFeed::record_read() {
+  const TimePoint now = context_.runtime.now();
+  TimePoint open_time = next_open_time_;
+  if (now < open_time ||
+      !next_open_time_.compare_exchange_strong(open_time, now + kKeepOpenInterval)) {
+    return;
+  }
+  // A single visit to an idle account is not worth opening a second copy.
+  if (open_time + kKeepOpenInterval < now) {
+    return;
+  }
+  context_.tasks.spawn(
+      "keep copy open",
+      [self = shared_from_this()] {
+        if (const auto account = self->get_account(); account.ok()) {
+          std::ignore = (*account)->get_snapshot();
+        }
+      },
+      Placement::kBulkLoop);
 }
 
 void IncomingFeed::end_and_notify() {

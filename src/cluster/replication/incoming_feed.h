@@ -51,6 +51,10 @@ class IncomingFeed final : public Link::Endpoint,
   // committed record, and commits wait for it from then on if it is the standby's.
   std::optional<Sequence> get_current_sequence() const;
 
+  // The owner serves reads. That keeps the copy open, as commits do, so a takeover need not open
+  // it. Never suspends.
+  void record_read();
+
   // The handlers of the feed's bulk streams.
   Result<void> serve_catch_up(net::RpcStream& stream);
   Result<void> serve_files(net::RpcStream& stream);
@@ -82,6 +86,7 @@ class IncomingFeed final : public Link::Endpoint,
   const std::weak_ptr<Host> host_;
   std::atomic<bool> is_accepted_ = false;
   std::atomic<bool> is_closed_ = false;
+  std::atomic<TimePoint> next_open_time_ = TimePoint::min();
   Sequence reported_applied_{};  // Guarded by the account's lock.
 
   Mutex account_mutex_;

@@ -124,6 +124,7 @@ Result<void> ReplicaService::serve_confirmations(net::RpcStream& stream) {
     const auto feed = link ? link->get_link().find_endpoint(FeedId{message.feed_id()}) : nullptr;
     if (feed && static_cast<IncomingFeed&>(*feed).is_accepted()) {
       message.set_lease_ns(context_.options.read_lease.count());
+      static_cast<IncomingFeed&>(*feed).record_read();
     }
     TDB_TRY(send_message(stream, message));
   }

@@ -123,6 +123,27 @@ TEST(FailoverTest, TakeoverWaitsUntilTheOwnersReadLeaseHasEnded) {
   });
 }
 
+TEST(FailoverTest, StandbyStaysOpenWhileTheOwnerServesReads) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.insert_key("shop", "key").value();
+    const auto is_standby_open = [&] {
+      bool is_open = false;
+      cluster.get_machine("s1").call("script", [&](Server& server) {
+        is_open = server.store->get_statistics().open_count > 0;
+      });
+      return is_open;
+    };
+    for (int count = 0; count < 90; ++count) {
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"key"}), 0);
+      cluster.root.sleep_for(1s);
+    }
+    EXPECT_TRUE(is_standby_open());
+    cluster.root.sleep_for(90s);
+    EXPECT_FALSE(is_standby_open());
+  });
+}
+
 TEST(FailoverTest, PlannedStopCausesNoError) {
   ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
