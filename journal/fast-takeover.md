@@ -1,0 +1,68 @@
+# Fast takeover and partial failures
+
+## Problem
+
+A failover took 0.9 to 1.6 s, against targets of 100 ms after a crash and 500 ms after the loss of a machine. With
+[reads confirmed](read-confirmation.md), a takeover is safe at any moment, so detection only has to be quick and rarely
+wrong. It was wrong in several ways:
+
+| Fault | Behaviour |
+|---|---|
+| An owner's link flapped | It timed out its standbys while it was cut off, and removed them all when the link returned. |
+| One connection was reset | The standby was removed. |
+| A gateway was paused or lost | Its sessions kept their locks for 940 s. |
+| One keepalive probe was lost | `TCP_USER_TIMEOUT` of 3 s closed the connection. |
+| A disk took 400 ms for each sync, or was full | Nothing happened. |
+
+## Detection
+
+| Option | Judgement |
+|---|---|
+| Shorter timeouts | Makes each of the first two faults more frequent. |
+| Take over whenever the link closes | A reset connection would fail over every account. |
+| Ask third servers for their view | Needs a membership protocol, and the takeover needs etcd anyway. |
+| Read from etcd, then probe the peer on a new connection | Chosen. The read shows that this server's network works. A dead process refuses the probe within a round trip, and a new connection has no retransmission timer to wait for. |
+
+Timeouts count short waits instead of elapsed time, so that a server that was paused does not blame its peer.
+
+## Where the time went
+
+`bench/run failover-kill` and `failover-pause` at 6,000 to 8,000 commits/s, with all processes on one 8-core virtual
+machine. These are successive diagnostic runs, not alternating ones.
+
+| Step | Slowest client in each round, ms | Found |
+|---|---|---|
+| Kill, first version | 192, 197, 207, 631 | The sockets closed 139 to 183 ms after the signal: `do_exit` frees the memory before it closes files. |
+| A second process shares the address space | 46, 65, 135, 160, 187 | They close after 5 to 7 ms. In two rounds a probe loop that was already running waited for silence. |
+| A closed link triggers a probe at once | 49, 51, 64, 70, 70, 81, 82, 108 | |
+| Pause, first version | 563, 565, 577, 1,376 | The takeover came at 300 ms, but gateways were blocked in a 250 ms ping of the old owner. |
+| The ping does not block | 330, 347, 360, 362, 399 | |
+
+A thread with a private descriptor table could also report a crash early, but only to peers that connect to it. The
+second process needs no protocol, and helps gateways too.
+
+## Packet loss and saturation
+
+`bench/run packet-loss --scale 0.1` drops 5% of all packets, with 25 accounts at 2,000 commits/s.
+
+| Probe | Duration | Client errors | Failovers | Times that a link's standbys were removed | Time with one copy |
+|---|---|---|---|---|---|
+| One connection | 1 min | 0 | 0 | 2, both for an unanswered probe | 0.48% |
+| Five connections | 10 min | 0 | 0 | 7, all for a record unacknowledged for 1 s | 0.37% |
+
+The remaining removals follow repeated retransmission timeouts of the link's own connection, during which commits do
+wait. The slowest commit took 5.1 s. One standby judged its owner lost, and heard from it before its margin had passed.
+
+## Slow disks
+
+An absolute limit would move accounts in circles when all disks are slow, so a server compares its sync time with the
+recent peaks of its peers. Peaks, not means, so that a peer that is slow only now and then still counts against a move.
+A slow standby stays until its replacement is ready: removing it at once would restore the latency sooner, but with one
+copy. A cutover needs a sync on the source within 400 ms, so the slowest owners use a failover instead.
+
+## Mistakes
+
+- A handler returned `kTimeout`, which its peer took for the expiry of its own deadline, and retried without end. A
+  stream now reports that code as `kUnavailable`.
+- A snapshot sent zeros after one failed read of a change log. Seed 4688 showed that a transient error could so damage
+  the new copy's history. The read is now repeated for a quarter of a second.
