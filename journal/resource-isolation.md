@@ -56,3 +56,33 @@ A transfer was admitted at the same threshold as a commit, so fifty moves left t
 Transfers now leave a headroom. For inodes, a fixed share per account would let ten accounts take all.
 A share of what *remains* cannot. Change log files are created only at a flush, so the budget also counts
 the segments that have no file yet.
+
+## Measurements
+
+`bench/run abusive-tenant --seconds 4 --repeats 1 --mover-megabytes 100`, with 8 CPUs per server and two
+copies, in a 32-CPU virtual machine, shortly before `d44e665`. Each column is one run, and gives the
+neighbours' p99 as a multiple of theirs alone, which was 1.9–2.4 ms.
+
+| Beside | First run | Reserved row buffer, idle-priority abusers | Second, with one allocator arena for all workers | Second, with `SCHED_IDLE` workers | Arena and `SCHED_IDLE` | Neither, with a 32 GiB limit |
+|---|---|---|---|---|---|---|
+| Scans | 1.2 | | | | | |
+| Expensive rows | 1.2 | | | | | |
+| Wide results | 8.5 | 12 | 2.2 | 2.6 | 2.5 | 2.6 |
+| Slow readers | 2.1 | 1.7 | 1.0 | 1.6 | 2.0 | 1.5 |
+| Large texts | 3.4 | 2.9 | 2.1 | 2.8 | 2.7 | 4.4 |
+| Inserts | 3.2 | | | | | |
+| Ten accounts | 5.9 | 4.4 | 3.5 | 3.6 | 4.5 | 4.4 |
+
+Workloads that only compute meet the target of 2. Those that touch much new memory do not, and the cause
+is open. It is not the return of free pages at the limit, since the last column has none, nor the
+workers' priority. Page faults, which are slow in a virtual machine, are the next suspect.
+
+For wide results, every variant did better than the two runs without one. Single runs cannot show why,
+so neither change was kept. The shared arena is the one to measure again: it may spare the loops'
+arenas from being purged, although large texts lost a fifth of their throughput with it.
+
+A run with 4 CPUs through a gateway was spoilt by the host (p99 of 11.8 ms alone). Its moves took up to
+1.5 times as long, except beside inserts (2.1) and ten accounts (2.4).
+
+The cost to short statements was not timed alternately. In a profile of `autocommit` on two CPUs, the
+meters, the sampler and all clock reads take 1.8% of the loops' samples, and the ticker 0.7%.

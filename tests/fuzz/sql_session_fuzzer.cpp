@@ -2,6 +2,7 @@
 // fit its column's type, and after a commit every index must match its table. No input may
 // block the event loop or evade its memory limit.
 
+#include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 
 #include "base/system_runtime.h"
@@ -65,7 +66,11 @@ class CheckingSink final : public ResultSink {
 
 class SampleAccount final : private SessionHost {
  public:
-  SampleAccount() { spdlog::set_level(spdlog::level::err); }
+  SampleAccount() {
+    spdlog::set_level(spdlog::level::err);
+    // OpenSSL's exit handler then runs after this object's threads have freed their state.
+    OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CONFIG, nullptr);
+  }
 
   void run_input(std::string_view text) {
     if (account_ == nullptr) {
