@@ -197,14 +197,17 @@ def test_top_shows_each_accounts_resources(small_cluster):
 
     scanner, holder, writer = (create_blog(small_cluster) for _ in range(3))
     small_cluster.servers[0].restart()
-    with holder.connect() as idle, scanner.connect("d") as busy, ThreadPoolExecutor() as pool:
-        query_rows(idle, "SET @text = REPEAT('x', 30000000)")
-        assert get_first("--by", "memory")["account"] == holder.name
-        assert 30e6 <= get_first("--by", "memory")["memory_bytes"] < 64e6
+    with RawClient(small_cluster.servers[0].sql_port) as client:
+        client.log_in(holder.name, holder.password)
+        client.send_command(b"\x18" + client.prepare("SELECT ?") + b"\0\0" + bytes(15 * MIB))
+        client.run_command(b"\x0e")  # Long data has no reply, and a ping has.
+        first = get_first("--by", "memory")
+        assert first["account"] == holder.name and 15 * MIB <= first["memory_bytes"] < 16 * MIB
+    with scanner.connect("d") as busy, ThreadPoolExecutor() as pool:
         pool.submit(get_error_number, busy, EXPENSIVE_SCAN)
         try:
-            wait_until(lambda: get_first()["account"] == scanner.name)
-            assert get_first()["cpu_percent"] > 0 == get_first()["commits_per_second"]
+            wait_until(lambda: (top := get_first())["account"] == scanner.name
+                       and top["cpu_percent"] > 0 and top["commits_per_second"] == 0)
         finally:
             scanner.execute(f"KILL QUERY {busy.thread_id()}")
     writer.execute("UPDATE d.files SET body = UPPER(body)")
