@@ -45,7 +45,7 @@ struct ClusterOptions {
   Duration probe_timeout = 1s;
   // How long a fence waits for commits being sequenced before it is released and retried later.
   Duration fence_drain_timeout = 20ms;
-  // How long a move waits for transactions that are too large to carry, before it aborts them.
+  // How long fences give way to large commits, and to changes that have yet to be sent ahead.
   Duration large_transaction_timeout = 60s;
   // How long a fenced source waits for its own sync, and then for the destination's answer to the
   // hand-over, before it takes the account back.

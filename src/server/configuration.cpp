@@ -209,8 +209,7 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
   settings.add_duration("moves.stall_timeout", options.move_stall_timeout, 10ms,
                         "A move fails when its destination is unreachable for this long.");
   settings.add_duration("moves.large_transaction_timeout", options.large_transaction_timeout, 0s,
-                        "How long a move waits for a transaction that is too large to carry, "
-                        "before it rolls that back.");
+                        "How long a cutover gives way to large commits, before it restarts them.");
 }
 
 Result<void> check_endpoint(const std::string& section, const Endpoint& endpoint) {

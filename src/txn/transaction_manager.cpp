@@ -8,7 +8,8 @@
 #include "txn/replay_barrier.h"
 #include "txn/transaction/local_transaction.h"
 #include "txn/transaction/parked_transactions.h"
-#include "txn/transaction/transaction_transfer.h"
+#include "txn/transaction/transaction_exporter.h"
+#include "txn/transaction/transaction_importer.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -23,7 +24,7 @@ class LocalTransactionManager final : public TransactionManager,
         receipts_(dependencies.pipeline),
         replay_barrier_(runtime_),
         parked_(runtime_),
-        transfer_(shared_, parked_) {}
+        importer_(shared_, parked_) {}
 
   ~LocalTransactionManager() override { close(); }
 
@@ -80,9 +81,15 @@ class LocalTransactionManager final : public TransactionManager,
 
   Result<void> check_ownership() override { return shared_.pipeline.confirm_ownership(); }
 
-  AdvanceExport export_ahead(bool is_first) override { return transfer_.export_ahead(is_first); }
+  AdvanceExport export_ahead(bool is_first) override {
+    if (is_first) {
+      end_export();
+    }
+    return get_exporter().export_ahead();
+  }
+  void end_export() override { exporter_.reset(); }
   Result<void> import_ahead(std::string_view exported) override {
-    return transfer_.import_ahead(exported);
+    return importer_.import_ahead(exported);
   }
 
   Result<void> fence(TimePoint deadline) override { return shared_.gate.fence(deadline); }
@@ -92,11 +99,11 @@ class LocalTransactionManager final : public TransactionManager,
     if (!shared_.gate.is_fenced()) {
       return make_not_owner_error();
     }
-    return transfer_.export_transactions(get_catalog_version(), force);
+    return get_exporter().export_transactions(get_catalog_version(), force);
   }
 
   Result<void> import_transactions(std::string_view exported, Duration age) override {
-    TDB_TRY(transfer_.import_transactions(exported, age));
+    TDB_TRY(importer_.import_transactions(exported, age));
     replay_barrier_.note_hand_over();
     return {};
   }
@@ -123,6 +130,10 @@ class LocalTransactionManager final : public TransactionManager,
  private:
   std::uint64_t get_open_count() const { return shared_.open_count; }
 
+  TransactionExporter& get_exporter() {
+    return exporter_ ? *exporter_ : exporter_.emplace(shared_, parked_);
+  }
+
   std::unique_ptr<Transaction> hand_to_session(std::unique_ptr<LocalTransaction> transaction) {
     transaction->set_references(shared_from_this(), keep_alive_.lock());
     return transaction;
@@ -136,7 +147,8 @@ class LocalTransactionManager final : public TransactionManager,
   ReceiptIndex receipts_;
   ReplayBarrier replay_barrier_;
   alignas(64) ParkedTransactions parked_;
-  TransactionTransfer transfer_;
+  TransactionImporter importer_;
+  std::optional<TransactionExporter> exporter_;
 };
 
 }  // namespace

@@ -35,6 +35,7 @@ struct TransactionLimits {
   std::size_t lock_escalation_count = 50'000;
   // The flushed memtables that idle transactions' snapshots may keep in memory.
   std::size_t snapshot_memory_bytes = std::size_t{256} << 20;
+  // The changes of open transactions that a fence may send, if they have not been sent ahead.
   std::size_t max_export_bytes = std::size_t{32} << 20;
   // A carried transaction is rolled back unless it is resumed within this time of the fence, or of
   // the last extend_resume_timeout(). It bounds how long a dead gateway's locks stall others.
@@ -49,8 +50,11 @@ struct TransactionStatistics {
 
 // See TransactionManager::export_ahead().
 struct AdvanceExport {
+  // Without the header. An export shares a link with other accounts' commits.
+  static constexpr std::size_t kMaxBytes = std::size_t{256} << 10;
+
   std::string bytes;
-  bool is_complete = true;  // Otherwise it has reached its size limit.
+  bool is_complete = true;  // Otherwise further exports would leave less for the fence.
 };
 
 // See TransactionManager::find_session_history().
@@ -120,10 +124,12 @@ class TransactionManager {
   // See CommitPipeline::confirm_ownership().
   virtual Result<void> check_ownership() = 0;
 
-  // Serializes the transactions that are between two statements, without stopping any. Later
-  // exports only refer to those that have not changed, so the destination must import each export
-  // since the one with `is_first`. Suspends.
+  // Serializes the next part of the open transactions, or of their changes since earlier exports,
+  // without stopping any. The destination must import each export since the one with `is_first`.
+  // While exports are incomplete, large transactions are slowed to half their rate. Suspends.
   virtual AdvanceExport export_ahead(bool is_first) = 0;
+  // Frees what the exports keep for later ones. Call it when a move has ended.
+  virtual void end_export() = 0;
   // Keeps them for import_transactions(). kAborted if an earlier export is missing. Requires: the
   // engine has published all that the source had at the export, and no transaction has begun here.
   virtual Result<void> import_ahead(std::string_view exported) = 0;
@@ -134,10 +140,10 @@ class TransactionManager {
   virtual Result<void> fence(TimePoint deadline) = 0;
   // Lets the suspended statements continue; their clients notice only the delay.
   virtual void unfence() = 0;
-  // Serializes the counters and the open transactions, each as of the start of its current
-  // statement. A transaction that has spilled or exceeds `max_export_bytes` cannot be carried: the
-  // call fails with kResourceExhausted, or with `force` omits it, so that resume() gives kAborted.
-  // Requires: fenced.
+  // Serializes the counters and the rest of the open transactions, each as of the start of its
+  // current statement. If too much has not been sent ahead, the call fails with kResourceExhausted.
+  // With `force` it instead omits the transactions beyond `max_export_bytes`, so that resume()
+  // gives kAborted. Requires: fenced.
   virtual Result<std::string> export_transactions(bool force) = 0;
   // Restores them with their locks, for resume(). `age` is the time since the export arrived.
   // Requires: the engine has published all that the source sequenced, and no transaction has begun

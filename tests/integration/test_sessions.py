@@ -50,21 +50,6 @@ def test_interrupted_statement_assigns_its_variables_once(account: Account) -> N
         assert query_rows(connection, "SELECT n, @n FROM t") == [(1, 2), (2, 2)]
 
 
-def test_move_rolls_back_only_a_spilled_transaction(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(server_count=2, settings={"moves.large_transaction_timeout": "200ms"})
-    account = cluster.create_account(server="s0")
-    account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, data LONGTEXT)")
-    with account.connect("d", autocommit=False) as small, account.connect("d") as spilled:
-        query_rows(small, "INSERT INTO t VALUES (1, REPEAT('x', 1000000))")
-        spilled.begin()
-        # The statement's text is too large for a replay.
-        query_rows(spilled, "INSERT INTO t VALUES (2, %s)", "x" * 9_000_000)
-        account.move_to("s1")
-        assert get_error_number(spilled, "COMMIT") == 1213
-        small.commit()
-    assert account.execute("SELECT id FROM d.t") == [(1,)]
-
-
 def test_failover_reports_lost_locks_once(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(server_count=2, gateway_count=1)
     account = cluster.create_account(server="s0")

@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kInitialBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
 constexpr int kMaxCopyFailures = 3;
-// This many probes may be added to send further open transactions ahead of the fence.
-constexpr int kMaxExtraProbeCount = 16;
 // A tail below this size is not what exhausts the pinned-bytes budget.
 constexpr std::uint64_t kMinAbortedTailBytes = std::uint64_t{1} << 20;
 
@@ -82,6 +80,7 @@ Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed) {
   has_converged_ = false;
   if (feed.refusal) {
     exported_feed_.reset();
+    partial_probe_count_ = 0;
     // A destination that is still replaying a backlog is making progress.
     const bool is_replaying = feed.applied > std::exchange(probed_applied_, feed.applied);
     if (is_replaying && feed.refusal->code == ErrorCode::kTimeout) {
@@ -91,11 +90,18 @@ Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed) {
     next_probe_time_ = now + options_.retry_interval;
     return Step::kWait;
   }
-  progress_time_ = now;
-  if (has_unexported_transactions_ && ++extra_probe_count_ <= kMaxExtraProbeCount) {
+  if (has_unexported_transactions_) {
+    // A refusal restarts the export, so a move that is always refused at one point must time out.
+    if (++partial_probe_count_ > max_partial_probe_count_) {
+      max_partial_probe_count_ = partial_probe_count_;
+      progress_time_ = now;
+      delay_reason_ = "sending open transactions";
+    }
     next_probe_time_ = now;
     return Step::kWait;
   }
+  progress_time_ = now;
+  partial_probe_count_ = max_partial_probe_count_ = 0;
   has_converged_ = fence_timer_.add_probe(now, *feed.probe_latency, feed.round_trip);
   next_probe_time_ = fence_timer_.get_next_probe_time();
   // A converged move that stays in this phase lacks only its destination's publication.

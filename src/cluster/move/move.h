@@ -36,7 +36,8 @@ class Move {
   Step choose_step(TimePoint now, const ReplicaView& destination, bool is_published);
   // Call it after each probe, with whether open transactions remain to be sent ahead.
   void record_probe(bool has_unexported_transactions);
-  // Counts a fence. Returns whether it may roll back transactions that are too large to carry.
+  // Counts a fence. Returns whether it may interrupt large transactions that have delayed earlier
+  // ones.
   bool record_fence(TimePoint now);
   void record_pause(Duration pause);
   // Counts a copy that had to be started over. Too many fail the move.
@@ -64,7 +65,9 @@ class Move {
   std::optional<FeedId> probed_feed_;    // It has an unanswered probe.
   std::optional<FeedId> exported_feed_;  // It has received every export ahead, and refused none.
   bool has_unexported_transactions_ = false;
-  int extra_probe_count_ = 0;
+  // Of probes in a row that have left open transactions to send.
+  std::uint64_t partial_probe_count_ = 0;
+  std::uint64_t max_partial_probe_count_ = 0;
   Sequence probed_applied_{};
   TimePoint next_probe_time_;
   TimePoint progress_time_;  // When a probe last passed, or probing began.

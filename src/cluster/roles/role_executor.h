@@ -95,6 +95,7 @@ class RoleExecutor {
   std::optional<Result<void>> command_result_;
 
   // These pass data from one action of a cutover to the next.
+  std::weak_ptr<txn::TransactionManager> probed_transactions_;
   std::shared_ptr<txn::TransactionManager> fenced_transactions_;
   std::string exported_transactions_;
   std::optional<ReceivedHandover> received_handover_;

@@ -22,6 +22,7 @@ Result<bool> RoleExecutor::send_probe(bool is_first) {
     context_.route_publisher.announce_move(record);
   }
   TDB_ASSIGN(const auto transactions, get_account().get_transactions());
+  probed_transactions_ = transactions;
   txn::AdvanceExport exported = transactions->export_ahead(is_first);
   replicas_->get_following_feed(record.move->destination).send_probe(std::move(exported.bytes));
   return !exported.is_complete;
@@ -69,6 +70,9 @@ void RoleExecutor::perform(const action::SendHandover& /*action*/) {
 }
 
 void RoleExecutor::perform(const action::ReportMoveEnd& action) {
+  if (const auto transactions = std::exchange(probed_transactions_, {}).lock()) {
+    transactions->end_export();
+  }
   const MoveStatus& status = action.status;
   context_.moves.update_move(status);
   log_info(

@@ -14,6 +14,8 @@ constexpr std::size_t kMaxSavepointCount = 10'000;
 constexpr std::size_t kMaxNamedLockCount = 10'000;
 constexpr std::uint64_t kMaxIdentifier = 0xfffffff0;
 constexpr std::uint64_t kMaxExactKeyCount = 32;
+// The ExportThrottle never delays a transaction with a smaller write set.
+constexpr WriteSet::Mark kMinThrottledBytes = AdvanceExport::kMaxBytes;
 
 bool is_temporary(Space space) {
   return space.database == kTemporaryDatabase;
@@ -63,6 +65,9 @@ std::string_view LocalTransaction::make_engine_key(Space space, std::string_view
 }
 
 Result<void> LocalTransaction::begin_statement(const StatementOptions& options) {
+  if (writes_.get_mark() >= kMinThrottledBytes) [[unlikely]] {
+    shared_.export_throttle.wait_for_credit();
+  }
   set_idle(false);
   statement_ = options;
   is_statement_confirmed_ = false;
@@ -102,30 +107,47 @@ Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
 }
 
 Result<void> LocalTransaction::end_statement() {
-  TDB_TRY(finish_statement(/*keeps_writes=*/writes_.get_mark() != statement_start_));
-  if (writes_.get_mark() != statement_start_) {
+  const std::uint64_t written_bytes = writes_.get_mark() - completed_writes_.end;
+  TDB_TRY(finish_statement(/*keeps_writes=*/written_bytes > 0));
+  if (written_bytes > 0) {
+    TDB_ASSIGN(const bool is_compacted, compact_writes());
+    if (writes_.get_mark() >= kMinThrottledBytes) {
+      shared_.export_throttle.record_writes(written_bytes);
+    }
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
-    TDB_TRY(compact_writes());
-    statement_start_ = writes_.get_mark();
+    complete_writes(std::nullopt, is_compacted);
   }
   set_idle(is_carried());
   return {};
 }
 
 // Without this, a long session's overwritten rows and dropped temporary tables would spill.
-Result<void> LocalTransaction::compact_writes() {
-  if (savepoints_.empty() && writes_.should_compact()) {
-    TDB_ASSIGN(const Effects effects, load_effects());
-    writes_.compact([&](const KeyChange& change) { return effects.is_needed(change); });
+Result<bool> LocalTransaction::compact_writes() {
+  if (!savepoints_.empty() || !writes_.should_compact()) {
+    return false;
   }
-  return {};
+  TDB_ASSIGN(const Effects effects, load_effects());
+  writes_.compact([&](const KeyChange& change) { return effects.is_needed(change); });
+  return true;
+}
+
+void LocalTransaction::complete_writes(std::optional<WriteSet::Mark> rollback_mark,
+                                       bool is_compacted) {
+  WriteSet::View previous;  // Destroyed outside the lock.
+  const std::lock_guard guard(view_lock_);
+  if (rollback_mark) {
+    writes_.roll_back_to(*rollback_mark);
+  }
+  unchanged_mark_ = is_compacted ? 0 : std::min(unchanged_mark_, writes_.get_mark());
+  previous = std::exchange(completed_writes_, writes_.get_view());
 }
 
 Result<void> LocalTransaction::rollback_statement() {
   TDB_TRY(finish_statement());
-  if (writes_.get_mark() != statement_start_) {
+  if (writes_.get_mark() != completed_writes_.end) {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
-    writes_.roll_back_to(statement_start_);
+    writes_.roll_back_to(completed_writes_.end);
+    complete_writes();
   }
   set_idle(is_carried());
   return {};
@@ -147,16 +169,15 @@ Result<void> LocalTransaction::set_savepoint(std::string_view name) {
     return make_error(ErrorCode::kResourceExhausted, "too many savepoints: limit={}",
                       kMaxSavepointCount);
   }
-  statement_start_ = writes_.get_mark();
-  savepoints_.push_back({std::string(name), statement_start_});
+  complete_writes();
+  savepoints_.push_back({std::string(name), writes_.get_mark()});
   return {};
 }
 
 Result<void> LocalTransaction::rollback_to_savepoint(std::string_view name) {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   TDB_ASSIGN(const auto savepoint, find_savepoint(name));
-  statement_start_ = savepoint->mark;
-  writes_.roll_back_to(statement_start_);
+  complete_writes(savepoint->mark);
   savepoints_.erase(savepoint + 1, savepoints_.end());
   return {};
 }
@@ -185,9 +206,7 @@ void LocalTransaction::set_idle(bool is_idle) {
   if (is_idle_ != is_idle) {
     const std::lock_guard guard(view_lock_);
     is_idle_ = is_idle;
-    if (export_stamp_ != 0) {
-      export_stamp_ = 0;
-    }
+    is_captured_ = false;
   }
 }
 
@@ -222,6 +241,7 @@ Result<void> LocalTransaction::create_read_view() {
   engine::Snapshot snapshot = shared_.engine.get_snapshot();
   const Sequence sequence = snapshot.get_sequence();
   StatementInputs* const inputs = statement_.inputs;
+  const std::lock_guard guard(view_lock_);
   if (inputs == nullptr || !inputs->is_repeated || !inputs->snapshot) [[likely]] {
     read_view_.emplace(std::move(snapshot), sequence,
                        shared_.catalog_versions.get_version(sequence));
@@ -333,8 +353,12 @@ Result<void> LocalTransaction::write(Space space, std::string_view key, Optional
       TDB_TRY(shared_.locks.lock_insert(locks_, space, key, options));
     }
   }
-  TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  changes_catalog_ |= space.is_catalog();
+  if (space.is_catalog()) [[unlikely]] {
+    TDB_ASSIGN(const Gate::Entry entry, begin_change());
+    changes_catalog_ = true;
+  }
+  // The statement's own writes are not exported, so a fence need not wait for a spill.
+  TDB_TRY(shared_.gate.pass());
   return writes_.write(make_engine_key(space, key), before, after);
 }
 

@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,20 +11,23 @@
 #include "txn/transaction.h"
 #include "txn/transaction/read_view.h"
 #include "txn/transaction/shared_state.h"
+#include "txn/transaction/write_set_delta.h"
 
 namespace tenantdb::txn {
 
 namespace carried {
-class Transaction;
+class State;
 }
+struct CaptureOptions;
 struct Effects;
+struct TransactionDelta;
 
 // Implements Transaction on the account's owner.
 //
-// A fence exports a transaction from another task, while a statement may be running. Three rules
+// A move exports a transaction from another task, while a statement may be running. Three rules
 // make that safe. The exported members change only inside the Gate. The locks, which the LockTable
 // guards, may change at any time, but the statement then passes the Gate before it continues. And
-// the export stops at `statement_start_`, so that an interrupted statement can run again.
+// only `completed_writes_` are exported, so that an interrupted statement can run again.
 class LocalTransaction final : public Transaction {
  public:
   LocalTransaction(SharedState& shared, TransactionId id, const TransactionOptions& options);
@@ -33,16 +35,15 @@ class LocalTransaction final : public Transaction {
 
   // Keeps the manager and its account alive for as long as this transaction.
   void set_references(std::shared_ptr<void> manager, std::shared_ptr<void> account);
-  // Returns false if the transaction has spilled. Requires: the Gate is fenced.
-  bool export_state(carried::Transaction& output);
-  // As export_state(), for any task and without a fence. Returns false during a statement, or if
-  // the writes and locks are larger than about `max_bytes`.
-  bool export_if_idle(std::uint64_t stamp, std::size_t max_bytes, carried::Transaction& output);
-  // Of the last export_if_idle(); 0 if the transaction may have changed since.
-  std::uint64_t get_export_stamp() const { return export_stamp_; }
-  // Returns null if `input` is malformed.
-  static std::unique_ptr<LocalTransaction> import_state(SharedState& shared,
-                                                        const carried::Transaction& input);
+  // Captures the changes since the previous capture, and advances `position`. Returns false if
+  // there are none, or if a small transaction is in a statement and the Gate is not fenced. For any
+  // task.
+  bool capture_delta(const CaptureOptions& options, WriteSetDelta::Position& position,
+                     TransactionDelta& output);
+  // Returns an empty transaction with the identity that `first_update` gives.
+  static std::unique_ptr<LocalTransaction> create_for_import(SharedState& shared,
+                                                             const carried::Update& first_update);
+  Result<void> import_update(const carried::Update& update);
   // Calls `visitor` unless there is no view or a statement is using it. For any task.
   void visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor);
 
@@ -140,9 +141,14 @@ class LocalTransaction final : public Transaction {
   // Notes that the current statement depends on state that a newer owner could have changed.
   void require_confirmation() { has_unconfirmed_reads_ = !is_statement_confirmed_; }
   Result<void> finish_statement(bool keeps_writes = false);
-  Result<void> compact_writes();
+  // Returns whether it has compacted them.
+  Result<bool> compact_writes();
+  // Makes all writes `completed_writes_`. With `rollback_mark`, it first removes the later ones.
+  // `is_compacted` tells that the marks have changed.
+  void complete_writes(std::optional<WriteSet::Mark> rollback_mark = {}, bool is_compacted = false);
 
-  bool import_members(const carried::Transaction& input);
+  void export_state(carried::State& output);
+  void import_state(const carried::State& input);
 
   Result<Effects> load_effects() const;
   Result<void> visit_changes(const Effects& effects, ChangeVisitor visitor) const;
@@ -170,12 +176,15 @@ class LocalTransaction final : public Transaction {
   bool is_view_in_use_ = false;  // Changes under `view_lock_`.
   // Changes under `view_lock_`. While it is set, the exported members and the locks are constant.
   bool is_idle_ = false;
-  std::atomic<std::uint64_t> export_stamp_ = 0;
+  bool is_captured_ TDB_GUARDED_BY(view_lock_) = false;  // Nothing has changed since a capture.
+  // The lowest end of `completed_writes_` since the last capture.
+  WriteSet::Mark unchanged_mark_ TDB_GUARDED_BY(view_lock_) = 0;
+  WriteSet writes_;
 
   // The exported members.
-  std::optional<ReadView> read_view_;
-  WriteSet writes_;
-  WriteSet::Mark statement_start_ = 0;
+  std::optional<ReadView> read_view_;  // If it is carried, it is created under `view_lock_`.
+  // Those before the current statement. Changes under `view_lock_`.
+  WriteSet::View completed_writes_;
   bool has_effects_ = false;      // May have; see Effects.
   bool changes_catalog_ = false;  // May change.
   std::vector<Savepoint> savepoints_;

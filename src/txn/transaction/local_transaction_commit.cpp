@@ -158,6 +158,7 @@ void LocalTransaction::release_resources() {
   stop_being_carried();
   shared_.locks.unlock_all(locks_);
   read_view_.reset();
+  completed_writes_ = {};
   writes_.roll_back_to(0);
 }
 

@@ -3,38 +3,72 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/probe.h"
 #include "txn/transaction/local_transaction.h"
-#include "txn/transaction/transfer.pb.h"
+#include "txn/transaction/transaction_delta.h"
+#include "txn/transaction/transfer_format.h"
 
 namespace tenantdb::txn {
 namespace {
 
 constexpr std::size_t kBytesPerLockWeight = 64;
+// A smaller transaction that is in a statement will probably end before the fence.
+constexpr std::uint64_t kMinRunningCaptureBytes = std::uint64_t{16} << 10;
 
 void export_named_lock(const std::string& name, std::uint64_t count,
-                       carried::Transaction::NamedLock& output) {
+                       carried::State::NamedLock& output) {
   output.set_name(name);
   output.set_count(count);
 }
 
 }  // namespace
 
-bool LocalTransaction::export_state(carried::Transaction& output) {
-  if (!writes_.export_writes(statement_start_, *output.mutable_writes())) {
+bool LocalTransaction::capture_delta(const CaptureOptions& options,
+                                     WriteSetDelta::Position& position, TransactionDelta& output) {
+  const std::lock_guard guard(view_lock_);
+  if (is_captured_ && !options.is_first) {
+    TDB_PROBE("txn.unchanged_since_export");
     return false;
   }
-  output.set_id(to_number(id_));
-  output.set_lock_group(to_number(locks_.group));
-  output.set_session_id(to_number(options_.session_id));
-  output.set_is_repeatable_read(options_.isolation == Isolation::kRepeatableRead);
-  if (carries_snapshot() && read_view_) {
-    output.mutable_snapshot()->set_sequence(to_number(read_view_->get_sequence()));
-    output.mutable_snapshot()->set_catalog_version(to_number(read_view_->get_catalog_version()));
+  const bool is_state_constant = is_idle_ || options.is_fenced;
+  const bool has_snapshot = carries_snapshot() && read_view_;
+  if (!is_state_constant && !(options.is_first && has_snapshot) &&
+      completed_writes_.end + shared_.locks.get_held_weight(locks_) * kBytesPerLockWeight <
+          kMinRunningCaptureBytes) {
+    return false;
   }
+  carried::Update& update = output.update;
+  update.set_id(to_number(id_));
+  if (options.is_first) {
+    carried::Update::Options& identity = *update.mutable_options();
+    identity.set_lock_group(to_number(locks_.group));
+    identity.set_session_id(to_number(options_.session_id));
+    identity.set_is_repeatable_read(options_.isolation == Isolation::kRepeatableRead);
+    identity.set_hash_seed(writes_.get_hash_seed());
+  }
+  if (has_snapshot) {
+    update.mutable_snapshot()->set_sequence(to_number(read_view_->get_sequence()));
+    update.mutable_snapshot()->set_catalog_version(to_number(read_view_->get_catalog_version()));
+  }
+  output.writes = WriteSetDelta(completed_writes_,
+                                std::exchange(unchanged_mark_, completed_writes_.end), position);
+  const LockExport locks = shared_.locks.export_locks(locks_, options.is_first,
+                                                      options.max_lock_bytes / kBytesPerLockWeight,
+                                                      *update.mutable_locks());
+  output.lock_bytes = locks.weight * kBytesPerLockWeight;
+  output.has_all_locks = locks.is_complete;
+  if (is_state_constant && locks.is_complete) {
+    export_state(*update.mutable_state());
+  }
+  is_captured_ = is_idle_ && locks.is_complete;
+  return true;
+}
+
+void LocalTransaction::export_state(carried::State& output) {
   output.set_has_effects(has_effects_);
   output.set_changes_catalog(changes_catalog_);
   for (const auto& [name, mark] : savepoints_) {
-    carried::Transaction::Savepoint& savepoint = *output.add_savepoints();
+    carried::State::Savepoint& savepoint = *output.add_savepoints();
     savepoint.set_name(name);
     savepoint.set_write_mark(mark);
   }
@@ -51,44 +85,42 @@ bool LocalTransaction::export_state(carried::Transaction& output) {
       export_named_lock(name, count, *output.add_released_named_locks());
     }
   }
-  shared_.locks.export_locks(locks_, *output.mutable_locks());
-  return true;
 }
 
-bool LocalTransaction::export_if_idle(std::uint64_t stamp, std::size_t max_bytes,
-                                      carried::Transaction& output) {
-  const std::lock_guard guard(view_lock_);
-  if (!is_idle_ || writes_.get_mark() + locks_.weight * kBytesPerLockWeight > max_bytes ||
-      !export_state(output)) {
-    return false;
-  }
-  export_stamp_ = stamp;
-  return true;
-}
-
-std::unique_ptr<LocalTransaction> LocalTransaction::import_state(
-    SharedState& shared, const carried::Transaction& input) {
+std::unique_ptr<LocalTransaction> LocalTransaction::create_for_import(
+    SharedState& shared, const carried::Update& first_update) {
+  const carried::Update::Options& input = first_update.options();
   auto transaction = std::make_unique<LocalTransaction>(
-      shared, TransactionId{input.id()},
+      shared, TransactionId{first_update.id()},
       TransactionOptions{.isolation = input.is_repeatable_read() ? Isolation::kRepeatableRead
                                                                  : Isolation::kReadCommitted,
                          .lock_group = TransactionId{input.lock_group()},
                          .session_id = SessionId{input.session_id()}});
-  if (!transaction->import_members(input)) {
-    return nullptr;
-  }
+  transaction->writes_.set_hash_seed(input.hash_seed());
   transaction->set_idle(true);
   return transaction;
 }
 
-bool LocalTransaction::import_members(const carried::Transaction& input) {
-  if (input.has_snapshot()) {
-    read_view_.emplace(shared_.engine.get_snapshot(), Sequence{input.snapshot().sequence()},
-                       Sequence{input.snapshot().catalog_version()});
+Result<void> LocalTransaction::import_update(const carried::Update& update) {
+  if (update.has_snapshot() && !read_view_) {
+    read_view_.emplace(shared_.engine.get_snapshot(), Sequence{update.snapshot().sequence()},
+                       Sequence{update.snapshot().catalog_version()});
   }
-  ByteReader writes(input.writes());
-  writes_.import_writes(writes);
-  statement_start_ = writes_.get_mark();
+  TDB_TRY(writes_.import_update(update));
+  complete_writes();
+  if (update.has_locks() && !shared_.locks.import_locks(locks_, update.locks())) {
+    return make_malformed_transfer_error();
+  }
+  if (update.has_state()) {
+    import_state(update.state());
+  }
+  return {};
+}
+
+void LocalTransaction::import_state(const carried::State& input) {
+  savepoints_.clear();
+  named_lock_counts_.clear();
+  replayed_releases_.clear();
   has_effects_ = input.has_effects();
   changes_catalog_ = input.changes_catalog();
   for (const auto& savepoint : input.savepoints()) {
@@ -106,7 +138,6 @@ bool LocalTransaction::import_members(const carried::Transaction& input) {
   for (const auto& lock : input.released_named_locks()) {
     replayed_releases_[lock.name()] += lock.count();
   }
-  return writes.ok() && shared_.locks.import_locks(locks_, input.locks());
 }
 
 }  // namespace tenantdb::txn

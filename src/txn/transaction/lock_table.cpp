@@ -55,6 +55,67 @@ void add_gap(LockOwner& owner, HeldSpace& held, KeyRange range) {
   if (set.ranges.size() > range_count) {
     add_weight(owner, held, range.lower.size() + range.upper.size());
   }
+  if (owner.export_progress != nullptr) [[unlikely]] {
+    const auto index = static_cast<std::size_t>(&held - owner.spaces.data());
+    if (index < owner.export_progress->spaces.size()) {
+      owner.export_progress->spaces[index].unexported_gaps.add_range(range);
+    }
+  }
+}
+
+// Call it after adding a mode to a key that `owner` already held.
+void note_upgrade(LockOwner& owner, SpaceLocks& locks, SpaceLocks::KeyMap::iterator entry) {
+  LockOwner::ExportProgress* const progress = owner.export_progress.get();
+  // An insert upgrades the key that it has just locked, which then has yet to be exported anyway.
+  if (progress != nullptr &&
+      (progress->key_count == owner.keys.size() || &*owner.keys.back().entry != &*entry)) {
+    progress->upgraded_keys.push_back({&locks, entry, false});
+  }
+}
+
+carried::Locks::SpaceLock& export_space(Space space, ModeSet modes, carried::Locks& output) {
+  carried::Locks::SpaceLock& lock = *output.add_spaces();
+  lock.set_space(pack_space(space));
+  lock.set_modes(modes);
+  return lock;
+}
+
+// Every changed space is exported, because the keys that follow need theirs.
+LockExport export_spaces_and_gaps(LockOwner& owner, std::size_t max_weight,
+                                  carried::Locks& output) {
+  LockExport result;
+  auto& spaces = owner.export_progress->spaces;
+  for (std::size_t index = 0; index < owner.spaces.size(); ++index) {
+    const HeldSpace& held = owner.spaces[index];
+    if (index == spaces.size()) {
+      const auto set = std::ranges::find(held.locks->gaps, &owner, &GapSet::owner);
+      spaces.push_back({.unexported_gaps = set == held.locks->gaps.end() ? GapSet{} : *set});
+    }
+    auto& ranges = spaces[index].unexported_gaps.ranges;
+    if (std::exchange(spaces[index].exported_modes, held.modes) == held.modes && ranges.empty()) {
+      continue;
+    }
+    carried::Locks::SpaceLock& lock = export_space(held.locks->space, held.modes, output);
+    for (auto range = ranges.begin(); range != ranges.end() && result.weight < max_weight;
+         range = ranges.erase(range)) {
+      carried::Locks::Gap& gap = *lock.add_gaps();
+      gap.set_lower(range->first);
+      gap.set_upper(range->second);
+      result.weight += get_weight(range->first.size() + range->second.size());
+    }
+    result.is_complete &= ranges.empty();
+  }
+  return result;
+}
+
+// Returns the lock's weight.
+std::size_t export_key(const LockOwner& owner, const LockOwner::HeldKey& held,
+                       carried::Locks& output) {
+  carried::Locks::KeyLock& lock = *output.add_keys();
+  lock.set_space(pack_space(held.locks->space));
+  lock.set_modes(held.entry->second.get_modes(owner));
+  lock.set_key(held.entry->first);
+  return get_weight(held.entry->first.size());
 }
 
 // The other groups whose gap locks cover `key`.
@@ -138,7 +199,11 @@ Result<void> LockTable::lock_insert(LockOwner& owner, Space space, std::string_v
     std::erase(locks.insert_waiters, &request);
     TDB_TRY(status);
   }
-  locks.keys.find(key)->second.grant(owner, kInsertedFlag);
+  if (const auto entry = locks.keys.find(key);
+      (entry->second.get_modes(owner) & kInsertedFlag) == 0) {
+    entry->second.grant(owner, kInsertedFlag);
+    note_upgrade(owner, locks, entry);
+  }
   return {};
 }
 
@@ -249,15 +314,19 @@ Result<LockOutcome> LockTable::acquire_key(Guard& guard, LockOwner& owner, HeldS
                                            const LockWaitOptions& options) {
   const auto entry = find_or_add_key(*held.locks, key);
   LockQueue& queue = entry->second;
-  const bool was_held = queue.get_modes(owner) != 0;
+  const ModeSet previous_modes = queue.get_modes(owner);
   const bool is_shared = mode == LockMode::kShared;
   Result<LockOutcome> outcome = acquire(
       guard, queue, owner, is_shared ? SpaceLockMode::kShared : SpaceLockMode::kExclusive, options);
-  if (!was_held && queue.get_modes(owner) != 0) {
+  if (queue.get_modes(owner) == previous_modes) {
+    if (queue.is_unused()) {
+      held.locks->keys.erase(entry);
+    }
+  } else if (previous_modes == 0) {
     owner.keys.push_back({held.locks, entry, !is_shared});
     add_weight(owner, held, key.size());
-  } else if (queue.is_unused()) {
-    held.locks->keys.erase(entry);
+  } else {
+    note_upgrade(owner, *held.locks, entry);
   }
   return outcome;
 }
@@ -379,6 +448,7 @@ void LockTable::unlock_key(LockOwner& owner, Space space, std::string_view key) 
   owner.weight -= get_weight(key.size());
   release_key(owner, *held);
   owner.keys.erase(held);
+  owner.export_progress.reset();
 }
 
 void LockTable::release_metadata_locks(LockOwner& owner) {
@@ -401,6 +471,7 @@ void LockTable::unlock_unused_spaces(LockOwner& owner) {
     release_space(owner, held);
   }
   owner.spaces.erase(unused, owner.spaces.end());
+  owner.export_progress.reset();
 }
 
 void LockTable::unlock_all(LockOwner& owner) {
@@ -416,6 +487,7 @@ void LockTable::unlock_all(LockOwner& owner) {
 bool LockTable::release_some_locks(LockOwner& owner) {
   const WakeBatch batch;
   const Guard guard(lock_);
+  owner.export_progress.reset();
   for (std::size_t count = 0; !owner.keys.empty(); owner.keys.pop_back()) {
     if (++count > kKeysPerRelease) {
       return false;
@@ -442,35 +514,35 @@ std::optional<std::uint64_t> LockTable::find_holder_tag(Space space, std::string
   return std::nullopt;
 }
 
-void LockTable::export_locks(const LockOwner& owner, carried::Locks& output) {
-  const auto add_space = [&output](Space space, ModeSet modes) {
-    carried::Locks::SpaceLock* const lock = output.add_spaces();
-    lock->set_space(pack_space(space));
-    lock->set_modes(modes);
-    return lock;
-  };
+std::size_t LockTable::get_held_weight(const LockOwner& owner) {
   const Guard guard(lock_);
+  return owner.weight;
+}
+
+LockExport LockTable::export_locks(LockOwner& owner, bool is_first, std::size_t max_weight,
+                                   carried::Locks& output) {
+  const Guard guard(lock_);
+  if (is_first || owner.export_progress == nullptr) {
+    owner.export_progress = std::make_unique<LockOwner::ExportProgress>();
+    output.set_replaces_all(true);
+  }
+  LockOwner::ExportProgress& progress = *owner.export_progress;
   output.set_holder_tag(owner.tag);
-  for (const Space space : metadata_locks_.list_spaces(owner)) {
-    add_space(space, to_mode_set(SpaceLockMode::kMetadata));
+  for (const MetadataLocks::Spaces spaces = metadata_locks_.list_spaces(owner);
+       progress.metadata_count < spaces.size(); ++progress.metadata_count) {
+    export_space(spaces[progress.metadata_count], to_mode_set(SpaceLockMode::kMetadata), output);
   }
-  for (const HeldSpace& held : owner.spaces) {
-    carried::Locks::SpaceLock& lock = *add_space(held.locks->space, held.modes);
-    if (const auto set = std::ranges::find(held.locks->gaps, &owner, &GapSet::owner);
-        set != held.locks->gaps.end()) {
-      for (const auto& [lower, upper] : set->ranges) {
-        carried::Locks::Gap& gap = *lock.add_gaps();
-        gap.set_lower(lower);
-        gap.set_upper(upper);
-      }
-    }
+  LockExport result = export_spaces_and_gaps(owner, max_weight, output);
+  for (; progress.key_count < owner.keys.size() && result.weight < max_weight;
+       ++progress.key_count) {
+    result.weight += export_key(owner, owner.keys[progress.key_count], output);
   }
-  for (const LockOwner::HeldKey& held : owner.keys) {
-    carried::Locks::KeyLock& lock = *output.add_keys();
-    lock.set_space(pack_space(held.locks->space));
-    lock.set_modes(held.entry->second.get_modes(owner));
-    lock.set_key(held.entry->first);
+  for (; !progress.upgraded_keys.empty() && result.weight < max_weight;
+       progress.upgraded_keys.pop_back()) {
+    result.weight += export_key(owner, progress.upgraded_keys.back(), output);
   }
+  result.is_complete &= progress.key_count == owner.keys.size() && progress.upgraded_keys.empty();
+  return result;
 }
 
 HeldSpace& LockTable::import_space(LockOwner& owner, Space space, ModeSet modes) {
@@ -487,6 +559,9 @@ HeldSpace& LockTable::import_space(LockOwner& owner, Space space, ModeSet modes)
 }
 
 bool LockTable::import_locks(LockOwner& owner, const carried::Locks& input) {
+  if (input.replaces_all()) {
+    unlock_all(owner);
+  }
   const Guard guard(lock_);
   owner.tag = input.holder_tag();
   for (const carried::Locks::SpaceLock& lock : input.spaces()) {
@@ -509,6 +584,7 @@ bool LockTable::import_locks(LockOwner& owner, const carried::Locks& input) {
     }
     entry->second.grant(owner, modes);
   }
+  owner.memory_charge.set_bytes(memory_budget_, owner.weight * kBytesPerWeight);
   return true;
 }
 

@@ -55,6 +55,18 @@ struct LockOwner {
     SpaceLocks::KeyMap::iterator entry;
     bool is_known_exclusive;
   };
+  // What LockTable::export_locks() has exported. Any task uses it under the table's spin lock.
+  struct ExportProgress {
+    struct SpaceProgress {
+      ModeSet exported_modes = 0;
+      GapSet unexported_gaps{};
+    };
+
+    std::size_t metadata_count = 0;
+    absl::InlinedVector<SpaceProgress, 4> spaces;  // For a prefix of LockOwner::spaces.
+    std::size_t key_count = 0;
+    std::vector<HeldKey> upgraded_keys;
+  };
 
   // Whether it keeps other transactions from changing any data.
   bool holds_data_locks() const {
@@ -71,6 +83,7 @@ struct LockOwner {
   absl::InlinedVector<HeldKey, 4> keys;
   std::size_t weight = 0;  // The sum over `spaces`.
   MemoryBudget::Charge memory_charge;
+  std::unique_ptr<ExportProgress> export_progress;  // Any release of a lock resets it.
 };
 
 struct LockWaitOptions {
@@ -90,6 +103,11 @@ enum class LockOutcome : std::uint8_t {
   kLocked,
   kSkipped,  // Under LockWait::kSkipLocked, another transaction holds the key.
   kWaited,   // Of a ScanStep: the data may have changed, so repeat the step.
+};
+
+struct LockExport {
+  std::size_t weight = 0;
+  bool is_complete = true;
 };
 
 // The space, key and gap locks of one account. Waiters are served nearly in FIFO order. A request
@@ -117,7 +135,12 @@ class LockTable {
   // The tag of an owner that holds `key`.
   std::optional<std::uint64_t> find_holder_tag(Space space, std::string_view key);
 
-  void export_locks(const LockOwner& owner, carried::Locks& output);
+  // Exports all locks if `is_first`, and otherwise what has changed since the previous call. It
+  // stops at about `max_weight`, and the next call continues there. For any task.
+  LockExport export_locks(LockOwner& owner, bool is_first, std::size_t max_weight,
+                          carried::Locks& output);
+  // LockOwner::weight, for any task.
+  std::size_t get_held_weight(const LockOwner& owner);
   // Grants the exported locks without checking for conflicts. Returns false if they are malformed.
   bool import_locks(LockOwner& owner, const carried::Locks& input);
   // Makes current and later waits fail with kNotOwner.

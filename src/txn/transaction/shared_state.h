@@ -10,6 +10,7 @@
 #include "txn/commit_pipeline.h"
 #include "txn/transaction/catalog_versions.h"
 #include "txn/transaction/counters.h"
+#include "txn/transaction/export_throttle.h"
 #include "txn/transaction/gate.h"
 #include "txn/transaction/lock_table.h"
 #include "txn/transaction/receipts.h"
@@ -32,6 +33,7 @@ struct SharedState {
                    dependencies.limits,
                    memory_budget,
                    dependencies.runtime.generate_random()},
+        export_throttle(dependencies.runtime),
         locks(dependencies.runtime, dependencies.limits.lock_escalation_count, memory_budget),
         counters(this),
         last_transaction_number(dependencies.runtime.generate_random()) {
@@ -52,6 +54,7 @@ struct SharedState {
   std::atomic<Sequence> budgeted_flush{};  // See enforce_snapshot_budget().
   // Spilled transactions whose commit has begun. A new owner would start each of them again.
   std::atomic<std::size_t> large_commit_count = 0;
+  ExportThrottle export_throttle;
   Gate gate;
   alignas(64) std::atomic<std::uint64_t> open_count = 0;
   alignas(64) LockTable locks;

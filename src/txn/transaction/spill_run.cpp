@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "base/page_cache_reader.h"
+#include "txn/transaction/transfer.pb.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -12,7 +14,12 @@ namespace {
 using engine::Memtable;
 using Image = std::optional<std::string_view>;
 
-constexpr std::size_t kSpillBlockBytes = std::size_t{32} << 10;
+// A lookup reads a whole block, and the index holds two keys for each, so blocks grow with keys.
+constexpr std::size_t kBlockBytesPerKeyByte = 128;
+constexpr std::size_t kMinBlockBytes = std::size_t{4} << 10;
+constexpr std::size_t kMaxBlockBytes = std::size_t{32} << 10;
+constexpr std::size_t kFileWriteBytes = std::size_t{128} << 10;
+constexpr std::uint64_t kMinSlowCloseBytes = std::uint64_t{16} << 20;
 constexpr std::size_t kKeysPerFilterWord = 4;
 
 void append_image(std::string& output, Image image) {
@@ -88,9 +95,35 @@ Result<std::shared_ptr<SpillFile>> SpillFile::create(Runtime& runtime, FileSyste
   });
 }
 
+SpillFile::~SpillFile() {
+  *total_bytes -= size;
+  // Closing the file frees its pages and extents, which would stop an event loop.
+  if (size >= kMinSlowCloseBytes) {
+    runtime.spawn(Placement::kOwnThread, "close spill",
+                  [file = std::move(file)]() mutable { file.reset(); });
+  }
+}
+
+Result<void> SpillFile::append_bytes(std::string_view bytes) {
+  TDB_TRY(file->write_at(size, bytes));
+  size += bytes.size();
+  *total_bytes += bytes.size();
+  return {};
+}
+
+Result<void> SpillFile::read_bytes(std::uint64_t offset, std::span<char> buffer) const {
+  auto* const page_cache = dynamic_cast<PageCacheReader*>(file.get());
+  if (page_cache == nullptr || buffer.size() > 2 * kMaxBlockBytes ||
+      !page_cache->try_read_at(offset, buffer)) {
+    TDB_TRY(runtime.run_blocking([&] { return file->read_at(offset, buffer); }));
+  }
+  return {};
+}
+
 Result<std::shared_ptr<const SpillRun>> SpillRun::write(std::shared_ptr<SpillFile> file,
                                                         const Memtable& memtable) {
   auto run = std::make_shared<SpillRun>();
+  run->file_offset_ = file->size;
   run->file_ = std::move(file);
   TDB_TRY(run->file_->runtime.run_blocking([&] { return run->write_blocks(memtable); }));
   return run;
@@ -100,11 +133,14 @@ Result<void> SpillRun::write_blocks(const Memtable& memtable) {
   filter_.resize(memtable.get_key_count() / kKeysPerFilterWord + 1);
   engine::MemtableIterator iterator;
   iterator.seek(&memtable, {}, Direction::kForward, Memtable::kNewest);
-  for (std::string contents; iterator.get_version() != nullptr; contents.clear()) {
+  for (std::string contents; iterator.get_version() != nullptr;) {
     const std::string_view first_key = iterator.get_key();
     std::string_view last_key;
+    const std::size_t start = contents.size();
+    const std::size_t end = start + std::clamp(kBlockBytesPerKeyByte * first_key.size(),
+                                               kMinBlockBytes, kMaxBlockBytes);
     // A block holds one space, so that a lookup beyond a space's last key reads nothing.
-    for (; iterator.get_version() != nullptr && contents.size() < kSpillBlockBytes &&
+    for (; iterator.get_version() != nullptr && contents.size() < end &&
            get_key_space(iterator.get_key()) == get_key_space(first_key);
          iterator.advance()) {
       last_key = iterator.get_key();
@@ -112,20 +148,72 @@ Result<void> SpillRun::write_blocks(const Memtable& memtable) {
       const std::uint64_t hash = iterator.get_version()->get_node().get_hashed_key().hash;
       filter_[static_cast<std::uint32_t>(hash) % filter_.size()] |= get_filter_bits(hash);
     }
-    TDB_TRY(append_block({std::string(first_key), std::string(last_key)}, contents));
+    const std::string_view block = std::string_view(contents).substr(start);
+    add_block({.first_key = std::string(first_key),
+               .last_key = std::string(last_key),
+               .size = block.size(),
+               .checksum = XXH3_64bits(block.data(), block.size())});
+    if (contents.size() >= kFileWriteBytes || iterator.get_version() == nullptr) {
+      TDB_TRY(file_->append_bytes(contents));
+      contents.clear();
+    }
   }
   return {};
 }
 
-Result<void> SpillRun::append_block(Block block, std::string_view contents) {
-  block.offset = file_->size;
-  block.size = contents.size();
-  block.checksum = XXH3_64bits(contents.data(), contents.size());
-  TDB_TRY(file_->file->write_at(block.offset, contents));
-  file_->size += block.size;
-  *file_->total_bytes += block.size;
+void SpillRun::add_block(Block block) {
+  block.offset = file_bytes_;
+  file_bytes_ += block.size;
   blocks_.push_back(std::move(block));
-  return {};
+}
+
+void SpillRun::export_index(carried::Run& output) const {
+  for (const Block& block : blocks_) {
+    carried::Run::Block& entry = *output.add_blocks();
+    entry.set_first_key(block.first_key);
+    entry.set_last_key(block.last_key);
+    entry.set_size(block.size);
+    entry.set_checksum(block.checksum);
+  }
+  output.mutable_filter()->Add(filter_.begin(), filter_.end());
+}
+
+std::shared_ptr<const SpillRun> SpillRun::import_index(std::shared_ptr<SpillFile> file,
+                                                       const carried::Run& index) {
+  auto run = std::make_shared<SpillRun>();
+  for (const carried::Run::Block& block : index.blocks()) {
+    run->add_block({.first_key = block.first_key(),
+                    .last_key = block.last_key(),
+                    .size = block.size(),
+                    .checksum = block.checksum()});
+  }
+  if (index.filter().empty() || run->file_bytes_ > file->size) {
+    return nullptr;
+  }
+  run->filter_.assign(index.filter().begin(), index.filter().end());
+  run->file_offset_ = file->size - run->file_bytes_;
+  run->file_ = std::move(file);
+  return run;
+}
+
+Result<std::optional<KeyChange>> SpillRun::find_change(engine::HashedKey key,
+                                                       std::uint64_t max_number,
+                                                       std::vector<char>& contents) const {
+  if (!may_contain(key.hash)) {
+    return std::nullopt;
+  }
+  const auto block = std::ranges::lower_bound(blocks_, key.bytes, {}, &Block::last_key);
+  if (block == blocks_.end() || key.bytes < block->first_key) {
+    return std::nullopt;
+  }
+  TDB_TRY(read_block(*block, contents));
+  for (ByteReader input({contents.data(), contents.size()}); !input.empty();) {
+    const std::optional<KeyChange> change = read_record(input, max_number);
+    if (change && change->engine_key == key.bytes) {
+      return change;
+    }
+  }
+  return std::nullopt;
 }
 
 bool SpillRun::may_contain(std::uint64_t key_hash) const {
@@ -134,7 +222,7 @@ bool SpillRun::may_contain(std::uint64_t key_hash) const {
 }
 
 std::size_t SpillRun::get_memory_bytes() const {
-  std::size_t byte_count = kSpillBlockBytes + filter_.size() * sizeof(std::uint64_t);
+  std::size_t byte_count = kMaxBlockBytes + filter_.size() * sizeof(std::uint64_t);
   for (const Block& block : blocks_) {
     byte_count += sizeof(Block) + block.first_key.size() + block.last_key.size();
   }
@@ -143,11 +231,10 @@ std::size_t SpillRun::get_memory_bytes() const {
 
 Result<void> SpillRun::read_block(const Block& block, std::vector<char>& contents) const {
   contents.resize(block.size);
-  TDB_TRY(
-      file_->runtime.run_blocking([&] { return file_->file->read_at(block.offset, contents); }));
+  TDB_TRY(read_bytes(block.offset, contents));
   if (XXH3_64bits(contents.data(), contents.size()) != block.checksum) {
     return make_error(ErrorCode::kIoError, "transaction's spill file is damaged: offset={}",
-                      block.offset);
+                      file_offset_ + block.offset);
   }
   return {};
 }

@@ -17,6 +17,10 @@
 
 namespace tenantdb::txn {
 
+namespace carried {
+class Run;
+}
+
 // The value of a write set's memtable entry.
 struct Images {
   std::optional<std::string_view> before;
@@ -38,7 +42,12 @@ struct SpillFile {
                                                    TotalBytes total_bytes);
   SpillFile(Runtime& runtime, std::unique_ptr<File> file, TotalBytes total_bytes)
       : runtime(runtime), file(std::move(file)), total_bytes(std::move(total_bytes)) {}
-  ~SpillFile() { *total_bytes -= size; }
+  ~SpillFile();
+
+  // Blocks.
+  Result<void> append_bytes(std::string_view bytes);
+  // Suspends unless the bytes are in the page cache.
+  Result<void> read_bytes(std::uint64_t offset, std::span<char> buffer) const;
 
   Runtime& runtime;
   std::unique_ptr<File> file;
@@ -47,15 +56,26 @@ struct SpillFile {
 };
 
 // One memtable of a write set, moved to disk in key order. It keeps every version, so that a
-// rollback to a savepoint only has to lower the number up to which the run is read. Its block index
-// and Bloom filter stay in memory, at about 2 bytes per key. Immutable.
+// rollback to a savepoint only has to lower the number up to which the run is read. Its Bloom
+// filter and block index stay in memory, at 2 bytes per key and up to 3% of its size. Immutable.
 class SpillRun {
  public:
   // Suspends.
   static Result<std::shared_ptr<const SpillRun>> write(std::shared_ptr<SpillFile> file,
                                                        const engine::Memtable& memtable);
+  // Restores a run whose bytes are the last ones in `file`. Returns null if `index` is malformed.
+  static std::shared_ptr<const SpillRun> import_index(std::shared_ptr<SpillFile> file,
+                                                      const carried::Run& index);
+  void export_index(carried::Run& output) const;
+  std::uint64_t get_file_bytes() const { return file_bytes_; }
+  // `offset` counts from the start of the run. May suspend.
+  Result<void> read_bytes(std::uint64_t offset, std::span<char> buffer) const {
+    return file_->read_bytes(file_offset_ + offset, buffer);
+  }
 
-  bool may_contain(std::uint64_t key_hash) const;
+  // The net change of `key` through the write numbered `max_number`. It points into `contents`.
+  Result<std::optional<KeyChange>> find_change(engine::HashedKey key, std::uint64_t max_number,
+                                               std::vector<char>& contents) const;
   // Of the block index, the filter, and the buffer of one iterator.
   std::size_t get_memory_bytes() const;
 
@@ -65,17 +85,21 @@ class SpillRun {
   struct Block {
     std::string first_key;
     std::string last_key;
-    std::uint64_t offset = 0;
+    std::uint64_t offset = 0;  // In the run.
     std::size_t size = 0;
     std::uint64_t checksum = 0;
   };
 
   // Blocks.
   Result<void> write_blocks(const engine::Memtable& memtable);
-  Result<void> append_block(Block block, std::string_view contents);
+  // Sets the block's offset.
+  void add_block(Block block);
+  bool may_contain(std::uint64_t key_hash) const;
   Result<void> read_block(const Block& block, std::vector<char>& contents) const;
 
   std::shared_ptr<SpillFile> file_;
+  std::uint64_t file_offset_ = 0;
+  std::uint64_t file_bytes_ = 0;
   std::vector<Block> blocks_;
   std::vector<std::uint64_t> filter_;
 };

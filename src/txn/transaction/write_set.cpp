@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "txn/transaction/transfer.pb.h"
+#include "txn/transaction/transfer_format.h"
 
 namespace tenantdb::txn {
 
@@ -39,12 +41,19 @@ void WriteSet::add_to_memtable(std::string_view key, Image before, Image after) 
   images_.clear();
   append_images(images_, {before, after});
   view_.end += key.size() + images_.size();
-  view_.memtable->write(engine::hash_key(key, environment_.hash_seed), view_.end, images_);
+  view_.memtable->write(engine::hash_key(key, hash_seed_), view_.end, images_);
   update_memory_charge();
 }
 
 Result<void> WriteSet::spill() {
   TDB_PROBE("txn.write_set_spilled");
+  TDB_TRY(prepare_file());
+  TDB_ASSIGN(auto contents, SpillRun::write(file_, *view_.memtable));
+  add_run(std::move(contents), view_.end);
+  return {};
+}
+
+Result<void> WriteSet::prepare_file() {
   // Each connection can have a transaction, so their own limit would not protect the disk.
   if (const std::uint64_t total_bytes = *environment_.spilled_bytes;
       total_bytes / 2 > environment_.limits.max_write_set_bytes) {
@@ -57,16 +66,17 @@ Result<void> WriteSet::spill() {
     TDB_ASSIGN(file_, SpillFile::create(environment_.runtime, environment_.file_system,
                                         environment_.spill_directory, environment_.spilled_bytes));
   }
-  TDB_ASSIGN(auto contents, SpillRun::write(file_, *view_.memtable));
+  return {};
+}
+
+void WriteSet::add_run(std::shared_ptr<const SpillRun> contents, Mark end) {
   std::vector<Run> runs = is_spilled() ? *view_.runs : std::vector<Run>();
   const Run previous = runs.empty() ? Run() : runs.back();
-  runs.push_back(
-      {contents, previous.end, view_.end, previous.memory_bytes + contents->get_memory_bytes()});
-  view_.runs = std::make_shared<const std::vector<Run>>(std::move(runs));
-  view_.memtable.reset();
+  const std::size_t memory_bytes = previous.memory_bytes + contents->get_memory_bytes();
+  runs.push_back({std::move(contents), previous.end, end, memory_bytes});
+  view_ = {nullptr, std::make_shared<const std::vector<Run>>(std::move(runs)), end};
   images_ = std::string();
   update_memory_charge();
-  return {};
 }
 
 Result<std::optional<WriteSet::Image>> WriteSet::find(std::string_view key,
@@ -77,7 +87,7 @@ Result<std::optional<WriteSet::Image>> WriteSet::find(std::string_view key,
   if (view_.end == 0) {
     return std::nullopt;
   }
-  const engine::HashedKey hashed_key = engine::hash_key(key, environment_.hash_seed);
+  const engine::HashedKey hashed_key = engine::hash_key(key, hash_seed_);
   const Memtable::Node* node = view_.memtable ? view_.memtable->find_node(hashed_key) : nullptr;
   if (const Memtable::Version* version = node ? node->find_version(view_.end) : nullptr) {
     return copy_image(decode_images(*version->get_value()).after);
@@ -85,14 +95,11 @@ Result<std::optional<WriteSet::Image>> WriteSet::find(std::string_view key,
   if (!is_spilled()) {
     return std::nullopt;
   }
-  const std::string next_key = std::string(key) + '\0';
+  std::vector<char> block;
   for (auto run = view_.runs->rbegin(); run != view_.runs->rend(); ++run) {
-    if (run->contents->may_contain(hashed_key.hash)) {
-      SpillRunIterator iterator(*run->contents, run->end, {key, next_key}, Direction::kForward);
-      TDB_ASSIGN(const bool is_found, iterator.next());
-      if (is_found) {
-        return copy_image(iterator.get_change().after);
-      }
+    TDB_ASSIGN(const auto change, run->contents->find_change(hashed_key, run->end, block));
+    if (change) {
+      return copy_image(change->after);
     }
   }
   return std::nullopt;
@@ -134,28 +141,34 @@ void WriteSet::compact(absl::FunctionRef<bool(const KeyChange&)> is_needed) {
   update_memory_charge();
 }
 
-bool WriteSet::export_writes(Mark mark, std::string& output) const {
-  if (mark > 0 && is_spilled()) {
-    return false;
+Result<void> WriteSet::import_update(const carried::Update& update) {
+  if (update.has_rollback_mark()) {
+    if (update.rollback_mark() > view_.end) {
+      return make_malformed_transfer_error();
+    }
+    roll_back_to(update.rollback_mark());
   }
-  if (view_.memtable != nullptr) {
-    view_.memtable->visit_writes(0, mark, [&](const Memtable::Version& version) {
-      append_length_prefixed(output, version.get_node().get_key());
-      append_length_prefixed(output, *version.get_value());
-    });
+  if (!update.run_bytes().empty()) {
+    TDB_TRY(prepare_file());
+    TDB_TRY(
+        environment_.runtime.run_blocking([&] { return file_->append_bytes(update.run_bytes()); }));
   }
-  append_length_prefixed(output, {});
-  return true;
-}
-
-void WriteSet::import_writes(ByteReader& input) {
-  for (std::string_view key; !(key = input.read_length_prefixed()).empty();) {
+  if (update.has_run()) {
+    auto contents = file_ == nullptr ? nullptr : SpillRun::import_index(file_, update.run());
+    if (contents == nullptr || view_.end != (is_spilled() ? view_.runs->back().end : 0)) {
+      return make_malformed_transfer_error();
+    }
+    add_run(std::move(contents), update.run().end_mark());
+  }
+  for (ByteReader input(update.writes()); !input.empty();) {
+    const std::string_view key = input.read_length_prefixed();
     const auto [before, after] = decode_images(input.read_length_prefixed());
-    if (key.size() < kSpacePrefixBytes) {
-      return input.mark_failed();
+    if (!input.ok() || key.size() < kSpacePrefixBytes) {
+      return make_malformed_transfer_error();
     }
     add_to_memtable(key, before, after);
   }
+  return {};
 }
 
 void WriteSetCursor::reset(WriteSet::View view, KeyRange range, Direction direction) {

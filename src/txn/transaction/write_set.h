@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,6 +18,10 @@
 #include "txn/transaction_manager.h"
 
 namespace tenantdb::txn {
+
+namespace carried {
+class Update;
+}
 
 // What all write sets of an account share.
 struct WriteSetEnvironment {
@@ -50,10 +55,14 @@ class WriteSet {
     std::shared_ptr<const std::vector<Run>> runs;  // Oldest first. Null if there are none.
     Mark end = 0;
 
+    std::span<const Run> get_runs() const {
+      return runs ? std::span(*runs) : std::span<const Run>();
+    }
     bool operator==(const View&) const = default;
   };
 
-  explicit WriteSet(const WriteSetEnvironment& environment) : environment_(environment) {}
+  explicit WriteSet(const WriteSetEnvironment& environment)
+      : environment_(environment), hash_seed_(environment.hash_seed) {}
 
   const View& get_view() const { return view_; }
   Mark get_mark() const { return view_.end; }
@@ -71,18 +80,25 @@ class WriteSet {
   // Requires: should_compact().
   void compact(absl::FunctionRef<bool(const KeyChange&)> is_needed);
 
-  // Appends the writes through `mark`. Returns false if some of them have been spilled.
-  bool export_writes(Mark mark, std::string& output) const;
+  // A copy on another server needs the same seed, since the runs' filters depend on it.
+  std::uint64_t get_hash_seed() const { return hash_seed_; }
   // Requires: no writes.
-  void import_writes(ByteReader& input);
+  void set_hash_seed(std::uint64_t seed) { hash_seed_ = seed; }
+  // Applies a piece of a WriteSetDelta. Suspends to store a run.
+  Result<void> import_update(const carried::Update& update);
 
  private:
   void add_to_memtable(std::string_view key, Image before, Image after);
   bool should_spill() const;
   Result<void> spill();
+  // Creates `file_`, and checks that it may grow.
+  Result<void> prepare_file();
+  // Replaces the memtable with a run that holds the writes through `end`.
+  void add_run(std::shared_ptr<const SpillRun> contents, Mark end);
   void update_memory_charge();
 
   const WriteSetEnvironment& environment_;
+  std::uint64_t hash_seed_;
   View view_;
   std::shared_ptr<SpillFile> file_;
   std::size_t compacted_bytes_ = 0;

@@ -98,13 +98,18 @@ void TransactionTest::move_account(bool force) {
   source->close();
 }
 
-std::size_t TransactionTest::send_ahead() {
-  const AdvanceExport exported = manager_->export_ahead(/*is_first=*/destination_ == nullptr);
+AdvanceExport TransactionTest::send_ahead() {
+  AdvanceExport exported = manager_->export_ahead(/*is_first=*/destination_ == nullptr);
   if (destination_ == nullptr) {
     destination_ = create_manager();
   }
   destination_->import_ahead(exported.bytes).value();
-  return exported.bytes.size();
+  return exported;
+}
+
+void TransactionTest::send_all_ahead() {
+  while (!send_ahead().is_complete) {
+  }
 }
 
 std::unique_ptr<Transaction> TransactionTest::begin(const TransactionOptions& options) {

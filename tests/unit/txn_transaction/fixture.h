@@ -71,8 +71,10 @@ class TransactionTest : public testing::Test {
   std::shared_ptr<TransactionManager> create_manager();
   // Fences the manager, and replaces it with one that has imported its transactions.
   void move_account(bool force = false);
-  // Exports ahead of the next move_account(). Returns the export's size.
-  std::size_t send_ahead();
+  // Exports ahead of the next move_account().
+  AdvanceExport send_ahead();
+  // Exports ahead until an export is complete.
+  void send_all_ahead();
   std::unique_ptr<Transaction> begin(const TransactionOptions& options = {});
   std::unique_ptr<Transaction> resume(std::unique_ptr<Transaction> transaction);
   void commit_rows(const Contents& rows);

@@ -85,7 +85,9 @@ TEST_F(TransferTest, OldSnapshotIsReconstructedFromHistory) {
   EXPECT_EQ(scan(*reader), (Contents{{"a", "1"}, {"b", "1"}}));
 }
 
-TEST_F(TransferTest, SpilledTransactionDelaysTheMoveOrIsAborted) {
+TEST_F(TransferTest, UnsentLargeTransactionDelaysTheMoveOrIsAborted) {
+  limits_.max_export_bytes = limits_.write_set_memory_bytes;
+  manager_ = create_manager();
   const auto transaction = begin();
   write(*transaction, "a", std::string(limits_.write_set_memory_bytes, 'x')).value();
   transaction->end_statement().value();
@@ -135,8 +137,8 @@ TEST_F(TransferTest, UnchangedTransactionIsSentOnlyOnce) {
   auto transaction = begin();
   write(*transaction, "a", value).value();
   transaction->end_statement().value();
-  EXPECT_GT(send_ahead(), value.size());
-  EXPECT_LT(send_ahead(), 100);
+  EXPECT_GT(send_ahead().bytes.size(), value.size());
+  EXPECT_LT(send_ahead().bytes.size(), 100);
   manager_->fence(kNoDeadline).value();
   EXPECT_LT(manager_->export_transactions(false).value().size(), 100);
   move_account();

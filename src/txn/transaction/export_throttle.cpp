@@ -1,0 +1,46 @@
+#include "txn/transaction/export_throttle.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/probe.h"
+
+namespace tenantdb::txn {
+namespace {
+
+constexpr Duration kExportTimeout = 1s;
+constexpr std::int64_t kMaxCreditBytes = std::int64_t{1} << 20;
+
+}  // namespace
+
+void ExportThrottle::record_export(std::uint64_t byte_count) {
+  const std::lock_guard guard(mutex_);
+  end_time_ = runtime_.now() + kExportTimeout;
+  credit_bytes_ =
+      std::min(kMaxCreditBytes, credit_bytes_ + static_cast<std::int64_t>(byte_count / 2));
+  changed_.notify_all();
+}
+
+void ExportThrottle::end_limit() {
+  const std::lock_guard guard(mutex_);
+  end_time_ = TimePoint::min();
+  credit_bytes_ = 0;
+  changed_.notify_all();
+}
+
+void ExportThrottle::record_writes(std::uint64_t byte_count) {
+  const std::lock_guard guard(mutex_);
+  if (runtime_.now() < end_time_) {
+    credit_bytes_ -= static_cast<std::int64_t>(byte_count);
+  }
+}
+
+void ExportThrottle::wait_for_credit() {
+  std::unique_lock lock(mutex_);
+  while (credit_bytes_ < 0 && runtime_.now() < end_time_) {
+    TDB_PROBE("txn.throttled_by_export");
+    changed_.wait_until(lock, end_time_);
+  }
+}
+
+}  // namespace tenantdb::txn

@@ -1,0 +1,127 @@
+#include "txn/transaction/transaction_importer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+#include "base/task.h"
+#include "txn/transaction/transfer.pb.h"
+#include "txn/transaction/transfer_format.h"
+
+namespace tenantdb::txn {
+namespace {
+
+// However late a new owner starts to serve, gateways get this long to reach it.
+constexpr Duration kMinResumeTimeout = 400ms;
+
+Result<carried::Export> parse_export(std::string_view bytes) {
+  carried::Export input;
+  if (!input.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_malformed_transfer_error();
+  }
+  if (input.format_version() != kTransferFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unsupported format of carried transactions: version={}",
+                      input.format_version());
+  }
+  return input;
+}
+
+LockLosses read_lock_losses(const carried::Export& input) {
+  LockLosses losses;
+  for (const std::uint64_t id : input.lost_transaction_ids()) {
+    losses.transaction_ids.push_back(TransactionId{id});
+  }
+  if (input.has_last_lost_transaction_id()) {
+    losses.last_lost_id = TransactionId{input.last_lost_transaction_id()};
+  }
+  return losses;
+}
+
+}  // namespace
+
+Result<void> TransactionImporter::import_ahead(std::string_view exported) {
+  TDB_ASSIGN(const carried::Export input, parse_export(exported));
+  return receive_piece(input);
+}
+
+Result<void> TransactionImporter::receive_piece(const carried::Export& input) {
+  Result<void> result = apply_piece(input);
+  if (!result.ok()) {
+    stream_ = {};
+  }
+  return result;
+}
+
+Result<void> TransactionImporter::apply_piece(const carried::Export& input) {
+  if (input.stream_offset() == 0) {
+    stream_ = {.id = input.stream_id()};
+  }
+  if (input.stream_id() != stream_.id || input.stream_offset() != stream_.end_offset) {
+    return make_error(ErrorCode::kAborted, "transactions that were sent ahead are gone: offset={}",
+                      input.stream_offset());
+  }
+  stream_.end_offset += input.stream_bytes().size();
+  std::string& bytes = stream_.incomplete_update.append(input.stream_bytes());
+  carried::Update update;
+  for (ByteReader reader(bytes);; yield_if_due()) {
+    const std::size_t unread_bytes = reader.get_remaining().size();
+    const std::string_view encoded = reader.read_bytes(reader.read_fixed<std::uint32_t>());
+    if (!reader.ok()) {
+      bytes.erase(0, bytes.size() - unread_bytes);
+      return {};
+    }
+    if (!update.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()))) {
+      return make_malformed_transfer_error();
+    }
+    TDB_TRY(apply_update(update));
+  }
+}
+
+Result<void> TransactionImporter::apply_update(const carried::Update& update) {
+  const TransactionId id{update.id()};
+  if (update.has_ended()) {
+    stream_.transactions.erase(id);
+    return {};
+  }
+  std::unique_ptr<LocalTransaction>& transaction = stream_.transactions[id];
+  if (update.has_options() != (transaction == nullptr)) {
+    return make_malformed_transfer_error();
+  }
+  if (transaction == nullptr) {
+    transaction = LocalTransaction::create_for_import(shared_, update);
+  }
+  return transaction->import_update(update);
+}
+
+Result<void> TransactionImporter::import_transactions(std::string_view exported, Duration age) {
+  TDB_ASSIGN(const carried::Export input, parse_export(exported));
+  for (const carried::Counter& counter : input.counters()) {
+    shared_.counters.import_value(counter);
+  }
+  if (const Result<void> result = receive_piece(input); !result.ok()) {
+    log_warning("carried transactions are rolled back: {}", result.error().message);
+  }
+  const Duration max_age =
+      std::max(shared_.write_sets.limits.resume_timeout - kMinResumeTimeout, Duration::zero());
+  const TimePoint start_time = shared_.write_sets.runtime.now() - std::min(age, max_age);
+  LockLosses losses = read_lock_losses(input);
+  std::vector<ParkedTransactions::Entry> entries;
+  entries.reserve(input.open_transactions_size());
+  for (const carried::Export::OpenTransaction& open : input.open_transactions()) {
+    if (auto imported = stream_.transactions.extract(TransactionId{open.id()})) {
+      entries.push_back({std::move(imported.mapped()),
+                         start_time + std::chrono::nanoseconds(open.resume_timeout_nanoseconds())});
+    } else {
+      losses.last_lost_id = shared_.allocate_transaction_id();
+    }
+  }
+  // The others have ended on the source. Dropping them adds lock losses, so it comes first.
+  stream_ = {};
+  shared_.lock_losses.replace_losses(std::move(losses));
+  shared_.catalog_versions.reset(Sequence{input.catalog_version()});
+  parked_.add_transactions(std::move(entries));
+  return {};
+}
+
+}  // namespace tenantdb::txn

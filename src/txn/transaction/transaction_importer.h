@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "txn/transaction/parked_transactions.h"
+#include "txn/transaction/shared_state.h"
+
+namespace tenantdb::txn {
+
+namespace carried {
+class Export;
+}
+
+// Builds copies of a source's open transactions from the exports of its TransactionExporter. One
+// task at a time may use it.
+class TransactionImporter {
+ public:
+  TransactionImporter(SharedState& shared, ParkedTransactions& parked)
+      : shared_(shared), parked_(parked) {}
+
+  Result<void> import_ahead(std::string_view exported);
+  Result<void> import_transactions(std::string_view exported, Duration age);
+
+ private:
+  struct Stream {
+    std::uint64_t id = 0;
+    std::uint64_t end_offset = 0;
+    std::string incomplete_update;
+    absl::btree_map<TransactionId, std::unique_ptr<LocalTransaction>> transactions;
+  };
+
+  // An error drops all transactions.
+  Result<void> receive_piece(const carried::Export& input);
+  Result<void> apply_piece(const carried::Export& input);
+  Result<void> apply_update(const carried::Update& update);
+
+  SharedState& shared_;
+  ParkedTransactions& parked_;
+  Stream stream_;
+};
+
+}  // namespace tenantdb::txn
