@@ -135,25 +135,29 @@ TEST_P(HandoverTest, WritesResumeWithoutTheDirectoryAfterConnectionsResetAtAnyMe
 }
 
 TEST_P(HandoverTest, LateStoreDoesNotUndoATakeoverByTheSource) {
-  ScriptedCluster::run(make_scripted_scenario(3, GetParam()), [](ScriptedCluster& cluster) {
-    cluster.create_account("shop", "s0");
-    cluster.insert_key("shop", "before").value();
-    const std::string destination = start_move_and_cut_off_directory(cluster);
-    ASSERT_EQ(wait_for_move(cluster).phase, MovePhase::kCompleted);
-    cluster.fabric.unblock_all_links();
-    cluster.isolate_host(destination);
-    ASSERT_TRUE(cluster.wait_until([&] { return get_copy_status(cluster, "s0").serving; }));
-    cluster.root.sleep_for(1s);
-    cluster.insert_key("shop", "after").value();
-    cluster.fabric.unblock_all_links();
-    for (const Machine& machine : cluster.machines) {
-      cluster.fabric.block_link(machine.get_name(), destination);
-    }
-    EXPECT_FALSE(
-        cluster.wait_until([&] { return cluster.get_record("shop").owner.server != "s0"; }, 2s));
-    cluster.fabric.unblock_all_links();
-    EXPECT_EQ(cluster.count_missing_keys("shop", {"before", "after"}), 0);
-  });
+  // The partition ends at different points of the destination's retries.
+  for (Duration outage = 1s; outage < 2s; outage += 250ms) {
+    ScriptedCluster::run(make_scripted_scenario(3, GetParam()), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      cluster.insert_key("shop", "before").value();
+      const std::string destination = start_move_and_cut_off_directory(cluster);
+      ASSERT_EQ(wait_for_move(cluster).phase, MovePhase::kCompleted);
+      cluster.fabric.unblock_all_links();
+      cluster.isolate_host(destination);
+      ASSERT_TRUE(cluster.wait_until([&] { return get_copy_status(cluster, "s0").serving; }));
+      cluster.root.sleep_for(outage);
+      cluster.insert_key("shop", "after").value();
+      cluster.fabric.unblock_all_links();
+      for (const Machine& machine : cluster.machines) {
+        cluster.fabric.block_link(machine.get_name(), destination);
+      }
+      const cluster::Revision revision = cluster.get_record("shop").revision;
+      cluster.root.sleep_for(2s);
+      EXPECT_EQ(cluster.get_record("shop").revision, revision);
+      cluster.fabric.unblock_all_links();
+      EXPECT_EQ(cluster.count_missing_keys("shop", {"before", "after"}), 0);
+    });
+  }
 }
 
 TEST_P(HandoverTest, NoCommitIsLostIfAServerRestartsBeforeTheHandoverIsStored) {
