@@ -44,7 +44,9 @@ recovery. And servers that lost power just after a rebuild forgot its generation
 number, and a gateway ignored its records. A survey now reserves the next generation on the disk.
 
 A third showed in one of 1,368 further seeds. After a takeover with one copy, the new owner retired the former one as a
-candidate, which synced no label, and the account stayed undecided. Retiring any former member now syncs it.
+candidate, which synced no label, and the account stayed undecided. Retiring any former member now syncs it. In one of
+2,149 more, retention had removed a copy's last record and with it the epoch, so a log that was one commit longer counted
+as a conflict. Surveys now carry the hashes of the commits in doubt.
 
 ## Empty starts and duplicate names
 

@@ -48,6 +48,11 @@ bool has_newer_log(const SurveyedCopy& left, const SurveyedCopy& right) {
   return left.head.sequence > right.head.sequence;
 }
 
+// False also if `head` lies before the hashes that `copy` has reported.
+bool contains_head(const SurveyedCopy& copy, const changelog::Head& head) {
+  return copy.head == head || std::ranges::count(copy.earlier_hashes, head.hash) != 0;
+}
+
 // Prefers the better condition, then the newer log, then the earlier element.
 const SurveyedCopy& choose_newest_copy(const Copies& copies) {
   const SurveyedCopy* best = copies.front();
@@ -130,9 +135,9 @@ Result<void> check_holds_all_commits(const SurveyedCopy& best, const Copies& mem
     const bool is_member = std::ranges::count(members, copy) != 0;
     const bool has_epochs = copy->last_epoch && best.last_epoch;
     // Without the epochs, a longer log may end in commits that the other copy has replaced.
-    const bool may_be_newer = has_epochs
-                                  ? copy->last_epoch > best.last_epoch
-                                  : copy->head != best.head && copy->head.sequence > best.committed;
+    const bool may_be_newer =
+        has_epochs ? copy->last_epoch > best.last_epoch
+                   : copy->head.sequence > best.committed && !contains_head(best, copy->head);
     if (copy->condition != SurveyedCondition::kIncomplete &&
         (copy->committed > best.head.sequence || (is_member && may_be_newer))) {
       return make_undecided(

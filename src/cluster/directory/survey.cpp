@@ -9,6 +9,7 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::size_t kMaxHashCount = 256;
 
 void encode_copy(const SurveyedCopy& copy, wire::SurveyedCopy& message) {
   message.set_account_id(to_number(copy.account_id));
@@ -22,22 +23,24 @@ void encode_copy(const SurveyedCopy& copy, wire::SurveyedCopy& message) {
   if (copy.last_epoch) {
     message.set_last_epoch(to_number(*copy.last_epoch));
   }
+  message.mutable_earlier_hashes()->Assign(copy.earlier_hashes.begin(), copy.earlier_hashes.end());
   message.mutable_logins()->Assign(copy.logins.begin(), copy.logins.end());
 }
 
 Result<SurveyedCopy> decode_copy(const wire::SurveyedCopy& message, const std::string& server) {
   TDB_ASSIGN(CopyLabel label, decode_label(message.label()));
-  return SurveyedCopy{.account_id = AccountId{message.account_id()},
-                      .location = {server, CopyId{message.copy_id()}},
-                      .label = std::move(label),
-                      .condition = static_cast<SurveyedCondition>(message.condition()),
-                      .is_active = message.is_active(),
-                      .head = {Sequence{message.sequence()}, message.hash()},
-                      .committed = Sequence{message.committed()},
-                      .last_epoch = message.has_last_epoch()
-                                        ? std::optional(Epoch{message.last_epoch()})
-                                        : std::nullopt,
-                      .logins = {message.logins().begin(), message.logins().end()}};
+  return SurveyedCopy{
+      .account_id = AccountId{message.account_id()},
+      .location = {server, CopyId{message.copy_id()}},
+      .label = std::move(label),
+      .condition = static_cast<SurveyedCondition>(message.condition()),
+      .is_active = message.is_active(),
+      .head = {Sequence{message.sequence()}, message.hash()},
+      .committed = Sequence{message.committed()},
+      .earlier_hashes = {message.earlier_hashes().begin(), message.earlier_hashes().end()},
+      .last_epoch =
+          message.has_last_epoch() ? std::optional(Epoch{message.last_epoch()}) : std::nullopt,
+      .logins = {message.logins().begin(), message.logins().end()}};
 }
 
 }  // namespace
@@ -55,6 +58,16 @@ SurveyedCopy survey_copy(txn::Account& copy, const std::string& server) {
   }
   if (const Result<Epoch> epoch = read_epoch(copy, survey.head.sequence); epoch.ok()) {
     survey.last_epoch = *epoch;
+  }
+  for (std::uint64_t sequence = to_number(survey.head.sequence);
+       sequence > to_number(survey.committed) + 1 &&
+       survey.earlier_hashes.size() < kMaxHashCount;) {
+    const Result<changelog::Head> head = copy.find_head(Sequence{--sequence});
+    if (!head.ok()) {
+      break;
+    }
+    survey.earlier_hashes.push_back(head->hash);
+    yield_if_due();
   }
   if (copy.get_quarantine_reason()) {
     survey.condition = SurveyedCondition::kDamaged;

@@ -23,6 +23,8 @@ struct SurveyedCopy {
   bool is_active = false;
   changelog::Head head;
   Sequence committed{};
+  // The hashes of the latest commits in doubt, backwards from the one before `head`.
+  std::vector<std::uint64_t> earlier_hashes;
   std::optional<Epoch> last_epoch;  // Of the last record, unless retention has removed that.
   std::vector<std::string> logins;
 };

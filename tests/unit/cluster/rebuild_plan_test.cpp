@@ -111,6 +111,14 @@ TEST_F(RebuildPlanTest, LaterOfTwoAccountsKeepsTheirNameAndTheOtherIsReported) {
   EXPECT_THAT(plan_.warnings.at(0).reason, HasSubstr("set aside: server=a"));
 }
 
+TEST_F(RebuildPlanTest, WithoutAnEpochTheLongerLogMustContainTheShorterOne) {
+  add_copy("a", make_record(2, "a", "b"), 3, 100).last_epoch.reset();
+  SurveyedCopy& longer = add_copy("b", make_record(2, "a", "b"), 2, 101);
+  EXPECT_THAT(decide_owner(true), HasSubstr("conflict"));
+  longer.earlier_hashes = {surveys_.front().copies.front().head.hash};
+  EXPECT_EQ(decide_owner(true), "b");
+}
+
 TEST_F(RebuildPlanTest, DropHoldsUnlessAnOperatorHasRecoveredTheAccountSince) {
   previous_.accounts["shop"] = make_record(2, "a");
   add_server("b").dropped_accounts[kId] = Generation{0};
