@@ -76,7 +76,11 @@ class HeavyAccountBenchmark:
         alone = self._options.run_load(*self._groups, cpus=self._client_cpus)
         figures = {"alone.neighbour_p99_ms": alone["groups"]["shop"]["latency_ms"]["p99"]}
         for case in self._options.heavy_loads:
-            figures |= {f"{case}.{name}": value for name, value in self._measure_case(case).items()}
+            measured = self._measure_case(case)
+            # A whole run takes half an hour.
+            print(case, *(f"{name}={value:.1f}" for name, value in measured.items()),
+                  file=sys.stderr)
+            figures |= {f"{case}.{name}": value for name, value in measured.items()}
         if isinstance(self._system, TenantDb):
             Account(self._system.cluster, ACCOUNT, PASSWORD).verify()
             figures["standby_removal_count"] = sum(

@@ -1,0 +1,69 @@
+# Staging large transactions
+
+## Problem
+
+A spilled commit held the account's commit order while it was streamed, written to the change logs
+and ingested. A large row was one WAL entry and one message on a link that all accounts share. An
+insert into another table waited 3.6 s beside an update of a million rows, and 2 s beside a 60 MB row.
+
+## How fragments travel
+
+| Option | Verdict |
+|---|---|
+| A second channel beside the log, with its own acknowledgements | Catch-up, checkpoints, log comparison and snapshots would each need a second case. |
+| Fragments as records with sequences of their own and no effect | Chosen. Nothing in `cluster/` changed. |
+
+The chosen form has one difficulty: an abandoned fragment is part of the chain of hashes, and its
+data must go. So a fragment's hash covers only the hash of its payload. The payload lives in one file
+for each transaction, and a stub of 120 bytes keeps the chain whole. The commit refers to that file
+instead of copying it into the change log, so no byte is written again at the commit.
+
+Staging starts at `COMMIT`, not while statements run. Only then are the net changes known and sorted,
+savepoints need no records, and a rollback costs nothing. The transaction's own commit still takes
+time in proportion to its size. A new owner starts an interrupted staging again.
+
+## How the engine shows the commit
+
+| Option | Verdict |
+|---|---|
+| Flush and ingest while the account's commits wait | An ingestion took 9-30 ms, and 59-96 ms with a 60 MB row, because RocksDB reads each file's first and last block. |
+| Read the prepared files as a further layer | `SstFileReader` hides deletions. |
+| Publish at once; only reads of the written key ranges wait for the ingestion | Chosen. |
+
+## Results
+
+`bench/large_commits.py`, two copies on one machine with 32 cores, three alternating runs. Each cell
+is the median and the range. The statements of an import are about 1, 3, 5 or 9 MB; narrow rows have
+100 bytes, and wide ones 10 kB. "After" includes the page cache change below.
+
+| Load | Longest small write before, ms | After | Duration before, s | After |
+|---|---|---|---|---|
+| Update of a million rows | 3620 (3459-3839) | 10 (9-12) | 7.71 (7.60-8.05) | 6.61 (6.37-6.61) |
+| Three writes of a 60 MB row | 1967 (1956-3032) | 10 (10-13) | 7.21 (7.08-9.13) | 4.50 (4.48-4.65) |
+| Narrow, 1 MB (not staged) | 174 (169-183) | 93 (91-111) | 3.27 (3.08-3.42) | 3.10 (2.78-3.11) |
+| Narrow, 3 MB | 60 (60-61) | 7 (6-8) | 3.51 (3.34-3.60) | 3.45 (3.33-3.68) |
+| Narrow, 9 MB | 162 (151-187) | 9 (7-9) | 3.03 (3.00-3.83) | 3.18 (3.15-3.37) |
+| Wide, 3 MB (not staged) | 23 (20-30) | 23 (17-24) | 1.64 (1.60-1.67) | 1.63 (1.63-1.76) |
+| Wide, 5 MB | 38 (31-39) | 10 (8-12) | 1.78 (1.76-1.80) | 1.88 (1.85-1.89) |
+
+Transactions just above the threshold are about 5% slower: they sync their fragment file and their
+SST files before they commit. Syncing fragments at each 1 MiB instead of each 4 MiB showed no gain on a
+busy machine, and was dropped. The small writes' p99 beside the update rose from 1.7 to 4.9 ms, since
+they now run beside its fragments.
+
+## Large values
+
+After staging, an insert into another table still waited 80-240 ms once for each commit of a 60 MB
+row. My first guess was the ingestion. It was the insert's lookup of the end of its own table: the
+ingestion had dropped the cached page, and an iterator reads one block of every level 0 file, here the
+one with the row. Ingestion now keeps the pages outside its key ranges. Two further changes avoid that
+block after a cold start: a large value gets a block of its own, and its file records its key range. A
+test shows that the block is not read; their gain was not timed alone. An ingestion still empties the
+account's row cache.
+
+## Checks
+
+The simulator cuts the power at each disk change of a staged transaction, on the owner, the standby,
+both, and both sides of a move. It finds a missing sync of the fragment file at seed 2, and a read past
+a pending ingestion at seed 15. The fault test with `--stage-all` passed 16 faults with 7,629
+acknowledged writes.
