@@ -53,6 +53,63 @@ does not write a record that allows a hand-over, or its restart would void one.
 The price of the second difference: if the source restarts and reaches etcd before the destination does,
 the account returns to the source, and the move runs again.
 
+### Held statements do not follow the hand-over
+
+The proposal had the source forward them. The source redirects their gateways instead, as it sends the
+hand-over, and the destination holds a session that arrives first. A gateway on either member loses nothing.
+For a gateway that is half a round trip from both, forwarding would commit half a round trip earlier, but the
+reply would return through the source: the client waits two and a half round trips either way.
+
+## Measurements
+
+One virtual machine of 8 cores held three servers, three etcd members and the clients. Old (`f402ca6`) and new
+ran alternately, three times each. Each cell is the range of the runs' medians, in ms. The new build is
+`4f2a05c`, which has unrelated changes too.
+
+```sh
+bench/run move --mover-workload autocommit --mover-megabytes 80 --scale 0.15 --cpus 2 --repeats 1 \
+  --moves 16 --round-trip-ms 1     # at 30 ms: --moves 10 --connections 150
+```
+
+| Round trip | Protocol | Pause | Target | Fence to first write | Target | Stall | Without a move |
+|---|---|---|---|---|---|---|---|
+| 0 | Old | 3.3-4.5 | | 7.4-9.0 | | 12-15 | 4.6-7.0 |
+| 0 | New | 0.8-1.1 | 1 | 4.3-4.7 | 3 | 8-16 | 5.1-9.0 |
+| 1.2 | Old | 4.2-10.4 | | 14-31 | | 14-40 | 6-20 |
+| 1.2 | New | 1.4-4.3 | 1.6 | 7.7-11.9 | 4.8 | 15-30 | 9-21 |
+| 30.6 | Old | 64-66 | | 268-275 | | 281-293 | 53-56 |
+| 30.6 | New | 16.4-17.4 | 16.3 | 50-53 | 48.9 | 102-118 | 51-66 |
+
+The pause is at or slightly above its target, and the first write misses its target by a few ms. The account
+gets a write only every 2.2 ms at this scale. At 1.2 ms the hypervisor withheld up to 1.5 CPUs; in an earlier,
+quiet set the pause was 1.6-1.7 ms against 6.2-6.9. On one machine the stall did not change, as expected.
+
+The old pause ended when the source learned of the switch. The new one ends when the destination serves: the
+source subtracts half of the time that the hand-over and its answer spent in transit.
+
+The hand-over alone did not bring the first write near its target, because read confirmations had come to lie
+in front of it. At a round trip of 30 ms:
+
+| Change | Effect | Seen in |
+|---|---|---|
+| Probes open the confirmation connections, and a confirmation does not wait for the Welcome | First read after serving: 105 -> under 32 ms | Simulator |
+| Catalog cache misses are not confirmed, unless the entry is absent | First write: 145-203 -> 50-86 ms | Six moves each on a busy machine |
+| A session's first resume at a new owner is not confirmed, also where it is local | First write with the gateway on the destination: 82-86 -> 49-51 ms | Two moves each |
+
+With the standard move's transactions, the first write at 30 ms stays above five round trips when the client is
+on the source: no transaction is near its commit, and each statement crosses the link.
+
+`bench/fleet.py --servers 10 --accounts 100 --rate 500 --connections 200 --moves 8`, on the same machine:
+
+| Protocol | etcd requests per move | Of them, writes | etcd's CPU | Moves per hour | Pause | Pause p99 | Stall p99 |
+|---|---|---|---|---|---|---|---|
+| Old | 11.2-11.8 | 3.0 | 52-55% | 110,000-142,000 | 3.0-4.9 | 14-19 | 36-59 |
+| New | 8.3-8.6 | 3.8-3.9 | 45-47% | 114,000-128,000 | 1.0-1.4 | 6-8 | 40-49 |
+
+A move to a third server now has one more write, the publication. Storing the hand-over together with the old
+standby's return would save it. They stay apart because the first write shows that etcd accepts writes. A read
+does not, and at etcd's quota commits would otherwise wait for a third copy that cannot be removed.
+
 ## Checks
 
 `tests/model` is the proposal's model rewritten for these rules. It checks for lost commits and stale reads.
@@ -68,6 +125,23 @@ Removing any of its 15 rules gives a violation.
 It has no epochs, empty disks or rebuilds, and does not check that service resumes without etcd. The simulator
 covers those: `handover_test.cpp` cuts etcd off before the fence, and then resets the connections at each
 message or restarts each server.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `c627cd6` | 10,000 | Four after a loss of etcd's data, in the rebuild and in a route |
+| `1335bda` | 10,000 | One: a transient read error during a copy became damage to a change log |
+| `4f2a05c` | 10,000 | Two after a loss of etcd's data, with an account that is created and dropped |
+
+None was a lost commit or a stale read, and none lay in the cutover.
+
+`run_defects.py` removes rules from the product. With 150 seeds for each:
+
+| Defect | Detected by |
+|---|---|
+| `unfence_after_handover`, `serve_alone_before_removal`, `serve_after_restart_without_new_epoch` | The history check: seeds 30, 48 and 1 |
+| `fence_before_publication`, `fence_during_write`, `read_before_tail_is_applied` | An invariant of the product: seeds 2, 36 and 4 |
+| `hand_over_before_sync`, `store_handover_unconditionally`, `take_over_before_attach`, `keep_shorter_log`, `exchange_no_records` | A scripted simulation |
+| `commit_without_candidate`, `accept_handover_without_log`, `accept_voided_handover`, `trust_unsynced_catch_up`, `refuse_attach_during_write` | Only the state machine's own tests |
 
 ## What went wrong
 
