@@ -19,6 +19,8 @@ constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{4} << 20;
 // A standby receives a few commits at a time. Replaying many together costs less CPU for each.
 constexpr std::uint64_t kReplayBatchBytes = std::uint64_t{32} << 10;
 constexpr Duration kMaxReplayDelay = 40ms;
+// Deadlines are multiples of this, so that many accounts share a wake-up.
+constexpr Duration kReplayTimerStep = 5ms;
 // A wait for replay announces a cutover or a failover, which should find little left to apply.
 constexpr Duration kEagerReplayTime = 250ms;
 
@@ -377,7 +379,7 @@ void AccountLog::wait_for_batch() {
   const TimePoint now = context_.runtime.now();
   const std::lock_guard guard(lock_);
   if (term_ == nullptr && now >= eager_until_ && queue_.get_unapplied_bytes() < kReplayBatchBytes) {
-    batch_waiter_.wait(lock_, now + kMaxReplayDelay);
+    batch_waiter_.wait(lock_, now + kMaxReplayDelay - now.time_since_epoch() % kReplayTimerStep);
   }
 }
 

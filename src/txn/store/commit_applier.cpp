@@ -35,12 +35,18 @@ void CommitApplier::apply_inline() {
   }
 }
 
+// The wait for a batch stays on the caller's loop, so that no other thread wakes only to wait.
 void CommitApplier::apply_in_background() {
-  context_.tasks.spawn("apply", [this, owner = owner_.lock()] { run_background(); });
+  context_.tasks.spawn(
+      "collect batch",
+      [this, owner = owner_.lock()] {
+        log_.wait_for_batch();
+        context_.tasks.spawn("apply", [this, owner] { run_background(); });
+      },
+      Placement::kCurrentLoop);
 }
 
 void CommitApplier::run_background() {
-  log_.wait_for_batch();
   retry_while_healthy([this] {
     const auto apply = [this] { return apply_committed(true); };
     return log_.get_unapplied_bytes() < kOwnThreadBytes ? apply()
