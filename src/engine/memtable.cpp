@@ -16,6 +16,7 @@ constexpr std::size_t kMaxBlockBytes = std::size_t{256} << 10;
 constexpr std::size_t kInitialSlotCount = 16;
 constexpr std::size_t kMaxSerialLinkCount = 12;
 constexpr std::size_t kCopiedSlotsPerWrite = 32;
+constexpr std::size_t kClearedSlotsPerInsertion = 4 * kInitialSlotCount;
 constexpr std::uint64_t kAddressMask = (std::uint64_t{1} << 48) - 1;
 // Readers scan the tombstones linearly. This charge makes a few hundred of them cause a flush.
 constexpr std::size_t kTombstoneChargeBytes = std::size_t{256} << 10;
@@ -41,7 +42,8 @@ bool is_before(std::string_view left, std::string_view right) {
 }  // namespace
 
 Memtable::Memtable() : head_(create_node({}, kMaxHeight)) {
-  resize_index(kInitialSlotCount);
+  prepare_index(kInitialSlotCount, kInitialSlotCount);
+  switch_index();
 }
 
 char* Memtable::allocate(std::size_t byte_count) {
@@ -110,8 +112,12 @@ Memtable::Node* Memtable::insert_node(HashedKey key) {
   }
 
   const std::size_t slot_count = index_.load(std::memory_order_relaxed)->slots.size();
-  if (++node_count_ * 2 > slot_count) {
-    resize_index(slot_count * 4);
+  // The insertions before a resize share the page faults of the next index, which can take 40 ms.
+  const std::size_t next_slot_count = slot_count * 4;
+  if (++node_count_ > slot_count / 2) {
+    switch_index();
+  } else if (node_count_ + next_slot_count / kClearedSlotsPerInsertion > slot_count / 2) {
+    prepare_index(next_slot_count, kClearedSlotsPerInsertion);
   }
   index_.load(std::memory_order_relaxed)->add_node(*node);
   return node;
@@ -225,13 +231,19 @@ const Memtable::Node* Memtable::HashIndex::find_node(HashedKey key) const {
   }
 }
 
-// Later writes copy the old index in steps. It stays allocated, because readers may be using it.
-void Memtable::resize_index(std::size_t slot_count) {
+void Memtable::prepare_index(std::size_t slot_count, std::size_t step_slot_count) {
   using Slot = std::atomic<std::uint64_t>;
-  auto* slots = reinterpret_cast<Slot*>(allocate(slot_count * sizeof(Slot)));
-  std::uninitialized_value_construct_n(slots, slot_count);
-  index_.store(new (allocate(sizeof(HashIndex)))
-                   HashIndex{{slots, slot_count}, index_.load(std::memory_order_relaxed)},
+  Slot* const slots = cleared_slots_.empty()
+                          ? reinterpret_cast<Slot*>(allocate(slot_count * sizeof(Slot)))
+                          : cleared_slots_.data();
+  std::uninitialized_value_construct_n(slots + cleared_slots_.size(), step_slot_count);
+  cleared_slots_ = {slots, cleared_slots_.size() + step_slot_count};
+}
+
+// Later writes copy the old index in steps. It stays allocated, because readers may be using it.
+void Memtable::switch_index() {
+  index_.store(new (allocate(sizeof(HashIndex))) HashIndex{std::exchange(cleared_slots_, {}),
+                                                           index_.load(std::memory_order_relaxed)},
                std::memory_order_release);
 }
 

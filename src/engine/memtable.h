@@ -164,7 +164,9 @@ class Memtable {
   void link_node(Node* node, Path& path) const;
   // For each level, the last node before `key`; nullopt stands for a key after all others.
   void find_predecessors(std::optional<std::string_view> key, Path& path) const;
-  void resize_index(std::size_t slot_count);
+  // Clears the next `step_slot_count` slots of the next index, which has `slot_count` in all.
+  void prepare_index(std::size_t slot_count, std::size_t step_slot_count);
+  void switch_index();
   void copy_index_slots();
 
   std::vector<std::unique_ptr<char[]>> blocks_;
@@ -172,6 +174,7 @@ class Memtable {
   std::atomic<std::size_t> allocated_bytes_ = 0;
   std::atomic<const Version*> last_write_ = nullptr;
   std::size_t node_count_ = 0;
+  std::span<std::atomic<std::uint64_t>> cleared_slots_;  // Of the next index.
 
   Node* head_;
   mutable std::atomic<int> height_ = 1;
