@@ -9,8 +9,9 @@ namespace tenantdb::txn {
 namespace {
 
 constexpr std::size_t kConcurrency = 4;
-// A checkpoint spreads its flushes over half of the time or WAL size between checkpoints.
-constexpr double kSpreadFraction = 0.5;
+// A checkpoint spreads its flushes over this part of the time or WAL size between checkpoints. It
+// must end before the WAL has twice that size, at which large commits wait.
+constexpr double kSpreadFraction = 0.9;
 constexpr Duration kMaxFlushSpacing = 50ms;
 constexpr Duration kPollInterval = 10ms;
 // For this long after a start, the WAL may grow further, which leaves the CPUs to redo.
@@ -107,13 +108,15 @@ Result<std::vector<CopyImage>> Checkpointer::checkpoint_copies() {
                   .turn_count = std::max<std::size_t>(work_count, 1)};
 
   std::vector<Result<CopyImage>> results(copies.size(), Error{ErrorCode::kCancelled, "stopping"});
-  run_in_parallel(context_.runtime, copies.size(), kConcurrency,
-                  [&](std::size_t index) TDB_REQUIRES(mutex_) {
-                    wait_for_turn(pace, turns[index]);
-                    if (!context_.is_stopping && !copies[index]->get_log().is_deleted()) {
-                      results[index] = copies[index]->get_checkpointer().run();
-                    }
-                  });
+  run_in_parallel(
+      context_.runtime, copies.size(), kConcurrency,
+      [&](std::size_t index) TDB_REQUIRES(mutex_) {
+        wait_for_turn(pace, turns[index]);
+        if (!context_.is_stopping && !copies[index]->get_log().is_deleted()) {
+          results[index] = copies[index]->get_checkpointer().run();
+        }
+      },
+      Placement::kBulkLoop);
 
   std::vector<CopyImage> images;
   for (std::size_t index = 0; index < copies.size(); ++index) {
