@@ -11,9 +11,6 @@ namespace {
 
 // A batch is sent early once its records reach this size.
 constexpr std::size_t kBatchBytes = std::size_t{512} << 10;
-// The least time between small batches. A packet costs each side a wake-up and about 20 µs, and a
-// record usually waits longer than this for the peer's next sync anyway.
-constexpr Duration kBatchInterval = 100us;
 
 }  // namespace
 
@@ -153,15 +150,10 @@ Result<void> Link::send_batches(net::RpcStream& stream) {
         TDB_TRY(flush_batch());
       }
     }
-    const bool is_small = batch_bytes > 0 && batch_bytes < kBatchBytes / 4;
     TDB_TRY(flush_batch());
     messages.clear();
     fill_requests.clear();
-    if (is_small) {
-      runtime_.sleep_for(kBatchInterval);
-    } else {
-      yield_if_due();
-    }
+    yield_if_due();
   }
 }
 
