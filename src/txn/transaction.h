@@ -94,11 +94,16 @@ struct StatementInputs {
   bool needs_unbroken_locks = false;
 };
 
+inline constexpr Duration kCancellationPollInterval = std::chrono::milliseconds(20);
+
 struct StatementOptions {
+  bool is_cancelled() const { return cancelled != nullptr && *cancelled; }
+
   Duration lock_timeout = std::chrono::seconds(50);
-  // Lock waits fail with kCancelled while this is true; they notice it within 20 ms.
+  // Waits for a lock or a snapshot's history poll this, and fail with kCancelled if it is true.
   const std::atomic<bool>* cancelled = nullptr;
   StatementInputs* inputs = nullptr;  // Must stay valid until the statement ends.
+  TimePoint deadline = kNoDeadline;   // A wait for a snapshot's history then fails with kCancelled.
 };
 
 // The account's limits, which the caller passes with each commit.

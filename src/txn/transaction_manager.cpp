@@ -24,7 +24,19 @@ class LocalTransactionManager final : public TransactionManager,
         receipts_(dependencies.pipeline),
         replay_barrier_(runtime_),
         parked_(runtime_),
-        importer_(shared_, parked_) {}
+        importer_(shared_, parked_) {
+    shared_.spawn_background_task = [this, &tasks = dependencies.tasks](TaskFunction function) {
+      tasks.spawn(
+          "transaction work",
+          [account = keep_alive_.lock(), manager = shared_from_this(),
+           function = std::move(function)]() mutable {
+            // What the function holds needs the manager, which needs the account.
+            std::exchange(function, nullptr)();
+            manager.reset();
+          },
+          Placement::kBulkLoop);
+    };
+  }
 
   ~LocalTransactionManager() override { close(); }
 

@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/runtime.h"
+#include "base/task_group.h"
 #include "txn/transaction.h"
 
 namespace tenantdb::engine {
@@ -53,6 +54,9 @@ struct AdvanceExport {
   // Without the header. An export shares a link with other accounts' commits.
   static constexpr std::size_t kMaxBytes = std::size_t{256} << 10;
 
+  // Whether `bytes` has reached that size, in which case the export is incomplete.
+  static bool is_full(std::string_view bytes) { return bytes.size() >= kMaxBytes; }
+
   std::string bytes;
   bool is_complete = true;  // Otherwise further exports would leave less for the fence.
 };
@@ -76,6 +80,7 @@ class TransactionManager {
  public:
   struct Dependencies {
     Runtime& runtime;
+    TaskGroup& tasks;  // For background work, which ends soon after the transactions that need it.
     FileSystem& file_system;
     // Must exist. Spill files in it are unlinked right after their creation.
     std::string spill_directory;
@@ -130,8 +135,9 @@ class TransactionManager {
   virtual AdvanceExport export_ahead(bool is_first) = 0;
   // Frees what the exports keep for later ones. Call it when a move has ended.
   virtual void end_export() = 0;
-  // Keeps them for import_transactions(). kAborted if an earlier export is missing. Requires: the
-  // engine has published all that the source had at the export, and no transaction has begun here.
+  // Keeps them for import_transactions(). kAborted if an earlier export is missing. kUnavailable if
+  // the import has succeeded, but the fence should wait until old snapshots are reconstructed.
+  // Requires: no transaction has begun here.
   virtual Result<void> import_ahead(std::string_view exported) = 0;
 
   // Suspends new statements, and running ones at their next lock, write or commit; plain reads

@@ -66,3 +66,16 @@ def test_moves_complete_while_one_transaction_keeps_growing(account: Account) ->
         for server in ("s1", "s0"):
             account.move_to(server)
     assert account.execute("SELECT SUM(n) FROM d.imported") == [(200 * batch_count,)]
+
+
+def test_old_snapshots_survive_consecutive_moves(account: Account) -> None:
+    with account.connect("d", "g0") as first, account.connect("d", "g0") as second:
+        for reader in (first, second):
+            query_rows(reader, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+            account.execute("UPDATE d.t SET n = n + 1", "UPDATE d.t SET n = n + 1 WHERE id < 10")
+        for server in ("s1", "s2"):
+            account.move_to(server)
+            account.execute("DELETE FROM d.t ORDER BY id LIMIT 5")
+            assert query_rows(first, "SELECT COUNT(*), SUM(n) FROM t") == [(ROW_COUNT, 0)]
+            assert query_value(second, "SELECT SUM(n) FROM t") == ROW_COUNT + 10
+            assert query_value(second, "SELECT n FROM t WHERE id = 3") == 2

@@ -79,8 +79,11 @@ Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed) {
   probed_feed_.reset();
   has_converged_ = false;
   if (feed.refusal) {
-    exported_feed_.reset();
-    partial_probe_count_ = 0;
+    // A destination that is only not ready keeps its transactions, or else refuses the next probe.
+    if (feed.refusal->code != ErrorCode::kUnavailable) {
+      exported_feed_.reset();
+      partial_probe_count_ = 0;
+    }
     // A destination that is still replaying a backlog is making progress.
     const bool is_replaying = feed.applied > std::exchange(probed_applied_, feed.applied);
     if (is_replaying && feed.refusal->code == ErrorCode::kTimeout) {

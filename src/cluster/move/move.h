@@ -63,7 +63,7 @@ class Move {
   FenceTimer fence_timer_;
   bool has_converged_ = false;
   std::optional<FeedId> probed_feed_;    // It has an unanswered probe.
-  std::optional<FeedId> exported_feed_;  // It has received every export ahead, and refused none.
+  std::optional<FeedId> exported_feed_;  // It has received every export ahead.
   bool has_unexported_transactions_ = false;
   // Of probes in a row that have left open transactions to send.
   std::uint64_t partial_probe_count_ = 0;

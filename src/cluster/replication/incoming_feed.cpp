@@ -233,6 +233,10 @@ Result<void> IncomingFeed::append_records(std::string_view records, Sequence com
 Result<void> IncomingFeed::run_probe(Sequence sequence, std::string_view transactions_ahead) {
   TDB_TRY(context_.check_admission());
   TDB_ASSIGN(const auto account, get_account());
+  // Another probe follows at once, so this one need not predict the pause.
+  if (txn::AdvanceExport::is_full(transactions_ahead)) {
+    return account->prepare_ownership(transactions_ahead);
+  }
   // The new owner needs connections to the source and an open account.
   if (const auto address = context_.addresses.find_address(link_->get_owner())) {
     context_.rpc.warm_up(*address, net::Lane::kConfirmation);

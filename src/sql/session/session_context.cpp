@@ -150,7 +150,9 @@ void SessionContext::lift_account_time_limit() {
 
 void SessionContext::set_lock_timeout(std::uint64_t seconds) {
   transactions_.set_statement_options(
-      {limit_to_deadline(std::chrono::seconds(seconds)), &is_cancelled_});
+      {.lock_timeout = limit_to_deadline(std::chrono::seconds(seconds)),
+       .cancelled = &is_cancelled_,
+       .deadline = deadline_});
 }
 
 Duration SessionContext::limit_to_deadline(Duration timeout) const {

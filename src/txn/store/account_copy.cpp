@@ -307,7 +307,7 @@ Result<void> AccountCopy::append_records(std::string_view records) {
 Result<void> AccountCopy::prepare_ownership(std::string_view exported_ahead) {
   // Only a long series of full exports, with the spill files of large transactions, can fill a
   // disk.
-  if (exported_ahead.size() >= AdvanceExport::kMaxBytes) {
+  if (AdvanceExport::is_full(exported_ahead)) {
     TDB_TRY(context_.disk_budget.reserve_for_transfer(exported_ahead.size(), /*file_count=*/1));
   }
   // A transaction that is being staged may commit just before the fence.

@@ -51,6 +51,7 @@ std::shared_ptr<Sequencer> Sequencer::create(Dependencies dependencies) {
       std::min(limits.max_write_set_bytes, context.disk_budget.get_total_bytes() / 16);
   sequencer->transactions_ =
       TransactionManager::create({.runtime = context.runtime,
+                                  .tasks = context.tasks,
                                   .file_system = context.file_system,
                                   .spill_directory = context.scratch.get_directory(),
                                   .engine = sequencer->storage_->get_engine(),
@@ -372,7 +373,8 @@ std::uint64_t Sequencer::get_stored_counter(Space space) {
 
 Result<void> Sequencer::visit_history(Sequence after, Sequence through, ChangeVisitor visit_change,
                                       absl::FunctionRef<void(std::string_view)> visit_drop) {
-  TDB_TRY(log_.wait_for_progress(&Progress::applied, through, kNoDeadline, term_.get()));
+  // It runs outside the term too. A published commit needs no decision to become applied.
+  TDB_TRY(log_.wait_for_progress(&Progress::applied, through, kNoDeadline));
   std::string key;
   const auto visit_part = [&](const changelog::Record& record) {
     const DatabaseId database = record.header.database;

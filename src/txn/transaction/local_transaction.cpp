@@ -260,7 +260,7 @@ Result<void> LocalTransaction::create_read_view() {
 
 Result<const ReadView*> LocalTransaction::prepare_read_view(Space space) {
   TDB_TRY(acquire_snapshot());
-  TDB_TRY(read_view_->prepare(space, shared_));
+  TDB_TRY(read_view_->prepare(space, shared_, statement_));
   return &*read_view_;
 }
 

@@ -15,7 +15,6 @@ namespace {
 
 using HeldSpace = LockOwner::HeldSpace;
 
-constexpr Duration kCancellationPollInterval = 20ms;
 constexpr std::size_t kForcedEscalationFactor = 8;
 constexpr std::size_t kKeysPerRelease = 512;
 constexpr std::size_t kMaxSpareSpaces = 8;
@@ -368,7 +367,7 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
     if (is_closed_) {
       return make_not_owner_error();
     }
-    if (cancelled != nullptr && *cancelled) {
+    if (options.statement.is_cancelled()) {
       return Error{ErrorCode::kCancelled, "lock wait was cancelled"};
     }
     if (now >= deadline) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/probe.h"
 #include "txn/transaction/shared_state.h"
 
 namespace tenantdb::txn {
@@ -95,25 +94,62 @@ ReadView::ReadView(engine::Snapshot snapshot, Sequence sequence, Sequence catalo
   attach(std::move(snapshot));
 }
 
-void ReadView::attach(engine::Snapshot snapshot) {
-  contents_.snapshot = snapshot.get_sequence() == sequence_
-                           ? std::move(snapshot)
-                           : snapshot.rewind(sequence_).value_or(snapshot);
+std::shared_ptr<SnapshotUndo> ReadView::begin_reconstruction(std::span<ReadView* const> views,
+                                                             SharedState& shared) {
+  const engine::Snapshot base = shared.engine.get_snapshot();
+  std::vector<ReadView*> outdated_views;
+  std::vector<Sequence> sequences;
+  for (ReadView* const view : views) {
+    if (view->is_exact() || view->contents_.undo != nullptr) {
+      continue;
+    }
+    view->attach(base);
+    if (view->contents_.snapshot && !view->is_exact()) {
+      outdated_views.push_back(view);
+      sequences.push_back(view->sequence_);
+    }
+  }
+  if (outdated_views.empty()) {
+    return nullptr;
+  }
+  auto undo = std::make_shared<SnapshotUndo>(shared, base.get_sequence(), std::move(sequences));
+  for (ReadView* const view : outdated_views) {
+    view->contents_.undo = undo;
+  }
+  return undo;
 }
 
-Result<void> ReadView::reconstruct(Space space, SharedState& shared) {
-  if (!contents_.snapshot) {
-    attach(shared.engine.get_snapshot());
+void ReadView::attach(engine::Snapshot snapshot) {
+  if (snapshot.get_sequence() == sequence_) {
+    contents_.snapshot = std::move(snapshot);
+  } else if (snapshot.get_sequence() > sequence_) {
+    contents_.snapshot = snapshot.rewind(sequence_).value_or(snapshot);
   }
-  if (is_exact()) {
-    return {};
-  }
-  if (contents_.undo == nullptr) {
-    TDB_TRY(load_undo(shared));
+}
+
+Result<void> ReadView::reconstruct(Space space, SharedState& shared,
+                                   const StatementOptions& statement) {
+  while (contents_.overlay == nullptr) {
+    const bool is_own_attempt = contents_.undo == nullptr;
+    ReadView* const view = this;
+    begin_reconstruction({&view, 1}, shared);
+    if (is_exact()) {
+      return {};
+    }
+    TDB_CHECK(contents_.undo != nullptr, "a snapshot is ahead of its owner: sequence={}",
+              to_number(sequence_));
+    Result<SnapshotUndo::Overlay> overlay = contents_.undo->wait_for_overlay(sequence_, statement);
+    if (overlay.ok()) {
+      contents_.overlay = std::make_unique<SnapshotUndo::Overlay>(std::move(*overlay));
+    } else if (overlay.has_error(ErrorCode::kCancelled)) {
+      return overlay.error();
+    } else if (contents_.undo = nullptr; is_own_attempt) {
+      return overlay.error();  // The error of an earlier attempt may be outdated.
+    }
   }
   std::string space_prefix;
   append_engine_key(space_prefix, space);
-  if (std::ranges::any_of(contents_.undo->dropped_prefixes, [&](const std::string& prefix) {
+  if (std::ranges::any_of(contents_.overlay->dropped_prefixes, [&](const std::string& prefix) {
         return space_prefix.starts_with(prefix);
       })) {
     return make_error(ErrorCode::kAborted,
@@ -123,30 +159,10 @@ Result<void> ReadView::reconstruct(Space space, SharedState& shared) {
   return {};
 }
 
-Result<void> ReadView::load_undo(SharedState& shared) {
-  TDB_PROBE("txn.snapshot_reconstructed");
-  auto undo = std::make_unique<Undo>(Undo{WriteSet(shared.write_sets), {}});
-  std::string buffer;
-  const Result<void> status = shared.pipeline.visit_history(
-      sequence_, contents_.snapshot.get_sequence(),
-      [&](const KeyChange& change) -> Result<void> {
-        TDB_ASSIGN(const auto earlier, undo->old_values.find(change.engine_key, buffer));
-        return earlier ? Result<void>()
-                       : undo->old_values.write(change.engine_key, std::nullopt, change.before);
-      },
-      [&](std::string_view prefix) { undo->dropped_prefixes.emplace_back(prefix); });
-  if (status.has_error(ErrorCode::kNotFound)) {
-    return make_error(ErrorCode::kAborted, "snapshot is too old: sequence={} cause={}",
-                      to_number(sequence_), status.error().message);
-  }
-  TDB_TRY(status);
-  contents_.undo = std::move(undo);
-  return {};
-}
-
 Result<WriteSet::Image> ReadView::get(std::string_view engine_key, std::string& buffer) const {
-  if (contents_.undo != nullptr) {
-    TDB_ASSIGN(const auto old_value, contents_.undo->old_values.find(engine_key, buffer));
+  if (contents_.overlay != nullptr) {
+    TDB_ASSIGN(const auto old_value,
+               contents_.undo->find_old_value(*contents_.overlay, engine_key, buffer));
     if (old_value) {
       return *old_value;
     }
@@ -159,9 +175,9 @@ Result<WriteSet::Image> ReadView::get(std::string_view engine_key, std::string& 
 std::unique_ptr<engine::Cursor> ReadView::open_cursor() const {
   std::unique_ptr<engine::Cursor> cursor =
       contents_.snapshot.create_cursor(engine::ScanKind::kInteractive);
-  return contents_.undo == nullptr
+  return contents_.overlay == nullptr
              ? std::move(cursor)
-             : make_overlay_cursor(contents_.undo->old_values.get_view(), std::move(cursor));
+             : make_overlay_cursor(contents_.overlay->old_values, std::move(cursor));
 }
 
 }  // namespace tenantdb::txn

@@ -2,13 +2,14 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
-#include <vector>
 
 #include "base/result.h"
 #include "engine/snapshot.h"
+#include "txn/transaction/snapshot_undo.h"
 #include "txn/transaction/write_set.h"
 
 namespace tenantdb::txn {
@@ -18,25 +19,26 @@ namespace tenantdb::txn {
 std::unique_ptr<engine::Cursor> make_overlay_cursor(WriteSet::View writes,
                                                     std::unique_ptr<engine::Cursor> base);
 
-struct SharedState;
-
 // The committed data as of one sequence, which a transaction's plain reads see.
 //
 // A view that a move has carried here, or that has been detached, may be older than any version
 // that the engine holds. It is then a later engine snapshot, overlaid with the before images of the
-// commits in between, which the next read fetches from the change logs.
+// commits in between; see SnapshotUndo.
 class ReadView {
  public:
-  struct Undo {
-    WriteSet old_values;
-    std::vector<std::string> dropped_prefixes;
-  };
   struct Contents {
     engine::Snapshot snapshot;
-    std::unique_ptr<Undo> undo;
+    std::shared_ptr<SnapshotUndo> undo;
+    std::unique_ptr<SnapshotUndo::Overlay> overlay;
   };
 
+  // The view is detached if `snapshot` is older than `sequence`.
   ReadView(engine::Snapshot snapshot, Sequence sequence, Sequence catalog_version);
+
+  // Starts one SnapshotUndo for those of `views` that need one and lack it. Returns null if there
+  // are none.
+  static std::shared_ptr<SnapshotUndo> begin_reconstruction(std::span<ReadView* const> views,
+                                                            SharedState& shared);
 
   Sequence get_sequence() const { return sequence_; }
   Sequence get_catalog_version() const { return catalog_version_; }
@@ -45,8 +47,8 @@ class ReadView {
   Contents detach() { return std::exchange(contents_, {}); }
 
   // Call it before reading `space`. kAborted if the view can no longer be reconstructed.
-  Result<void> prepare(Space space, SharedState& shared) {
-    return is_exact() ? Result<void>() : reconstruct(space, shared);
+  Result<void> prepare(Space space, SharedState& shared, const StatementOptions& statement) {
+    return is_exact() ? Result<void>() : reconstruct(space, shared, statement);
   }
   Result<WriteSet::Image> get(std::string_view engine_key, std::string& buffer) const;
   // Call reset() on the result before next().
@@ -57,8 +59,7 @@ class ReadView {
     return contents_.snapshot && contents_.snapshot.get_sequence() == sequence_;
   }
   void attach(engine::Snapshot snapshot);
-  Result<void> reconstruct(Space space, SharedState& shared);
-  Result<void> load_undo(SharedState& shared);
+  Result<void> reconstruct(Space space, SharedState& shared, const StatementOptions& statement);
 
   Sequence sequence_;
   Sequence catalog_version_;

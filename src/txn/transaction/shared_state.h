@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 
 #include "base/sync.h"
 #include "engine/engine.h"
@@ -47,6 +48,8 @@ struct SharedState {
 
   engine::Engine& engine;
   CommitPipeline& pipeline;
+  // Runs a function at a low priority, and keeps this state and the account alive meanwhile.
+  std::function<void(TaskFunction)> spawn_background_task;
   MemoryBudget memory_budget;
   const WriteSetEnvironment write_sets;
   CatalogVersions catalog_versions;

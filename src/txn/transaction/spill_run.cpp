@@ -54,14 +54,14 @@ void append_record(std::string& output, const Memtable::Version& newest) {
   append_varint(output, 0);
 }
 
-std::optional<KeyChange> read_record(ByteReader& input, std::uint64_t max_number) {
+std::optional<NumberedChange> read_record(ByteReader& input, std::uint64_t max_number) {
   const std::string_view key = input.read_length_prefixed();
   const Image before = read_image(input);
-  std::optional<KeyChange> change;
+  std::optional<NumberedChange> change;
   while (const std::uint64_t number = input.read_varint()) {
     const Image after = read_image(input);
     if (!change && number <= max_number) {
-      change = KeyChange{key, before, after};
+      change = NumberedChange{{key, before, after}, number};
     }
   }
   return change;
@@ -196,9 +196,9 @@ std::shared_ptr<const SpillRun> SpillRun::import_index(std::shared_ptr<SpillFile
   return run;
 }
 
-Result<std::optional<KeyChange>> SpillRun::find_change(engine::HashedKey key,
-                                                       std::uint64_t max_number,
-                                                       std::vector<char>& contents) const {
+Result<std::optional<NumberedChange>> SpillRun::find_change(engine::HashedKey key,
+                                                            std::uint64_t max_number,
+                                                            std::vector<char>& contents) const {
   if (!may_contain(key.hash)) {
     return std::nullopt;
   }
@@ -208,7 +208,7 @@ Result<std::optional<KeyChange>> SpillRun::find_change(engine::HashedKey key,
   }
   TDB_TRY(read_block(*block, contents));
   for (ByteReader input({contents.data(), contents.size()}); !input.empty();) {
-    const std::optional<KeyChange> change = read_record(input, max_number);
+    const std::optional<NumberedChange> change = read_record(input, max_number);
     if (change && change->engine_key == key.bytes) {
       return change;
     }
@@ -265,7 +265,7 @@ Result<bool> SpillRunIterator::next() {
 Result<void> SpillRunIterator::load_block(const SpillRun::Block& block) {
   TDB_TRY(run_->read_block(block, contents_));
   for (ByteReader input({contents_.data(), contents_.size()}); !input.empty();) {
-    const std::optional<KeyChange> change = read_record(input, max_number_);
+    const std::optional<NumberedChange> change = read_record(input, max_number_);
     if (change && range_.contains(change->engine_key)) {
       changes_.push_back(*change);
     }

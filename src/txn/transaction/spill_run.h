@@ -32,6 +32,11 @@ Images decode_images(std::string_view bytes);
 // The net change from a key's first write in its memtable through `version`.
 KeyChange get_net_change(const engine::Memtable::Version& version);
 
+// A key's net change, and the number of the last write in it.
+struct NumberedChange : KeyChange {
+  std::uint64_t number = 0;
+};
+
 // The temporary file that holds all of one write set's runs. It has no name and is never synced.
 struct SpillFile {
   // The size of all of an account's spill files.
@@ -74,8 +79,8 @@ class SpillRun {
   }
 
   // The net change of `key` through the write numbered `max_number`. It points into `contents`.
-  Result<std::optional<KeyChange>> find_change(engine::HashedKey key, std::uint64_t max_number,
-                                               std::vector<char>& contents) const;
+  Result<std::optional<NumberedChange>> find_change(engine::HashedKey key, std::uint64_t max_number,
+                                                    std::vector<char>& contents) const;
   // Of the block index, the filter, and the buffer of one iterator.
   std::size_t get_memory_bytes() const;
 

@@ -16,6 +16,8 @@ namespace {
 constexpr std::uint64_t kMaxAdvanceLockBytes = std::uint64_t{32} << 10;
 // About 10 ms of pause. Each fence that finds more doubles it, up to `max_export_bytes`.
 constexpr std::uint64_t kInitialMaxFencedBytes = std::uint64_t{2} << 20;
+// Small transactions are not throttled, so they may change as fast as passes send them.
+constexpr int kMaxPassCount = 16;
 
 void append_update(std::string& output, const carried::Update& update) {
   append_fixed(output, static_cast<std::uint32_t>(update.ByteSizeLong()));
@@ -47,10 +49,10 @@ AdvanceExport TransactionExporter::export_ahead() {
   }
   const std::size_t byte_count = std::min(unsent_bytes_.size(), AdvanceExport::kMaxBytes);
   carried::Export output;
-  AdvanceExport result{serialize_export(output, byte_count)};
+  output.set_is_complete(has_pass_ended && end_pass());
+  AdvanceExport result{serialize_export(output, byte_count), output.is_complete()};
   unsent_bytes_.erase(0, byte_count);
   stream_offset_ += byte_count;
-  result.is_complete = has_pass_ended && end_pass();
   if (result.is_complete) {
     shared_.export_throttle.end_limit();
   } else {
@@ -66,12 +68,16 @@ void TransactionExporter::begin_pass() {
 }
 
 bool TransactionExporter::end_pass() {
-  const std::uint64_t byte_count = stream_offset_ - pass_->start_offset;
+  const std::uint64_t byte_count = stream_offset_ + unsent_bytes_.size() - pass_->start_offset;
   pass_.reset();
-  const bool is_shrinking = byte_count > AdvanceExport::kMaxBytes &&
-                            (!previous_pass_bytes_ || byte_count < *previous_pass_bytes_ / 4 * 3);
-  previous_pass_bytes_ = is_shrinking ? std::optional(byte_count) : std::nullopt;
-  return !is_shrinking;
+  const bool is_shrinking = pass_count_ == 0 || byte_count < previous_pass_bytes_ / 4 * 3;
+  // One long pass proves nothing, since each spill sends a memtable's writes again.
+  const bool is_last =
+      byte_count <= (is_shrinking ? AdvanceExport::kMaxBytes : max_fenced_bytes_ / 2) ||
+      pass_count_ == kMaxPassCount;
+  previous_pass_bytes_ = byte_count;
+  pass_count_ = is_last ? 0 : pass_count_ + 1;
+  return is_last;
 }
 
 bool TransactionExporter::capture_next_delta() {

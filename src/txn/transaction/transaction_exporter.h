@@ -37,7 +37,7 @@ class TransactionExporter {
   };
 
   void begin_pass();
-  // Returns whether another pass is unlikely to be shorter.
+  // Returns whether a fence should follow instead of another pass.
   bool end_pass();
   // Returns false at the end of the pass.
   bool capture_next_delta();
@@ -63,7 +63,8 @@ class TransactionExporter {
   absl::btree_map<TransactionId, WriteSetDelta::Position> positions_;
   absl::btree_set<TransactionId> unreadable_ids_;  // A read of their spill files has failed.
   std::optional<Pass> pass_;
-  std::optional<std::uint64_t> previous_pass_bytes_;
+  int pass_count_ = 0;  // Since the last complete export.
+  std::uint64_t previous_pass_bytes_ = 0;
   std::uint64_t max_fenced_bytes_;
 };
 

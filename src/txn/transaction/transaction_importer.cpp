@@ -13,6 +13,8 @@ namespace {
 
 // However late a new owner starts to serve, gateways get this long to reach it.
 constexpr Duration kMinResumeTimeout = 400ms;
+// After this time a move goes ahead, and the next reads of old snapshots wait for the remainder.
+constexpr Duration kReconstructionTimeout = 3s;
 
 Result<carried::Export> parse_export(std::string_view bytes) {
   carried::Export input;
@@ -42,7 +44,32 @@ LockLosses read_lock_losses(const carried::Export& input) {
 
 Result<void> TransactionImporter::import_ahead(std::string_view exported) {
   TDB_ASSIGN(const carried::Export input, parse_export(exported));
-  return receive_piece(input);
+  TDB_TRY(receive_piece(input));
+  if (input.is_complete() && advance_reconstructions()) {
+    return Error{ErrorCode::kUnavailable, "reconstructing the snapshots of open transactions"};
+  }
+  return {};
+}
+
+bool TransactionImporter::advance_reconstructions() {
+  std::erase_if(stream_.reconstructions, [](const std::weak_ptr<SnapshotUndo>& reference) {
+    const std::shared_ptr<SnapshotUndo> undo = reference.lock();
+    return undo == nullptr || !undo->is_building();
+  });
+  // Old snapshots arrive with the first probe, which is never the last. New ones are cheap.
+  const TimePoint now = shared_.write_sets.runtime.now();
+  const bool should_wait =
+      !stream_.reconstructions.empty() && now < stream_.reconstruction_deadline;
+  std::vector<ReadView*> views;
+  for (const auto& [id, transaction] : stream_.transactions) {
+    transaction->visit_idle_view([&](ReadView& view) { views.push_back(&view); });
+  }
+  if (const auto undo = ReadView::begin_reconstruction(views, shared_)) {
+    stream_.reconstructions.push_back(undo);
+    stream_.reconstruction_deadline =
+        stream_.reconstruction_deadline.value_or(now + kReconstructionTimeout);
+  }
+  return should_wait;
 }
 
 Result<void> TransactionImporter::receive_piece(const carried::Export& input) {

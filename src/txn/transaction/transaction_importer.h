@@ -4,8 +4,10 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "txn/transaction/parked_transactions.h"
 #include "txn/transaction/shared_state.h"
@@ -32,8 +34,12 @@ class TransactionImporter {
     std::uint64_t end_offset = 0;
     std::string incomplete_update;
     absl::btree_map<TransactionId, std::unique_ptr<LocalTransaction>> transactions;
+    std::vector<std::weak_ptr<SnapshotUndo>> reconstructions;
+    std::optional<TimePoint> reconstruction_deadline;
   };
 
+  // Starts those that are due. Returns whether a fence should wait for an earlier one.
+  bool advance_reconstructions();
   // An error drops all transactions.
   Result<void> receive_piece(const carried::Export& input);
   Result<void> apply_piece(const carried::Export& input);

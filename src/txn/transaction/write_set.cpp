@@ -79,43 +79,61 @@ void WriteSet::add_run(std::shared_ptr<const SpillRun> contents, Mark end) {
   update_memory_charge();
 }
 
-Result<std::optional<WriteSet::Image>> WriteSet::find(std::string_view key,
-                                                      std::string& buffer) const {
-  const auto copy_image = [&](Image image) {
-    return std::optional(image ? Image(buffer.assign(*image)) : std::nullopt);
-  };
-  if (view_.end == 0) {
-    return std::nullopt;
-  }
+Result<WriteSet::LastWrite> WriteSet::find_last_write(const View& view, std::string_view key,
+                                                      std::vector<char>& block) const {
   const engine::HashedKey hashed_key = engine::hash_key(key, hash_seed_);
-  const Memtable::Node* node = view_.memtable ? view_.memtable->find_node(hashed_key) : nullptr;
-  if (const Memtable::Version* version = node ? node->find_version(view_.end) : nullptr) {
-    return copy_image(decode_images(*version->get_value()).after);
+  const Memtable::Node* node = view.memtable ? view.memtable->find_node(hashed_key) : nullptr;
+  if (const Memtable::Version* version = node ? node->find_version(view.end) : nullptr) {
+    return LastWrite{decode_images(*version->get_value()).after, version->get_number()};
   }
-  if (!is_spilled()) {
+  const std::span<const Run> runs = view.get_runs();
+  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
+    TDB_ASSIGN(const auto change, run->contents->find_change(hashed_key, run->end, block));
+    if (change) {
+      return LastWrite{change->after, change->number};
+    }
+  }
+  return LastWrite();
+}
+
+Result<std::optional<WriteSet::Image>> WriteSet::find_in_view(const View& view,
+                                                              std::string_view key,
+                                                              std::string& buffer) const {
+  if (view.end == 0) {
     return std::nullopt;
   }
   std::vector<char> block;
-  for (auto run = view_.runs->rbegin(); run != view_.runs->rend(); ++run) {
-    TDB_ASSIGN(const auto change, run->contents->find_change(hashed_key, run->end, block));
-    if (change) {
-      return copy_image(change->after);
-    }
+  TDB_ASSIGN(const LastWrite last, find_last_write(view, key, block));
+  if (last.mark == 0) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return std::optional<Image>(std::in_place,
+                              last.after ? Image(buffer.assign(*last.after)) : std::nullopt);
+}
+
+Result<bool> WriteSet::has_write_after(std::string_view key, Mark mark) const {
+  std::vector<char> block;
+  TDB_ASSIGN(const LastWrite last, find_last_write(view_, key, block));
+  return last.mark > mark;
+}
+
+WriteSet::View WriteSet::View::get_prefix(Mark mark) const {
+  if (mark == 0) {
+    return {};
+  }
+  if (runs == nullptr || mark >= runs->back().end) {
+    return {memtable, runs, mark};
+  }
+  std::vector<Run> earlier_runs = *runs;
+  std::erase_if(earlier_runs, [&](const Run& run) { return run.begin >= mark; });
+  earlier_runs.back().end = mark;
+  return {nullptr, std::make_shared<const std::vector<Run>>(std::move(earlier_runs)), mark};
 }
 
 void WriteSet::roll_back_to(Mark mark) {
-  view_.end = mark;
+  view_ = view_.get_prefix(mark);
   if (mark == 0) {
-    view_ = {};
     file_.reset();
-  }
-  if (is_spilled() && mark < view_.runs->back().end) {
-    std::vector<Run> runs = *view_.runs;
-    std::erase_if(runs, [&](const Run& run) { return run.begin >= mark; });
-    runs.back().end = mark;
-    view_ = {nullptr, std::make_shared<const std::vector<Run>>(std::move(runs)), mark};
   }
   if (view_.memtable != nullptr) {
     view_.memtable->truncate(mark);

@@ -58,6 +58,8 @@ class WriteSet {
     std::span<const Run> get_runs() const {
       return runs ? std::span(*runs) : std::span<const Run>();
     }
+    // The writes through `mark`.
+    View get_prefix(Mark mark) const;
     bool operator==(const View&) const = default;
   };
 
@@ -71,7 +73,13 @@ class WriteSet {
   // Suspends if it spills. After an error, roll back to an earlier mark.
   Result<void> write(std::string_view key, Image before, Image after);
   // Returns nullopt if `key` has not been written, and otherwise its last after image, in `buffer`.
-  Result<std::optional<Image>> find(std::string_view key, std::string& buffer) const;
+  Result<std::optional<Image>> find(std::string_view key, std::string& buffer) const {
+    return find_in_view(view_, key, buffer);
+  }
+  // As find(), in an earlier view of this write set. Any task may call it at any time.
+  Result<std::optional<Image>> find_in_view(const View& view, std::string_view key,
+                                            std::string& buffer) const;
+  Result<bool> has_write_after(std::string_view key, Mark mark) const;
   void roll_back_to(Mark mark);
 
   // Whether the memtable has grown enough since the last compaction to repay another.
@@ -88,6 +96,14 @@ class WriteSet {
   Result<void> import_update(const carried::Update& update);
 
  private:
+  struct LastWrite {
+    Image after;
+    Mark mark = 0;  // 0 if the key has not been written.
+  };
+
+  // The image may point into `block`.
+  Result<LastWrite> find_last_write(const View& view, std::string_view key,
+                                    std::vector<char>& block) const;
   void add_to_memtable(std::string_view key, Image before, Image after);
   bool should_spill() const;
   Result<void> spill();

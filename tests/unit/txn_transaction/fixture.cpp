@@ -52,9 +52,11 @@ std::uint64_t EnginePipeline::get_stored_counter(Space space) {
 Result<void> EnginePipeline::visit_history(Sequence after, Sequence through,
                                            ChangeVisitor visit_change,
                                            absl::FunctionRef<void(std::string_view)>) {
+  has_history.wait();
   const std::lock_guard guard(mutex_);
   for (const Change& change : history_) {
     if (change.sequence > after && change.sequence <= through) {
+      ++visited_change_count;
       TDB_TRY(visit_change({change.key, change.before, change.after}));
     }
   }
@@ -76,11 +78,13 @@ TransactionTest::TransactionTest() {
   engine_ = engine::Engine::open(environment_, directory_.get_path() + "/engine").value();
   pipeline_ = std::make_unique<EnginePipeline>(*engine_);
   pipeline_->is_durable.set();
+  pipeline_->has_history.set();
   manager_ = create_manager();
 }
 
 std::shared_ptr<TransactionManager> TransactionTest::create_manager() {
   return TransactionManager::create({runtime_,
+                                     background_tasks_,
                                      get_posix_file_system(),
                                      directory_.get_path(),
                                      *engine_,

@@ -48,6 +48,9 @@ class EnginePipeline final : public CommitPipeline {
 
   // While it is reset, sequenced commits stay unpublished.
   Event is_durable;
+  // While it is reset, visit_history() waits.
+  Event has_history;
+  std::atomic<std::size_t> visited_change_count = 0;
 
  private:
   struct Change {
@@ -91,6 +94,7 @@ class TransactionTest : public testing::Test {
   engine::Environment environment_{runtime_, get_posix_file_system()};
   std::unique_ptr<engine::Engine> engine_;
   std::unique_ptr<EnginePipeline> pipeline_;
+  TaskGroup background_tasks_{runtime_};
   std::shared_ptr<TransactionManager> destination_;  // After send_ahead().
   TransactionLimits limits_{.write_set_memory_bytes = 64 << 10, .lock_escalation_count = 100};
   std::shared_ptr<TransactionManager> manager_;
