@@ -59,6 +59,7 @@ Result<void> SstBuilder::finish_files() {
   TDB_TRY(status_);
   return instance_.get_resources().runtime.run_blocking([&]() -> Result<void> {
     TDB_TRY(write_buffer());
+    buffer_.shrink_to_fit();  // After a large value, this would hold up an event loop.
     return finish_file();
   });
 }

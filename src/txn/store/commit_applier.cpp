@@ -155,7 +155,9 @@ Result<void> CommitApplier::apply_large_commit(const std::shared_ptr<AccountStor
   TDB_ASSIGN(const Head head, first.is_staged() ? storage->commit_staged(records)
                                                 : storage->commit_bulk(visit_parts));
   context_.tasks.spawn("ingest", [this, storage, owner = owner_.lock()] {
-    retry_while_healthy([&] { return storage->complete_ingestion(); });
+    retry_while_healthy([&] {
+      return context_.runtime.run_blocking([&] { return storage->complete_ingestion(); });
+    });
   });
   log_.mark_applied(head, 0);
   return {};
