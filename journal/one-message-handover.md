@@ -117,10 +117,10 @@ Removing any of its 15 rules gives a violation.
 
 | Servers | Writes | Moves | Publications | Other CASes | Disconnects | Restarts | Old disks | States |
 |---|---|---|---|---|---|---|---|---|
-| 2 | 2 | 2 | 0 | 2 | 1 | 1 | 1 | 9,169,483 |
-| 2 | 1 | 1 | 0 | 2 | 1 | 2 | 1 | 1,185,749 |
-| 3 | 1 | 1 | 1 | 1 | 0 | 1 | 1 | 4,317,234 |
-| 3 | 1 | 1 | 2 | 2 | 0 | 0 | 0 | 7,206,683 |
+| 2 | 2 | 2 | 0 | 2 | 1 | 1 | 1 | 9,897,821 |
+| 2 | 1 | 1 | 0 | 2 | 1 | 2 | 1 | 1,276,439 |
+| 3 | 1 | 1 | 1 | 1 | 0 | 1 | 1 | 4,613,828 |
+| 3 | 1 | 1 | 2 | 2 | 0 | 0 | 0 | 8,062,740 |
 
 It has no epochs, empty disks or rebuilds, and does not check that service resumes without etcd. The simulator
 covers those: `handover_test.cpp` cuts etcd off before the fence, and then resets the connections at each

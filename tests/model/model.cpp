@@ -276,6 +276,14 @@ class Model {
     rewritten.servers[index].request = make_successor(server.view);
     rewritten.servers[index].request.is_unstored =
         server.view.is_unstored && !has_rule(Rule::kStoreByCas);
+    if (server.mode == Mode::kServing &&
+        server.ownership.acknowledged_lengths[server.view.standby] >=
+            server.ownership.committed_length &&
+        is_connected(state, index, server.view.standby)) {
+      State& next = add_transition(state, index, "sends its own removal, because of a slow disk");
+      --next.budget.other_requests;
+      next.servers[index].request = make_sole_member(server.view, server.view.standby);
+    }
     if (server.is_current || !has_rule(Rule::kAttachBeforeRemoval)) {
       State& next = add_transition(state, index, "sends the removal of its peer");
       --next.budget.other_requests;
@@ -328,7 +336,7 @@ class Model {
     };
     const bool may_lose_writes =
         state.budget.disk_faults > 0 && !is_sole_member(state.record) &&
-        !is_sole_member(server.request) &&
+        std::ranges::none_of(state.servers, is_sole_member, &Server::request) &&
         std::ranges::count(state.servers, Mode::kYielding, &Server::mode) == 0;
     const Byte durable_length = server.log.durable_length;
     for (Byte length = may_lose_writes ? 0 : durable_length; length <= durable_length; ++length) {

@@ -30,6 +30,9 @@ class DirectoryClient final : public cluster::Directory {
 
   Result<DirectoryOutcome> commit(const cluster::DirectoryTransaction& transaction,
                                   TimePoint deadline) override {
+    if (service_.is_full_) {
+      return Error{ErrorCode::kOutcomeUnknown, "database space exceeded"};
+    }
     return send_request<DirectoryOutcome>(
         true, deadline, [=](Directory& contents) { return contents.commit(transaction, {}); });
   }

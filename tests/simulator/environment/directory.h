@@ -35,6 +35,8 @@ class DirectoryService {
 
   // The probability that a request is delayed for seconds, sent twice or lost, or its reply lost.
   void set_fault_probability(double probability) { fault_probability_ = probability; }
+  // As etcd at its quota: reads succeed, and writes fail with an unknown outcome.
+  void set_full(bool is_full) { is_full_ = is_full; }
 
  private:
   friend class DirectoryClient;
@@ -48,6 +50,7 @@ class DirectoryService {
   cluster::MemoryDirectory lost_contents_;
   bool has_lost_data_ = false;
   double fault_probability_ = 0;
+  bool is_full_ = false;
   std::size_t request_count_ = 0;
   std::size_t pending_commit_count_ = 0;
 };

@@ -1,4 +1,4 @@
-// The hand-over while the directory is cut off.
+// The hand-over while the directory is cut off or full.
 
 #include <gtest/gtest.h>
 
@@ -31,11 +31,15 @@ MoveStatus wait_for_move(ScriptedCluster& cluster) {
       .value();
 }
 
+std::string find_server_without_copy(ScriptedCluster& cluster) {
+  const auto standby = cluster.get_record("shop").standby;
+  return standby && standby->server == "s1" ? "s2" : "s1";
+}
+
 // Moves "shop" from s0 to a server without a copy, and cuts off the directory as soon as the source
 // knows that server as its standby. Returns the server's name.
 std::string start_move_and_cut_off_directory(ScriptedCluster& cluster) {
-  const auto standby = cluster.get_record("shop").standby;
-  std::string destination = standby && standby->server == "s1" ? "s2" : "s1";
+  std::string destination = find_server_without_copy(cluster);
   cluster.start_move("shop", destination).value();
   while (!allows_handover(get_copy_status(cluster, "s0").record)) {
     cluster.root.sleep_for(200us);
@@ -132,6 +136,37 @@ TEST_P(HandoverTest, WritesResumeWithoutTheDirectoryAfterConnectionsResetAtAnyMe
     }
   }
   EXPECT_GT(get_probe_count("cluster.handover_unanswered"), unanswered_count);
+}
+
+TEST_P(HandoverTest, AccountServesIfTheDirectoryFillsUpAfterAnyWriteOfAMove) {
+  for (const char* writer_name : {"s0", "s1", "s2"}) {
+    for (const std::uint64_t write_count : {1, 2}) {
+      SCOPED_TRACE(fmt::format("server={} write_count={}", writer_name, write_count));
+      ScriptedCluster::run(make_scripted_scenario(3, GetParam()), [&](ScriptedCluster& cluster) {
+        cluster.create_account("shop", "s0");
+        const std::string destination = find_server_without_copy(cluster);
+        Writer writer(cluster, "shop", 10ms);
+        cluster.get_machine(writer_name).set_trigger(Action::kDirectoryCommit, write_count, [&] {
+          cluster.directory.set_full(true);
+        });
+        cluster.start_move("shop", destination).value();
+        cluster.root.sleep_for(2s);
+        writer.stop();
+        EXPECT_LT(writer.get_longest_stall(), 30ms);
+        EXPECT_EQ(writer.get_error_count(), 0);
+        // Each pause leaves the other member with an unanswered removal.
+        for (const std::string& server : {std::string("s0"), destination}) {
+          cluster.get_machine(server).pause(1s);
+          cluster.root.sleep_for(3s);
+          EXPECT_TRUE(cluster.insert_key("shop", server).ok());
+        }
+        cluster.get_machine(writer_name).clear_trigger();
+        cluster.directory.set_full(false);
+        EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged("shop"); }));
+        EXPECT_EQ(writer.count_missing_keys(), 0);
+      });
+    }
+  }
 }
 
 TEST_P(HandoverTest, LateStoreDoesNotUndoATakeoverByTheSource) {
