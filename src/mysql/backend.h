@@ -32,6 +32,7 @@ struct SessionHeader {
 struct SessionState {
   std::string settings;
   std::string progress;
+  std::string database;  // For the process list.
 };
 
 // The numeric values cross the network: append new ones at the end.
@@ -47,6 +48,7 @@ enum class RequestKind : std::uint8_t {
   kUseDatabase,  // text: the database.
   kListFields,   // text: the table. data: a LIKE pattern, or empty.
   kReset,
+  kCancel,  // Its arrival cancels the running request. It has no reply.
 };
 
 inline bool opens_session(RequestKind kind) {
@@ -54,6 +56,10 @@ inline bool opens_session(RequestKind kind) {
 }
 
 struct Request {
+  std::string_view get_statement_text() const {
+    return kind == RequestKind::kExecute ? statement->text : text;
+  }
+
   RequestKind kind = RequestKind::kQuery;
   std::string_view text;
   std::string_view data;
@@ -110,7 +116,8 @@ struct Response {
   std::uint16_t error_code = 0;  // Of the error packet that ends the reply, if there is one.
   std::size_t executed_text_bytes = 0;
   bool has_sent_rows = false;  // The client has received part of a result.
-  // Of the reply so far; empty if the request cannot be repeated. Valid until the next request.
+  // Of the reply so far; empty for a whole reply that no replay needs or allows. Valid until the
+  // next request.
   std::string_view trace;
   std::optional<SessionSummary> session;  // After the request, if it reached the session.
 };
@@ -151,6 +158,12 @@ class Backend {
   virtual bool pipeline_request(const Request& /*request*/) { return false; }
   // Brings `state` up to date with the last response. Returns the old settings if it replaces them.
   virtual std::optional<std::string> update_state(SessionState& state) = 0;
+  // Makes the running request, if there is one, fail. Callable from any task; never suspends.
+  virtual void cancel_statement() = 0;
+  // Makes a waiting request check its route at once. Callable from any task; never suspends.
+  virtual void interrupt_wait() {}
+  // Whether a kCheckOwnership should precede the next request.
+  virtual bool has_old_known_sequence() const { return false; }
   // While no request is running: kAnswered if the backend is usable, or else kNotOwner or kClosed.
   virtual Completion check_health() = 0;
 };

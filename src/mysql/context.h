@@ -49,7 +49,7 @@ struct Context : Server::Dependencies {
   const TimePoint start_time = runtime.now();
   Counters counters{runtime};
   SessionRegistry registry{runtime};
-  HandoverTracker handovers{runtime, rpc};
+  HandoverTracker handovers{runtime, rpc, registry};
   LoopBalancer loop_balancer{runtime.get_loop_count()};
   BufferBudget buffer_budget{std::max<std::size_t>(512 << 20, 8 * sql_options.max_allowed_packet)};
   ResourceGovernor governor{runtime.get_loop_count(), options.max_process_bytes};

@@ -155,7 +155,7 @@ Result<ForwardedRequest> decode_request(std::string_view message,
   Request& request = forwarded.request;
   TDB_TRY(decode_with_payloads(message, fields,
                                {&request.text, &request.data, &request.trace, &request.journal}));
-  if (fields.kind() > to_number(RequestKind::kReset)) {
+  if (fields.kind() > to_number(RequestKind::kCancel)) {
     return make_malformed_error(fields);
   }
   request.kind = static_cast<RequestKind>(fields.kind());
@@ -193,10 +193,10 @@ void encode_reply(const ForwardedReply& reply, std::string& message) {
     encode_statement(*reply.statement, *fields.mutable_statement());
     statement_text = reply.statement->text;
   }
-  encode_with_payloads(
-      fields,
-      {reply.packets, reply.trace, reply.progress, reply.settings.value_or(""), statement_text},
-      message);
+  encode_with_payloads(fields,
+                       {reply.packets, reply.trace, reply.progress, reply.settings.value_or(""),
+                        statement_text, reply.database},
+                       message);
 }
 
 Result<ForwardedReply> decode_reply(std::string_view message) {
@@ -204,9 +204,9 @@ Result<ForwardedReply> decode_reply(std::string_view message) {
   ForwardedReply reply;
   std::string_view settings;
   std::string_view statement_text;
-  TDB_TRY(decode_with_payloads(
-      message, fields,
-      {&reply.packets, &reply.trace, &reply.progress, &settings, &statement_text}));
+  TDB_TRY(decode_with_payloads(message, fields,
+                               {&reply.packets, &reply.trace, &reply.progress, &settings,
+                                &statement_text, &reply.database}));
   if (fields.completion() > to_number(Completion::kHasMoreStatements)) {
     return make_malformed_error(fields);
   }
@@ -232,30 +232,49 @@ Result<ForwardedReply> decode_reply(std::string_view message) {
 std::string encode_handover_report(const HandoverReport& report) {
   wire::HandoverReport fields;
   fields.set_account_id(to_number(report.account_id));
-  encode_session_ids(report.pending_sessions, *fields.mutable_pending_sessions());
+  for (const auto& [id, process, has_transaction] : report.pending_sessions) {
+    wire::HandoverReport::PendingSession& session = *fields.add_pending_sessions();
+    session.set_session_id(to_number(id));
+    session.set_connection_id(process.connection_id);
+    session.set_login_name(process.login_name);
+    session.set_client_host(process.client_host);
+    session.set_database(process.database);
+    session.set_statement(process.statement);
+    session.set_elapsed_seconds(process.elapsed_seconds);
+    session.set_has_transaction(has_transaction);
+  }
   encode_session_ids(report.ended_sessions, *fields.mutable_ended_sessions());
-  encode_session_ids(report.replaying_sessions, *fields.mutable_replaying_sessions());
   return fields.SerializeAsString();
 }
 
 Result<HandoverReport> decode_handover_report(std::string_view message) {
   wire::HandoverReport fields;
   TDB_TRY(parse_fields(message, fields));
-  return HandoverReport{
-      AccountId{fields.account_id()}, decode_session_ids(fields.pending_sessions()),
-      decode_session_ids(fields.ended_sessions()), decode_session_ids(fields.replaying_sessions())};
+  HandoverReport report{.account_id = AccountId{fields.account_id()},
+                        .ended_sessions = decode_session_ids(fields.ended_sessions())};
+  for (const wire::HandoverReport::PendingSession& session : fields.pending_sessions()) {
+    report.pending_sessions.push_back(
+        {SessionId{session.session_id()},
+         {session.connection_id(), session.login_name(), session.client_host(), session.database(),
+          session.statement(), session.elapsed_seconds()},
+         session.has_transaction()});
+  }
+  return report;
 }
 
 std::string encode_handover_reply(const HandoverReply& reply) {
   wire::HandoverReply fields;
   fields.set_is_takeover(reply.is_takeover);
+  encode_session_ids(reply.killed_queries, *fields.mutable_killed_queries());
+  encode_session_ids(reply.killed_connections, *fields.mutable_killed_connections());
   return fields.SerializeAsString();
 }
 
 Result<HandoverReply> decode_handover_reply(std::string_view message) {
   wire::HandoverReply fields;
   TDB_TRY(parse_fields(message, fields));
-  return HandoverReply{fields.is_takeover()};
+  return HandoverReply{fields.is_takeover(), decode_session_ids(fields.killed_queries()),
+                       decode_session_ids(fields.killed_connections())};
 }
 
 }  // namespace tenantdb::mysql

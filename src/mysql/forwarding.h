@@ -43,6 +43,7 @@ struct ForwardedReply {
   // The remaining members are set only in a final reply.
   std::optional<Response> response;
   std::optional<std::string_view> settings;  // If they have changed.
+  std::string_view database;                 // With `settings`.
   std::string_view progress;
   std::optional<sql::PreparedStatement> statement;  // After a successful kPrepare.
 };
@@ -52,11 +53,15 @@ Result<ForwardedReply> decode_reply(std::string_view message);
 
 // The request of kHandoverMethod; see HandoverTracker.
 struct HandoverReport {
+  struct PendingSession {
+    SessionId id{};
+    sql::ProcessInfo process;
+    bool has_transaction = false;  // It replays that unless a move has carried it.
+  };
+
   AccountId account_id{};
-  std::vector<SessionId> pending_sessions;
+  std::vector<PendingSession> pending_sessions;
   std::vector<SessionId> ended_sessions;
-  std::vector<SessionId>
-      replaying_sessions;  // Those that replay a transaction unless it was carried.
 };
 
 std::string encode_handover_report(const HandoverReport& report);
@@ -64,6 +69,9 @@ Result<HandoverReport> decode_handover_report(std::string_view message);
 
 struct HandoverReply {
   bool is_takeover = false;  // The previous owner did not hand the account over.
+  // The pending sessions that KILL has named.
+  std::vector<SessionId> killed_queries;
+  std::vector<SessionId> killed_connections;
 };
 
 std::string encode_handover_reply(const HandoverReply& reply);

@@ -110,7 +110,8 @@ class Server::Implementation {
     TDB_ASSIGN(const HandoverReport report, decode_handover_report(request));
     TDB_ASSIGN(const auto account,
                context_.router.get_local_account(report.account_id, context_.runtime.now()));
-    TDB_ASSIGN(const HandoverReply reply, apply_handover_report(*account, report));
+    TDB_ASSIGN(const HandoverReply reply,
+               apply_handover_report(*account, context_.registry, report));
     return encode_handover_reply(reply);
   }
 

@@ -119,6 +119,9 @@ class Session {
 
   // Makes the running statement, if there is one, fail with error 1317. Thread-safe.
   virtual void cancel() = 0;
+  // Both concern a statement that another server has interrupted, and that runs next.
+  virtual void cancel_interrupted_statement() = 0;
+  virtual Duration get_interrupted_duration() const = 0;
 
   virtual SessionStatus get_status() const = 0;
   virtual std::string_view get_database() const = 0;
@@ -147,8 +150,10 @@ class Session {
   // Of the open transaction, once a statement has used it; otherwise 0.
   virtual TransactionId get_transaction_id() const = 0;
   // Appends the time, random seeds, snapshot and auto-increment values of the running or last
-  // statement. Returns false if it must not be repeated.
-  virtual bool export_inputs(std::string& output) const = 0;
+  // statement.
+  virtual void export_inputs(std::string& output) const = 0;
+  // Whether the last statement has had no effect that outlasts the loss of its transaction.
+  virtual bool is_statement_replayable() const = 0;
   // Makes the next statement use these inputs, and keeps it from committing. `is_replay` means that
   // the client has its whole reply already. Returns false if it cannot be repeated.
   virtual bool repeat_with_inputs(std::string_view inputs, bool is_replay) = 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -7,7 +9,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -75,6 +76,7 @@ struct CounterRange {
   Space space;
   std::uint64_t previous_value = 0;
   std::uint64_t count = 0;
+  std::uint64_t counter_instance = 0;  // See Counters::get_instance().
 };
 
 // What a statement got from its server, and must get again when another server repeats it.
@@ -84,10 +86,11 @@ struct StatementInputs {
     Sequence catalog_version{};
   };
 
-  // If true, the statement uses the members below instead of replacing them.
+  // Whether the client has seen a reply that rests on these inputs. Otherwise the statement uses
+  // those that are present where it can.
   bool is_repeated = false;
   std::optional<Snapshot> snapshot;
-  std::vector<CounterRange> counter_ranges;  // Of a transaction with several statements.
+  absl::InlinedVector<CounterRange, 1> counter_ranges;
   std::size_t used_range_count = 0;
   // Set if `snapshot` was restored while the transaction held locks. It then shows the locked rows'
   // newest versions only if nobody has had those locks meanwhile; see SessionHistory.
@@ -96,14 +99,22 @@ struct StatementInputs {
 
 inline constexpr Duration kCancellationPollInterval = std::chrono::milliseconds(20);
 
+struct LockWaitState {
+  std::atomic<bool> is_waiting = false;
+  // Of a wait that moves have interrupted. It counts toward the timeout of the next wait.
+  Duration interrupted_duration{};
+};
+
 struct StatementOptions {
   bool is_cancelled() const { return cancelled != nullptr && *cancelled; }
 
   Duration lock_timeout = std::chrono::seconds(50);
   // Waits for a lock or a snapshot's history poll this, and fail with kCancelled if it is true.
   const std::atomic<bool>* cancelled = nullptr;
-  StatementInputs* inputs = nullptr;  // Must stay valid until the statement ends.
-  TimePoint deadline = kNoDeadline;   // A wait for a snapshot's history then fails with kCancelled.
+  // Both must stay valid until the statement ends.
+  LockWaitState* lock_wait = nullptr;
+  StatementInputs* inputs = nullptr;
+  TimePoint deadline = kNoDeadline;  // A wait for a snapshot's history then fails with kCancelled.
 };
 
 // The account's limits, which the caller passes with each commit.

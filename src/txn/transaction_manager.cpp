@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "txn/cutover_guard.h"
 #include "txn/replay_barrier.h"
 #include "txn/transaction/local_transaction.h"
 #include "txn/transaction/parked_transactions.h"
@@ -81,6 +82,7 @@ class LocalTransactionManager final : public TransactionManager,
   }
 
   ReplayBarrier& get_replay_barrier() override { return replay_barrier_; }
+  CutoverGuard& get_cutover_guard() override { return cutover_guard_; }
 
   Sequence get_catalog_version() const override {
     return shared_.catalog_versions.get_version(shared_.engine.get_published_sequence());
@@ -104,8 +106,19 @@ class LocalTransactionManager final : public TransactionManager,
     return importer_.import_ahead(exported);
   }
 
-  Result<void> fence(TimePoint deadline) override { return shared_.gate.fence(deadline); }
-  void unfence() override { shared_.gate.unfence(); }
+  Result<void> fence(TimePoint deadline) override {
+    TDB_TRY(cutover_guard_.get_outer_gate().fence(deadline));
+    Result<void> result = shared_.gate.fence(deadline);
+    if (!result) {
+      unfence();
+    }
+    return result;
+  }
+
+  void unfence() override {
+    shared_.gate.unfence();
+    cutover_guard_.get_outer_gate().unfence();
+  }
 
   Result<std::string> export_transactions(bool force) override {
     if (!shared_.gate.is_fenced()) {
@@ -122,6 +135,7 @@ class LocalTransactionManager final : public TransactionManager,
 
   void close() override {
     shared_.gate.close();
+    cutover_guard_.get_outer_gate().close();
     shared_.locks.close();
     parked_.close();
   }
@@ -158,6 +172,7 @@ class LocalTransactionManager final : public TransactionManager,
   std::unique_ptr<Attachment> attachment_;
   ReceiptIndex receipts_;
   ReplayBarrier replay_barrier_;
+  CutoverGuard cutover_guard_{runtime_};
   alignas(64) ParkedTransactions parked_;
   TransactionImporter importer_;
   std::optional<TransactionExporter> exporter_;

@@ -23,6 +23,7 @@ class Engine;
 namespace tenantdb::txn {
 
 class CommitPipeline;
+class CutoverGuard;
 class ReplayBarrier;
 
 struct TransactionLimits {
@@ -115,6 +116,7 @@ class TransactionManager {
   virtual Result<SessionHistory> find_session_history(SessionId session_id, TransactionId id,
                                                       Sequence after) = 0;
   virtual ReplayBarrier& get_replay_barrier() = 0;
+  virtual CutoverGuard& get_cutover_guard() = 0;
 
   // Rises with each visible commit that changes a catalog (Space::is_catalog). Views with equal
   // versions have equal catalogs, so key caches by it. A statement that has locked its tables and

@@ -41,3 +41,17 @@ def get_error_number(connection: Connection, statement: str) -> Optional[int]:
     except pymysql.Error as error:
         return int(error.args[0])
     return None
+
+
+def read_replies(connection: Connection, text: str) -> list[Any]:
+    """Returns all that the client learns from each statement."""
+    with connection.cursor() as cursor:
+        cursor.execute(text)
+        replies: list[Any] = []
+        while not replies or cursor.nextset():
+            result = getattr(cursor, "_result")
+            replies.append((
+                result.affected_rows, result.insert_id, result.warning_count, result.message,
+                result.server_status, result.rows,
+            ))
+        return replies

@@ -15,14 +15,14 @@ from histories.record import (
 def list_allowed_errors(record: Record, operation: Operation) -> Iterator[int]:
     yield from [0, CONFLICT_ERRORS.get(operation.kind, 0)]
     may_roll_back = operation.kind in SESSION_STATE_KINDS + CONTENDED_KINDS
-    for fault in record.faults:
-        if fault.overlaps(operation):
-            if operation.member in fault.killed_members:
-                yield CONNECTION_LOST
-            # No statement is sent to a third owner.
-            loses_two_owners = len(fault.killed_members) > 1
-            if operation.member in fault.affected_members and (may_roll_back or loses_two_owners):
-                yield ROLLED_BACK
+    faults = [fault for fault in record.faults if fault.overlaps(operation)]
+    # No statement is sent to a third owner.
+    may_roll_back |= sum(len(fault.killed_members) for fault in faults) > 1
+    for fault in faults:
+        if operation.member in fault.killed_members:
+            yield CONNECTION_LOST
+        if operation.member in fault.affected_members and may_roll_back:
+            yield ROLLED_BACK
 
 
 def check_replies(record: Record) -> Iterator[str]:

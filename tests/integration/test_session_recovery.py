@@ -9,7 +9,7 @@ from pymysql.constants import CLIENT, SERVER_STATUS
 
 from harness import query_rows, query_value, wait_until
 from harness.reply_proxy import ReplyProxy
-from harness.sql import get_error_number
+from harness.sql import get_error_number, read_replies
 
 ROLLED_BACK = 1213
 
@@ -49,20 +49,6 @@ def open_session(account, *statements, member="g0"):
     for statement in statements:
         read_replies(connection, statement)
     return connection
-
-
-def read_replies(connection, text):
-    """Returns all that the client learns from each statement."""
-    with connection.cursor() as cursor:
-        cursor.execute(text)
-        replies = []
-        while not replies or cursor.nextset():
-            result = getattr(cursor, "_result")
-            replies.append((
-                result.affected_rows, result.insert_id, result.warning_count, result.message,
-                result.server_status, result.rows,
-            ))
-        return replies
 
 
 # Each has statements that precede the fault, and a command whose first commit loses its reply.

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/roles/role_executor.h"
+#include "txn/cutover_guard.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -38,6 +39,9 @@ void RoleExecutor::perform(const action::Fence& action) {
 Result<void> RoleExecutor::fence_account(bool may_roll_back) {
   const ClusterOptions& options = context_.get_options();
   TDB_ASSIGN(fenced_transactions_, get_account().get_transactions());
+  if (fenced_transactions_->get_cutover_guard().is_cutover_deferred()) {
+    return Error{ErrorCode::kUnavailable, "a statement that an earlier move restarted is running"};
+  }
   TDB_TRY(fenced_transactions_->fence(context_.now() + options.fence_drain_timeout));
   TDB_ASSIGN(exported_transactions_, fenced_transactions_->export_transactions(may_roll_back));
   // The destination syncs the same records meanwhile, and may then commit them without asking.

@@ -1,5 +1,6 @@
 #include "mysql/gateway/handover_tracker.h"
 
+#include <algorithm>
 #include <mutex>
 #include <tuple>
 #include <utility>
@@ -68,22 +69,28 @@ void HandoverTracker::collect_pending_sessions(const cluster::AccountRoute& rout
       return true;
     }
     if (wakes_sessions && !std::exchange(session->is_woken, true)) {
-      session->wake();
+      session->wake_session();
     }
-    report.pending_sessions.push_back(session->id);
-    if (session->has_transaction) {
-      report.replaying_sessions.push_back(session->id);
-    }
+    report.pending_sessions.push_back(
+        {session->id, session->get_process_info(), session->has_transaction});
     return false;
   });
 }
 
-void HandoverTracker::announce_takeover(Account& account, std::uint64_t route_version) {
+void HandoverTracker::apply_reply(Account& account, const HandoverReply& reply,
+                                  std::uint64_t route_version) {
   const WakeBatch wake_batch;
   for (Session* session : account.sessions) {
-    if (session->route_version < route_version &&
-        session->takeover_version.exchange(route_version) != route_version) {
-      session->wake();
+    // A session that has resumed meanwhile has got its orders from the owner.
+    if (session->route_version >= route_version) {
+      continue;
+    }
+    if (reply.is_takeover && session->takeover_version.exchange(route_version) != route_version) {
+      session->wake_session();
+    }
+    if (const bool is_query_only = std::ranges::count(reply.killed_queries, session->id) != 0;
+        is_query_only || std::ranges::count(reply.killed_connections, session->id) != 0) {
+      session->kill_session(is_query_only);
     }
   }
 }
@@ -104,37 +111,38 @@ void HandoverTracker::send_reports(cluster::AccountRoute& route, Account& accoun
       continue;
     }
     lock.unlock();
-    const std::optional<std::uint64_t> takeover_version = send_report(route, report);
+    std::uint64_t route_version = 0;
+    const Result<HandoverReply> reply = send_report(route, report, route_version);
     lock.lock();
-    if (takeover_version) {
-      announce_takeover(account, *takeover_version);
+    if (reply) {
+      apply_reply(account, *reply, route_version);
     }
   }
   accounts_.erase(&route);
 }
 
 // Errors need no retry: pending sessions are in the next report, and ended ones time out.
-std::optional<std::uint64_t> HandoverTracker::send_report(cluster::AccountRoute& route,
-                                                          const HandoverReport& report) {
-  const auto owner = route.get_route(runtime_.now() + kReportTimeout);
-  if (!owner) {
-    return std::nullopt;
-  }
-  const cluster::Route& server = **owner;
+Result<HandoverReply> HandoverTracker::send_report(cluster::AccountRoute& route,
+                                                   const HandoverReport& report,
+                                                   std::uint64_t& route_version) {
+  TDB_ASSIGN(const auto owner, route.get_route(runtime_.now() + kReportTimeout));
+  const cluster::Route& server = *owner;
+  route_version = server.version;
   const auto call_owner = [&]() -> Result<HandoverReply> {
     TDB_ASSIGN(const std::string message,
                rpc_.call(server.peer_address, net::Lane::kControl, kHandoverMethod,
                          encode_handover_report(report), runtime_.now() + kReportTimeout));
     return decode_handover_reply(message);
   };
-  const Result<HandoverReply> reply = server.local_account != nullptr
-                                          ? apply_handover_report(*server.local_account, report)
-                                          : call_owner();
+  Result<HandoverReply> reply =
+      server.local_account != nullptr
+          ? apply_handover_report(*server.local_account, registry_, report)
+          : call_owner();
   if (!reply) {
     // The account may have moved again before this process began to watch that server.
     std::ignore = route.get_next_route(server, runtime_.now() + kReportInterval);
   }
-  return reply && reply->is_takeover ? std::optional(server.version) : std::nullopt;
+  return reply;
 }
 
 }  // namespace tenantdb::mysql

@@ -15,6 +15,7 @@
 #include "base/task_group.h"
 #include "cluster/router.h"
 #include "mysql/forwarding.h"
+#include "mysql/owner/session_registry.h"
 #include "net/rpc.h"
 
 namespace tenantdb::mysql {
@@ -25,11 +26,17 @@ namespace tenantdb::mysql {
 // account over says so in its reply, and waits for the reported replays. Thread-safe.
 class HandoverTracker {
  public:
+  // Its functions run on another task and must not suspend.
   struct Session {
-    const SessionId id;
+    explicit Session(SessionId session_id) : id(session_id) {}
+
     // Called 100 ms after a change of the route, or as soon as that is known to be a takeover,
-    // unless the session has followed it. It runs on another task and must not suspend.
-    const std::function<void()> wake;
+    // unless the session has followed it.
+    virtual void wake_session() = 0;
+    virtual sql::ProcessInfo get_process_info() const = 0;
+    virtual void kill_session(bool is_query_only) = 0;
+
+    const SessionId id;
     // The newest version of the route on whose owner the session is known to run.
     std::atomic<std::uint64_t> route_version = 0;
     // The newest version of the route that is known to result from a takeover.
@@ -37,10 +44,13 @@ class HandoverTracker {
     std::atomic<bool> has_transaction = false;
     std::atomic<bool> is_tracked = false;  // Changes under the tracker's lock.
     bool is_woken = false;                 // Guarded by the tracker's lock.
+
+   protected:
+    ~Session() = default;
   };
 
-  HandoverTracker(Runtime& runtime, net::RpcNode& rpc)
-      : runtime_(runtime), rpc_(rpc), tasks_(runtime) {}
+  HandoverTracker(Runtime& runtime, net::RpcNode& rpc, SessionRegistry& registry)
+      : runtime_(runtime), rpc_(rpc), registry_(registry), tasks_(runtime) {}
 
   // Call it after each change of the route. Never suspends.
   void track_session(const std::shared_ptr<cluster::AccountRoute>& route, Session& session);
@@ -63,13 +73,15 @@ class HandoverTracker {
   // Adds the pending sessions to `report`, and forgets the others.
   void collect_pending_sessions(const cluster::AccountRoute& route, Account& account,
                                 HandoverReport& report) TDB_REQUIRES(lock_);
-  void announce_takeover(Account& account, std::uint64_t route_version) TDB_REQUIRES(lock_);
-  // Returns the route's version if its server has taken the account over.
-  std::optional<std::uint64_t> send_report(cluster::AccountRoute& route,
-                                           const HandoverReport& report);
+  // `route_version` is that of the server that has replied.
+  void apply_reply(Account& account, const HandoverReply& reply, std::uint64_t route_version)
+      TDB_REQUIRES(lock_);
+  Result<HandoverReply> send_report(cluster::AccountRoute& route, const HandoverReport& report,
+                                    std::uint64_t& route_version);
 
   Runtime& runtime_;
   net::RpcNode& rpc_;
+  SessionRegistry& registry_;
   SpinLock lock_;
   // Each has one task, which also owns the key.
   absl::flat_hash_map<const cluster::AccountRoute*, std::unique_ptr<Account>> accounts_

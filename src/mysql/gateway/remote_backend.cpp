@@ -58,6 +58,19 @@ Response RemoteBackend::execute(const Request& request, ReplyChannel& channel) {
   return receive_response(request, channel, deadline);
 }
 
+void RemoteBackend::cancel_statement() {
+  needs_cancellation_ = true;
+  interrupt_wait();
+}
+
+Result<std::string> RemoteBackend::poll_owner(TimePoint deadline) {
+  if (needs_cancellation_) [[unlikely]] {
+    encode_request({{RequestKind::kCancel}}, message_);
+    needs_cancellation_ = !stream_->send(message_, deadline);
+  }
+  return stream_->receive(deadline);
+}
+
 bool RemoteBackend::has_old_known_sequence() const {
   return context_.runtime.now() - kMaxKnownSequenceAge > reply_time_;
 }
@@ -96,6 +109,7 @@ std::optional<std::string> RemoteBackend::update_state(SessionState& state) {
   if (!reply_.settings) {
     return std::nullopt;
   }
+  state.database = reply_.database;
   return std::exchange(state.settings, *reply_.settings);
 }
 
@@ -154,7 +168,7 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
   reply_ = {};
   partial_trace_.clear();
   const auto receive_message = [&] {
-    return wait_for_owner(deadline, [&](TimePoint until) { return stream_->receive(until); });
+    return wait_for_owner(deadline, [&](TimePoint until) { return poll_owner(until); });
   };
   for (bool has_sent_rows = false;; has_sent_rows = true) {
     auto message = receive_message();

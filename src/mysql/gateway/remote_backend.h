@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -31,15 +32,17 @@ class RemoteBackend final : public Backend {
   bool pipeline_request(const Request& request) override;
   std::optional<std::string> update_state(SessionState& state) override;
   Completion check_health() override;
-  bool has_old_known_sequence() const;
-  // Makes a waiting request check its route at once. Callable from any task; never suspends.
-  void interrupt_wait() { stream_->interrupt_receive(); }
+  bool has_old_known_sequence() const override;
+  void interrupt_wait() override { stream_->interrupt_receive(); }
+  void cancel_statement() override;
 
  private:
   // Calls `operation` with short deadlines until it ends otherwise than by kTimeout, the owner is
   // lost, the client is gone or `deadline` passes.
   template <typename Operation>
   auto wait_for_owner(TimePoint deadline, Operation operation);
+  // Waits for the owner's next message, having passed on a cancellation.
+  Result<std::string> poll_owner(TimePoint deadline);
   bool is_owner_lost();
   bool has_ping_failed(TimePoint now);
   Result<void> send_request(const Request& request, ReplyChannel& channel, TimePoint deadline);
@@ -60,6 +63,7 @@ class RemoteBackend final : public Backend {
   std::string_view remaining_text_;             // Of the last request, which the owner has kept.
   const Request* pipelined_request_ = nullptr;  // Not sent yet.
   bool is_next_request_sent_ = false;
+  std::atomic<bool> needs_cancellation_ = false;
   const std::unique_ptr<net::RpcStream> stream_;
   std::unique_ptr<net::RpcStream> ping_stream_;  // Set while a ping is unanswered.
   TimePoint ping_deadline_;

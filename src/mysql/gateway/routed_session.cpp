@@ -29,18 +29,18 @@ bool is_final(const Response& response) {
 
 RoutedSession::RoutedSession(Context& context, net::Stream& client,
                              std::shared_ptr<cluster::AccountRoute> account, SessionHeader header)
-    : context_(context),
+    : Session(header.identity.session_id),
+      context_(context),
       client_(client),
       account_(std::move(account)),
       header_(std::move(header)),
-      handover_{header_.identity.session_id, [this] { wake_session(); }},
       subscription_(
-          account_->subscribe([this] { context_.handovers.track_session(account_, handover_); })) {}
+          account_->subscribe([this] { context_.handovers.track_session(account_, *this); })) {}
 
 RoutedSession::~RoutedSession() {
-  destroy_backend();
+  replace_backend(nullptr);
   subscription_.reset();
-  context_.handovers.remove_session(*account_, handover_);
+  context_.handovers.remove_session(*account_, *this);
 }
 
 Response RoutedSession::log_in(const Request& request, ReplyChannel& channel) {
@@ -53,7 +53,9 @@ Response RoutedSession::log_in(const Request& request, ReplyChannel& channel) {
 Response RoutedSession::execute(Request request, ReplyChannel& channel) {
   const std::size_t text_bytes = request.text.size();
   while (true) {
+    activity_.set_statement(request.get_statement_text(), context_.runtime.now());
     Response response = execute_statement(request, channel);
+    activity_.set_statement({}, context_.runtime.now());
     if (response.completion != Completion::kHasMoreStatements) {
       response.executed_text_bytes = text_bytes - request.text.size();
       return response;
@@ -69,8 +71,8 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
 }
 
 Response RoutedSession::execute_statement(Request request, ReplyChannel& channel) {
-  if ((needs_attention_ || account_->get_version() != handover_.route_version ||
-       (remote_ != nullptr && remote_->has_old_known_sequence())) &&
+  if ((needs_attention_ || account_->get_version() != route_version ||
+       (backend_ != nullptr && backend_->has_old_known_sequence())) &&
       !check_backend(channel)) {
     return kClosedResponse;
   }
@@ -88,7 +90,7 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
     if (response.completion == Completion::kOwnerLost) {
       request.is_outcome_only |= ++lost_count >= kMaxLostAttemptCount;
     }
-    destroy_backend();
+    replace_backend(nullptr);
     // A statement whose commit of the open transaction was found runs despite `is_outcome_only`.
     if (client_.is_closed() || lost_count > kMaxLostAttemptCount + 1) {
       return kClosedResponse;
@@ -141,16 +143,29 @@ std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
 }
 
 bool RoutedSession::needs_replay() {
-  return handover_.has_transaction &&
-         (backend_ == nullptr || handover_.takeover_version > handover_.route_version ||
-          backend_->check_health() != Completion::kAnswered);
+  return has_transaction && (backend_ == nullptr || takeover_version > route_version ||
+                             backend_->check_health() != Completion::kAnswered);
 }
 
 void RoutedSession::wake_session() {
   request_attention();
-  const std::lock_guard guard(remote_lock_);
-  if (remote_ != nullptr) {
-    remote_->interrupt_wait();
+  const std::lock_guard guard(backend_lock_);
+  if (backend_ != nullptr) {
+    backend_->interrupt_wait();
+  }
+}
+
+sql::ProcessInfo RoutedSession::get_process_info() const {
+  return activity_.get_process_info(header_.identity, context_.runtime.now());
+}
+
+void RoutedSession::kill_session(bool is_query_only) {
+  if (!is_query_only) {
+    client_.shut_down();
+  }
+  const std::lock_guard guard(backend_lock_);
+  if (backend_ != nullptr) {
+    backend_->cancel_statement();
   }
 }
 
@@ -167,7 +182,7 @@ bool RoutedSession::check_backend(ReplyChannel& channel) {
   Completion health = backend_->check_health();
   const std::uint64_t version = account_->get_version();
   if (health == Completion::kAnswered &&
-      (version != route_->version || (remote_ != nullptr && remote_->has_old_known_sequence()))) {
+      (version != route_->version || backend_->has_old_known_sequence())) {
     const auto route = account_->get_route(context_.runtime.now() + kRouteWaitInterval);
     if (route && (*route)->server != route_->server) {
       health = Completion::kNotOwner;
@@ -176,12 +191,12 @@ bool RoutedSession::check_backend(ReplyChannel& channel) {
       health = run_on_backend({RequestKind::kCheckOwnership}, channel).completion;
       if (health == Completion::kAnswered) {
         route_ = route ? *route : route_;
-        handover_.route_version = std::max(version, route_->version);
+        route_version = std::max(version, route_->version);
       }
     }
   }
   if (health != Completion::kAnswered) {
-    destroy_backend();
+    replace_backend(nullptr);
   }
   return health != Completion::kClosed;
 }
@@ -205,10 +220,10 @@ Response RoutedSession::attach_backend(Request first_request, ReplyChannel& chan
       first_request.pipelining_epoch = has_next_request ? route_->epoch : Epoch{};
       const Response response = run_on_backend(first_request, channel);
       if (response.completion != Completion::kAnswered || response.error_code != 0) {
-        destroy_backend();
+        replace_backend(nullptr);
       } else {
         is_outcome_unknown_ = false;
-        handover_.route_version = route_->version;
+        route_version = route_->version;
       }
       if (is_final(response) || response.completion == Completion::kOutcomeUnknown ||
           (is_pipelined && response.completion == Completion::kOwnerLost)) {
@@ -227,23 +242,18 @@ Response RoutedSession::attach_backend(Request first_request, ReplyChannel& chan
 void RoutedSession::create_backend() {
   header_.backend_number = ++context_.last_backend_number;
   if (route_->local_account != nullptr) {
-    backend_ = std::make_unique<HostedSession>(context_, header_, [this] { client_.shut_down(); });
-    return;
+    replace_backend(
+        std::make_unique<HostedSession>(context_, header_, [this] { client_.shut_down(); }));
+  } else {
+    replace_backend(std::make_unique<RemoteBackend>(
+        RemoteBackend::Dependencies{context_, *account_, client_, *this}, route_, header_,
+        [this] { request_attention(); }));
   }
-  auto remote = std::make_unique<RemoteBackend>(
-      RemoteBackend::Dependencies{context_, *account_, client_, handover_}, route_, header_,
-      [this] { request_attention(); });
-  const std::lock_guard guard(remote_lock_);
-  remote_ = remote.get();
-  backend_ = std::move(remote);
 }
 
-void RoutedSession::destroy_backend() {
-  {
-    const std::lock_guard guard(remote_lock_);
-    remote_ = nullptr;
-  }
-  backend_.reset();
+void RoutedSession::replace_backend(std::unique_ptr<Backend> backend) {
+  const std::lock_guard guard(backend_lock_);
+  backend_.swap(backend);
 }
 
 Response RoutedSession::resume_session(ReplyChannel& channel, TimePoint deadline,
@@ -262,10 +272,10 @@ Response RoutedSession::run_on_backend(const Request& request, ReplyChannel& cha
   const Response response = backend_->execute(request, channel);
   if (response.session) {
     summary_ = *response.session;
-    handover_.has_transaction.store(summary_.transaction_id != TransactionId{},
-                                    std::memory_order_relaxed);
+    has_transaction.store(summary_.transaction_id != TransactionId{}, std::memory_order_relaxed);
     journal_.record_request(request, response, state_.progress);
     if (std::optional<std::string> old_settings = backend_->update_state(state_)) {
+      activity_.set_database(state_.database);
       journal_.record_old_settings(std::move(*old_settings));
     }
   }

@@ -8,15 +8,14 @@
 #include "mysql/backend.h"
 #include "mysql/context.h"
 #include "mysql/gateway/replay_journal.h"
+#include "mysql/session_activity.h"
 #include "net/network.h"
 
 namespace tenantdb::mysql {
 
-class RemoteBackend;
-
 // A client's session, wherever its account is. It keeps a backend on the current owner, and
 // replaces it after a move or a failover. Only the connection's own fiber may call it.
-class RoutedSession {
+class RoutedSession final : private HandoverTracker::Session {
  public:
   // `client` is the socket. Its reads are interrupted when follow_owner() has work to do.
   RoutedSession(Context& context, net::Stream& client,
@@ -41,7 +40,9 @@ class RoutedSession {
 
  private:
   void request_attention();
-  void wake_session();
+  void wake_session() override;
+  sql::ProcessInfo get_process_info() const override;
+  void kill_session(bool is_query_only) override;
   // Whether the open transaction has lost its owner, and so its locks.
   bool needs_replay();
   // Drops a backend that is no longer on the owner. Returns false if the session was killed.
@@ -52,7 +53,7 @@ class RoutedSession {
   Response attach_backend(Request first_request, ReplyChannel& channel, TimePoint deadline,
                           const Request* next_request = nullptr);
   void create_backend();
-  void destroy_backend();
+  void replace_backend(std::unique_ptr<Backend> backend);
   Response resume_session(ReplyChannel& channel, TimePoint deadline,
                           const Request* next_request = nullptr);
   // Runs one statement, on as many owners as it takes.
@@ -74,10 +75,9 @@ class RoutedSession {
   ReplayJournal journal_{context_.journal_budget, header_.account_id};
   bool is_outcome_unknown_ = false;      // Of the running request; the next resumption settles it.
   TimePoint follow_time_ = kNoDeadline;  // When an idle session acts on a change.
+  SpinLock backend_lock_;  // Guards changes of `backend_`, and its use by other tasks.
   std::unique_ptr<Backend> backend_;
-  SpinLock remote_lock_;
-  RemoteBackend* remote_ = nullptr;  // `backend_`, unless that is local. Changes under the lock.
-  HandoverTracker::Session handover_;
+  SessionActivity activity_{context_.runtime.now()};
   std::unique_ptr<cluster::RouteSubscription> subscription_;
 };
 

@@ -34,8 +34,7 @@ class ForwardedSession final : private ReplyChannel {
   ~ForwardedSession() { --context_.forwarded_session_count; }
 
   Result<void> serve_requests() {
-    // A gateway sends nothing while a statement runs, so only the end of the stream can arrive
-    // then.
+    // Only kCancel or the end of the stream can arrive while a statement runs.
     stream_.set_idle_callback([this] {
       if (is_executing_) {
         session_.cancel_statement();
@@ -53,6 +52,9 @@ class ForwardedSession final : private ReplyChannel {
                    receive_message_parts(byte_count, [this] { return stream_.receive(); }));
       }
       TDB_ASSIGN(ForwardedRequest forwarded, decode_request(message, statement_));
+      if (forwarded.request.kind == RequestKind::kCancel) {
+        continue;
+      }
       begin_request(forwarded);
       if (exceeds_session_limit(forwarded.request.kind)) {
         context_.counters.increment(&ServerStatistics::refused_connection_count);
@@ -111,6 +113,7 @@ class ForwardedSession final : private ReplyChannel {
     if (response.session) {
       if (session_.update_state(state_)) {
         reply.settings = settings = std::exchange(state_.settings, {});
+        reply.database = state_.database;
       }
       reply.progress = state_.progress;
     }

@@ -19,7 +19,6 @@ namespace {
 // How long a session waits for this server to complete a cutover, before its gateway routes again.
 constexpr Duration kOwnershipTimeout = 500ms;
 constexpr Duration kDirectoryTimeout = 10s;
-constexpr std::size_t kMaxListedStatementBytes = 1024;
 
 Response report_account_error(const Error& error, ReplyChannel& channel) {
   switch (error.code) {
@@ -51,10 +50,6 @@ Response HostedSession::execute(const Request& request, ReplyChannel& channel) {
     }
     response.session = {session_->get_status(), session_->get_wait_timeout(), known_sequence_,
                         session_->get_transaction_id()};
-    if (activity_.database != session_->get_database()) {
-      const std::lock_guard guard(lock_);
-      activity_.database = session_->get_database();
-    }
   }
   return response;
 }
@@ -69,6 +64,8 @@ std::optional<std::string> HostedSession::update_state(SessionState& state) {
   // The gateway stores the resume token as a prefix of the settings.
   std::string old_settings = std::exchange(state.settings, resume_token_);
   session_->export_settings(state.settings);
+  state.database = session_->get_database();
+  activity_.set_database(state.database);
   return old_settings;
 }
 
@@ -106,7 +103,7 @@ Response HostedSession::run_traced_request(const Request& request, ReplyChannel&
                           ? run_statement(request, reply)
                           : runner_->run_request(request, reply);
   if (has_reply(response.completion)) {
-    if (session_->get_transaction_id() == TransactionId{}) {
+    if (session_->get_transaction_id() == TransactionId{} || !session_->is_statement_replayable()) {
       return response;
     }
     reply.update_trace();
@@ -223,19 +220,27 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
                 header_.account_name, result.error().message);
     return {.completion = Completion::kOutcomeUnknown};
   }
+  const KillOrder order = context_.registry.remove_pending_session(
+      header_.account_id, to_number(header_.identity.session_id));
+  if (order == KillOrder::kConnection) {
+    runner_.reset();
+    return {.completion = Completion::kClosed};
+  }
+  if (order == KillOrder::kQuery) {
+    session_->cancel_interrupted_statement();
+  }
   context_.counters.increment(&ServerStatistics::resumed_session_count);
   return {};
 }
 
 Response HostedSession::run_statement(const Request& request, ReplyChannel& channel) {
   transactions_->get_replay_barrier().wait_for_replays();
-  const std::string_view statement =
-      request.kind == RequestKind::kQuery ? request.text : request.statement->text;
+  const std::string_view statement = request.get_statement_text();
   const TimePoint start_time = context_.runtime.now();
-  publish_activity(statement, start_time);
+  activity_.set_statement(statement, start_time - session_->get_interrupted_duration());
   const Response response = runner_->run_request(request, channel);
   const TimePoint end_time = context_.runtime.now();
-  publish_activity({}, end_time);
+  activity_.set_statement({}, end_time);
 
   context_.counters.increment(&ServerStatistics::statement_count);
   if (response.error_code != 0) {
@@ -274,18 +279,11 @@ Result<void> HostedSession::create_session(const SessionRegistry::Admission& adm
   {
     const std::lock_guard guard(lock_);
     session_ = std::move(session);
-    activity_.start_time = context_.runtime.now();
   }
   TDB_TRY(context_.registry.add_session(header_.account_id, to_number(header_.identity.session_id),
                                         *this, admission));
   runner_.emplace(*session_, header_.capabilities);
   return {};
-}
-
-void HostedSession::publish_activity(std::string_view statement, TimePoint now) {
-  const std::lock_guard guard(lock_);
-  activity_.statement = statement.substr(0, kMaxListedStatementBytes);
-  activity_.start_time = now;
 }
 
 void HostedSession::report_slow_query(std::string_view statement, Duration duration) {
@@ -299,13 +297,7 @@ void HostedSession::report_slow_query(std::string_view statement, Duration durat
 }
 
 sql::ProcessInfo HostedSession::get_process_info() const {
-  sql::ProcessInfo info{header_.identity.connection_id, header_.identity.login_name,
-                        header_.identity.client_host};
-  const std::lock_guard guard(lock_);
-  info.database = activity_.database;
-  info.statement = activity_.statement;
-  info.elapsed_seconds = (context_.runtime.now() - activity_.start_time) / 1s;
-  return info;
+  return activity_.get_process_info(header_.identity, context_.runtime.now());
 }
 
 Result<void> HostedSession::claim_login_name(std::string_view name) {

@@ -10,6 +10,7 @@
 #include "mysql/context.h"
 #include "mysql/owner/request_runner.h"
 #include "mysql/owner/session_registry.h"
+#include "mysql/session_activity.h"
 #include "sql/session.h"
 
 namespace tenantdb::mysql {
@@ -34,17 +35,9 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   const std::string& get_resume_token() const { return resume_token_; }
   // Of the part of the running request's reply that has been flushed, or is being flushed.
   std::string_view get_trace() const { return trace_; }
-  // Callable from any task.
   void cancel_statement() override;
 
  private:
-  // What the process list shows.
-  struct Activity {
-    std::string database;
-    std::string_view statement;
-    TimePoint start_time;
-  };
-
   Response dispatch_request(const Request& request, ReplyChannel& channel);
   Response run_traced_request(const Request& request, ReplyChannel& channel);
   Response log_in(const Request& request, ReplyChannel& channel);
@@ -57,7 +50,6 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   Result<std::string> compute_required_token() const;
   // Errors are those of SessionRegistry::add_session().
   Result<void> create_session(const SessionRegistry::Admission& admission);
-  void publish_activity(std::string_view statement, TimePoint now);
   void report_slow_query(std::string_view statement, Duration duration);
 
   sql::ProcessInfo get_process_info() const override;
@@ -80,9 +72,9 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   Sequence known_sequence_{};  // See SessionSummary.
   std::string trace_;
   std::optional<std::uint64_t> exported_settings_version_;
-  mutable SpinLock lock_;  // Guards the writes of the next two, and their reads by other tasks.
+  SpinLock lock_;  // Guards changes of `session_`, and its use by other tasks.
   std::unique_ptr<sql::Session> session_;
-  Activity activity_;
+  SessionActivity activity_{context_.runtime.now()};
   std::optional<RequestRunner> runner_;  // Set once the session is established.
 };
 

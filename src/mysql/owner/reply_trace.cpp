@@ -17,13 +17,12 @@ std::optional<ReplyTrace> ReplyTrace::decode(std::string_view trace,
 }
 
 void ReplyTrace::encode(const sql::Session& session, std::string& trace) const {
-  trace.clear();
-  if (wire::Trace fields; session.export_inputs(*fields.mutable_statement_inputs())) {
-    fields.set_first_sequence_id(first_sequence_id);
-    fields.set_reply_bytes(byte_count);
-    fields.set_reply_hash(hash);
-    fields.AppendToString(&trace);
-  }
+  wire::Trace fields;
+  session.export_inputs(*fields.mutable_statement_inputs());
+  fields.set_first_sequence_id(first_sequence_id);
+  fields.set_reply_bytes(byte_count);
+  fields.set_reply_hash(hash);
+  fields.SerializeToString(&trace);
 }
 
 void ReplyTrace::add_packets(std::string_view packets) {

@@ -15,7 +15,7 @@ namespace tenantdb::mysql {
 struct ReplyTrace {
   // Returns nullopt if `trace` is malformed.
   static std::optional<ReplyTrace> decode(std::string_view trace, std::string& statement_inputs);
-  // Replaces `trace`. It is empty if the session's current statement must not be repeated.
+  // Replaces `trace`, using the inputs of the session's current statement.
   void encode(const sql::Session& session, std::string& trace) const;
   // The hash depends on where the reply is flushed, which is the same for equal replies.
   void add_packets(std::string_view packets);

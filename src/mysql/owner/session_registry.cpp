@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kReplacementTimeout = 500ms;
 // A cancellation is lost if it precedes the start of its statement.
 constexpr Duration kCancelInterval = 20ms;
+// Several of a gateway's report intervals.
+constexpr Duration kPendingSessionLifetime = 500ms;
 // Longer than TCP retransmits.
 constexpr Duration kExclusionDuration = 30min;
 
@@ -83,6 +85,49 @@ void SessionRegistry::remove_session(AccountId account, std::uint64_t session_id
   }
 }
 
+KillOrder SessionRegistry::add_pending_session(AccountId account, std::uint64_t session_id,
+                                               const sql::ProcessInfo& process) {
+  Shard& shard = get_shard(account);
+  const std::lock_guard guard(shard.mutex);
+  const TimePoint now = runtime_.now();
+  if (now >= shard.next_pending_expiry_time) {
+    shard.next_pending_expiry_time = now + kPendingSessionLifetime;
+    std::erase_if(shard.pending_sessions,
+                  [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  }
+  // The report may arrive after the session.
+  if (const auto entry = shard.accounts.find(account);
+      entry != shard.accounts.end() && entry->second.contains(session_id)) {
+    return KillOrder::kNone;
+  }
+  PendingSession& session = shard.pending_sessions[{account, session_id}];
+  session.process = process;
+  session.expiry_time = now + kPendingSessionLifetime;
+  return session.kill_order;
+}
+
+KillOrder SessionRegistry::remove_pending_session(AccountId account, std::uint64_t session_id) {
+  Shard& shard = get_shard(account);
+  const std::lock_guard guard(shard.mutex);
+  const auto entry = shard.pending_sessions.extract({account, session_id});
+  return entry ? entry.mapped().kill_order : KillOrder::kNone;
+}
+
+std::vector<SessionRegistry::PendingSession*> SessionRegistry::list_pending_sessions(
+    Shard& shard, AccountId account) {
+  std::vector<PendingSession*> sessions;
+  const auto resumed = shard.accounts.find(account);
+  const TimePoint now = runtime_.now();
+  for (auto entry = shard.pending_sessions.lower_bound({account, 0});
+       entry != shard.pending_sessions.end() && entry->first.first == account; ++entry) {
+    if (entry->second.expiry_time > now &&
+        (resumed == shard.accounts.end() || !resumed->second.contains(entry->first.second))) {
+      sessions.push_back(&entry->second);
+    }
+  }
+  return sessions;
+}
+
 std::vector<sql::ProcessInfo> SessionRegistry::list_processes(AccountId account) {
   std::vector<sql::ProcessInfo> processes;
   {
@@ -92,6 +137,9 @@ std::vector<sql::ProcessInfo> SessionRegistry::list_processes(AccountId account)
       for (const auto& [session_id, session] : entry->second) {
         processes.push_back(session->get_process_info());
       }
+    }
+    for (const PendingSession* session : list_pending_sessions(shard, account)) {
+      processes.push_back(session->process);
     }
   }
   std::ranges::sort(processes, {}, &sql::ProcessInfo::connection_id);
@@ -110,8 +158,20 @@ bool SessionRegistry::kill_connection(AccountId account, std::uint64_t connectio
       }
     }
   }
-  if (matches.size() != 1) {
+  std::vector<PendingSession*> pending_matches = list_pending_sessions(shard, account);
+  std::erase_if(pending_matches, [connection_id](const PendingSession* session) {
+    return session->process.connection_id != connection_id;
+  });
+  if (matches.size() + pending_matches.size() != 1) {
     return false;
+  }
+  if (matches.empty()) {
+    PendingSession& session = *pending_matches.front();
+    if (!is_query_only || !session.process.statement.empty()) {
+      session.kill_order =
+          std::max(session.kill_order, is_query_only ? KillOrder::kQuery : KillOrder::kConnection);
+    }
+    return true;
   }
   if (!is_query_only) {
     matches.front()->close_connection();

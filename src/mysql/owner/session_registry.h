@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -29,6 +30,8 @@ class RegisteredSession {
   ~RegisteredSession() = default;
 };
 
+enum class KillOrder : std::uint8_t { kNone, kQuery, kConnection };
+
 // The sessions that run on this server. All sessions of an account run on its owner, whichever
 // gateway holds their sockets, so this is the complete list for the accounts owned here. Nothing
 // reaches across accounts. Thread-safe.
@@ -50,6 +53,13 @@ class SessionRegistry {
                            const Admission& admission);
   void remove_session(AccountId account, std::uint64_t session_id, RegisteredSession& session);
 
+  // A pending session has yet to follow its account here, and may be running a statement on the
+  // former owner. It is listed for as long as its gateway reports it. Both functions return what
+  // KILL has asked of it.
+  KillOrder add_pending_session(AccountId account, std::uint64_t session_id,
+                                const sql::ProcessInfo& process);
+  KillOrder remove_pending_session(AccountId account, std::uint64_t session_id);
+
   std::vector<sql::ProcessInfo> list_processes(AccountId account);
   // Returns false unless exactly one of the account's sessions has `connection_id`.
   bool kill_connection(AccountId account, std::uint64_t connection_id, bool is_query_only);
@@ -64,18 +74,31 @@ class SessionRegistry {
     TimePoint expiry_time;
   };
 
+  struct PendingSession {
+    sql::ProcessInfo process;
+    TimePoint expiry_time;
+    KillOrder kill_order = KillOrder::kNone;
+  };
+
   struct alignas(64) Shard {
     mutable Mutex mutex;
     ConditionVariable session_removed;
     absl::flat_hash_map<AccountId, Sessions> accounts TDB_GUARDED_BY(mutex);  // None is empty.
     absl::flat_hash_map<std::uint64_t, Exclusion> exclusions TDB_GUARDED_BY(mutex);  // By session.
     TimePoint next_expiry_time TDB_GUARDED_BY(mutex);
+    std::map<std::pair<AccountId, std::uint64_t>, PendingSession> pending_sessions
+        TDB_GUARDED_BY(mutex);
+    TimePoint next_pending_expiry_time TDB_GUARDED_BY(mutex);
   };
 
   Shard& get_shard(AccountId account) { return shards_[to_number(account) % shards_.size()]; }
 
   // Requires: the shard's mutex is held.
   void add_exclusion(Shard& shard, std::uint64_t session_id, std::uint64_t min_backend_number)
+      TDB_REQUIRES(shard.mutex);
+
+  // Omits those that have expired or resumed.
+  std::vector<PendingSession*> list_pending_sessions(Shard& shard, AccountId account)
       TDB_REQUIRES(shard.mutex);
 
   Runtime& runtime_;

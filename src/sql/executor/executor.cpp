@@ -212,13 +212,7 @@ const ExecutionResult& Executor::run_plan(const PlanPtr& plan, Preparation& prep
     sink.send_row(row);
     return true;
   };
-  try {
-    run_body(execution, send_row, result_);
-  } catch (const StorageError& error) {
-    const bool has_sent_rows = result_.has_result_set && has_sent_columns;
-    if (error.cause().code != ErrorCode::kNotOwner || !has_sent_rows) throw;
-    throw_storage_error({ErrorCode::kAborted, "the account moved while a query was sending rows"});
-  }
+  run_body(execution, send_row, result_);
   if (!has_sent_columns) sink.send_columns(columns, format);
   return result_;
 }

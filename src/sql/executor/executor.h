@@ -39,8 +39,8 @@ struct TableScan {
 
 // Runs one session's queries and data changes. It locks the tables that a statement uses, and
 // leaves ending, committing or rolling back the statement to the caller. Every method throws
-// SqlError, and StorageError (sql/storage_error.h) for errors of the transaction. A statement that
-// fails with kNotOwner has sent no row. Cheap to construct. Calls must not nest.
+// SqlError, and StorageError (sql/storage_error.h) for errors of the transaction.
+// Cheap to construct. Calls must not nest.
 class Executor {
  public:
   Executor();

@@ -126,6 +126,17 @@ class LocalSession final : public Session {
   void reset() override { context_.reset(); }
   void cancel() override { context_.cancel(); }
 
+  void cancel_interrupted_statement() override {
+    if (auto& statement = get_recovery().interrupted_statement) {
+      statement->is_cancelled = true;
+    }
+  }
+
+  Duration get_interrupted_duration() const override {
+    const auto& statement = context_.get_progress().recovery.interrupted_statement;
+    return statement ? statement->elapsed : Duration::zero();
+  }
+
   SessionStatus get_status() const override {
     const TransactionControl& transactions = context_.get_transactions();
     const SystemVariables& variables = context_.get_variables();
@@ -172,6 +183,7 @@ class LocalSession final : public Session {
 
   void set_recovered_outcome(std::string outcome) override {
     get_recovery().recovered_outcome = std::move(outcome);
+    get_recovery().interrupted_statement.reset();  // A commit can no longer be cancelled.
     get_recovery().has_lost_transaction = false;
   }
 
@@ -183,8 +195,11 @@ class LocalSession final : public Session {
     return context_.get_transactions().get_transaction_id();
   }
 
-  bool export_inputs(std::string& output) const override {
+  void export_inputs(std::string& output) const override {
     context_.get_inputs().export_inputs(output);
+  }
+
+  bool is_statement_replayable() const override {
     return !context_.get_transactions().has_external_effect() &&
            !context_.get_progress().recovery.has_lost_transaction;
   }
@@ -317,6 +332,7 @@ class LocalSession final : public Session {
   const Reply& run_statement(ResultSink* sink, std::optional<std::string_view> text, Body body) {
     reply_ = {};
     sink_.start_statement(sink);
+    bool has_run = false;
     try {
       context_.start_statement();
       if (text && context_.get_limits().max_statement_time == Duration::zero()) [[unlikely]] {
@@ -324,6 +340,7 @@ class LocalSession final : public Session {
       }
       admit_input(text.value_or("").size());
       if (!text || !try_answer_from_recovery(*text)) {
+        has_run = true;
         finish_statement(body());
       }
     } catch (const StorageError& error) {
@@ -332,6 +349,9 @@ class LocalSession final : public Session {
       handle_failure(error, std::nullopt);
     } catch (const std::bad_alloc&) {
       handle_failure({ErrorNumber::kOutOfMemory, "Out of memory"}, std::nullopt);
+    }
+    if (!has_run && reply_.outcome == Outcome::kFailed && has_recovered_outcome()) [[unlikely]] {
+      reply_ = {.outcome = Outcome::kClosed};  // The error would deny the statement's commit.
     }
     reply_.warning_count = static_cast<std::uint16_t>(
         std::min<std::uint64_t>(context_.get_diagnostics().count(), UINT16_MAX));

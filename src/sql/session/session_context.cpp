@@ -18,12 +18,21 @@ constexpr std::size_t kMaxEffectiveMemoryLimit = std::size_t{1} << 56;
 constexpr std::size_t kSmallValueBytes = 512;
 constexpr std::size_t kMaxLockNameBytes = 192;
 constexpr Duration kInterruptCheckInterval = 20ms;
+// A statement that has lost this much time to restarts defers further cutovers, for a multiple of
+// that time.
+constexpr Duration kMinDeferringAge = 20ms;
+constexpr Duration kMinCutoverDeferral = 5s;
+constexpr int kCutoverDeferralFactor = 4;
 constexpr double kMaxWaitSeconds = 365.0 * 86'400;
 
 // A negative number means no limit.
 Duration to_duration(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
       seconds < 0 || seconds > kMaxWaitSeconds ? kMaxWaitSeconds : seconds));
+}
+
+TimePoint compute_deadline(TimePoint start_time, Duration limit) {
+  return limit != Duration::zero() && limit != Duration::max() ? start_time + limit : kNoDeadline;
 }
 
 // As in MySQL, a variable keeps only the class of its value's type.
@@ -94,8 +103,14 @@ void SessionContext::start_statement() {
   initial_counts_ = progress_.counts;
   deadline_ = kNoDeadline;
   commit_description_ = {};
-  inputs_.start_statement();
+  first_start_time_ = account_limit_start_time_ = runtime_.now();
+  lock_wait_.interrupted_duration = {};
   transactions_.start_statement(inputs_.get_transaction_inputs());
+  if (auto& interrupted = progress_.recovery.interrupted_statement) [[unlikely]] {
+    restart_statement(*std::exchange(interrupted, std::nullopt));
+  } else {
+    inputs_.start_statement();
+  }
   if (catalog_ == nullptr || !catalog_->is_current()) [[unlikely]] {
     load_catalog();
   }
@@ -104,6 +119,26 @@ void SessionContext::start_statement() {
   if (SessionMeter* meter = SessionMeter::get_current()) {
     meter->set_limits(this);
   }
+  if (is_cancelled_.load(std::memory_order_relaxed)) [[unlikely]] {
+    check_interrupt();
+  }
+}
+
+void SessionContext::restart_statement(const InterruptedStatement& statement) {
+  first_start_time_ -= statement.elapsed;
+  account_limit_start_time_ -= statement.account_limit_elapsed;
+  lock_wait_.interrupted_duration = statement.lock_wait_elapsed;
+  if (statement.is_cancelled) {
+    cancel();
+  }
+  if (const Duration lost_time = statement.elapsed - statement.lock_wait_elapsed;
+      lost_time >= kMinDeferringAge) {
+    cutover_deferral_.emplace(
+        transactions_.get_manager().get_cutover_guard(),
+        runtime_.now() + std::max(kMinCutoverDeferral, kCutoverDeferralFactor * lost_time),
+        lock_wait_);
+  }
+  inputs_.restart_statement(statement.inputs);
 }
 
 void SessionContext::lift_memory_limits() {
@@ -127,20 +162,21 @@ void SessionContext::apply_limits() {
   const SystemVariables& variables = get_variables();
   start_time_ = variables.fixed_time != Duration::zero() ? variables.fixed_time / 1us
                                                          : inputs_.get_start_time();
-  session_deadline_ = compute_deadline(variables.max_statement_time);
-  restart_account_time_limit();
+  session_deadline_ = compute_deadline(first_start_time_, variables.max_statement_time);
+  apply_account_time_limit();
   set_lock_timeout(variables.row_lock_timeout_seconds);
 }
 
-TimePoint SessionContext::compute_deadline(Duration limit) const {
-  return limit != Duration::zero() && limit != Duration::max() ? runtime_.now() + limit
-                                                               : kNoDeadline;
+void SessionContext::restart_account_time_limit() {
+  account_limit_start_time_ = runtime_.now();
+  apply_account_time_limit();
 }
 
-void SessionContext::restart_account_time_limit() {
+void SessionContext::apply_account_time_limit() {
   deadline_ =
       std::min(session_deadline_,
-               compute_deadline(limits_->max_statement_time.value_or(options_.max_statement_time)));
+               compute_deadline(account_limit_start_time_,
+                                limits_->max_statement_time.value_or(options_.max_statement_time)));
 }
 
 void SessionContext::lift_account_time_limit() {
@@ -152,13 +188,15 @@ void SessionContext::set_lock_timeout(std::uint64_t seconds) {
   transactions_.set_statement_options(
       {.lock_timeout = limit_to_deadline(std::chrono::seconds(seconds)),
        .cancelled = &is_cancelled_,
+       .lock_wait = &lock_wait_,
        .deadline = deadline_});
 }
 
 Duration SessionContext::limit_to_deadline(Duration timeout) const {
   return deadline_ == kNoDeadline
              ? timeout
-             : std::clamp<Duration>(deadline_ - runtime_.now(), Duration::zero(), timeout);
+             : std::clamp<Duration>(deadline_ - runtime_.now() + lock_wait_.interrupted_duration,
+                                    Duration::zero(), timeout);
 }
 
 void SessionContext::adopt_environment(const PreparedStatement& statement) {
@@ -167,6 +205,13 @@ void SessionContext::adopt_environment(const PreparedStatement& statement) {
 }
 
 void SessionContext::abandon_statement() {
+  const TimePoint now = runtime_.now();
+  progress_.recovery.interrupted_statement = {
+      .elapsed = now - first_start_time_,
+      .account_limit_elapsed = now - account_limit_start_time_,
+      .lock_wait_elapsed = lock_wait_.interrupted_duration,
+      .is_cancelled = is_cancelled_};
+  inputs_.export_inputs(progress_.recovery.interrupted_statement->inputs);
   transactions_.abandon_statement();
   progress_.counts = initial_counts_;
   for (auto& [name, variable] : replaced_user_variables_) {
@@ -181,6 +226,7 @@ void SessionContext::abandon_statement() {
 }
 
 void SessionContext::end_statement() {
+  cutover_deferral_.reset();
   if (diagnostics_.count() != 0 || (has_used_table_ && progress_.diagnostics.count() != 0)) {
     progress_.diagnostics = diagnostics_;
   }

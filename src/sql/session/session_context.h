@@ -19,6 +19,7 @@
 #include "sql/session/statement_inputs.h"
 #include "sql/session/transaction_control.h"
 #include "sql/show/result_table.h"
+#include "txn/cutover_guard.h"
 
 namespace tenantdb::sql {
 
@@ -223,7 +224,8 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   MemoryLimit get_memory_limit() const;
   std::size_t count_settings_bytes() const;
   void set_settings_charge(std::size_t byte_count);
-  TimePoint compute_deadline(Duration limit) const;
+  void restart_statement(const InterruptedStatement& statement);
+  void apply_account_time_limit();
   Duration limit_to_deadline(Duration timeout) const;
 
   Runtime& runtime_;
@@ -252,6 +254,11 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   bool is_replaying_ = false;
   std::atomic<bool> is_cancelled_ = false;
   std::int64_t start_time_ = 0;
+  // Both lie before this server's attempt if a move has restarted the statement.
+  TimePoint first_start_time_;
+  TimePoint account_limit_start_time_;
+  txn::LockWaitState lock_wait_;
+  std::optional<txn::CutoverGuard::Deferral> cutover_deferral_;
   TimePoint deadline_ = kNoDeadline;
   TimePoint session_deadline_ = kNoDeadline;
   std::optional<std::string_view> database_override_;

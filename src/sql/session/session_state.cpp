@@ -121,6 +121,14 @@ void encode_progress(const SessionProgress& progress, exported::Progress& output
     output.set_recovered_outcome(*recovery.recovered_outcome);
   }
   output.set_has_interrupted_locks(recovery.has_interrupted_locks);
+  if (const auto& statement = recovery.interrupted_statement) {
+    exported::InterruptedStatement& fields = *output.mutable_interrupted_statement();
+    fields.set_inputs(statement->inputs);
+    fields.set_elapsed_nanoseconds(statement->elapsed / 1ns);
+    fields.set_account_limit_nanoseconds(statement->account_limit_elapsed / 1ns);
+    fields.set_lock_wait_nanoseconds(statement->lock_wait_elapsed / 1ns);
+    fields.set_is_cancelled(statement->is_cancelled);
+  }
 }
 
 SessionProgress decode_progress(const exported::Progress& input) {
@@ -134,6 +142,13 @@ SessionProgress decode_progress(const exported::Progress& input) {
   }
   if (input.has_recovered_outcome()) {
     progress.recovery.recovered_outcome = input.recovered_outcome();
+  }
+  if (input.has_interrupted_statement()) {
+    const exported::InterruptedStatement& fields = input.interrupted_statement();
+    progress.recovery.interrupted_statement = {fields.inputs(), fields.elapsed_nanoseconds() * 1ns,
+                                               fields.account_limit_nanoseconds() * 1ns,
+                                               fields.lock_wait_nanoseconds() * 1ns,
+                                               fields.is_cancelled()};
   }
   return progress;
 }

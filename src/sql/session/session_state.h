@@ -54,6 +54,15 @@ struct RowCounts {
   std::int64_t affected_rows = 0;  // -1 after a result set or an error.
 };
 
+// What a statement keeps when it restarts on another owner.
+struct InterruptedStatement {
+  std::string inputs;                // From StatementInputs::export_inputs().
+  Duration elapsed{};                // Over all attempts.
+  Duration account_limit_elapsed{};  // The part that counts against the account's time limit.
+  Duration lock_wait_elapsed{};      // See txn::LockWaitState.
+  bool is_cancelled = false;
+};
+
 // What a change of owner has done to a session, for as long as it affects later statements.
 struct RecoveryState {
   // The losses that the client does not know yet. A lost transaction still counts as open.
@@ -64,6 +73,7 @@ struct RecoveryState {
   std::optional<std::string> recovered_outcome;
   // Others may have committed between the loss of the open transaction's locks and its replay.
   bool has_interrupted_locks = false;
+  std::optional<InterruptedStatement> interrupted_statement;
 };
 
 struct SessionProgress {

@@ -23,6 +23,16 @@ void StatementInputs::start_statement() {
   transaction_inputs_ = {};
 }
 
+void StatementInputs::restart_statement(std::string_view bytes) {
+  draw_count_ = 0;
+  if (!is_imported_) {
+    import_inputs(bytes);
+    discard_import();
+    transaction_inputs_.is_repeated = false;
+    transaction_inputs_.snapshot.reset();
+  }
+}
+
 void StatementInputs::export_inputs(std::string& output) const {
   exported::StatementInputs message;
   message.set_start_time(start_time_);
@@ -41,6 +51,7 @@ void StatementInputs::export_inputs(std::string& output) const {
     range.set_space(txn::pack_space(values.space));
     range.set_previous_value(values.previous_value);
     range.set_count(values.count);
+    range.set_counter_instance(values.counter_instance);
   }
   message.AppendToString(&output);
 }
@@ -57,8 +68,9 @@ void StatementInputs::import_inputs(std::string_view bytes) {
                                     Sequence{message.snapshot_catalog_version()}};
   }
   for (const auto& range : message.counter_ranges()) {
-    transaction_inputs_.counter_ranges.push_back(
-        {txn::unpack_space(range.space()), range.previous_value(), range.count()});
+    transaction_inputs_.counter_ranges.push_back({txn::unpack_space(range.space()),
+                                                  range.previous_value(), range.count(),
+                                                  range.counter_instance()});
   }
 }
 

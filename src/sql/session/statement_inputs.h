@@ -19,6 +19,9 @@ class StatementInputs {
 
   // Takes new inputs, except between import_inputs() and discard_import().
   void start_statement();
+  // As start_statement(), but keeps the exported inputs of an interrupted attempt, apart from its
+  // snapshot. Throws SqlError if `bytes` is malformed.
+  void restart_statement(std::string_view bytes);
   // Appends those of the last statement.
   void export_inputs(std::string& output) const;
   // Throws SqlError if `bytes` is malformed.

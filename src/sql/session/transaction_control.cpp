@@ -4,6 +4,7 @@
 
 #include "sql/session/exported_state.pb.h"
 #include "sql/storage_error.h"
+#include "txn/cutover_guard.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -79,7 +80,7 @@ txn::Transaction& TransactionControl::get_session_transaction() {
     session_.transaction =
         manager_->begin({.isolation = txn::Isolation::kReadCommitted, .session_id = session_id_});
   }
-  return enter_statement(session_);
+  return enter_statement(session_, statement_.inputs);
 }
 
 txn::Transaction& TransactionControl::get_temporary_transaction() {
@@ -93,7 +94,7 @@ txn::Transaction& TransactionControl::get_temporary_transaction() {
     get_or_throw(leave_statement(session_, &txn::Transaction::end_statement));
     has_temporary_savepoint_ = true;
   }
-  return enter_statement(session_);
+  return enter_statement(session_, statement_.inputs);
 }
 
 txn::Transaction& TransactionControl::get_catalog_transaction() {
@@ -122,8 +123,8 @@ Result<void> TransactionControl::end_main_statement() {
   return is_open_ ? leave_statement(main_, &txn::Transaction::end_statement) : commit_main();
 }
 
-// A move can fall between the ends of the two transactions' statements. The one that has changed
-// something ends last, so that kNotOwner still means that nothing has happened.
+// kNotOwner must mean that nothing has happened. If the statement has changed both transactions, no
+// cutover may therefore fall between their ends; otherwise the changed one ends last.
 void TransactionControl::finish_statement() {
   if (catalog_.transaction != nullptr) {
     catalog_ = {};
@@ -131,17 +132,18 @@ void TransactionControl::finish_statement() {
   if (!session_.is_in_statement) [[likely]] {
     return get_or_throw(end_main_statement());
   }
-  if (!statement_.writes_session) {
-    get_or_throw(leave_statement(session_, &txn::Transaction::end_statement));
-    return get_or_throw(end_main_statement());
+  txn::Gate::Entry entry;
+  if (main_.is_in_statement && statement_.writes_session) {
+    entry = get_or_throw(manager_->get_cutover_guard().get_outer_gate().enter());
+    get_or_throw(end_main_statement());
   }
-  get_or_throw(end_main_statement());
   Result<void> result = leave_statement(session_, &txn::Transaction::end_statement);
-  if (!result && statement_.writes_main) {
+  if (!result && entry != nullptr && statement_.writes_main) {
     result = make_error(ErrorCode::kOutcomeUnknown, "the statement took effect only in part: {}",
                         result.error().message);
   }
   get_or_throw(std::move(result));
+  get_or_throw(end_main_statement());
 }
 
 Result<void> TransactionControl::abort_statement(bool rolls_back_transaction) {

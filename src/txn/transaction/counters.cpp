@@ -55,8 +55,9 @@ Result<Counters::Counter> Counters::load_counter(Space space) {
     return Counter();
   }
   TDB_ASSIGN(const std::uint64_t reserved_value, read_reservation(shared_->engine, space));
-  return Counter{std::max(shared_->pipeline.get_stored_counter(space), reserved_value),
-                 reserved_value};
+  return Counter{.value = std::max(shared_->pipeline.get_stored_counter(space), reserved_value),
+                 .reserved_value = reserved_value,
+                 .instance = to_number(shared_->allocate_transaction_id())};
 }
 
 Counters::Counter Counters::get_counter(Space space) {
@@ -64,7 +65,19 @@ Counters::Counter Counters::get_counter(Space space) {
   return counters_[space];
 }
 
+std::uint64_t Counters::get_instance(Space space) {
+  const std::lock_guard guard(lock_);
+  const auto entry = counters_.find(space);
+  return entry == counters_.end() ? 0 : entry->second.instance;
+}
+
 Result<std::uint64_t> Counters::advance(Space space, std::uint64_t minimum, std::uint64_t count) {
+  TDB_ASSIGN(const CounterRange values, take_values(space, minimum, count));
+  return values.previous_value;
+}
+
+Result<CounterRange> Counters::take_values(Space space, std::uint64_t minimum,
+                                           std::uint64_t count) {
   std::unique_lock lock(lock_);
   auto entry = counters_.find(space);
   if (entry == counters_.end()) {
@@ -75,7 +88,7 @@ Result<std::uint64_t> Counters::advance(Space space, std::uint64_t minimum, std:
   }
   const std::uint64_t value = std::max(entry->second.value, minimum);
   entry->second.value = add_saturating(value, count);
-  return value;
+  return CounterRange{space, value, count, entry->second.instance};
 }
 
 void Counters::forget(Space space) {
@@ -108,10 +121,13 @@ Result<Sequence> Counters::reserve_values(const CounterRange& values, std::uint6
 
   const std::lock_guard guard(lock_);
   Counter& counter = counters_[values.space];
-  counter = {counter.value, reservation.value, sequence,
+  counter = {counter.value,
+             reservation.value,
+             sequence,
              std::clamp(size * (is_busy ? kReservationGrowthFactor : 1), kMinReservationSize,
                         kMaxReservationSize),
-             now};
+             now,
+             counter.instance};
   return sequence;
 }
 
@@ -179,6 +195,7 @@ void Counters::export_values(absl::FunctionRef<carried::Counter*()> add_counter)
     carried::Counter& output = *add_counter();
     output.set_space(pack_space(space));
     output.set_value(counter.value);
+    output.set_instance(counter.instance);
     output.set_reserved_value(counter.reserved_value);
     output.set_reservation_sequence(to_number(counter.reservation_sequence));
     output.set_reservation_size(counter.reservation_size);
@@ -187,9 +204,12 @@ void Counters::export_values(absl::FunctionRef<carried::Counter*()> add_counter)
 
 void Counters::import_value(const carried::Counter& counter) {
   const std::lock_guard guard(lock_);
-  counters_[unpack_space(counter.space())] = {counter.value(), counter.reserved_value(),
+  counters_[unpack_space(counter.space())] = {counter.value(),
+                                              counter.reserved_value(),
                                               Sequence{counter.reservation_sequence()},
-                                              counter.reservation_size()};
+                                              counter.reservation_size(),
+                                              {},
+                                              counter.instance()};
 }
 
 }  // namespace tenantdb::txn

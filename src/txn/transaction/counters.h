@@ -29,6 +29,11 @@ class Counters {
   // Raises the counter to `minimum` and then adds `count`, saturating. Returns the value between.
   // Suspends and can fail only at the first use of a space.
   Result<std::uint64_t> advance(Space space, std::uint64_t minimum, std::uint64_t count);
+  // As advance(), but returns the values that it has added.
+  Result<CounterRange> take_values(Space space, std::uint64_t minimum, std::uint64_t count);
+  // Identifies the counter in memory, also across moves. While it is unchanged, no value has been
+  // taken twice. It is 0 before the first use.
+  std::uint64_t get_instance(Space space);
   Result<std::uint64_t> get_value(Space space) { return advance(space, 0, 0); }
   // For a dropped space.
   void forget(Space space);
@@ -52,6 +57,7 @@ class Counters {
     Sequence reservation_sequence{};
     std::uint64_t reservation_size = 0;  // How far the next reservation extends ahead.
     TimePoint reservation_time;
+    std::uint64_t instance = 0;
   };
 
   Result<Counter> load_counter(Space space);

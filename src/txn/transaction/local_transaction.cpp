@@ -427,34 +427,43 @@ Result<std::uint64_t> LocalTransaction::advance_counter(Space space, std::uint64
   return change_counter(space, 0, count);
 }
 
-// A single statement needs no reservation, because its commit stores the counter before it replies.
 Result<std::uint64_t> LocalTransaction::issue_counter_values(Space space, std::uint64_t count,
                                                              std::uint64_t max_value) {
-  if (!is_carried() || is_temporary(space)) {
-    return advance_counter(space, count);
+  // Inside the Gate, so that a move carries a counter that covers every recorded range.
+  set_idle(false);
+  TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
+  if (!is_temporary(space)) {
+    changed_counters_.insert(space);
   }
+  Counters& counters = get_counters(space);
   StatementInputs* const inputs = statement_.inputs;
-  if (inputs != nullptr && inputs->used_range_count < inputs->counter_ranges.size()) {
-    const CounterRange& values = inputs->counter_ranges[inputs->used_range_count++];
-    if (values.space != space || values.count != count) {
+  if (inputs != nullptr && inputs->used_range_count < inputs->counter_ranges.size()) [[unlikely]] {
+    const CounterRange& values = inputs->counter_ranges[inputs->used_range_count];
+    if (values.space == space && values.count == count &&
+        (inputs->is_repeated || values.counter_instance == counters.get_instance(space))) {
+      ++inputs->used_range_count;
+      TDB_TRY(counters.advance(space, values.previous_value + count, 0));
+      return values.previous_value;
+    }
+    if (inputs->is_repeated) {
       return make_error(ErrorCode::kAborted,
                         "a repeated statement needs other counter values: count={} "
                         "original_count={}",
                         count, values.count);
     }
-    TDB_TRY(raise_counter(space, values.previous_value + count));
-    return values.previous_value;
+    inputs->counter_ranges.resize(inputs->used_range_count);
   }
-  TDB_ASSIGN(const std::uint64_t previous_value, advance_counter(space, count));
-  const CounterRange values{space, previous_value, count};
-  TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  TDB_ASSIGN(const Sequence reservation, shared_.counters.reserve_values(values, max_value));
-  add_dependency(reservation);
+  TDB_ASSIGN(const CounterRange values, counters.take_values(space, 0, count));
+  // A single statement needs no reservation: its commit stores the counter before it replies.
+  if (is_carried() && !is_temporary(space)) {
+    TDB_ASSIGN(const Sequence reservation, counters.reserve_values(values, max_value));
+    add_dependency(reservation);
+  }
   if (inputs != nullptr) {
     inputs->counter_ranges.push_back(values);
     ++inputs->used_range_count;
   }
-  return previous_value;
+  return values.previous_value;
 }
 
 Result<void> LocalTransaction::raise_counter(Space space, std::uint64_t minimum) {
@@ -490,8 +499,9 @@ Result<void> LocalTransaction::acquire_named_lock(std::string_view name, std::ui
   require_confirmation();
   TDB_TRY(confirm_reads());
   locks_.tag = holder_tag;
-  TDB_TRY(shared_.locks.lock_key(locks_, kNamedLockSpace, name, LockMode::kExclusive,
-                                 {.statement = {timeout, statement_.cancelled}}));
+  TDB_TRY(
+      shared_.locks.lock_key(locks_, kNamedLockSpace, name, LockMode::kExclusive,
+                             {.statement = {timeout, statement_.cancelled, statement_.lock_wait}}));
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   ++named_lock_counts_[statement_named_locks_.emplace_back(name)];
   return {};

@@ -362,10 +362,19 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
   waiting_groups_[request.owner.group] = &request;
   const absl::Cleanup unregister = [&] { waiting_groups_.erase(request.owner.group); };
   TimePoint now = runtime_.now();
-  const TimePoint deadline = now + std::min(timeout, kNoDeadline - now);
-  for (; !request.is_granted; now = runtime_.now()) {
+  LockWaitState unused_state;
+  LockWaitState& state = options.statement.lock_wait ? *options.statement.lock_wait : unused_state;
+  const TimePoint start_time = now - std::exchange(state.interrupted_duration, {});
+  const TimePoint deadline = start_time + std::min(timeout, kNoDeadline - now);
+  state.is_waiting = true;
+  const absl::Cleanup end_wait = [&state] { state.is_waiting = false; };
+  for (;; now = runtime_.now()) {
     if (is_closed_) {
-      return make_not_owner_error();
+      // Also after a grant, since the statement then fails at the Gate.
+      state.interrupted_duration = now - start_time;
+    }
+    if (request.is_granted || is_closed_) {
+      return request.is_granted ? Result<void>() : make_not_owner_error();
     }
     if (options.statement.is_cancelled()) {
       return Error{ErrorCode::kCancelled, "lock wait was cancelled"};
@@ -378,7 +387,6 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
                                          ? std::min(deadline, now + kCancellationPollInterval)
                                          : deadline);
   }
-  return {};
 }
 
 // Only a new wait can close a cycle, so a search from each new request finds them all.

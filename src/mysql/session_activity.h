@@ -1,0 +1,45 @@
+#pragma once
+
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "base/sync.h"
+#include "sql/session.h"
+
+namespace tenantdb::mysql {
+
+// What the process list shows of a session. Only the session's task may change it.
+class SessionActivity {
+ public:
+  explicit SessionActivity(TimePoint now) : start_time_(now) {}
+
+  // `statement` must stay valid until the next call. It is empty for an idle session.
+  void set_statement(std::string_view statement, TimePoint start_time) {
+    const std::lock_guard guard(lock_);
+    statement_ = statement.substr(0, kMaxStatementBytes);
+    start_time_ = start_time;
+  }
+
+  void set_database(std::string_view database) {
+    const std::lock_guard guard(lock_);
+    database_ = database;
+  }
+
+  sql::ProcessInfo get_process_info(const sql::SessionIdentity& identity, TimePoint now) const {
+    const std::lock_guard guard(lock_);
+    return {identity.connection_id,  identity.login_name,
+            identity.client_host,    database_,
+            std::string(statement_), static_cast<std::uint64_t>((now - start_time_) / 1s)};
+  }
+
+ private:
+  static constexpr std::size_t kMaxStatementBytes = 1024;
+
+  mutable SpinLock lock_;
+  std::string database_ TDB_GUARDED_BY(lock_);
+  std::string_view statement_ TDB_GUARDED_BY(lock_);
+  TimePoint start_time_ TDB_GUARDED_BY(lock_);
+};
+
+}  // namespace tenantdb::mysql
