@@ -18,6 +18,11 @@ A new etcd counts revisions from 1, and every server and gateway orders records 
 | A generation field in each record | Each comparison and each compare-and-swap would need it, and an old revision could match a new record by chance |
 | The generation in the high bits of `Revision`, added by one decorator | **Chosen.** A rebuilt record is an ordinary newer record, and the role code did not change. It costs one key in each request. |
 
+Writes were at first conditional on the revision of the `generation` key, and a collision across stores seemed too
+unlikely to matter. It is not: two rebuilds of an empty store write the same keys at the same revisions. In one of
+about 6,000 seeds, a delayed write from before a loss applied after the rebuild, and restored a former owner. Writes are
+now conditional on the key's value, which holds a random number.
+
 ## Knowing whether an absent server may be newer
 
 | Option | Verdict |

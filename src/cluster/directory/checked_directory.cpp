@@ -55,14 +55,14 @@ Result<DirectoryPage> CheckedDirectory::get_range(const std::string& begin_key,
   }
   const Generation generation = get_generation(known.revision);
   page->read_revision = make_revision(generation, page->read_revision);
-  TDB_TRY(accept_position({page->read_revision, known.generation_key_revision}, known.revision));
+  TDB_TRY(accept_position({page->read_revision, known.generation_value}, known.revision));
   add_generation(page->entries, generation);
   return page;
 }
 
 Result<DirectoryOutcome> CheckedDirectory::commit(const DirectoryTransaction& transaction,
                                                   TimePoint deadline) {
-  if (!get_position().generation_key_revision || get_health().needs_rebuild) {
+  if (!get_position().generation_value || get_health().needs_rebuild) {
     TDB_TRY(check_health(deadline));
   }
   const Position known = get_position();
@@ -71,7 +71,7 @@ Result<DirectoryOutcome> CheckedDirectory::commit(const DirectoryTransaction& tr
   for (DirectoryTransaction::Condition& condition : request.conditions) {
     condition.revision = convert_condition(condition.revision, generation);
   }
-  request.conditions.push_back({std::string(kGenerationKey), *known.generation_key_revision});
+  request.conditions.push_back({std::string(kGenerationKey), kAbsent, *known.generation_value});
   auto outcome = store_.commit(request, deadline);
   if (!outcome.ok()) {
     return record_failure(outcome.error());
@@ -79,10 +79,10 @@ Result<DirectoryOutcome> CheckedDirectory::commit(const DirectoryTransaction& tr
   const auto accept_outcome = [&]() -> Result<void> {
     if (outcome->applied) {
       outcome->revision = make_revision(generation, outcome->revision);
-      return accept_position({outcome->revision, known.generation_key_revision}, known.revision);
+      return accept_position({outcome->revision, known.generation_value}, known.revision);
     }
     TDB_TRY(accept_answer(outcome->current_entries.back(), known.revision));
-    if (outcome->current_entries.back().revision != known.generation_key_revision) {
+    if (outcome->current_entries.back().value != known.generation_value) {
       return Error{ErrorCode::kUnavailable, "the directory was rebuilt during a write"};
     }
     outcome->current_entries.pop_back();
@@ -111,7 +111,8 @@ DirectoryHealth CheckedDirectory::get_health() const {
 }
 
 Revision CheckedDirectory::get_known_revision() const {
-  return get_position().revision;
+  const std::lock_guard guard(lock_);
+  return position_.revision;
 }
 
 CheckedDirectory::Position CheckedDirectory::get_position() const {
@@ -130,9 +131,9 @@ Result<Generation> CheckedDirectory::accept_answer(const DirectoryEntry& generat
                            "the directory has lost data and awaits `tenantdb directory rebuild`"},
                           /*needs_rebuild=*/true);
   }
-  TDB_TRY(accept_position({make_revision(record->generation, generation_entry.read_revision),
-                           generation_entry.revision},
-                          known_revision));
+  TDB_TRY(accept_position(
+      {make_revision(record->generation, generation_entry.read_revision), generation_entry.value},
+      known_revision));
   return record->generation;
 }
 

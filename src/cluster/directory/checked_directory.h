@@ -47,7 +47,8 @@ class CheckedDirectory final : public Directory {
   // What the latest accepted answer said.
   struct Position {
     Revision revision = kAbsent;
-    std::optional<Revision> generation_key_revision;  // In the store.
+    // Every write is conditional on this value, since a new store reuses revisions.
+    std::optional<std::string> generation_value;
   };
 
   Position get_position() const;

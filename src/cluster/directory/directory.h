@@ -62,6 +62,7 @@ struct DirectoryTransaction {
   struct Condition {
     std::string key;
     Revision revision = kAbsent;
+    std::string value;  // If it is not empty, the key must have this value, at any revision.
   };
   struct Write {
     std::string key;                   // At most one write per key.

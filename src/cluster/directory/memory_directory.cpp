@@ -64,7 +64,9 @@ Result<DirectoryOutcome> MemoryDirectory::commit(const DirectoryTransaction& tra
   DirectoryOutcome outcome;
   outcome.applied =
       std::ranges::all_of(transaction.conditions, [&](const auto& condition) TDB_REQUIRES(mutex_) {
-        return find_entry(condition.key).revision == condition.revision;
+        const DirectoryEntry entry = find_entry(condition.key);
+        return condition.value.empty() ? entry.revision == condition.revision
+                                       : entry.value == condition.value;
       });
   if (!outcome.applied) {
     for (const auto& condition : transaction.conditions) {

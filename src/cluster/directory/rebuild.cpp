@@ -18,9 +18,10 @@ Result<DirectoryRebuild> DirectoryRebuild::begin(Runtime& runtime, Directory& st
   TDB_ASSIGN(rebuild.generation_, decode_generation(entries.front()));
   rebuild.generation_.needs_rebuild = true;
   rebuild.generation_.rebuild_id = runtime.generate_random();
-  rebuild.generation_key_revision_ = entries.front().revision;
-  TDB_ASSIGN(rebuild.generation_key_revision_,
-             rebuild.commit_writes({{entries.front().key, encode_record(rebuild.generation_)}}));
+  rebuild.generation_value_ = entries.front().value;
+  const std::string value = encode_record(rebuild.generation_);
+  TDB_TRY(rebuild.commit_writes({{entries.front().key, value}}));
+  rebuild.generation_value_ = value;
   TDB_TRY(rebuild.read_previous_contents());
   return rebuild;
 }
@@ -105,22 +106,22 @@ Result<std::vector<DirectoryEntry>> DirectoryRebuild::read_prefix(std::string_vi
   return Registry(*store_).list_entries(prefix, runtime_->now() + kListTimeout);
 }
 
-Result<Revision> DirectoryRebuild::commit_writes(
+Result<void> DirectoryRebuild::commit_writes(
     std::vector<DirectoryTransaction::Write> writes) const {
   const DirectoryTransaction transaction{
-      .conditions = {{std::string(kGenerationKey), generation_key_revision_}},
+      .conditions = {{std::string(kGenerationKey), kAbsent, generation_value_}},
       .writes = std::move(writes)};
   TDB_ASSIGN(const DirectoryOutcome outcome,
              store_->commit(transaction, runtime_->now() + kWriteTimeout));
   if (outcome.applied) {
-    return outcome.revision;
+    return {};
   }
   // A request that was sent twice conflicts with its own write, which has this rebuild's
   // identifier.
   if (const DirectoryEntry& current = outcome.current_entries.front();
       transaction.writes.back().key == current.key &&
       transaction.writes.back().value == current.value) {
-    return current.revision;
+    return {};
   }
   return Error{ErrorCode::kAborted, "another rebuild of the directory has begun"};
 }

@@ -26,13 +26,12 @@ class DirectoryRebuild {
 
   Result<void> read_previous_contents();
   Result<std::vector<DirectoryEntry>> read_prefix(std::string_view prefix) const;
-  // Returns the revision of the writes.
-  Result<Revision> commit_writes(std::vector<DirectoryTransaction::Write> writes) const;
+  Result<void> commit_writes(std::vector<DirectoryTransaction::Write> writes) const;
 
   Runtime* runtime_;
   Directory* store_;
   GenerationRecord generation_;
-  Revision generation_key_revision_ = kAbsent;  // Every write is conditional on it.
+  std::string generation_value_;  // Every write is conditional on it.
   DirectoryContents previous_;
 };
 

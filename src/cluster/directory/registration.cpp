@@ -239,7 +239,8 @@ Result<void> Registration::write_rebuild_request(DataLoss data_loss) {
   const auto is_outdated = [&](Revision store_revision) {
     return make_revision(generation.generation, store_revision) < known_revision;
   };
-  const DirectoryTransaction::Condition condition{entries.front().key, entries.front().revision};
+  const DirectoryTransaction::Condition condition{entries.front().key, kAbsent,
+                                                  entries.front().value};
   if (entries.back().value != value ||
       (!generation.needs_rebuild && is_outdated(entries.front().read_revision))) {
     TDB_ASSIGN(const DirectoryOutcome outcome,

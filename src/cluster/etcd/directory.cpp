@@ -52,8 +52,13 @@ TxnRequest encode_transaction(const DirectoryTransaction& transaction) {
   for (const auto& condition : transaction.conditions) {
     Compare& compare = *request.add_compare();
     compare.set_key(condition.key);
-    compare.set_target(Compare::MOD);
-    compare.set_mod_revision(to_number(condition.revision));
+    if (condition.value.empty()) {
+      compare.set_target(Compare::MOD);
+      compare.set_mod_revision(to_number(condition.revision));
+    } else {
+      compare.set_target(Compare::VALUE);
+      compare.set_value(condition.value);
+    }
     request.add_failure()->mutable_request_range()->set_key(condition.key);
   }
   for (const auto& write : transaction.writes) {
