@@ -9,6 +9,7 @@ namespace tenantdb::txn {
 namespace {
 
 constexpr Duration kExportTimeout = 1s;
+constexpr Duration kMaxDelay = 1s;
 constexpr std::int64_t kMaxCreditBytes = std::int64_t{1} << 20;
 
 }  // namespace
@@ -35,11 +36,14 @@ void ExportThrottle::record_writes(std::uint64_t byte_count) {
   }
 }
 
-void ExportThrottle::wait_for_credit() {
+void ExportThrottle::wait_for_credit(TimePoint statement_deadline) {
+  const TimePoint start_time = runtime_.now();
+  const TimePoint deadline =
+      start_time + std::min(kMaxDelay, (statement_deadline - start_time) / 10);
   std::unique_lock lock(mutex_);
-  while (credit_bytes_ < 0 && runtime_.now() < end_time_) {
+  while (credit_bytes_ < 0 && runtime_.now() < std::min(end_time_, deadline)) {
     TDB_PROBE("txn.throttled_by_export");
-    changed_.wait_until(lock, end_time_);
+    changed_.wait_until(lock, std::min(end_time_, deadline));
   }
 }
 

@@ -18,8 +18,9 @@ class ExportThrottle {
   void end_limit();
 
   void record_writes(std::uint64_t byte_count);
-  // Suspends until the exports have made up for the recorded writes.
-  void wait_for_credit();
+  // Suspends until the exports have made up for the recorded writes. The caller holds locks, so
+  // that takes at most a second, and a tenth of the time until `statement_deadline`.
+  void wait_for_credit(TimePoint statement_deadline);
 
  private:
   Runtime& runtime_;

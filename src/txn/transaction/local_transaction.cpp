@@ -66,7 +66,7 @@ std::string_view LocalTransaction::make_engine_key(Space space, std::string_view
 
 Result<void> LocalTransaction::begin_statement(const StatementOptions& options) {
   if (writes_.get_mark() >= kMinThrottledBytes) [[unlikely]] {
-    shared_.export_throttle.wait_for_credit();
+    shared_.export_throttle.wait_for_credit(options.deadline);
   }
   set_idle(false);
   statement_ = options;

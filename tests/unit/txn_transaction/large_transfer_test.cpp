@@ -120,8 +120,10 @@ TEST_F(LargeTransferTest, BacklogDelaysOnlyLargeWriters) {
   ASSERT_FALSE(send_ahead().is_complete);
   importer->end_statement().value();
   commit_rows({{"small", "1"}});
+  importer->begin_statement({.deadline = runtime_.now()}).value();
   EXPECT_EQ(throttled_count, initial_count);
-  importer->begin_statement({}).value();  // It returns because no further export follows.
+  ASSERT_FALSE(send_ahead().is_complete);
+  importer->begin_statement({}).value();
   EXPECT_GT(throttled_count, initial_count);
 }
 
