@@ -131,8 +131,11 @@ message or restarts each server.
 | `c627cd6` | 10,000 | Four after a loss of etcd's data, in the rebuild and in a route |
 | `1335bda` | 10,000 | One: a transient read error during a copy became damage to a change log |
 | `4f2a05c` | 10,000 | Two after a loss of etcd's data, with an account that is created and dropped |
+| `d34475c` | 10,200 | Two change log files that had not arrived after a move, and one transaction of 2.9 s without a fault |
 
-None was a lost commit or a stale read, and none lay in the cutover.
+None was a lost commit or a stale read. In the slow transaction's seed, 80196, the account never went 30 ms without
+ending a statement, and the load seems to exceed what its hot rows allow. A lock's waiters queue anew after each
+cutover, which may have added to that wait; this was not examined.
 
 `run_defects.py` removes rules from the product. With 150 seeds for each:
 
