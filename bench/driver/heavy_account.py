@@ -127,6 +127,7 @@ class HeavyAccountBenchmark:
             "cycle_count": cycle_count,
             "cycle_max_seconds": max(runner.cycle_seconds, default=0),
             "error_count": len(runner.errors),
+            "steal_cpus": report["steal_cpus"],
         }
 
 

@@ -406,6 +406,23 @@ def test_restore_brings_back_no_changed_password(shop: Account, tmp_path: Path,
         assert list_orders(login) == []
 
 
+def test_restored_login_with_an_unknown_last_password_needs_a_new_one(shop: Account,
+                                                                      tmp_path: Path) -> None:
+    cluster, path = shop.cluster, tmp_path / "snapshot"
+    web = create_login_with_view(shop, "web")
+    cluster.run("snapshot", "create", shop.name, "--output", path)
+    shop.execute(f"DROP USER '{web.name}'")
+    wait_until(lambda: not cluster.run_json(
+        "log", "discard", shop.name, "--accept-history-loss"
+    )["retained_bytes"])
+    copy = Account(cluster, f"{shop.name}-r", shop.password)
+    result = cluster.run_json("restore", copy.name, "--snapshot", path, "--no-replay")
+    assert result["logins"] == [{"name": web.name, "state": "needs_password"}]
+    assert_login_is_refused(web)
+    copy.execute(f"ALTER USER '{web.name}' IDENTIFIED BY '{web.password}'")
+    assert list_orders(web) == []
+
+
 def test_second_restore_continues_through_the_first(shop: Account, tmp_path: Path) -> None:
     cluster, path = shop.cluster, tmp_path / "snapshot"
     insert_orders(shop, range(1))
