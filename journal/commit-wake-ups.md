@@ -70,3 +70,13 @@ flat apart from `send`, which takes 19%.
 - Dropped: *link* costs latency. *poll* and *nice* showed no gain of their own.
 - Not tried: sending the acknowledgement from the WAL's thread, which needs a lock around the TLS
   connection, and `RWF_DSYNC`, which saves a sleep only on a disk with forced unit access.
+
+## The doubled row cache
+
+Saturated autocommit writes in thousands a second, in alternating runs of 25 s on machines B and C, with
+accounts, CPUs and the cache all at 3/8 of the standard server's. There is no gain, so the default is 256 MiB again.
+
+| Row cache | B | C |
+|---|---|---|
+| 256 MiB | 30.4, 28.2, 31.2 | 30.2, 32.0, 33.8 |
+| 512 MiB | 26.5, 29.8, 32.1 | 30.2, 26.3, 32.8 |

@@ -13,7 +13,7 @@ struct SharedResources;
 
 struct EnvironmentOptions {
   std::size_t block_cache_bytes = std::size_t{512} << 20;
-  std::size_t row_cache_bytes = std::size_t{512} << 20;
+  std::size_t row_cache_bytes = std::size_t{256} << 20;
   std::size_t range_cache_bytes = std::size_t{256} << 20;
   std::size_t sst_file_bytes = std::size_t{64} << 20;
   std::size_t max_concurrent_flushes = 4;
