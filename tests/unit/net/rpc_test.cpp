@@ -151,9 +151,14 @@ TEST_F(RpcTest, PeerWithAnotherProtocolVersionIsRefused) {
   };
   exchange_greetings(*network_->connect(address_, get_deadline()).value());
 
-  const StreamServer peer(runtime_, network_->listen("127.0.0.1:0").value(), exchange_greetings);
+  Event has_exchanged;  // Stopping the server earlier would fail its read.
+  const StreamServer peer(runtime_, network_->listen("127.0.0.1:0").value(), [&](Stream& stream) {
+    exchange_greetings(stream);
+    has_exchanged.set();
+  });
   const auto reply = client_.call(peer.get_address(), Lane::kControl, "echo", "", get_deadline());
   EXPECT_NE(reply.error().message.find("peer_protocol_version=99"), std::string::npos);
+  EXPECT_TRUE(has_exchanged.wait_until(get_deadline()));
 }
 
 TEST_F(RpcTest, OnlyServersAreDialed) {
