@@ -56,7 +56,8 @@ def measure_replays(options: Options, is_paused: bool) -> Figures:
     group = options.make_standard_group(
         system.port, workload="contended", rate=options.scale_count(STANDARD_RATE),
         think_time=THINK_SECONDS,
-    ) | {"addresses": [f"127.0.0.1:{gateway.sql_port}" for gateway in cluster.gateways]}
+    )
+    group["addresses"] = [f"127.0.0.1:{gateway.sql_port}" for gateway in cluster.gateways]
 
     def fail_servers(stop_event: threading.Event) -> None:
         while not stop_event.wait(FAULT_INTERVAL_SECONDS) and time.monotonic() < end_time:
