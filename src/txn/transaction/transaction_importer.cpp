@@ -14,7 +14,7 @@ namespace {
 // However late a new owner starts to serve, gateways get this long to reach it.
 constexpr Duration kMinResumeTimeout = 400ms;
 // After this time a move goes ahead, and the next reads of old snapshots wait for the remainder.
-constexpr Duration kReconstructionTimeout = 3s;
+constexpr Duration kReconstructionTimeout = 10s;
 
 Result<carried::Export> parse_export(std::string_view bytes) {
   carried::Export input;

@@ -127,6 +127,32 @@ TEST_F(LargeTransferTest, BacklogDelaysOnlyLargeWriters) {
   EXPECT_GT(throttled_count, initial_count);
 }
 
+TEST_F(LargeTransferTest, ExportsRunConcurrentlyWithWritesAndRollbacks) {
+  auto transaction = begin();
+  Contents expected;
+  Event has_written;
+  TaskGroup tasks(runtime_);
+  tasks.spawn("writer", [&] {
+    for (std::size_t index = 0; index < 3000; ++index) {
+      const std::string key = make_key(index);
+      read(*transaction, key, kForShare);
+      transaction->set_savepoint("point").value();
+      write(*transaction, make_key(index / 2), std::string(index % 500, 'x')).value();
+      begin_next_statement(*transaction);
+      transaction->rollback_to_savepoint("point").value();
+      write(*transaction, key, expected[key] = std::string(index % 300, 'y')).value();
+      begin_next_statement(*transaction);
+    }
+    has_written.set();
+  });
+  while (!has_written.is_set()) {
+    send_ahead();
+  }
+  move_account();
+  resume(std::move(transaction))->commit().value();
+  EXPECT_TRUE(scan(*begin()) == expected);
+}
+
 TEST_F(LargeTransferTest, RandomChangesBetweenExportsMatchAModel) {
   std::mt19937 random(1);
   Contents committed;
