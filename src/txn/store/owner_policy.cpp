@@ -61,8 +61,16 @@ void OwnerPolicy::throttle_commit(std::uint64_t byte_count, const Term& term) {
   }
   const TimePoint now = runtime_.now();
   std::unique_lock lock(lock_);
-  const TimePoint commit_time = std::max(now, next_commit_time_);
-  next_commit_time_ = get_next_turn(now, commit_time, byte_count, bytes_per_second);
+  const auto take_turn = [&](TimePoint& next_time) {
+    const TimePoint turn_time = std::max(now, next_time);
+    next_time = get_next_turn(now, turn_time, byte_count, bytes_per_second);
+    return turn_time;
+  };
+  // A small commit delays the large ones, but itself queues only behind other small ones.
+  TimePoint commit_time = take_turn(next_commit_time_);
+  if (byte_count < kLargeCommitBytes) {
+    commit_time = take_turn(next_small_commit_time_);
+  }
   if (commit_time > now) {
     changed_.wait_until(lock, commit_time,
                         [&] { return bytes_per_second_ == 0 || !term.is_active; });

@@ -46,6 +46,7 @@ class OwnerPolicy {
   SpinLock lock_;
   ConditionVariable changed_;
   std::shared_ptr<OwnershipConfirmer> confirmer_ TDB_GUARDED_BY(lock_);
+  TimePoint next_small_commit_time_ TDB_GUARDED_BY(lock_);
   TimePoint next_commit_time_ TDB_GUARDED_BY(lock_);
   TimePoint last_turn_time_ TDB_GUARDED_BY(lock_);  // Of limit_commit_rate().
   TimePoint next_large_commit_time_ TDB_GUARDED_BY(lock_);

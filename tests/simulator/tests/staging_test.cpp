@@ -136,6 +136,23 @@ INSTANTIATE_TEST_SUITE_P(Cases, StagingFaultTest,
                                          StagingCase{"MoveDestination", 1, true, {"s1"}}),
                          [](const auto& parameter) { return parameter.param.name; });
 
+TEST(StagingTest, AThrottledSmallCommitDoesNotQueueBehindALargeOne) {
+  ScriptedCluster::run(make_scripted_scenario(1, 1), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.get_machine("s0").call("throttle", [](Server& server) {
+      server.store->list_copies().front()->set_write_rate_limit(1 << 20);
+    });
+    Writer writer(cluster, "shop");
+    const TimePoint start_time = cluster.root.now();
+    for (const char* key : {"a", "b", "c"}) {
+      cluster.insert_key("shop", key, 512 << 10).value();
+    }
+    EXPECT_GE(cluster.root.now() - start_time, 1s);
+    writer.stop();
+    EXPECT_LT(to_milliseconds(writer.get_longest_stall()), 50);
+  });
+}
+
 // The row occupies the link for two seconds of virtual time.
 TEST(StagingTest, SmallCommitsDoNotWaitForALargeRowOnASlowLink) {
   Scenario scenario = make_scripted_scenario(2, 2);
