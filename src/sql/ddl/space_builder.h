@@ -17,7 +17,7 @@ namespace tenantdb::sql {
 class SpaceBuilder {
  public:
   // Of the source's rows.
-  static constexpr std::uint64_t kBatchBytes = 1 << 20;
+  static constexpr std::uint64_t kBatchBytes = 256 << 10;
 
   // Requires: `change` has locked the name of `source`.
   SpaceBuilder(SchemaChange& change, const Table& source, const Table& target);
