@@ -121,8 +121,13 @@ Result<std::shared_ptr<const Page>> DiskSnapshot::read_page(PageRequest request,
       return page;
     }
   }
-  return read_from_disk(instance_->get_resources(),
-                        [&] { return read_page_from_disk(request, kind); });
+  TDB_ASSIGN(auto page, read_from_disk(instance_->get_resources(),
+                                       [&] { return read_page_from_disk(request, kind); }));
+  // Even freeing a large value takes long.
+  if (page->bytes.size() > kMaxSharedValueBytes) {
+    leave_loop_if_large(kLargeInputBytes);
+  }
+  return page;
 }
 
 std::shared_ptr<const Page> DiskSnapshot::read_page_from_cache(const PageRequest& request) const {
