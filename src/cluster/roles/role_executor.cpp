@@ -82,6 +82,8 @@ void RoleExecutor::observe() {
     detach_time_ = detach_time_.value_or(observation.now);
     observation.has_owner_failed =
         context_.detector.has_peer_failed(record.owner.server, CopyRole::kOwner, *detach_time_);
+    observation.is_owner_lost =
+        context_.detector.is_peer_lost(record.owner.server, CopyRole::kOwner);
   } else {
     detach_time_.reset();
   }

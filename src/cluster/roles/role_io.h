@@ -32,6 +32,8 @@ struct Observation {
 
   bool is_attached = false;       // The owner's feed is open.
   bool has_owner_failed = false;  // See FailureDetector; only for a standby without a feed.
+  bool is_owner_lost =
+      false;  // That verdict rests on a probe, before which the directory answered.
   // The latest feed has made every record that its owner had committed durable here.
   bool has_caught_up = false;
 
