@@ -13,6 +13,10 @@ bool is_shared_base_table(const Table& table) {
   return table.definition->kind == TableKind::kBase && !table.is_temporary();
 }
 
+bool is_view_entry(const Table* table) {
+  return table->definition->kind == TableKind::kView;
+}
+
 txn::SpaceLockMode get_space_lock_mode(txn::LockMode row_lock) {
   return row_lock == txn::LockMode::kExclusive ? txn::SpaceLockMode::kIntentionExclusive
          : row_lock == txn::LockMode::kShared  ? txn::SpaceLockMode::kIntentionShared
@@ -68,6 +72,9 @@ bool lock_tables(const Plan& plan, const TableList& tables, const StatementConte
                                          get_space_lock_mode(get_lock_mode(reference, context)),
                                          may_wait ? txn::LockWait::kWait : txn::LockWait::kNoWait));
     needs_snapshot |= reads_snapshot(index);
+  }
+  if (transaction == nullptr && std::ranges::any_of(tables, is_view_entry)) {
+    context.host.confirm_ownership();
   }
   if (!resolver.is_current()) return false;
   // The locks keep these tables as they are, so a newer snapshot is as good as a current one.

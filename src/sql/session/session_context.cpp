@@ -480,8 +480,12 @@ std::uint64_t SessionContext::release_all_named_locks() {
   return count;
 }
 
-std::optional<std::uint64_t> SessionContext::find_named_lock_holder(std::string_view name) {
+void SessionContext::confirm_ownership() {
   get_or_throw(transactions_.check_ownership());
+}
+
+std::optional<std::uint64_t> SessionContext::find_named_lock_holder(std::string_view name) {
+  confirm_ownership();
   return transactions_.get_session_transaction().get_named_lock_holder(name);
 }
 

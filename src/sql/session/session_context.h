@@ -162,6 +162,7 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   // StatementHost.
 
   txn::Transaction& get_transaction() override { return transactions_.get_main_transaction(); }
+  void confirm_ownership() override;
   txn::Transaction& get_temporary_transaction() override {
     return transactions_.get_temporary_transaction();
   }
