@@ -76,9 +76,8 @@ def measure_case(case: Case, account: Account) -> str:
         move = account.move_to("s1" if account.get_status()["standby"] == "s2" else "s2")
         check = time_check(case, sessions[0])
         time.sleep(0.5)
-        STOP_EVENT.set()
-        return (f"move_ms={move['duration_ms']:.0f} write_pause_ms={move['write_pause_ms']:.1f}"
-                f" {probe.result()} {check}")
+    return (f"move_ms={move['duration_ms']:.0f} write_pause_ms={move['write_pause_ms']:.1f}"
+            f" {probe.result()} {check}")
 
 
 def main() -> None:
