@@ -47,7 +47,8 @@ Result<CopyLabel> decode_label(const std::string& metadata) {
   }
   TDB_ASSIGN(AccountRecord record, decode_account({"(a label)", message.record(), Revision{1}}));
   record.revision = Revision{message.revision()};
-  CopyLabel label{.account_name = record.name, .record = std::move(record)};
+  CopyLabel label{.account_name = record.name};
+  label.record = std::move(record);
   for (const wire::CopyLocation& standby : message.pending_standbys()) {
     label.pending_standbys.push_back(decode_location(standby));
   }

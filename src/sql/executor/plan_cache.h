@@ -40,7 +40,6 @@ class PlanCache {
   void add_plan(const NormalizedStatement& statement, const StatementContext& context,
                 PlanPtr plan);
 
-  std::size_t get_size_bytes() const { return size_bytes_; }
 
  private:
   struct Settings {
