@@ -6,6 +6,7 @@
 
 #include "base/coding.h"
 #include "base/page_cache_reader.h"
+#include "base/resources/session_meter.h"
 #include "txn/transaction/transfer.pb.h"
 
 namespace tenantdb::txn {
@@ -230,6 +231,7 @@ std::size_t SpillRun::get_memory_bytes() const {
 }
 
 Result<void> SpillRun::read_block(const Block& block, std::vector<char>& contents) const {
+  leave_loop_if_large(block.size);
   contents.resize(block.size);
   TDB_TRY(read_bytes(block.offset, contents));
   if (XXH3_64bits(contents.data(), contents.size()) != block.checksum) {
