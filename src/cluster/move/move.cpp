@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kInitialBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
+// The backoff after a lifted fence grows to at most this multiple of its pause.
+constexpr int kMaxBackoffPerPause = 100;
 constexpr int kMaxCopyFailures = 3;
 // A tail below this size is not what exhausts the pinned-bytes budget.
 constexpr std::uint64_t kMinAbortedTailBytes = std::uint64_t{1} << 20;
@@ -139,6 +141,12 @@ void Move::back_off(TimePoint now, std::string reason) {
   delay_reason_ = std::move(reason);
   next_probe_time_ = now + backoff_;
   backoff_ = std::min(kMaxBackoff, 2 * backoff_);
+}
+
+void Move::record_lifted_fence(TimePoint now, Duration pause, std::string reason) {
+  record_pause(pause);
+  backoff_ = std::clamp(kMaxBackoffPerPause * pause, kInitialBackoff, backoff_);
+  back_off(now, std::move(reason));
 }
 
 MoveStatus Move::finish(MovePhase phase, std::string detail) {

@@ -44,6 +44,8 @@ class Move {
   void record_copy_failure(const Error& error);
   // Postpones the next probe after a failed attempt, so that writes get most of the time.
   void back_off(TimePoint now, std::string reason);
+  // As back_off(), after a fence that was lifted. One that cost little is soon tried again.
+  void record_lifted_fence(TimePoint now, Duration pause, std::string reason);
   // Returns the final status.
   MoveStatus finish(MovePhase phase, std::string detail);
 

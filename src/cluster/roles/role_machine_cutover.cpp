@@ -45,8 +45,8 @@ void RoleMachine::handle_probe_result(const Result<bool>& result) {
 void RoleMachine::handle_fence_result(const Result<void>& result) {
   if (!result.ok()) {
     TDB_PROBE("cluster.fence_released");
-    move_->record_pause(input_.now - cutover_->fence_time);
-    move_->back_off(input_.now, result.error().message);
+    move_->record_lifted_fence(input_.now, input_.now - cutover_->fence_time,
+                               result.error().message);
     cutover_.reset();
     enter_state(RoleState::kServing);
     return emit(action::Unfence{});

@@ -14,8 +14,8 @@ namespace {
 
 // Ahead of the fence, this bounds the time for which a capture holds the lock table.
 constexpr std::uint64_t kMaxAdvanceLockBytes = std::uint64_t{32} << 10;
-// About 10 ms of pause. Each fence that finds more doubles it, up to `max_export_bytes`.
-constexpr std::uint64_t kInitialMaxFencedBytes = std::uint64_t{2} << 20;
+// About 3 ms of pause. Each fence that finds more doubles it, up to `max_export_bytes`.
+constexpr std::uint64_t kInitialMaxFencedBytes = std::uint64_t{512} << 10;
 // Small transactions are not throttled, so they may change as fast as passes send them.
 constexpr int kMaxPassCount = 16;
 
@@ -73,7 +73,7 @@ bool TransactionExporter::end_pass() {
   const bool is_shrinking = pass_count_ == 0 || byte_count < previous_pass_bytes_ / 4 * 3;
   // One long pass proves nothing, since each spill sends a memtable's writes again.
   const bool is_last =
-      byte_count <= (is_shrinking ? AdvanceExport::kMaxBytes : max_fenced_bytes_ / 2) ||
+      byte_count <= (is_shrinking ? AdvanceExport::kMaxBytes : max_fenced_bytes_) ||
       pass_count_ == kMaxPassCount;
   previous_pass_bytes_ = byte_count;
   pass_count_ = is_last ? 0 : pass_count_ + 1;
