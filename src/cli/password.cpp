@@ -14,8 +14,6 @@ namespace {
 
 constexpr std::size_t kGeneratedPasswordBytes = 18;
 
-}  // namespace
-
 Result<std::string> read_password(std::string_view prompt) {
   termios original{};
   const bool is_terminal = tcgetattr(STDIN_FILENO, &original) == 0;
@@ -43,6 +41,20 @@ Result<std::string> generate_password() {
     return make_error(ErrorCode::kIoError, "cannot generate a password: {}", std::strerror(errno));
   }
   return absl::WebSafeBase64Escape(bytes);
+}
+
+}  // namespace
+
+Result<ChosenPassword> choose_password(const std::optional<std::string>& option) {
+  if (option) {
+    return ChosenPassword{*option};
+  }
+  TDB_ASSIGN(std::string text, read_password("Password (empty generates one): "));
+  if (!text.empty()) {
+    return ChosenPassword{std::move(text)};
+  }
+  TDB_ASSIGN(text, generate_password());
+  return ChosenPassword{.text = std::move(text), .is_generated = true};
 }
 
 }  // namespace tenantdb::cli

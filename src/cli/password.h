@@ -1,17 +1,20 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/result.h"
 
 namespace tenantdb::cli {
 
-// Reads one line from standard input, without its line ending or byte order mark. On a terminal it
-// shows `prompt` and hides the input.
-// Refuses input with further lines, such as the list of names that a shell loop is reading.
-Result<std::string> read_password(std::string_view prompt);
+struct ChosenPassword {
+  std::string text;
+  bool is_generated = false;
+};
 
-// 144 random bits, as URL-safe base64.
-Result<std::string> generate_password();
+// Returns `option`, or else the only line of standard input, or if that is empty 144 random bits as
+// URL-safe base64. On a terminal it prompts and hides the input. It refuses input with further
+// lines, such as the list of names that a shell loop is reading.
+Result<ChosenPassword> choose_password(const std::optional<std::string>& option);
 
 }  // namespace tenantdb::cli

@@ -91,6 +91,7 @@ class Server::Implementation {
   }
 
   const ResourceGovernor& get_governor() const { return context_.governor; }
+  SessionRegistry& get_session_registry() { return context_.registry; }
 
  private:
   // A server that was replaced while it was cut off holds its commits until it learns of that. It
@@ -150,6 +151,10 @@ void Server::stop() {
 
 const ResourceGovernor& Server::get_governor() const {
   return implementation_->get_governor();
+}
+
+SessionRegistry& Server::get_session_registry() {
+  return implementation_->get_session_registry();
 }
 
 ServerStatistics Server::get_statistics() const {

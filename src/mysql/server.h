@@ -23,6 +23,8 @@ class Router;
 
 namespace tenantdb::mysql {
 
+class SessionRegistry;
+
 // The MySQL endpoint of one process. It accepts any account's login, runs the session here if the
 // router names this server as the owner, and otherwise forwards it. It also runs the sessions that
 // other processes forward. A process without storage is never an owner, and so is a pure gateway.
@@ -52,6 +54,7 @@ class Server {
 
   ServerStatistics get_statistics() const;
   const ResourceGovernor& get_governor() const;
+  SessionRegistry& get_session_registry();
 
  private:
   class Implementation;

@@ -34,22 +34,15 @@ json::object describe_placement(const cluster::AccountRecord& record) {
 Result<void> run_create(Context& context, const AccountOptions& options) {
   TDB_TRY(cluster::validate_name("account", options.name));
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  std::string password = options.password.value_or("");
-  if (!options.password) {
-    TDB_ASSIGN(password, read_password("Password (empty generates one): "));
-  }
-  const bool generates_password = password.empty() && !options.password;
-  if (generates_password) {
-    TDB_ASSIGN(password, generate_password());
-  }
+  TDB_ASSIGN(const ChosenPassword password, choose_password(options.password));
   TDB_ASSIGN(const std::string server, cluster->choose_server(options.server));
   TDB_TRY(cluster->call_server(
-      server, {"account/create", {{"account", options.name}, {"password", password}}}));
+      server, {"account/create", {{"account", options.name}, {"password", password.text}}}));
   json::object result = {{"name", options.name}, {"server", server}};
   std::string text = fmt::format("Created account {} on {}.", options.name, server);
-  if (generates_password) {
-    result["password"] = password;
-    text += " Its password is " + password;
+  if (password.is_generated) {
+    result["password"] = password.text;
+    text += " Its password is " + password.text;
   } else if (!options.password) {
     text += " Its password was read from standard input.";
   }
@@ -73,6 +66,7 @@ Result<void> run_show(Context& context, const AccountOptions& options) {
     return {};
   }
   print_fields({{"Account", "name"},
+                {"State", "state"},
                 {"Server", "server"},
                 {"Standby", "standby"},
                 {"Moving to", "moving_to"},
@@ -219,6 +213,7 @@ void add_account_commands(Command root) {
   set_account_action(drop, run_drop);
 
   add_limits_command(group);
+  add_access_commands(group);
 
   Command recover = group.add_subcommand(
       "recover", "Serve from one copy, because the account's other copy is gone for good");

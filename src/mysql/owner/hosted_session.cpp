@@ -9,6 +9,7 @@
 #include "mysql/owner/slow_query.h"
 #include "mysql/protocol/native_password.h"
 #include "sql/inspect.h"
+#include "sql/inspect/account_control.h"
 #include "sql/types/collation.h"
 #include "txn/account.h"
 #include "txn/replay_barrier.h"
@@ -176,6 +177,14 @@ Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
         fmt::format("User {} already has more than 'max_user_connections' active connections ({})",
                     identity.login_name, max_count));
   }
+  // The session is registered by now, so a later suspension closes it.
+  if (const Result<bool> is_suspended = sql::is_account_suspended(*transactions_);
+      !is_suspended.ok() || *is_suspended) {
+    runner_.reset();
+    return is_suspended.ok()
+               ? reply_with_error(channel, kLoginLocked, "Access denied, this account is suspended")
+               : report_account_error(is_suspended.error(), channel);
+  }
   const Response response = request.text.empty() ? runner_->reply_with_ok(channel)
                                                  : runner_->use_database(request.text, channel);
   if (response.completion != Completion::kAnswered || response.error_code != 0) {
@@ -207,6 +216,12 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
   resume_token_ = std::move(*token);
   Result<void> result = create_session({.excludes_delayed_backends = request.is_outcome_unknown});
   if (result) {
+    if (const Result<bool> is_suspended = sql::is_account_suspended(*transactions_);
+        !is_suspended.ok() || *is_suspended) {
+      runner_.reset();
+      return is_suspended.ok() ? Response{.completion = Completion::kClosed}
+                               : report_account_error(is_suspended.error(), channel);
+    }
     result = SessionRecovery({context_.counters, *transactions_, *session_, *runner_}, header_,
                              request, resume_token_.size())
                  .recover_session();

@@ -180,6 +180,24 @@ bool SessionRegistry::kill_connection(AccountId account, std::uint64_t connectio
   return true;
 }
 
+std::size_t SessionRegistry::kill_all_connections(AccountId account) {
+  Shard& shard = get_shard(account);
+  const std::lock_guard guard(shard.mutex);
+  std::size_t killed_count = 0;
+  if (const auto entry = shard.accounts.find(account); entry != shard.accounts.end()) {
+    for (const auto& [session_id, session] : entry->second) {
+      session->close_connection();
+      session->cancel_statement();
+      ++killed_count;
+    }
+  }
+  for (PendingSession* session : list_pending_sessions(shard, account)) {
+    session->kill_order = KillOrder::kConnection;
+    ++killed_count;
+  }
+  return killed_count;
+}
+
 void SessionRegistry::cancel_all_statements() {
   for (Shard& shard : shards_) {
     const std::lock_guard guard(shard.mutex);

@@ -63,6 +63,8 @@ class SessionRegistry {
   std::vector<sql::ProcessInfo> list_processes(AccountId account);
   // Returns false unless exactly one of the account's sessions has `connection_id`.
   bool kill_connection(AccountId account, std::uint64_t connection_id, bool is_query_only);
+  // Returns their number.
+  std::size_t kill_all_connections(AccountId account);
   void cancel_all_statements();
   std::size_t count_sessions() const;
 

@@ -2,6 +2,7 @@
 
 #include "server/admin/operations.h"
 #include "sql/inspect.h"
+#include "sql/inspect/account_control.h"
 
 namespace tenantdb::server {
 namespace {
@@ -65,7 +66,9 @@ OperationResult show_account(const ServerParts& server, Request& request) {
   TDB_ASSIGN(const engine::Snapshot snapshot, copy.account->get_snapshot());
   TDB_ASSIGN(json::array databases, describe_databases(contents, snapshot));
   const txn::AccountStatistics statistics = copy.account->get_statistics();
-  return json::object{{"sequence", to_number(contents.head.sequence)},
+  TDB_ASSIGN(const bool is_suspended, sql::is_account_suspended(snapshot));
+  return json::object{{"state", is_suspended ? "suspended" : "active"},
+                      {"sequence", to_number(contents.head.sequence)},
                       {"data_bytes", statistics.data_bytes},
                       {"disk_bytes", statistics.engine_bytes + statistics.log_bytes},
                       {"databases", std::move(databases)}};

@@ -16,6 +16,12 @@ OperationResult show_account(const ServerParts& server, Request& request);
 OperationResult update_account_limits(const ServerParts& server, Request& request);
 OperationResult recover_account(const ServerParts& server, Request& request);
 
+OperationResult suspend_account(const ServerParts& server, Request& request);
+OperationResult resume_account(const ServerParts& server, Request& request);
+OperationResult list_sessions(const ServerParts& server, Request& request);
+OperationResult kill_sessions(const ServerParts& server, Request& request);
+OperationResult set_password(const ServerParts& server, Request& request);
+
 OperationResult start_move(const ServerParts& server, Request& request);
 OperationResult wait_for_move(const ServerParts& server, Request& request);
 OperationResult wait_for_history(const ServerParts& server, Request& request);

@@ -12,6 +12,10 @@ namespace tenantdb {
 class ResourceGovernor;
 }
 
+namespace tenantdb::mysql {
+class SessionRegistry;
+}
+
 namespace tenantdb::server {
 
 // The parts of a running server that admin operations use.
@@ -22,7 +26,9 @@ struct ServerParts {
   cluster::Node& node;
   std::string name;
   std::string upload_directory;
-  const ResourceGovernor* governor = nullptr;  // Set before the first request.
+  // Both are set before the first request.
+  const ResourceGovernor* governor = nullptr;
+  mysql::SessionRegistry* sessions = nullptr;
 };
 
 struct LocalCopy {

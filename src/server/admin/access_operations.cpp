@@ -1,0 +1,85 @@
+// The operations on an account's sessions and logins.
+
+#include "mysql/owner/session_registry.h"
+#include "mysql/owner/slow_query.h"
+#include "server/admin/operations.h"
+#include "sql/inspect/account_control.h"
+
+namespace tenantdb::server {
+namespace {
+
+// A cancellation is lost if it precedes the start of its statement, so a suspension repeats it.
+constexpr Duration kCancelInterval = 20ms;
+constexpr Duration kCancelTimeout = 1s;
+
+struct OwnedAccount {
+  AccountId id{};
+  std::shared_ptr<txn::TransactionManager> transactions;
+};
+
+// A replaced owner lacks the account's sessions, so the ownership is confirmed.
+Result<OwnedAccount> open_account(const ServerParts& server, const Request& request) {
+  TDB_ASSIGN(const LocalCopy copy,
+             get_owned_copy(server, get_text(request.get_parameters(), "account")));
+  TDB_ASSIGN(auto transactions, copy.account->get_transactions());
+  TDB_TRY(transactions->check_ownership());
+  return OwnedAccount{copy.status.record.id, std::move(transactions)};
+}
+
+}  // namespace
+
+OperationResult suspend_account(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(const OwnedAccount account, open_account(server, request));
+  TDB_TRY(sql::set_account_suspended(*account.transactions, true));
+  const std::size_t killed_count = server.sessions->kill_all_connections(account.id);
+  const TimePoint deadline = server.runtime.now() + kCancelTimeout;
+  while (server.sessions->kill_all_connections(account.id) > 0 && server.runtime.now() < deadline) {
+    server.runtime.sleep_for(kCancelInterval);
+  }
+  return json::object{{"killed_count", killed_count}};
+}
+
+OperationResult resume_account(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(const OwnedAccount account, open_account(server, request));
+  TDB_TRY(sql::set_account_suspended(*account.transactions, false));
+  return json::object();
+}
+
+OperationResult list_sessions(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(const OwnedAccount account, open_account(server, request));
+  json::array sessions;
+  for (const sql::ProcessInfo& process : server.sessions->list_processes(account.id)) {
+    sessions.push_back({{"id", process.connection_id},
+                        {"login", process.login_name},
+                        {"host", process.client_host},
+                        {"database", process.database},
+                        {"state", process.statement.empty() ? "idle" : "running"},
+                        {"elapsed_seconds", process.elapsed_seconds},
+                        {"statement", mysql::redact_statement(process.statement, {})}});
+  }
+  return json::object{{"sessions", std::move(sessions)}};
+}
+
+OperationResult kill_sessions(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(const OwnedAccount account, open_account(server, request));
+  const std::optional<std::uint64_t> id = find_number(request.get_parameters(), "id");
+  if (!id) {
+    return json::object{{"killed_count", server.sessions->kill_all_connections(account.id)}};
+  }
+  if (!server.sessions->kill_connection(account.id, *id,
+                                        get_flag(request.get_parameters(), "is_query_only"))) {
+    return make_error(ErrorCode::kNotFound, "the account has no such session: id={}", *id);
+  }
+  return json::object{{"killed_count", 1}};
+}
+
+OperationResult set_password(const ServerParts& server, Request& request) {
+  const json::object& parameters = request.get_parameters();
+  TDB_ASSIGN(const OwnedAccount account, open_account(server, request));
+  TDB_TRY(sql::set_login_password(*account.transactions, get_text(parameters, "login"),
+                                  sql::hash_password(get_text(parameters, "password")),
+                                  server.runtime.get_wall_time()));
+  return json::object();
+}
+
+}  // namespace tenantdb::server
