@@ -38,6 +38,8 @@ class File {
   virtual Result<std::uint64_t> get_size() = 0;
   // Takes an exclusive lock until the file is closed; kAlreadyExists if another holder has it.
   virtual Result<void> try_lock() = 0;
+  // Whether the file is known to have no name and no other descriptor.
+  virtual bool is_last_reference() { return false; }
 };
 
 enum class OpenMode : std::uint8_t {
@@ -47,9 +49,18 @@ enum class OpenMode : std::uint8_t {
   kTruncate,      // As kOpenOrCreate, but empties an existing file.
 };
 
+// How an IoScheduler treats a file's writes and syncs.
+enum class IoPriority : std::uint8_t {
+  kImmediate,  // Not scheduled.
+  kFlush,      // Commits wait if it falls far behind.
+  kBulk,       // No commit waits for it.
+};
+
 struct OpenOptions {
   OpenMode mode = OpenMode::kRead;
   bool direct = false;  // Bypass the page cache, if the file system can.
+  IoPriority priority =
+      IoPriority::kImmediate;  // With any other, one task at a time uses the file.
 };
 
 struct FileStatus {
@@ -83,6 +94,11 @@ class FileSystem {
   // Removes a file or an empty directory.
   virtual Result<void> remove_path(const std::string& path) = 0;
   virtual Result<DiskSpace> get_disk_space(const std::string& path) = 0;
+  // File::read_at() with IoPriority::kBulk, also for a file that clients read.
+  virtual Result<std::size_t> read_in_background(File& file, std::uint64_t offset,
+                                                 std::span<char> buffer) {
+    return file.read_at(offset, buffer);
+  }
 };
 
 FileSystem& get_posix_file_system();

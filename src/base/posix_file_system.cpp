@@ -13,7 +13,6 @@
 #include <cstdio>
 #include <filesystem>
 #include <system_error>
-#include <thread>
 
 #include "base/descriptor.h"
 #include "base/file_system.h"
@@ -131,6 +130,17 @@ class PosixFile final : public File, public PageCacheReader {
     return check_return_value(flock(descriptor_.get(), LOCK_EX | LOCK_NB), "lock", path_);
   }
 
+  // The kernel grants a write lease only if no other descriptor exists. A lease break raises a
+  // signal, so this chooses one that is ignored by default.
+  bool is_last_reference() override {
+    const int descriptor = descriptor_.get();
+    struct stat status {};
+    return fstat(descriptor, &status) == 0 && status.st_nlink == 0 &&
+           fcntl(descriptor, F_SETSIG, SIGURG) == 0 &&
+           fcntl(descriptor, F_SETLEASE, F_WRLCK) == 0 &&
+           fcntl(descriptor, F_SETLEASE, F_UNLCK) == 0;
+  }
+
  private:
   const Descriptor descriptor_;
   const std::string path_;
@@ -149,34 +159,6 @@ int get_open_flags(OpenOptions options) {
       break;
   }
   return flags | O_RDWR | O_CREAT | O_TRUNC;
-}
-
-// Whether no other descriptor refers to the file: only then does the kernel grant a write lease.
-bool is_only_descriptor(int descriptor) {
-  // A lease break raises a signal, so choose one that is ignored by default.
-  return fcntl(descriptor, F_SETSIG, SIGURG) == 0 && fcntl(descriptor, F_SETLEASE, F_WRLCK) == 0 &&
-         fcntl(descriptor, F_SETLEASE, F_UNLCK) == 0;
-}
-
-// Freeing a large file at once can occupy the device with discards for tens of milliseconds, and
-// every WAL sync waits behind them. This shrinks a removed file that nothing else can reach in
-// steps, and leaves the device idle for as long as each step took.
-void release_blocks_gradually(int descriptor) {
-  constexpr off_t kStepBytes = off_t{2} << 20;
-  struct stat status {};
-  if (fstat(descriptor, &status) != 0 || status.st_nlink > 0 || status.st_size <= kStepBytes / 2 ||
-      !is_only_descriptor(descriptor)) {
-    return;
-  }
-  for (off_t size = status.st_size; size > 0;) {
-    size -= std::min(size, kStepBytes);
-    const auto start_time = std::chrono::steady_clock::now();
-    // A journaling file system discards at its next commit, which the sync forces.
-    if (ftruncate(descriptor, size) != 0 || fdatasync(descriptor) != 0) {
-      return;
-    }
-    std::this_thread::sleep_for(std::chrono::steady_clock::now() - start_time);
-  }
 }
 
 // Customers' code may run on the same machine, so files and directories are private to the owner.
@@ -235,10 +217,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<void> remove_path(const std::string& path) override {
-    const Descriptor descriptor(open(path.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
-    TDB_TRY(check_return_value(std::remove(path.c_str()), "remove", path));
-    release_blocks_gradually(descriptor.get());
-    return {};
+    return check_return_value(std::remove(path.c_str()), "remove", path);
   }
 
   Result<DiskSpace> get_disk_space(const std::string& path) override {

@@ -167,7 +167,7 @@ Result<std::string> FragmentStore::read_bytes(StagingId staging, std::uint64_t o
     if (auto file = file_system_.open_file(get_path(staging), {});
         !file.has_error(ErrorCode::kNotFound)) {
       TDB_TRY(file);
-      TDB_TRY((*file)->read_at(offset, bytes));
+      TDB_TRY(file_system_.read_in_background(**file, offset, bytes));
     }
     return bytes;
   });
@@ -291,7 +291,8 @@ Result<void> FragmentStore::write_file(StagingId staging, const std::vector<Bloc
     TDB_TRY(file_system_.create_directory(directory_));
   }
   TDB_ASSIGN(const auto file,
-             file_system_.open_file(get_path(staging), {.mode = OpenMode::kOpenOrCreate}));
+             file_system_.open_file(get_path(staging), {.mode = OpenMode::kOpenOrCreate,
+                                                        .priority = IoPriority::kFlush}));
   TDB_TRY(write_blocks(*file, 0, blocks));
   TDB_TRY(file->sync());
   return creates_file ? sync_log_directory(file_system_, directory_) : Result<void>();

@@ -294,7 +294,8 @@ Result<void> LogSet::write_segments(const LogFlush& flush) {
   std::vector<std::unique_ptr<File>> files;
   for (const LogFlush::Write& write : flush.writes) {
     TDB_ASSIGN(files.emplace_back(), file_system_.open_file(get_path(write.database, write.segment),
-                                                            {.mode = OpenMode::kOpenOrCreate}));
+                                                            {.mode = OpenMode::kOpenOrCreate,
+                                                             .priority = IoPriority::kFlush}));
     TDB_TRY(write_blocks(*files.back(), write.segment.offset, write.blocks));
     if (files.size() == kMaxOpenFiles || &write == &flush.writes.back()) {
       for (const std::unique_ptr<File>& file : files) {
@@ -403,7 +404,7 @@ Result<std::string> LogSet::read_range(const HistoryRange& range) const {
     return fragments_.read_bytes(*range.staging, range.offset, range.size);
   }
   std::string bytes;
-  TDB_TRY(read_bytes(range.database, range.offset, range.size, bytes));
+  TDB_TRY(read_bytes(range.database, range.offset, range.size, bytes, /*is_background=*/true));
   return bytes;
 }
 
@@ -443,7 +444,7 @@ Result<std::vector<std::pair<DatabaseId, LogOffset>>> LogSet::seek_after(Sequenc
 }
 
 Result<void> LogSet::read_bytes(DatabaseId database, LogOffset offset, std::size_t max_bytes,
-                                std::string& output) const {
+                                std::string& output, bool is_background) const {
   std::unique_lock lock(mutex_);
   const auto entry = logs_.find(database);
   if (entry == logs_.end() || offset >= entry->second.get_end()) {
@@ -467,7 +468,9 @@ Result<void> LogSet::read_bytes(DatabaseId database, LogOffset offset, std::size
   const Result<std::size_t> result = runtime_.run_blocking([&]() -> Result<std::size_t> {
     TDB_ASSIGN(auto file, file_system_.open_file(get_path(database, segment), {}));
     output.resize(old_size + byte_count);
-    return file->read_at(offset - segment.offset, std::span(output).subspan(old_size));
+    const std::span<char> buffer = std::span(output).subspan(old_size);
+    return is_background ? file_system_.read_in_background(*file, offset - segment.offset, buffer)
+                         : file->read_at(offset - segment.offset, buffer);
   });
   if (result.ok() && *result == byte_count) {
     return {};

@@ -137,7 +137,7 @@ class LogSet {
   Result<std::vector<std::pair<DatabaseId, LogOffset>>> seek_after(Sequence sequence) const;
   // Appends from 1 to `max_bytes` bytes to `output`, or none at the log's end. Suspends.
   Result<void> read_bytes(DatabaseId database, LogOffset offset, std::size_t max_bytes,
-                          std::string& output) const;
+                          std::string& output, bool is_background = false) const;
   // "path=... offset=...", for error messages.
   std::string describe_location(DatabaseId database, LogOffset offset) const;
 

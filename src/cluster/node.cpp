@@ -115,7 +115,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
             [this] { wake_controllers(); }),
       tasks(runtime),
       replication{.runtime = runtime,
-                  .file_system = file_system,
+                  .file_system = store.get_file_system(),
                   .rpc = rpc,
                   .store = store,
                   .directory = writer,
@@ -241,7 +241,6 @@ void Node::Implementation::run_housekeeping() {
       yield_if_due();
     }
     moves.remove_expired_moves();
-    transfers.sample_wal_latency();
     if (const Result<void> result = registration.report_load(load, placement_revision);
         !result.ok() && !is_retryable(result.error().code)) {
       log_error("could not update the registration: {}", result.error().message);

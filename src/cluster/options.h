@@ -60,11 +60,8 @@ struct ClusterOptions {
   // The bytes that snapshots and change log tails of outgoing transfers may pin on this server.
   // A quarter of the file system applies instead if that is less.
   std::uint64_t pinned_bytes_budget = std::uint64_t{64} << 30;
-  // A cap on the combined rate of a server's snapshot transfers; 0 leaves only the pacing by WAL
-  // latency.
+  // A cap on the combined rate of a server's snapshot transfers; 0 leaves only the IoScheduler.
   std::uint64_t transfer_bytes_per_second = 0;
-  // Transfers slow down while the mean WAL sync takes twice as long as without them, plus this.
-  Duration transfer_latency_allowance = 500us;
 
   // The silence after which a peer is probed. The probe has the rest of `standby_timeout`.
   Duration get_suspicion_timeout() const {

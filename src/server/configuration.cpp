@@ -122,6 +122,9 @@ void bind_limit_settings(Settings& settings, Configuration& configuration) {
 }
 
 void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {
+  settings.add_duration("moves.latency_allowance", options.io_latency_allowance, 0s,
+                        "Copies, compactions, flushes and file removal slow down while WAL syncs "
+                        "take twice as long as usual, plus this.");
   settings.add_byte_count("storage.block_cache", options.engine.block_cache_bytes, 0,
                           "The cache of data file blocks, shared by all accounts.");
   settings.add_byte_count("storage.row_cache", options.engine.row_cache_bytes, 0,
@@ -200,9 +203,6 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
   settings.add_byte_count("moves.pinned_budget", options.pinned_bytes_budget, kMiB,
                           "The most disk space that outgoing moves pin, or a quarter of the file "
                           "system if that is less.");
-  settings.add_duration(
-      "moves.latency_allowance", options.transfer_latency_allowance, 0s,
-      "Transfers slow down while a WAL sync takes twice as long as usual, plus this.");
   settings.add_duration(
       "moves.switch_timeout", options.handover_timeout, 10ms,
       "A source takes the account back if its hand-over gets no answer in this time.");

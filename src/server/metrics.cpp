@@ -150,6 +150,11 @@ std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
   metrics.add_counter("tenantdb_wal_syncs_total", "WAL syncs.", statistics.wal_sync_count);
   metrics.add_counter("tenantdb_wal_sync_seconds_total", "Time in WAL writes and syncs.",
                       to_seconds(statistics.wal_sync_time));
+  metrics.add_gauge("tenantdb_io_window_bytes", "The most background I/O that may be in flight.",
+                    statistics.io_window_bytes);
+  metrics.add_counter("tenantdb_io_wait_seconds_total",
+                      "Time for which background I/O has yielded to commits.",
+                      to_seconds(statistics.io_wait_time));
   metrics.add_gauge("tenantdb_wal_write_delay_seconds",
                     "How long the current WAL write has lasted.",
                     to_seconds(statistics.wal_write_delay));

@@ -55,6 +55,9 @@ struct StoreOptions {
   // system if that is smaller.
   std::uint64_t min_free_bytes = std::uint64_t{1} << 30;
 
+  // Background I/O may make a WAL sync take twice as long as usual, plus this.
+  Duration io_latency_allowance = std::chrono::milliseconds(1);
+
   engine::EnvironmentOptions engine;
   TransactionLimits transactions;
 };
@@ -90,6 +93,8 @@ struct StoreStatistics {
   std::uint64_t wal_written_bytes = 0;
   Duration wal_sync_time{};  // The total time of writes and syncs.
   Duration wal_write_delay{};
+  std::uint64_t io_window_bytes = 0;
+  Duration io_wait_time{};
   std::uint64_t wal_bytes_since_checkpoint = 0;
   std::uint64_t checkpoint_count = 0;
   std::uint64_t write_error_count = 0;  // Flushes and checkpoints that an I/O error has failed.
@@ -118,6 +123,8 @@ class Store {
   // Flushes every account and releases the WAL, so that the next open has nothing to redo.
   virtual Result<void> run_checkpoint() = 0;
 
+  // The file system that the store was opened with, under its IoScheduler.
+  virtual FileSystem& get_file_system() = 0;
   virtual StoreIdentity get_identity() const = 0;
   virtual Lsn get_durable_lsn() const = 0;
   // How long the WAL's current write has been waiting for the disk. Never blocks.

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
+#include "base/time.h"
 
 namespace tenantdb::wal {
 
@@ -15,6 +17,8 @@ struct WalOptions {
   std::uint64_t incarnation = 0;
   // Released segments are kept for reuse up to this size.
   std::uint64_t max_spare_bytes = 0;
+  // If set, gets the duration of each group's write and sync, on the writer's thread.
+  std::function<void(Duration)> on_sync;
 };
 
 }  // namespace tenantdb::wal

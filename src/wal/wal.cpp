@@ -194,6 +194,9 @@ Result<void> Wal::write_group(std::string_view payload, bool is_continuation) {
   TDB_TRY(write_blocks_when_space_allows(segment_offset, group));
   const Duration elapsed = runtime_.now() - start_time;
   end_offset_ += group.size();
+  if (options_.on_sync) {
+    options_.on_sync(elapsed);
+  }
 
   const std::lock_guard guard(lock_);
   ++statistics_.sync_count;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/direct_writer.h"
 #include "base/task_group.h"
 #include "cluster/peer_protocol.h"
 
@@ -14,15 +15,16 @@ constexpr std::uint64_t kRangeBytes = std::uint64_t{16} << 20;
 // It does so at kRangeBytes, at this many ranges, or after this time.
 constexpr std::size_t kMaxUnsyncedRanges = 32;
 constexpr Duration kSyncInterval = 1s;
-// Writing a chunk delays a WAL sync.
 constexpr std::uint64_t kChunkBytes = std::uint64_t{256} << 10;
 constexpr std::size_t kStreamCount = 4;
 constexpr Duration kChunkTimeout = 60s;
 
+// Blocks.
 Result<void> receive_range(ReplicationContext& context, net::RpcStream& stream, File& file,
                            const wire::FileRange& range,
                            absl::FunctionRef<void(std::uint64_t)> on_written) {
   Runtime& runtime = context.runtime;
+  DirectWriter writer(file, range.offset());
   for (std::uint64_t received_bytes = 0; received_bytes < range.size();) {
     TDB_ASSIGN(const std::string chunk, stream.receive(runtime.now() + kChunkTimeout));
     if (chunk.size() > range.size() - received_bytes) {
@@ -30,15 +32,11 @@ Result<void> receive_range(ReplicationContext& context, net::RpcStream& stream, 
                         range.name(), range.size());
     }
     context.transfers.pace_transfer(chunk.size());
-    const std::uint64_t offset = range.offset() + received_bytes;
-    TDB_TRY(runtime.run_blocking([&]() -> Result<void> {
-      TDB_TRY(file.write_at(offset, chunk));
-      return file.write_back(offset, chunk.size());
-    }));
+    TDB_TRY(writer.append(chunk));
     received_bytes += chunk.size();
     on_written(chunk.size());
   }
-  return {};
+  return writer.flush();
 }
 
 Result<void> sync_files(Runtime& runtime, const std::vector<std::unique_ptr<File>>& files) {
@@ -51,14 +49,14 @@ Result<void> sync_files(Runtime& runtime, const std::vector<std::unique_ptr<File
 }
 
 // An error that remains is taken for a bad sector.
-Result<std::size_t> read_with_retries(Runtime& runtime, File& file, std::uint64_t offset,
+Result<std::size_t> read_with_retries(ReplicationContext& context, File& file, std::uint64_t offset,
                                       std::span<char> buffer) {
   constexpr Duration kMaxRetryDelay = 200ms;
-  Result<std::size_t> result = file.read_at(offset, buffer);
+  Result<std::size_t> result = context.file_system.read_in_background(file, offset, buffer);
   for (Duration delay = 1ms; result.has_error(ErrorCode::kIoError) && delay < kMaxRetryDelay;
        delay *= 2) {
-    runtime.sleep_for(delay);
-    result = file.read_at(offset, buffer);
+    context.runtime.sleep_for(delay);
+    result = context.file_system.read_in_background(file, offset, buffer);
   }
   return result;
 }
@@ -173,7 +171,7 @@ Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const wire::Fi
     chunk.resize(std::min(kChunkBytes, range.size() - sent_bytes));
     context_.transfers.pace_transfer(chunk.size());
     Result<std::size_t> read =
-        read_with_retries(runtime, *file, range.offset() + sent_bytes, chunk);
+        read_with_retries(context_, *file, range.offset() + sent_bytes, chunk);
     // The installation finds the zeros, and decides whether the copy is of use without those bytes.
     if (read.has_error(ErrorCode::kIoError) && range.name().starts_with("log/")) {
       std::ranges::fill(chunk, '\0');
@@ -204,8 +202,11 @@ Result<void> receive_snapshot_files(ReplicationContext& context, net::RpcStream&
       TDB_TRY(account.sync_snapshot_directories());
       TDB_TRY(stream.send({}));
     } else {
-      TDB_ASSIGN(unsynced_files.emplace_back(), account.open_snapshot_file(range.name()));
-      TDB_TRY(receive_range(context, stream, *unsynced_files.back(), range, on_written));
+      TDB_ASSIGN(unsynced_files.emplace_back(),
+                 account.open_snapshot_file(range.name(), /*is_direct=*/true));
+      TDB_TRY(context.runtime.run_blocking([&] {
+        return receive_range(context, stream, *unsynced_files.back(), range, on_written);
+      }));
       if (range.completes_file()) {
         verification.join();
         verification.spawn(

@@ -12,27 +12,11 @@ constexpr double kThrottleShare = 0.8;
 constexpr double kRepairShare = 0.1;
 constexpr double kRepairAdmissionShare = 0.75;
 
-constexpr Duration kSampleInterval = 50ms;
-// Of the best rate so far. Slow syncs may have another cause, which must not stop the transfers.
-constexpr double kMinRateShare = 0.3;
-// A sample may hold only a few small files. At their rate, the next chunk would delay every
-// transfer of the server by minutes.
-constexpr double kMinRate = 8 << 20;
-constexpr double kUnlimitedRate = 8e9;
-constexpr double kSlowDownFactor = 0.7;
-constexpr double kSpeedUpFactor = 1.25;
-// Fewer syncs in a sample mean that hardly anyone is committing.
-constexpr std::uint64_t kMinSyncCount = 4;
-
 TransferScheduler::Slot make_slot(Semaphore& slots) {
   return {&slots, [](Semaphore* semaphore) { semaphore->release(); }};
 }
 
 }  // namespace
-
-double reduce_transfer_rate(double actual_rate, double peak_rate) {
-  return std::max({kMinRate, kMinRateShare * peak_rate, kSlowDownFactor * actual_rate});
-}
 
 TransferScheduler::TransferScheduler(Runtime& runtime, txn::Store& store,
                                      const ClusterOptions& options)
@@ -40,13 +24,10 @@ TransferScheduler::TransferScheduler(Runtime& runtime, txn::Store& store,
       store_(store),
       budget_bytes_(
           std::min(options.pinned_bytes_budget, store.get_statistics().disk_total_bytes / 4)),
-      max_rate_(options.transfer_bytes_per_second == 0
-                    ? kUnlimitedRate
-                    : static_cast<double>(options.transfer_bytes_per_second)),
-      latency_allowance_(options.transfer_latency_allowance),
+      max_rate_(static_cast<double>(options.transfer_bytes_per_second)),
       send_slots_{Semaphore(options.max_transfer_count), Semaphore(options.max_transfer_count)},
-      receive_slots_{Semaphore(options.max_transfer_count), Semaphore(options.max_transfer_count)},
-      rate_(max_rate_) {}
+      receive_slots_{Semaphore(options.max_transfer_count), Semaphore(options.max_transfer_count)} {
+}
 
 Result<TransferScheduler::Slot> TransferScheduler::acquire_send_slot(TransferPurpose purpose,
                                                                      TimePoint deadline) {
@@ -101,53 +82,18 @@ DiskPressure TransferScheduler::get_disk_pressure() const {
 }
 
 void TransferScheduler::pace_transfer(std::size_t byte_count) {
+  if (max_rate_ == 0) {
+    return;
+  }
   std::unique_lock lock(mutex_);
   const TimePoint now = runtime_.now();
-  adjust_rate(now);
-  bytes_since_sample_ += byte_count;
   const TimePoint send_time = std::max(now, next_send_time_);
   next_send_time_ = send_time + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
-                                    static_cast<double>(byte_count) / rate_));
+                                    static_cast<double>(byte_count) / max_rate_));
   lock.unlock();
   if (send_time > now) {
     runtime_.sleep_until(send_time);
   }
-}
-
-void TransferScheduler::sample_wal_latency() {
-  const std::lock_guard guard(mutex_);
-  adjust_rate(runtime_.now());
-}
-
-void TransferScheduler::adjust_rate(TimePoint now) {
-  if (now - sample_time_ < kSampleInterval) {
-    return;
-  }
-  const txn::StoreStatistics statistics = store_.get_statistics();
-  const std::uint64_t sync_count = statistics.wal_sync_count - sampled_sync_count_;
-  const Duration latency = sync_count < kMinSyncCount
-                               ? Duration::zero()
-                               : (statistics.wal_sync_time - sampled_sync_time_) /
-                                     static_cast<Duration::rep>(sync_count);
-  const double actual_rate =
-      static_cast<double>(bytes_since_sample_) / to_seconds(now - sample_time_);
-  peak_rate_ = bytes_since_sample_ == 0 ? 0 : std::max(peak_rate_, actual_rate);
-  if (bytes_since_sample_ == 0) {
-    rate_ = max_rate_;
-    if (latency > Duration::zero()) {
-      idle_sync_latency_ =
-          idle_sync_latency_ == Duration::zero() ? latency : (3 * idle_sync_latency_ + latency) / 4;
-    }
-  } else if (idle_sync_latency_ > Duration::zero() &&
-             latency > 2 * idle_sync_latency_ + latency_allowance_) {
-    rate_ = std::min(max_rate_, reduce_transfer_rate(actual_rate, peak_rate_));
-  } else {
-    rate_ = std::min(max_rate_, kSpeedUpFactor * rate_);
-  }
-  sample_time_ = now;
-  sampled_sync_count_ = statistics.wal_sync_count;
-  sampled_sync_time_ = statistics.wal_sync_time;
-  bytes_since_sample_ = 0;
 }
 
 }  // namespace tenantdb::cluster

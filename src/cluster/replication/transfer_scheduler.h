@@ -21,9 +21,6 @@ enum class DiskPressure : std::uint8_t { kNormal, kThrottleWriters, kAbortTransf
 // A repair copies an account that lacks its standby. It never queues behind the other transfers.
 enum class TransferPurpose : std::uint8_t { kPlacement, kRepair };
 
-// The rate limit after a sample with slow WAL syncs. All rates are in bytes per second.
-double reduce_transfer_rate(double actual_rate, double peak_rate);
-
 // Bounds what snapshot transfers cost a server's other tenants: their number, the bytes that they
 // pin and their rate. Thread-safe.
 class TransferScheduler {
@@ -57,33 +54,20 @@ class TransferScheduler {
                               PinnedBytes& pinned);
   DiskPressure get_disk_pressure() const;
 
-  // Delays the caller so that all transfers together keep to the current rate. The rate falls while
-  // WAL syncs take much longer than without transfers, and rises otherwise.
+  // Delays the caller so that all transfers keep to ClusterOptions::transfer_bytes_per_second.
   void pace_transfer(std::size_t byte_count);
-  // Call it periodically, so that the WAL latency without transfers is known.
-  void sample_wal_latency();
 
  private:
-  void adjust_rate(TimePoint now) TDB_REQUIRES(mutex_);
-
   Runtime& runtime_;
   txn::Store& store_;
   const std::uint64_t budget_bytes_;
-  const double max_rate_;
-  const Duration latency_allowance_;
+  const double max_rate_;                // In bytes per second; 0 is unlimited.
   std::array<Semaphore, 2> send_slots_;  // Both are indexed by TransferPurpose.
   std::array<Semaphore, 2> receive_slots_;
   std::atomic<std::uint64_t> pinned_bytes_ = 0;
 
-  Mutex mutex_;                                  // Guards the members below, and orders admissions.
-  double rate_ TDB_GUARDED_BY(mutex_);           // In bytes per second.
-  double peak_rate_ TDB_GUARDED_BY(mutex_) = 0;  // Since the last sample without transfers.
+  Mutex mutex_;  // Also orders admissions.
   TimePoint next_send_time_ TDB_GUARDED_BY(mutex_);
-  TimePoint sample_time_ TDB_GUARDED_BY(mutex_);
-  std::uint64_t sampled_sync_count_ TDB_GUARDED_BY(mutex_) = 0;
-  Duration sampled_sync_time_ TDB_GUARDED_BY(mutex_){};
-  std::uint64_t bytes_since_sample_ TDB_GUARDED_BY(mutex_) = 0;
-  Duration idle_sync_latency_ TDB_GUARDED_BY(mutex_){};
 };
 
 }  // namespace tenantdb::cluster

@@ -17,8 +17,6 @@ using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 using rocksdb::Slice;
 
-// Large files are written back in steps, so that their final sync does not delay the WAL's.
-constexpr std::uint64_t kWriteBackBytes = std::uint64_t{1} << 20;
 // A larger block takes too long to copy and decompress on an event loop: LZ4 can expand it 255
 // times.
 constexpr std::size_t kMaxNonBlockingReadBytes = std::size_t{16} << 10;
@@ -61,8 +59,11 @@ IOStatus record_outcome(const Result<T>& result, FileAccessState& state) {
 
 struct OpenFile {
   IOStatus read(std::uint64_t offset, std::span<char> buffer, Slice* slice) const {
-    const Result<std::size_t> byte_count = file->read_at(offset, buffer);
-    *slice = Slice(buffer.data(), byte_count.ok() ? *byte_count : 0);
+    return finish_read(file->read_at(offset, buffer), buffer.data(), slice);
+  }
+  IOStatus finish_read(const Result<std::size_t>& byte_count, const char* buffer,
+                       Slice* slice) const {
+    *slice = Slice(buffer, byte_count.ok() ? *byte_count : 0);
     return record_outcome(byte_count, state);
   }
 
@@ -107,9 +108,30 @@ class RandomAccessFile : public rocksdb::FSRandomAccessFile {
     return is_read ? IOStatus::OK() : refuse_read();
   }
 
- private:
+ protected:
   OpenFile file_;
+
+ private:
   PageCacheReader* const page_cache_;  // May be null.
+};
+
+class SstFile final : public RandomAccessFile {
+ public:
+  SstFile(OpenFile file, FileSystem& file_system)
+      : RandomAccessFile(std::move(file)), file_system_(file_system) {}
+
+  // Compactions and verification set a priority. They hold none of RocksDB's locks while they read.
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, Slice* slice, char* scratch,
+                IODebugContext* context) const override {
+    if (options.rate_limiter_priority == rocksdb::Env::IO_TOTAL) {
+      return RandomAccessFile::Read(offset, size, options, slice, scratch, context);
+    }
+    return file_.finish_read(file_system_.read_in_background(*file_.file, offset, {scratch, size}),
+                             scratch, slice);
+  }
+
+ private:
+  FileSystem& file_system_;
 };
 
 // After a failed read of the file that it ingests, RocksDB 7.8 dereferences an invalid iterator.
@@ -141,12 +163,8 @@ class WritableFile : public rocksdb::FSWritableFile {
     if (state_.is_read_only) {
       return IOStatus::IOError("instance is read-only after an I/O error");
     }
-    Result<void> result = file_->write_at(size_, data.ToStringView());
+    const Result<void> result = file_->write_at(size_, data.ToStringView());
     size_ += data.size();
-    if (result.ok() && size_ - written_back_size_ >= kWriteBackBytes) {
-      result = file_->write_back(written_back_size_, size_ - written_back_size_);
-      written_back_size_ = size_;
-    }
     return record_outcome(result, state_);
   }
   IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
@@ -160,7 +178,6 @@ class WritableFile : public rocksdb::FSWritableFile {
   std::unique_ptr<File> file_;
   FileAccessState& state_;
   std::uint64_t size_ = 0;
-  std::uint64_t written_back_size_ = 0;
 };
 
 // RocksDB 7.8 fails an assertion if it cannot write a compaction's output that has no keys. The
@@ -210,6 +227,14 @@ class Directory final : public rocksdb::FSDirectory {
   FileAccessState& state_;
 };
 
+// The other files are small, and RocksDB holds its locks while it writes them.
+IoPriority get_write_priority(std::string_view path) {
+  if (path.ends_with(".sst")) {
+    return IoPriority::kBulk;
+  }
+  return path.ends_with(kStagingSuffix) ? IoPriority::kFlush : IoPriority::kImmediate;
+}
+
 class FileSystemAdapter final : public rocksdb::FileSystem {
  public:
   FileSystemAdapter(Runtime& runtime, tenantdb::FileSystem& file_system, FileAccessState& state)
@@ -239,7 +264,7 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
       return to_status(sst);
     }
     const Result<void> checked = check_sst_tail(**sst, path);
-    *file = std::make_unique<RandomAccessFile>(OpenFile{std::move(*sst), state_});
+    *file = std::make_unique<SstFile>(OpenFile{std::move(*sst), state_}, file_system_);
     return checked.has_error(ErrorCode::kCorruption) ? to_status(checked)
                                                      : record_outcome(checked, state_);
   }
@@ -348,7 +373,10 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
   template <typename Adapter, typename Interface, typename... Arguments>
   IOStatus open_file(const std::string& path, OpenMode mode, std::unique_ptr<Interface>& adapter,
                      Arguments&... arguments) {
-    Result<std::unique_ptr<File>> file = file_system_.open_file(path, {.mode = mode});
+    Result<std::unique_ptr<File>> file = file_system_.open_file(
+        path,
+        {.mode = mode,
+         .priority = mode == OpenMode::kRead ? IoPriority::kImmediate : get_write_priority(path)});
     if (file.ok()) {
       adapter = std::make_unique<Adapter>(OpenFile{std::move(*file), state_}, arguments...);
     }

@@ -394,7 +394,9 @@ Result<void> Instance::verify_file(const std::string& name) {
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   rocksdb::SstFileReader reader(options);
   const rocksdb::Status status = reader.Open(directory_ + "/" + name);
-  return check(status.ok() ? reader.VerifyChecksum() : status);
+  rocksdb::ReadOptions read_options;
+  read_options.rate_limiter_priority = rocksdb::Env::IO_LOW;
+  return check(status.ok() ? reader.VerifyChecksum(read_options) : status);
 }
 
 Result<void> Instance::verify_files(FileFilter is_verified) {

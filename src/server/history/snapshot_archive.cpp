@@ -39,7 +39,7 @@ constexpr std::size_t kMaxFormatLineBytes = 32;
 constexpr std::size_t kMaxManifestBytes = 256 << 20;
 constexpr std::size_t kPartBytes = 1 << 20;
 // Limits the dirty pages that one sync, or a WAL sync on the same disk, has to wait for.
-constexpr std::size_t kWriteBackBytes = 4 << 20;
+constexpr std::size_t kBatchBytes = 4 << 20;
 
 Error make_damage_error(std::string_view reason) {
   return make_error(ErrorCode::kCorruption, "invalid snapshot file: {}", reason);
@@ -156,14 +156,11 @@ Result<void> SnapshotArchiveReader::extract_files(Runtime& runtime, const FileOp
     std::string batch;
     for (std::uint64_t offset = 0; offset < entry.size; offset += batch.size()) {
       batch.clear();
-      TDB_TRY(read_bytes(std::min(kWriteBackBytes, entry.size - offset), [&](auto part) {
+      TDB_TRY(read_bytes(std::min(kBatchBytes, entry.size - offset), [&](auto part) {
         batch += part;
         return Result<void>();
       }));
-      TDB_TRY(runtime.run_blocking([&]() -> Result<void> {
-        TDB_TRY(file->write_at(offset, batch));
-        return file->write_back(offset, batch.size());
-      }));
+      TDB_TRY(runtime.run_blocking([&] { return file->write_at(offset, batch); }));
     }
     TDB_TRY(runtime.run_blocking([&] { return file->sync(); }));
   }

@@ -29,8 +29,10 @@ class LocalBackfill final : public HistoryBackfill {
     const ScratchSpace::Path path = context_.scratch.allocate_path();
     Result<void> contents_result;
     TDB_TRY(context_.runtime.run_blocking([&]() -> Result<void> {
-      TDB_ASSIGN(const auto output, context_.file_system.open_file(
-                                        *path, {.mode = OpenMode::kTruncate, .direct = true}));
+      TDB_ASSIGN(
+          const auto output,
+          context_.file_system.open_file(
+              *path, {.mode = OpenMode::kTruncate, .direct = true, .priority = IoPriority::kBulk}));
       contents_result = write_contents(file, read_piece, *output);
       if (!tolerates_damage || !contents_result.has_error(ErrorCode::kCorruption)) {
         TDB_TRY(contents_result);

@@ -34,7 +34,8 @@ Result<std::vector<Chunk>> write_backlog_file(FileSystem& file_system, ScratchSp
                                               std::span<const Chunk> chunks) {
   TDB_PROBE("store.backlog_written");
   const ScratchSpace::Path path = scratch.allocate_path();
-  TDB_ASSIGN(auto file, file_system.open_file(*path, {.mode = OpenMode::kTruncate}));
+  TDB_ASSIGN(auto file, file_system.open_file(
+                            *path, {.mode = OpenMode::kTruncate, .priority = IoPriority::kFlush}));
   std::vector<Chunk> backlog;
   std::string buffer;
   std::uint64_t offset = 0;
@@ -45,7 +46,6 @@ Result<std::vector<Chunk>> write_backlog_file(FileSystem& file_system, ScratchSp
     buffer.append(get_live_records(chunk));
     if (buffer.size() >= kBacklogChunkBytes || &chunk == &chunks.back()) {
       TDB_TRY(file->write_at(offset, buffer));
-      TDB_TRY(file->write_back(offset, buffer.size()));
       backlog.back().end = chunk.end;
       backlog.back().size = buffer.size();
       offset += buffer.size();

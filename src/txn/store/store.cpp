@@ -33,11 +33,13 @@ class LocalStore final : public Store {
  public:
   LocalStore(Runtime& runtime, FileSystem& file_system, StoreOptions options)
       : runtime_(runtime),
-        file_system_(file_system),
+        io_scheduler_(runtime, options.io_latency_allowance),
+        scheduled_file_system_(make_scheduled_file_system(file_system, io_scheduler_)),
+        file_system_(*scheduled_file_system_),
         options_(std::move(options)),
-        scratch_(file_system, options_.directory + "/spool", runtime.generate_random()),
-        reserve_file_(file_system, options_),
-        environment_(runtime, file_system, options_.engine),
+        scratch_(file_system_, options_.directory + "/spool", runtime.generate_random()),
+        reserve_file_(file_system_, options_),
+        environment_(runtime, file_system_, options_.engine),
         tasks_(runtime) {}
   ~LocalStore() override { stop(); }
 
@@ -60,8 +62,8 @@ class LocalStore final : public Store {
       return measure_disk();
     }));
     identity_ = {checkpoint.store_id, checkpoint.incarnation, wal_->get_durable_lsn()};
-    context_.reset(new StoreContext{runtime_, file_system_, options_, *wal_, environment_, scratch_,
-                                    *disk_budget_, tasks_,
+    context_.reset(new StoreContext{runtime_, file_system_, io_scheduler_, options_, *wal_,
+                                    environment_, scratch_, *disk_budget_, tasks_,
                                     [this](CopyKey key) { report_damage(key); }});
     checkpointer_.emplace(*context_, copies_, std::move(checkpoint));
 
@@ -92,6 +94,7 @@ class LocalStore final : public Store {
   }
 
   Result<void> run_checkpoint() override { return checkpointer_->run_now(); }
+  FileSystem& get_file_system() override { return file_system_; }
   StoreIdentity get_identity() const override { return identity_; }
   Lsn get_durable_lsn() const override { return wal_->get_durable_lsn(); }
   Duration get_wal_write_delay() const override { return wal_->get_write_delay(); }
@@ -108,6 +111,8 @@ class LocalStore final : public Store {
         .wal_written_bytes = wal.written_bytes,
         .wal_sync_time = wal.sync_time,
         .wal_write_delay = get_wal_write_delay(),
+        .io_window_bytes = io_scheduler_.get_window_bytes(),
+        .io_wait_time = io_scheduler_.get_wait_time(),
         .wal_bytes_since_checkpoint = disk_budget_->get_wal_bytes_since_checkpoint(),
         .checkpoint_count = checkpointer_->get_checkpoint_count(),
         .write_error_count = context_->write_error_count,
@@ -215,16 +220,17 @@ class LocalStore final : public Store {
     const TimePoint start_time = runtime_.now();
     TDB_ASSIGN(const DiskSpace space, file_system_.get_disk_space(options_.directory));
     Recovery recovery(checkpoint.copies);
-    TDB_ASSIGN(wal_, wal::Wal::open(runtime_, file_system_,
-                                    {.directory = get_wal_directory(),
-                                     .segment_bytes = checkpoint.wal_segment_bytes,
-                                     .checksum_seed = checkpoint.wal_checksum_seed,
-                                     .incarnation = checkpoint.incarnation,
-                                     .max_spare_bytes =
-                                         2 * get_checkpoint_wal_bytes(options_, space.total_bytes)},
-                                    checkpoint.lsn, [&recovery](std::string_view entry) {
-                                      return recovery.apply_entry(entry);
-                                    }));
+    TDB_ASSIGN(wal_,
+               wal::Wal::open(
+                   runtime_, file_system_,
+                   {.directory = get_wal_directory(),
+                    .segment_bytes = checkpoint.wal_segment_bytes,
+                    .checksum_seed = checkpoint.wal_checksum_seed,
+                    .incarnation = checkpoint.incarnation,
+                    .max_spare_bytes = 2 * get_checkpoint_wal_bytes(options_, space.total_bytes),
+                    .on_sync = std::bind_front(&IoScheduler::record_wal_sync, &io_scheduler_)},
+                   checkpoint.lsn,
+                   [&recovery](std::string_view entry) { return recovery.apply_entry(entry); }));
     std::vector<RecoveredCopy> copies = recovery.finish();
     log_info("opened the store: incarnation={} copy_count={} wal_bytes={} duration_ms={:.0f}",
              checkpoint.incarnation, copies.size(),
@@ -308,6 +314,8 @@ class LocalStore final : public Store {
   }
 
   Runtime& runtime_;
+  IoScheduler io_scheduler_;
+  const std::unique_ptr<FileSystem> scheduled_file_system_;
   FileSystem& file_system_;
   const StoreOptions options_;
   std::unique_ptr<File> lock_file_;

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/file_system.h"
+#include "base/io_scheduler.h"
 #include "base/runtime.h"
 #include "base/task_group.h"
 #include "engine/environment.h"
@@ -21,6 +22,7 @@ namespace tenantdb::txn {
 struct StoreContext {
   Runtime& runtime;
   FileSystem& file_system;
+  IoScheduler& io_scheduler;
   const StoreOptions& options;
   wal::Wal& wal;
   engine::Environment& engine_environment;

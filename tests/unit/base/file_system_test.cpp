@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/io_scheduler.h"
+#include "base/system_runtime.h"
 #include "support/temporary_directory.h"
 
 namespace tenantdb {
@@ -9,7 +11,10 @@ namespace {
 
 TEST(FileSystemTest, RemovalLeavesOtherLinksAndDescriptorsIntact) {
   constexpr std::size_t kFileBytes = std::size_t{4} << 20;
-  FileSystem& file_system = get_posix_file_system();
+  SystemRuntime runtime(1);
+  IoScheduler scheduler(runtime, 1ms);
+  const auto scheduled = make_scheduled_file_system(get_posix_file_system(), scheduler);
+  FileSystem& file_system = *scheduled;
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() + "/file";
   const std::string link_path = directory.get_path() + "/link";
