@@ -213,8 +213,10 @@ class LayeredEngine final : public Engine {
     if (instance_ == nullptr) {
       return {};
     }
-    // Files are verified by name, and only the writable instance knows which ones are still live.
-    TDB_TRY(ensure_writable());
+    // Files are verified by name, and an instance that has failed does not know which are live.
+    if (was_opened_for_writing_) {
+      TDB_TRY(ensure_writable());
+    }
     const std::shared_ptr<Instance> instance = instance_;
     lock.unlock();
     return resources_.runtime.run_blocking(
@@ -403,6 +405,7 @@ class LayeredEngine final : public Engine {
       instance_->retire();
       TDB_TRY(instance_->get_damage());
     }
+    was_opened_for_writing_ = true;
     return resources_.runtime.run_blocking([&]() -> Result<void> {
       TDB_ASSIGN(instance_, Instance::open(resources_, directory_, Instance::Mode::kWritable));
       return {};
@@ -416,6 +419,7 @@ class LayeredEngine final : public Engine {
   // all three, so any one of them suffices to read it.
   Mutex flush_mutex_;
   std::shared_ptr<Instance> instance_;  // Guarded by `flush_mutex_`. Null while there are no files.
+  bool was_opened_for_writing_ = false;  // Guarded by `flush_mutex_`.
   SpinLock write_lock_;
   std::atomic<std::size_t> unflushed_bytes_ = 0;
   alignas(64) mutable SpinLock generation_lock_;

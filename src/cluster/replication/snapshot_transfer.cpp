@@ -122,7 +122,7 @@ Result<void> SnapshotTransfer::send_stream(FeedStreams& streams,
   RangeEnds syncing_ends;  // Their sync and its round trip overlap with the next ranges.
   std::uint64_t unsynced_bytes = 0;
   TimePoint sync_time = runtime.now() + kSyncInterval;
-  const auto advance_syncs = [&]() -> Result<void> {
+  const auto advance_syncs = [&](bool is_last) -> Result<void> {
     const TimePoint deadline = runtime.now() + kChunkTimeout;
     if (!syncing_ends.empty()) {
       TDB_TRY(stream->receive(deadline));
@@ -134,9 +134,10 @@ Result<void> SnapshotTransfer::send_stream(FeedStreams& streams,
     syncing_ends = std::exchange(unsynced_ends, {});
     unsynced_bytes = 0;
     sync_time = runtime.now() + kSyncInterval;
-    return syncing_ends.empty()
-               ? Result<void>()
-               : send_to_replica(*stream, wire::FileRange().SerializeAsString(), deadline);
+    wire::FileRange request;
+    request.set_skips_directories(is_last);
+    return syncing_ends.empty() ? Result<void>()
+                                : send_to_replica(*stream, request.SerializeAsString(), deadline);
   };
   for (std::size_t index = next_index++; index < files_.size(); index = next_index++) {
     FileProgress& progress = files_[index];
@@ -152,12 +153,16 @@ Result<void> SnapshotTransfer::send_stream(FeedStreams& streams,
       unsynced_bytes += range.size();
       if (unsynced_bytes >= kRangeBytes || unsynced_ends.size() >= kMaxUnsyncedRanges ||
           runtime.now() >= sync_time) {
-        TDB_TRY(advance_syncs());
+        TDB_TRY(advance_syncs(/*is_last=*/false));
       }
     }
   }
-  TDB_TRY(advance_syncs());
-  return advance_syncs();
+  // The last ranges do not count as durable, so a transfer that resumes sends them again.
+  TDB_TRY(advance_syncs(/*is_last=*/true));
+  if (!syncing_ends.empty()) {
+    TDB_TRY(stream->receive(runtime.now() + kChunkTimeout));
+  }
+  return {};
 }
 
 Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const wire::FileRange& range,
@@ -199,7 +204,9 @@ Result<void> receive_snapshot_files(ReplicationContext& context, net::RpcStream&
     TDB_TRY(receive_message(stream, range, context.runtime.now() + kChunkTimeout));
     if (range.name().empty()) {
       TDB_TRY(sync_files(context.runtime, std::exchange(unsynced_files, {})));
-      TDB_TRY(account.sync_snapshot_directories());
+      if (!range.skips_directories()) {
+        TDB_TRY(account.sync_snapshot_directories());
+      }
       TDB_TRY(stream.send({}));
     } else {
       TDB_ASSIGN(unsynced_files.emplace_back(),
