@@ -125,6 +125,9 @@ void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {
   settings.add_duration("moves.latency_allowance", options.io_latency_allowance, 0s,
                         "Copies, compactions, flushes and file removal slow down while WAL syncs "
                         "take twice as long as usual, plus this.");
+  settings.add_path("storage.wal_directory", options.wal_directory,
+                    "An existing directory for the WAL, on a device of its own with 2 GiB free. "
+                    "After a change, the next start moves the WAL.");
   settings.add_byte_count("storage.block_cache", options.engine.block_cache_bytes, 0,
                           "The cache of data file blocks, shared by all accounts.");
   settings.add_byte_count("storage.row_cache", options.engine.row_cache_bytes, 0,

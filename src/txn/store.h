@@ -22,6 +22,8 @@ class Replay;
 
 struct StoreOptions {
   std::string directory;  // Created if missing.
+  // If set, an existing directory that holds the WAL. After a change, open() moves the WAL.
+  std::string wal_directory;
 
   std::uint64_t wal_segment_bytes = std::uint64_t{16} << 20;
   // A checkpoint starts when the WAL has grown by this much, or by 1/32 of the file system if that

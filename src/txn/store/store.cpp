@@ -13,6 +13,7 @@
 #include "txn/store/recovery.h"
 #include "txn/store/reserve_file.h"
 #include "txn/store/scratch_replay.h"
+#include "txn/store/wal_location.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -50,6 +51,7 @@ class LocalStore final : public Store {
       TDB_TRY(lock_directory());
       TDB_TRY(reserve_file_.release_if_disk_is_full());
       TDB_ASSIGN(checkpoint, begin_incarnation());
+      TDB_ASSIGN(wal_location_, place_wal(file_system_, options_, runtime_));
       TDB_ASSIGN(recovered, recover_wal(checkpoint));
       for (RecoveredCopy& copy : recovered) {
         const std::string directory = get_copy_directory(options_, copy.image.key);
@@ -179,8 +181,6 @@ class LocalStore final : public Store {
   }
 
  private:
-  std::string get_wal_directory() const { return options_.directory + "/wal"; }
-
   Result<void> lock_directory() {
     TDB_TRY(create_directories(file_system_, options_.directory));
     TDB_ASSIGN(lock_file_, file_system_.open_file(options_.directory + "/lock",
@@ -197,7 +197,8 @@ class LocalStore final : public Store {
     TDB_ASSIGN(std::optional<Checkpoint> checkpoint,
                read_checkpoint(file_system_, options_.directory, scratch_));
     for (const std::string& directory :
-         {get_wal_directory(), get_copies_directory(options_), scratch_.get_directory()}) {
+         {get_default_wal_directory(options_), get_copies_directory(options_),
+          scratch_.get_directory()}) {
       TDB_TRY(file_system_.create_directory(directory));
       TDB_ASSIGN(const auto names, file_system_.list_directory(directory));
       if (!checkpoint.has_value() && !names.empty()) {
@@ -223,7 +224,7 @@ class LocalStore final : public Store {
     TDB_ASSIGN(wal_,
                wal::Wal::open(
                    runtime_, file_system_,
-                   {.directory = get_wal_directory(),
+                   {.directory = wal_location_.directory,
                     .segment_bytes = checkpoint.wal_segment_bytes,
                     .checksum_seed = checkpoint.wal_checksum_seed,
                     .incarnation = checkpoint.incarnation,
@@ -319,6 +320,7 @@ class LocalStore final : public Store {
   FileSystem& file_system_;
   const StoreOptions options_;
   std::unique_ptr<File> lock_file_;
+  WalLocation wal_location_;
   StoreIdentity identity_;
   ScratchSpace scratch_;
   ReserveFile reserve_file_;
