@@ -69,7 +69,8 @@ class LayeredEngine final : public Engine {
   // Blocks.
   Result<void> load() {
     Generation::Layers layers{.active = std::make_shared<Memtable>(),
-                              .cache_owner = resources_.row_cache.create_owner()};
+                              .cache_owner = resources_.row_cache.create_owner(),
+                              .read_recorder = read_recorder_};
     TDB_ASSIGN(const bool has_data, has_database(resources_.file_system, directory_));
     if (has_data) {
       TDB_ASSIGN(instance_, Instance::open(resources_, directory_, Instance::Mode::kReadOnly));
@@ -136,6 +137,8 @@ class LayeredEngine final : public Engine {
     const std::lock_guard guard(generation_lock_);
     return {generation_, staged_sequence_.load(std::memory_order_acquire), pending_};
   }
+  ReadRecorder& get_read_recorder() override { return *read_recorder_; }
+
   Sequence get_staged_sequence() const override { return staged_sequence_; }
   Sequence get_published_sequence() const override { return published_sequence_; }
   Sequence get_flushed_sequence() const override { return flushed_sequence_; }
@@ -414,6 +417,7 @@ class LayeredEngine final : public Engine {
 
   SharedResources& resources_;
   const std::string directory_;
+  const std::shared_ptr<ReadRecorder> read_recorder_ = std::make_shared<ReadRecorder>();
 
   // Lock order: `flush_mutex_`, `write_lock_`, `generation_lock_`. Replacing `generation_` takes
   // all three, so any one of them suffices to read it.

@@ -19,6 +19,7 @@
 namespace tenantdb::engine {
 
 class PreparedFiles;
+class ReadRecorder;
 
 // Receives the writes of one commit. Keys must not be empty.
 class Writer {
@@ -81,6 +82,7 @@ class Engine {
 
   virtual Snapshot get_snapshot() const = 0;
   virtual Snapshot get_latest() const = 0;
+  virtual ReadRecorder& get_read_recorder() = 0;
   virtual Sequence get_staged_sequence() const = 0;
   virtual Sequence get_published_sequence() const = 0;
   virtual Sequence get_flushed_sequence() const = 0;

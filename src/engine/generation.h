@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "engine/memtable.h"
+#include "engine/read_recorder.h"
 #include "engine/rocksdb/disk_snapshot.h"
 #include "engine/row_cache.h"
 #include "engine/shared_resources.h"
@@ -25,6 +26,7 @@ struct Generation {
     std::shared_ptr<const DiskSnapshot> disk;  // Null before the first flush.
     Sequence disk_sequence{};
     RowCache::Owner cache_owner;
+    std::shared_ptr<ReadRecorder> read_recorder;
   };
 
   Generation(SharedResources& resources, Layers layers)

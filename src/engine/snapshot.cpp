@@ -51,6 +51,10 @@ class MergingCursor final : public Cursor {
         disk_(generation_->layers.disk.get(), kind) {}
 
   void reset(KeyRange range, Direction direction) override {
+    const bool is_forward = direction == Direction::kForward;
+    generation_->layers.read_recorder->record_read(
+        is_forward ? range.lower : range.upper,
+        is_forward ? ReadKind::kForwardScan : ReadKind::kReverseScan);
     range_.lower.assign(range.lower);
     range_.upper.assign(range.upper);
     direction_ = direction;
@@ -291,6 +295,7 @@ Result<Snapshot::Lookup> Snapshot::get(std::string_view key, std::string& buffer
     TDB_ASSIGN(auto generation, pending_->wait_for_generation());
     return Snapshot(std::move(generation), sequence_).get(key, buffer, table_prefix_size);
   }
+  generation_->layers.read_recorder->record_read(key, ReadKind::kPoint);
   const HashedKey hashed_key = hash_key(key, generation_->resources.hash_seed);
   generation_->resources.row_cache.prefetch_set(generation_->layers.cache_owner.id, hashed_key);
   bool is_in_memory = false;

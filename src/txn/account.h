@@ -215,7 +215,14 @@ class Account {
   // Delays commits so that they average at most this many record bytes; 0 removes the limit.
   virtual void set_write_rate_limit(std::uint64_t bytes_per_second) = 0;
 
+  // Samples the working set for another copy's repeat_reads(). Neither opens the account.
+  virtual void start_recording_reads() = 0;
+  virtual std::string stop_recording_reads() = 0;
+
   // The replica's side.
+
+  // Loads what those reads need into the caches, until `deadline`.
+  virtual Result<void> repeat_reads(std::string_view reads, TimePoint deadline) = 0;
 
   // Checks `records`, which are any number of whole records from a CommitStream, and adds them to
   // the WAL without waiting for the sync. They must continue the log, or restart its incomplete

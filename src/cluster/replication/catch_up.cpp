@@ -22,6 +22,8 @@ constexpr Duration kTailInterval = 20ms;
 // A dead replica is detected sooner, by its link.
 constexpr Duration kRequestTimeout = 60s;
 constexpr Duration kInstallTimeout = 2h;
+// Warming a destination's caches adds at most this fraction to the transfer.
+constexpr int kWarmUpTimeDivisor = 10;
 
 // The caller runs on the loop of a replication link, and the snapshot's flush computes for long.
 Result<std::unique_ptr<txn::FileSnapshot>> create_snapshot(Runtime& runtime, txn::Account& account,
@@ -155,6 +157,10 @@ Result<void> CatchUp::finish_transfer() {
   progress_.total_bytes = transfer.get_total_bytes();
   progress_.copied_bytes = transfer.get_total_bytes() - transfer.get_missing_bytes();
   const TimePoint start_time = context_.runtime.now();
+  const bool warms_replica = is_destination(record_, replica_.server);
+  if (warms_replica) {
+    account_.start_recording_reads();
+  }
   Result<void> file_result;
   Result<bool> tail_result = false;
   Event files_done;
@@ -196,7 +202,15 @@ Result<void> CatchUp::finish_transfer() {
       to_milliseconds(context_.runtime.now() - sent_time));
   progress_.transfer.reset();
   progress_.snapshot_bytes.set_size(0);
-  return {};
+  return warms_replica ? warm_replica(sent_time - start_time) : Result<void>();
+}
+
+Result<void> CatchUp::warm_replica(Duration transfer_duration) {
+  wire::CatchUpRequest request;
+  request.set_repeat_reads(account_.stop_recording_reads());
+  request.set_read_timeout_ns(
+      std::min(transfer_duration / kWarmUpTimeDivisor, kRequestTimeout / 2).count());
+  return request.repeat_reads().empty() ? Result<void>() : call_replica(request, kRequestTimeout);
 }
 
 Result<void> CatchUp::start_records(Sequence after) {

@@ -341,6 +341,11 @@ Result<void> IncomingFeed::run_catch_up_step(const wire::CatchUpRequest& request
       }
       return {};
     }
+    case wire::CatchUpRequest::kRepeatReads: {
+      TDB_ASSIGN(const auto account, get_account());
+      return account->repeat_reads(request.repeat_reads(),
+                                   context_.runtime.now() + Duration(request.read_timeout_ns()));
+    }
     case wire::CatchUpRequest::STEP_NOT_SET:
       break;
   }

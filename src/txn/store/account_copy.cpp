@@ -3,6 +3,7 @@
 #include "base/coding.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "engine/read_recorder.h"
 #include "txn/replay_barrier.h"
 #include "txn/store/cache_warmer.h"
 #include "txn/store/quarantine_file.h"
@@ -278,6 +279,24 @@ Sequence AccountCopy::set_acknowledgement_required(bool is_required) {
 
 void AccountCopy::set_write_rate_limit(std::uint64_t bytes_per_second) {
   policy_.set_write_rate_limit(bytes_per_second);
+}
+
+void AccountCopy::start_recording_reads() {
+  if (const auto storage = storage_manager_.get_if_open()) {
+    storage->get_engine().get_read_recorder().start_recording();
+  }
+}
+
+std::string AccountCopy::stop_recording_reads() {
+  const auto storage = storage_manager_.get_if_open();
+  return storage ? storage->get_engine().get_read_recorder().stop_recording() : "";
+}
+
+Result<void> AccountCopy::repeat_reads(std::string_view reads, TimePoint deadline) {
+  TDB_ASSIGN(const auto storage, storage_manager_.open());
+  return storage_manager_.report_table_read(txn::repeat_reads(
+      context_.runtime, storage->get_engine().get_snapshot(), reads,
+      [&](Space space) { return storage->get_space(space).totals.key_count > 0; }, deadline));
 }
 
 Result<void> AccountCopy::append_records(std::string_view records) {

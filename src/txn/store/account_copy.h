@@ -64,6 +64,9 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   void acknowledge(Sequence sequence) override { log_.decide_through(sequence, true); }
   void set_write_rate_limit(std::uint64_t bytes_per_second) override;
 
+  void start_recording_reads() override;
+  std::string stop_recording_reads() override;
+  Result<void> repeat_reads(std::string_view reads, TimePoint deadline) override;
   Result<void> append_records(std::string_view records) override;
   void commit_through(Sequence sequence) override { log_.decide_through(sequence, false); }
   Result<void> prepare_ownership(std::string_view exported_ahead) override;

@@ -1,5 +1,6 @@
 #include "txn/store/cache_warmer.h"
 
+#include "engine/read_recorder.h"
 #include "unit/txn_transaction/fixture.h"
 
 namespace tenantdb::txn {
@@ -25,6 +26,32 @@ TEST_F(CacheWarmerTest, LoadsOnlyTheBlocksAroundRecentWrites) {
   read(*begin(), "2000");
   EXPECT_EQ(environment_.get_statistics().disk_read_count, read_count);
   read(*begin(), "1500");
+  EXPECT_GT(environment_.get_statistics().disk_read_count, read_count);
+}
+
+TEST_F(CacheWarmerTest, RepeatsTheRecordedReadsOfExistingSpaces) {
+  Contents rows;
+  for (int number = 1000; number < 3000; ++number) {
+    rows.emplace(std::to_string(number), std::string(50, 'x'));
+  }
+  commit_rows(rows);
+  read(*begin(), "1100");
+  engine_->get_read_recorder().start_recording();
+  read(*begin(), "2500");
+  const std::string reads = engine_->get_read_recorder().stop_recording();
+  engine_->flush(engine_->get_published_sequence(), "").value();
+
+  repeat_reads(
+      runtime_, engine_->get_snapshot(), reads, [](Space) { return false; }, kNoDeadline)
+      .value();
+  EXPECT_EQ(environment_.get_statistics().row_cache_bytes, 0);
+  repeat_reads(
+      runtime_, engine_->get_snapshot(), reads, [](Space) { return true; }, kNoDeadline)
+      .value();
+  const std::uint64_t read_count = environment_.get_statistics().disk_read_count;
+  read(*begin(), "2500");
+  EXPECT_EQ(environment_.get_statistics().disk_read_count, read_count);
+  read(*begin(), "1100");
   EXPECT_GT(environment_.get_statistics().disk_read_count, read_count);
 }
 
