@@ -22,6 +22,10 @@ std::uint64_t DelayWindow::get_path_bytes() const {
                                     (round_trip + to_seconds(kTargetDelay / 2)));
 }
 
+double DelayWindow::get_bytes_per_second() const {
+  return static_cast<double>(window_bytes_) / to_seconds(last_round_trip_);
+}
+
 void DelayWindow::record_write(TimePoint now, std::size_t byte_count) {
   written_bytes_ += byte_count;
   writes_.push_back({written_bytes_, now});
@@ -35,6 +39,7 @@ void DelayWindow::record_acknowledgement(TimePoint now, std::uint64_t received_b
     const bool is_window_used = written_bytes_ - acknowledged_bytes_ >= window_bytes_ / 2;
     const std::uint64_t byte_count = write.end_offset - acknowledged_bytes_;
     acknowledged_bytes_ = write.end_offset;
+    last_round_trip_ = std::max<Duration>(now - write.time, 1us);
     min_round_trip_ = std::min(min_round_trip_, now - write.time);
     const Duration delay = now - write.time - min_round_trip_;
     if (delay > kTargetDelay) {

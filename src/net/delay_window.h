@@ -16,6 +16,8 @@ class DelayWindow {
   std::size_t get_allowance() const;
   // Estimates the bytes that the path holds, as opposed to its queues.
   std::uint64_t get_path_bytes() const;
+  // Estimates the rate that the path allows, also while the sender uses less.
+  double get_bytes_per_second() const;
   void record_write(TimePoint now, std::size_t byte_count);
   // `received_bytes` is the total that the peer has read.
   void record_acknowledgement(TimePoint now, std::uint64_t received_bytes);
@@ -30,6 +32,7 @@ class DelayWindow {
   std::uint64_t written_bytes_ = 0;
   std::uint64_t acknowledged_bytes_ = 0;  // The end of a write.
   std::uint64_t window_bytes_ = 64 << 10;
+  Duration last_round_trip_ = 1us;
   Duration min_round_trip_ = Duration::max();
 };
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include <limits>
 #include "base/result.h"
 #include "base/runtime.h"
 #include "net/network.h"
@@ -53,6 +54,10 @@ class RpcStream {
   virtual void close() = 0;
   // Whether either side has closed the stream or the connection is lost. Callable from any task.
   virtual bool is_closed() const = 0;
+  // The estimated rate of the stream's connection; infinite unless this side paces it.
+  virtual double get_link_bytes_per_second() const {
+    return std::numeric_limits<double>::infinity();
+  }
 };
 
 // The RPC endpoint of one process, both client and server. Thread-safe.

@@ -335,6 +335,12 @@ Result<std::string> RpcConnection::MessageStream::receive(TimePoint deadline) {
   return message;
 }
 
+double RpcConnection::MessageStream::get_link_bytes_per_second() const {
+  const std::lock_guard guard(connection_->mutex_);
+  const std::optional<DelayWindow>& window = connection_->delay_window_;
+  return window ? window->get_bytes_per_second() : RpcStream::get_link_bytes_per_second();
+}
+
 void RpcConnection::MessageStream::interrupt_receive() {
   const WakeBatch batch;
   const std::lock_guard guard(connection_->mutex_);

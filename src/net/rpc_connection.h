@@ -88,6 +88,7 @@ class RpcConnection::MessageStream final : public RpcStream {
   void set_idle_callback(std::function<void()> callback) override;
   void close() override { close_with_result({}); }
   bool is_closed() const override;
+  double get_link_bytes_per_second() const override;
   // The peer receives the error of `result`, or else kEndOfStream.
   void close_with_result(const Result<void>& result);
 

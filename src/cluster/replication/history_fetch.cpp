@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/directory/copy_label.h"
+#include "cluster/replication/chunk_codec.h"
 #include "cluster/replication/history_service.h"
 
 namespace tenantdb::cluster {
@@ -27,7 +28,8 @@ Result<std::string> receive_chunk(Runtime& runtime, net::RpcStream& stream, cons
   while (!stopped.is_set()) {
     Result<std::string> chunk = stream.receive(runtime.now() + kStopPollInterval);
     if (!chunk.has_error(ErrorCode::kTimeout) || runtime.now() >= deadline) {
-      return chunk;
+      TDB_TRY(chunk);
+      return decode_chunk(std::move(*chunk));
     }
   }
   return Error{ErrorCode::kUnavailable, "the server is stopping"};

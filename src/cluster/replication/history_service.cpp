@@ -1,24 +1,26 @@
 #include "cluster/replication/history_service.h"
 
 #include "cluster/peer_protocol.h"
+#include "cluster/replication/chunk_codec.h"
 
 namespace tenantdb::cluster {
 namespace {
 
-constexpr std::uint64_t kChunkBytes = std::uint64_t{256} << 10;
 // After this time without an answer, the next source is asked.
 constexpr Duration kAnswerTimeout = 2s;
 constexpr Duration kSendTimeout = 60s;
 
 Result<void> send_range(ReplicationContext& context, txn::Account& copy,
                         changelog::HistoryRange range, net::RpcStream& stream) {
+  ChunkEncoder encoder;
   for (const std::uint64_t end = range.offset + range.size; range.offset < end;) {
     range.size = std::min(kChunkBytes, end - range.offset);
-    TDB_ASSIGN(const std::string chunk, copy.read_history_range(range));
+    TDB_ASSIGN(std::string chunk, copy.read_history_range(range));
     context.transfers.pace_transfer(chunk.size());
-    TDB_TRY(stream.send(chunk, context.runtime.now() + kSendTimeout));
     range.offset += chunk.size();
     context.sent_bytes += chunk.size();
+    encoder.encode_chunk(chunk, stream.get_link_bytes_per_second());
+    TDB_TRY(stream.send(chunk, context.runtime.now() + kSendTimeout));
   }
   return {};
 }

@@ -5,6 +5,7 @@
 #include "base/direct_writer.h"
 #include "base/task_group.h"
 #include "cluster/peer_protocol.h"
+#include "cluster/replication/chunk_codec.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -15,7 +16,6 @@ constexpr std::uint64_t kRangeBytes = std::uint64_t{16} << 20;
 // It does so at kRangeBytes, at this many ranges, or after this time.
 constexpr std::size_t kMaxUnsyncedRanges = 32;
 constexpr Duration kSyncInterval = 1s;
-constexpr std::uint64_t kChunkBytes = std::uint64_t{256} << 10;
 constexpr std::size_t kStreamCount = 4;
 constexpr Duration kChunkTimeout = 60s;
 
@@ -26,7 +26,8 @@ Result<void> receive_range(ReplicationContext& context, net::RpcStream& stream, 
   Runtime& runtime = context.runtime;
   DirectWriter writer(file, range.offset());
   for (std::uint64_t received_bytes = 0; received_bytes < range.size();) {
-    TDB_ASSIGN(const std::string chunk, stream.receive(runtime.now() + kChunkTimeout));
+    TDB_ASSIGN(std::string message, stream.receive(runtime.now() + kChunkTimeout));
+    TDB_ASSIGN(const std::string chunk, decode_chunk(std::move(message)));
     if (chunk.size() > range.size() - received_bytes) {
       return make_error(ErrorCode::kInvalidArgument, "oversized file range: name={} size={}",
                         range.name(), range.size());
@@ -171,8 +172,9 @@ Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const wire::Fi
   const std::string path = fmt::format("{}/{}", snapshot_->get_directory(), range.name());
   TDB_ASSIGN(const auto file, context_.file_system.open_file(path, {}));
   TDB_TRY(send_to_replica(stream, range.SerializeAsString(), runtime.now() + kChunkTimeout));
+  ChunkEncoder encoder;
   std::string chunk;
-  for (std::uint64_t sent_bytes = 0; sent_bytes < range.size(); sent_bytes += chunk.size()) {
+  for (std::uint64_t sent_bytes = 0; sent_bytes < range.size();) {
     chunk.resize(std::min(kChunkBytes, range.size() - sent_bytes));
     context_.transfers.pace_transfer(chunk.size());
     Result<std::size_t> read =
@@ -187,9 +189,11 @@ Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const wire::Fi
       return make_error(ErrorCode::kCorruption, "truncated file: path={} size={} expected={}", path,
                         range.offset() + sent_bytes + read_bytes, range.offset() + range.size());
     }
+    encoder.encode_chunk(chunk, stream.get_link_bytes_per_second());
     TDB_TRY(send_to_replica(stream, chunk, runtime.now() + kChunkTimeout));
-    copied_bytes += chunk.size();
-    context_.sent_bytes += chunk.size();
+    sent_bytes += read_bytes;
+    copied_bytes += read_bytes;
+    context_.sent_bytes += read_bytes;
   }
   return {};
 }
