@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Callable
 
 from driver.abusive_tenant import measure_abusive_tenant
+from driver.bulk_load import measure_bulk_load
 from driver.comparisons import (
     LARGE_DATASET_CACHE_BYTES, PREPARATIONS, STANDARD_LOADS, compare_systems,
 )
@@ -29,6 +30,7 @@ from driver.systems import Environment
 CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "move": measure_moves,
     "drain": measure_drain,
+    "bulk-load": measure_bulk_load,
     "restart": measure_restart,
     "failover-kill": partial(measure_failover, kind="kill"),
     "failover-pause": partial(measure_failover, kind="pause"),
