@@ -61,6 +61,8 @@ struct OpenOptions {
   bool direct = false;  // Bypass the page cache, if the file system can.
   IoPriority priority =
       IoPriority::kImmediate;  // With any other, one task at a time uses the file.
+  // The kernel's read-ahead can put megabytes into the device's queue, where commits wait for them.
+  bool reads_ahead = true;
 };
 
 struct FileStatus {

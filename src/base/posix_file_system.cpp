@@ -170,6 +170,9 @@ class PosixFileSystem final : public FileSystem {
       return open_file(path, {.mode = options.mode});
     }
     TDB_TRY(check_return_value(descriptor.get(), "open", path));
+    if (!options.reads_ahead) {
+      posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
+    }
     return std::make_unique<PosixFile>(std::move(descriptor), path);
   }
 

@@ -164,7 +164,7 @@ Result<std::string> FragmentStore::read_bytes(StagingId staging, std::uint64_t o
   return runtime_.run_blocking([&]() -> Result<std::string> {
     // What a missing or short file lacks stays zero, which the caller's check finds.
     std::string bytes(byte_count, '\0');
-    if (auto file = file_system_.open_file(get_path(staging), {});
+    if (auto file = file_system_.open_file(get_path(staging), {.reads_ahead = false});
         !file.has_error(ErrorCode::kNotFound)) {
       TDB_TRY(file);
       TDB_TRY(file_system_.read_in_background(**file, offset, bytes));

@@ -466,7 +466,8 @@ Result<void> LogSet::read_bytes(DatabaseId database, LogOffset offset, std::size
   TDB_TRY(missing_files_.wait_for_file(get_segment_name(database, segment.first_position)));
   const std::size_t old_size = output.size();
   const Result<std::size_t> result = runtime_.run_blocking([&]() -> Result<std::size_t> {
-    TDB_ASSIGN(auto file, file_system_.open_file(get_path(database, segment), {}));
+    TDB_ASSIGN(auto file,
+               file_system_.open_file(get_path(database, segment), {.reads_ahead = false}));
     output.resize(old_size + byte_count);
     const std::span<char> buffer = std::span(output).subspan(old_size);
     return is_background ? file_system_.read_in_background(*file, offset - segment.offset, buffer)

@@ -170,7 +170,7 @@ Result<void> SnapshotTransfer::send_range(net::RpcStream& stream, const wire::Fi
                                           std::atomic<std::uint64_t>& copied_bytes) {
   Runtime& runtime = context_.runtime;
   const std::string path = fmt::format("{}/{}", snapshot_->get_directory(), range.name());
-  TDB_ASSIGN(const auto file, context_.file_system.open_file(path, {}));
+  TDB_ASSIGN(const auto file, context_.file_system.open_file(path, {.reads_ahead = false}));
   TDB_TRY(send_to_replica(stream, range.SerializeAsString(), runtime.now() + kChunkTimeout));
   ChunkEncoder encoder;
   std::string chunk;
