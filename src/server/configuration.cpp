@@ -122,9 +122,6 @@ void bind_limit_settings(Settings& settings, Configuration& configuration) {
 }
 
 void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {
-  settings.add_duration("moves.latency_allowance", options.io_latency_allowance, 0s,
-                        "Copies, compactions, flushes and file removal slow down while WAL syncs "
-                        "take twice as long as usual, plus this.");
   settings.add_path("storage.wal_directory", options.wal_directory,
                     "An existing directory for the WAL, on a device of its own with 2 GiB free. "
                     "After a change, the next start moves the WAL.");
@@ -275,6 +272,9 @@ Settings bind_settings(Configuration& configuration) {
   bind_limit_settings(settings, configuration);
   bind_storage_settings(settings, configuration.store);
   bind_cluster_settings(settings, configuration.cluster);
+  settings.add_duration("moves.latency_allowance", configuration.store.io_latency_allowance, 0s,
+                        "Copies, compactions, flushes and file removal slow down while WAL syncs "
+                        "take twice as long as usual, plus this.");
   return settings;
 }
 
