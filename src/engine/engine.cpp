@@ -423,7 +423,7 @@ class LayeredEngine final : public Engine {
   // all three, so any one of them suffices to read it.
   Mutex flush_mutex_;
   std::shared_ptr<Instance> instance_;  // Guarded by `flush_mutex_`. Null while there are no files.
-  bool was_opened_for_writing_ = false;  // Guarded by `flush_mutex_`.
+  bool was_opened_for_writing_ TDB_GUARDED_BY(flush_mutex_) = false;
   SpinLock write_lock_;
   std::atomic<std::size_t> unflushed_bytes_ = 0;
   alignas(64) mutable SpinLock generation_lock_;
