@@ -187,6 +187,21 @@ class LayeredEngine final : public Engine {
     return disk != nullptr && disk->get_instance().is_compacting();
   }
 
+  Result<void> resume_compaction() override {
+    const std::lock_guard guard(flush_mutex_);
+    const bool is_due =
+        instance_ != nullptr && instance_->get_level0_file_count() >= kLevel0CompactionFileCount;
+    if (!is_due || was_opened_for_writing_) {
+      return {};
+    }
+    TDB_TRY(ensure_writable());
+    // Reads through the read-only instance would go on searching the replaced files.
+    Generation::Layers layers = generation_->layers;
+    layers.disk = std::make_shared<DiskSnapshot>(instance_);
+    resources_.runtime.run_blocking([&] { install_generation(std::move(layers)); });
+    return {};
+  }
+
   void reclaim_space(std::uint64_t live_bytes) override {
     const std::lock_guard guard(flush_mutex_);
     if (instance_ != nullptr) {

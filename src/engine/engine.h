@@ -99,6 +99,8 @@ class Engine {
   virtual std::size_t get_backlog_file_count() const = 0;
   // Whether a compaction is running or queued.
   virtual bool is_compacting() const = 0;
+  // Starts to compact the level 0 that open() has found, which otherwise waits for a flush.
+  virtual Result<void> resume_compaction() = 0;
   // Starts to compact erased keys away, if the files hold much more than `live_bytes`, the size of
   // the flushed keys and values. That waits for the snapshots which can still read them.
   virtual void reclaim_space(std::uint64_t live_bytes) = 0;

@@ -5,7 +5,8 @@
 namespace tenantdb::engine {
 namespace {
 
-// Level 0 goes into the next level once it has this fraction of that level's size.
+constexpr std::size_t kMinMergedFileCount = 3;
+// A merge within level 0 rewrites at most this fraction of the next level's size.
 constexpr std::uint64_t kLevel0SizeDivisor = 8;
 constexpr std::uint64_t kReclaimableSpaceDivisor = 10;
 constexpr std::uint64_t kMinReclaimableBytes = std::uint64_t{64} << 10;
@@ -25,19 +26,26 @@ int find_next_level(std::span<const SstSummary> files, int level) {
 
 std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> files) {
   const int next_level = find_next_level(files, 0);
-  CompactionPlan plan;
-  std::uint64_t level0_bytes = 0;
-  std::uint64_t next_level_bytes = 0;
+  std::vector<const SstSummary*> level0_files;
+  std::uint64_t remaining_bytes = 0;
   for (const SstSummary& file : files) {
     if (file.level == 0) {
-      plan.input_names.push_back(file.name);
-      level0_bytes += file.file_bytes;
+      level0_files.push_back(&file);
     } else if (file.level == next_level) {
-      next_level_bytes += file.file_bytes;
+      remaining_bytes += file.file_bytes / kLevel0SizeDivisor;
     }
   }
-  if (plan.input_names.size() < kLevel0CompactionFileCount ||
-      level0_bytes > next_level_bytes / kLevel0SizeDivisor) {
+  std::ranges::stable_sort(level0_files, std::greater(), &SstSummary::max_sequence);
+  CompactionPlan plan;
+  for (const SstSummary* file : level0_files) {
+    if (file->file_bytes > remaining_bytes) {
+      break;
+    }
+    remaining_bytes -= file->file_bytes;
+    plan.input_names.push_back(file->name);
+  }
+  if (level0_files.size() < kLevel0CompactionFileCount ||
+      plan.input_names.size() < kMinMergedFileCount) {
     return std::nullopt;
   }
   return plan;

@@ -26,8 +26,8 @@ struct CompactionPlan {
   int output_level = 0;
 };
 
-// Merges the files of level 0 into one, while they are small beside the next level. RocksDB would
-// rewrite most of that level, because every flush starts at the empty key.
+// Merges the newest files of level 0 into one, while they are small beside the next level. RocksDB
+// would rewrite most of that level, because every flush starts at the empty key.
 std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> files);
 
 // Whether the files hold enough beyond `live_bytes` of keys and values to be worth rewriting.

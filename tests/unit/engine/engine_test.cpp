@@ -194,6 +194,26 @@ TEST_F(EngineTest, MergesSmallFlushesWithoutRewritingTheOtherFiles) {
   EXPECT_EQ(read_value(engine_->get_snapshot(), "z"), "19");
 }
 
+TEST_F(EngineTest, Level0StaysShortThroughAChainOfCopies) {
+  CompactionLimiter& limiter = environment_.get_resources().compaction_limiter;
+  flush_rows("a", 100);
+  for (int copy_count = 0; copy_count < 20; ++copy_count) {
+    for (int count = 0; count < 2; ++count) {
+      ASSERT_TRUE(limiter.acquire(/*cancelled=*/false));  // The source gets no time to compact.
+    }
+    engine_->publish(stage_write("z", std::to_string(copy_count)));
+    flush_published();
+    const std::string directory = root_ + "/copy" + std::to_string(copy_count);
+    ASSERT_LE(engine_->create_snapshot_files(directory)->files.size(), 12);
+    engine_ = Engine::open(environment_, directory).value();
+    limiter.release();
+    limiter.release();
+    engine_->resume_compaction().value();
+    wait_for_compactions();
+    EXPECT_EQ(read_value(engine_->get_snapshot(), "z"), std::to_string(copy_count));
+  }
+}
+
 TEST_F(EngineTest, ReclaimsErasedKeysOnceNoSnapshotReadsThem) {
   flush_rows("a", 10);
   for (const bool erases_range : {true, false}) {
