@@ -271,9 +271,8 @@ class Account {
   virtual bool is_awaiting_snapshot() const = 0;
   // Opens or creates a file of the awaited snapshot, for the caller to write and sync.
   // kInvalidArgument for a name that no snapshot has.
-  virtual Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name,
-                                                           bool is_direct = false) = 0;
-  // Does install_snapshot()'s work for one such file in advance.
+  virtual Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name) = 0;
+  // Does install_snapshot()'s work for one such file in advance, while it is in the page cache.
   // Requires: the file is complete, and is not written during or after this call without being
   // opened again.
   virtual void verify_snapshot_file(std::string_view name) = 0;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/direct_writer.h"
 #include "base/task_group.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/chunk_codec.h"
@@ -16,7 +15,8 @@ constexpr std::uint64_t kRangeBytes = std::uint64_t{16} << 20;
 // It does so at kRangeBytes, at this many ranges, or after this time.
 constexpr std::size_t kMaxUnsyncedRanges = 32;
 constexpr Duration kSyncInterval = 1s;
-constexpr std::size_t kStreamCount = 4;
+constexpr std::size_t kMaxStreamCount = 8;
+constexpr std::uint64_t kBytesPerStream = std::uint64_t{4} << 20;
 constexpr Duration kChunkTimeout = 60s;
 
 // Blocks.
@@ -24,7 +24,6 @@ Result<void> receive_range(ReplicationContext& context, net::RpcStream& stream, 
                            const wire::FileRange& range,
                            absl::FunctionRef<void(std::uint64_t)> on_written) {
   Runtime& runtime = context.runtime;
-  DirectWriter writer(file, range.offset());
   for (std::uint64_t received_bytes = 0; received_bytes < range.size();) {
     TDB_ASSIGN(std::string message, stream.receive(runtime.now() + kChunkTimeout));
     TDB_ASSIGN(const std::string chunk, decode_chunk(std::move(message)));
@@ -33,11 +32,11 @@ Result<void> receive_range(ReplicationContext& context, net::RpcStream& stream, 
                         range.name(), range.size());
     }
     context.transfers.pace_transfer(chunk.size());
-    TDB_TRY(writer.append(chunk));
+    TDB_TRY(file.write_at(range.offset() + received_bytes, chunk));
     received_bytes += chunk.size();
     on_written(chunk.size());
   }
-  return writer.flush();
+  return file.write_back(range.offset(), range.size());
 }
 
 Result<void> sync_files(Runtime& runtime, const std::vector<std::unique_ptr<File>>& files) {
@@ -96,7 +95,8 @@ std::uint64_t SnapshotTransfer::get_missing_bytes() const {
 Result<void> SnapshotTransfer::send_files(FeedStreams& streams,
                                           std::atomic<std::uint64_t>& copied_bytes) {
   std::atomic<std::size_t> next_index = 0;
-  std::vector<Result<void>> results(std::min(kStreamCount, files_.size()));
+  std::vector<Result<void>> results(
+      std::min({kMaxStreamCount, files_.size(), 1 + total_bytes_ / kBytesPerStream}));
   run_in_parallel(
       context_.runtime, results.size(), results.size(),
       [&](std::size_t index) {
@@ -136,7 +136,7 @@ Result<void> SnapshotTransfer::send_stream(FeedStreams& streams,
     unsynced_bytes = 0;
     sync_time = runtime.now() + kSyncInterval;
     wire::FileRange request;
-    request.set_skips_directories(is_last);
+    request.set_is_last_sync(is_last);
     return syncing_ends.empty() ? Result<void>()
                                 : send_to_replica(*stream, request.SerializeAsString(), deadline);
   };
@@ -208,13 +208,14 @@ Result<void> receive_snapshot_files(ReplicationContext& context, net::RpcStream&
     TDB_TRY(receive_message(stream, range, context.runtime.now() + kChunkTimeout));
     if (range.name().empty()) {
       TDB_TRY(sync_files(context.runtime, std::exchange(unsynced_files, {})));
-      if (!range.skips_directories()) {
+      if (range.is_last_sync()) {
+        verification.join();  // The installation would otherwise check the file again.
+      } else {
         TDB_TRY(account.sync_snapshot_directories());
       }
       TDB_TRY(stream.send({}));
     } else {
-      TDB_ASSIGN(unsynced_files.emplace_back(),
-                 account.open_snapshot_file(range.name(), /*is_direct=*/true));
+      TDB_ASSIGN(unsynced_files.emplace_back(), account.open_snapshot_file(range.name()));
       TDB_TRY(context.runtime.run_blocking([&] {
         return receive_range(context, stream, *unsynced_files.back(), range, on_written);
       }));

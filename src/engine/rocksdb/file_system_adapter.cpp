@@ -117,11 +117,8 @@ class RandomAccessFile : public rocksdb::FSRandomAccessFile {
 
 class SstFile final : public RandomAccessFile {
  public:
-  SstFile(OpenFile file, FileSystem& file_system, bool is_direct)
-      : RandomAccessFile(std::move(file)), file_system_(file_system), is_direct_(is_direct) {}
-
-  // RocksDB then aligns its reads.
-  bool use_direct_io() const override { return is_direct_; }
+  SstFile(OpenFile file, FileSystem& file_system)
+      : RandomAccessFile(std::move(file)), file_system_(file_system) {}
 
   // Compactions and verification set a priority. They hold none of RocksDB's locks while they read.
   IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, Slice* slice, char* scratch,
@@ -135,7 +132,6 @@ class SstFile final : public RandomAccessFile {
 
  private:
   FileSystem& file_system_;
-  const bool is_direct_;
 };
 
 // After a failed read of the file that it ingests, RocksDB 7.8 dereferences an invalid iterator.
@@ -251,7 +247,7 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
                              IODebugContext*) override {
     return open_file<SequentialFile>(path, OpenMode::kRead, *file);
   }
-  IOStatus NewRandomAccessFile(const std::string& path, const FileOptions& options,
+  IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext*) override {
     if (read_mode != ReadMode::kBlocking) {
@@ -268,11 +264,7 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
       return to_status(sst);
     }
     const Result<void> checked = check_sst_tail(**sst, path);
-    if (options.use_direct_reads && !(sst = file_system_.open_file(path, {.direct = true})).ok()) {
-      return to_status(sst);
-    }
-    *file = std::make_unique<SstFile>(OpenFile{std::move(*sst), state_}, file_system_,
-                                      options.use_direct_reads);
+    *file = std::make_unique<SstFile>(OpenFile{std::move(*sst), state_}, file_system_);
     return checked.has_error(ErrorCode::kCorruption) ? to_status(checked)
                                                      : record_outcome(checked, state_);
   }

@@ -392,7 +392,6 @@ Result<void> Instance::verify_file(const std::string& name) {
   table_options.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kAll;
   rocksdb::Options options = options_;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
-  options.use_direct_reads = true;  // The page cache would hide damage, and lose its contents.
   rocksdb::SstFileReader reader(options);
   const rocksdb::Status status = reader.Open(directory_ + "/" + name);
   rocksdb::ReadOptions read_options;

@@ -433,9 +433,8 @@ Result<std::string> AccountCopy::read_history_range(const changelog::HistoryRang
   return storage_manager_.report_log_damage(storage->get_logs().read_range(range));
 }
 
-Result<std::unique_ptr<File>> AccountCopy::open_snapshot_file(std::string_view name,
-                                                              bool is_direct) {
-  return storage_manager_.open_snapshot_file(name, is_direct);
+Result<std::unique_ptr<File>> AccountCopy::open_snapshot_file(std::string_view name) {
+  return storage_manager_.open_snapshot_file(name);
 }
 
 Result<void> AccountCopy::sync_snapshot_directories() {

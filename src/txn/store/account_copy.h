@@ -84,7 +84,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
 
   Result<std::unique_ptr<FileSnapshot>> create_snapshot(SnapshotScope scope) override;
   bool is_awaiting_snapshot() const override { return log_.is_awaiting_snapshot(); }
-  Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name, bool is_direct) override;
+  Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name) override;
   Result<void> sync_snapshot_directories() override;
   void verify_snapshot_file(std::string_view name) override {
     storage_manager_.verify_snapshot_file(name);

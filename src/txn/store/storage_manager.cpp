@@ -233,8 +233,7 @@ bool StorageManager::is_retention_due() {
   return retention_.is_due(get_summary()) && log_.check_health().ok();
 }
 
-Result<std::unique_ptr<File>> StorageManager::open_snapshot_file(std::string_view name,
-                                                                 bool is_direct) {
+Result<std::unique_ptr<File>> StorageManager::open_snapshot_file(std::string_view name) {
   const std::lock_guard open_guard(open_mutex_);
   TDB_TRY(log_.check_health());
   if (!is_snapshot_file_name(name) || !log_.is_awaiting_snapshot()) {
@@ -249,8 +248,7 @@ Result<std::unique_ptr<File>> StorageManager::open_snapshot_file(std::string_vie
     TDB_TRY(context_.file_system.create_directory(directory_));
     TDB_TRY(context_.file_system.create_directory(get_parent_path(path)));
     return context_.file_system.open_file(
-        path,
-        {.mode = OpenMode::kOpenOrCreate, .direct = is_direct, .priority = IoPriority::kBulk});
+        path, {.mode = OpenMode::kOpenOrCreate, .priority = IoPriority::kBulk});
   });
 }
 

@@ -42,7 +42,7 @@ class StorageManager {
   const Retention& get_retention() const { return retention_; }
   Result<void> discard_history();
 
-  Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name, bool is_direct);
+  Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name);
   void verify_snapshot_file(std::string_view name);
   Result<void> sync_snapshot_directories();  // Blocks.
   Result<void> install_snapshot(bool tolerates_log_damage, std::string_view history_sources);
