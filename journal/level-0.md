@@ -26,6 +26,10 @@ A move that starts before the compaction has ended still copies the dead files. 
 Every flush holds the empty key, so four small flushes made RocksDB rewrite most of the next level. In back-to-back
 moves that never ended before the next snapshot. Merging them within level 0 costs only their own size.
 
+Two mistakes showed in measurements. Without a minimum size, both rules doubled the compactions of small busy
+accounts (94 to 164-197 in 14 s, and 10% to 17% of the CPU). And while a new copy did not compact until its first
+flush, the stall of back-to-back moves rose from 9-31 ms to 104-199 ms within 20 moves.
+
 Backpressure by the number of files would punish a small account whose checkpoints add files while two large
 accounts hold both compaction slots. So only files of 1 MiB or more count, and the delay is proportional to each
 commit's size. Replicas are not slowed, since that would lengthen a failover.

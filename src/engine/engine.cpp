@@ -176,6 +176,9 @@ class LayeredEngine final : public Engine {
   }
 
   std::size_t get_backlog_file_count() const override {
+    if (resources_.backlogged_instance_count.load(std::memory_order_relaxed) == 0) {
+      return 0;
+    }
     const std::lock_guard guard(generation_lock_);
     const DiskSnapshot* disk = generation_->layers.disk.get();
     return disk == nullptr ? 0 : disk->get_instance().get_backlog_file_count();

@@ -9,7 +9,9 @@ constexpr std::size_t kMinMergedFileCount = 3;
 // A merge within level 0 rewrites at most this fraction of the next level's size.
 constexpr std::uint64_t kLevel0SizeDivisor = 8;
 constexpr std::uint64_t kReclaimableSpaceDivisor = 10;
-constexpr std::uint64_t kMinReclaimableBytes = std::uint64_t{64} << 10;
+// These are fractions of `sst_file_bytes`. Below them, the fixed cost of a compaction dominates.
+constexpr std::uint64_t kMinReclaimableSizeDivisor = 16;
+constexpr std::uint64_t kMinNextLevelSizeDivisor = 2;
 
 // The first level below `level` that has a file, or else the last one.
 int find_next_level(std::span<const SstSummary> files, int level) {
@@ -24,7 +26,8 @@ int find_next_level(std::span<const SstSummary> files, int level) {
 
 }  // namespace
 
-std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> files) {
+std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> files,
+                                                std::uint64_t sst_file_bytes) {
   const int next_level = find_next_level(files, 0);
   std::vector<const SstSummary*> level0_files;
   std::uint64_t remaining_bytes = 0;
@@ -34,6 +37,9 @@ std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> file
     } else if (file.level == next_level) {
       remaining_bytes += file.file_bytes / kLevel0SizeDivisor;
     }
+  }
+  if (remaining_bytes < sst_file_bytes / kMinNextLevelSizeDivisor / kLevel0SizeDivisor) {
+    return std::nullopt;
   }
   std::ranges::stable_sort(level0_files, std::greater(), &SstSummary::max_sequence);
   CompactionPlan plan;
@@ -51,13 +57,15 @@ std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> file
   return plan;
 }
 
-bool has_reclaimable_space(std::span<const SstSummary> files, std::uint64_t live_bytes) {
+bool has_reclaimable_space(std::span<const SstSummary> files, std::uint64_t live_bytes,
+                           std::uint64_t sst_file_bytes) {
   std::uint64_t entry_bytes = 0;
   for (const SstSummary& file : files) {
     entry_bytes += file.entry_bytes;
   }
   return entry_bytes - std::min(entry_bytes, live_bytes) >
-         std::max(kMinReclaimableBytes, live_bytes / kReclaimableSpaceDivisor);
+         std::max(sst_file_bytes / kMinReclaimableSizeDivisor,
+                  live_bytes / kReclaimableSpaceDivisor);
 }
 
 std::optional<CompactionPlan> plan_reclamation(std::span<const SstSummary> files,

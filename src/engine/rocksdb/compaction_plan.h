@@ -28,10 +28,12 @@ struct CompactionPlan {
 
 // Merges the newest files of level 0 into one, while they are small beside the next level. RocksDB
 // would rewrite most of that level, because every flush starts at the empty key.
-std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> files);
+std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> files,
+                                                std::uint64_t sst_file_bytes);
 
 // Whether the files hold enough beyond `live_bytes` of keys and values to be worth rewriting.
-bool has_reclaimable_space(std::span<const SstSummary> files, std::uint64_t live_bytes);
+bool has_reclaimable_space(std::span<const SstSummary> files, std::uint64_t live_bytes,
+                           std::uint64_t sst_file_bytes);
 
 // Moves tombstones into the next level, where they meet what they erase. It skips those that a
 // snapshot at `oldest_snapshot_sequence` does not see.

@@ -226,11 +226,18 @@ Result<void> Instance::open_writable() {
 }
 
 Instance::~Instance() {
+  set_backlog_file_count(0);
   files_.is_read_only = true;
   invalidate_iterators();
   if (db_ != nullptr) {
     rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/false);
     jobs_.drain();
+  }
+}
+
+void Instance::set_backlog_file_count(std::size_t file_count) {
+  if ((backlog_file_count_.exchange(file_count) > 0) != (file_count > 0)) {
+    resources_.backlogged_instance_count += file_count > 0 ? 1 : -1;
   }
 }
 
@@ -286,15 +293,16 @@ std::optional<CompactionPlan> Instance::plan_compaction() {
   const std::lock_guard guard(layout_mutex_);
   const std::vector<SstSummary> files = summarize_files(*db_);
   // Set before the snapshots are read, so that no release is missed.
-  is_reclamation_due_ = has_reclaimable_space(files, live_bytes_) &&
-                        std::ranges::any_of(files, &SstSummary::has_many_erasures);
+  is_reclamation_due_ =
+      has_reclaimable_space(files, live_bytes_, resources_.options.sst_file_bytes) &&
+      std::ranges::any_of(files, &SstSummary::has_many_erasures);
   std::optional<CompactionPlan> plan;
   if (std::uint64_t sequence = 0;
       is_reclamation_due_ &&
       db_->GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &sequence)) {
     plan = plan_reclamation(files, sequence);
   }
-  return plan ? plan : plan_level0_merge(files);
+  return plan ? plan : plan_level0_merge(files, resources_.options.sst_file_bytes);
 }
 
 // RocksDB's job chooses its files only when it runs, and so after the planned compaction.
@@ -331,9 +339,11 @@ void Instance::handle_layout_change() {
   disk_bytes_ = byte_count;
   std::erase_if(files, [](const rocksdb::LiveFileMetaData& file) { return file.level > 0; });
   level0_file_count_ = files.size();
-  backlog_file_count_ = std::ranges::count_if(files, [&](const rocksdb::LiveFileMetaData& file) {
-    return file.size >= resources_.options.sst_file_bytes / kBacklogFileSizeDivisor;
-  });
+  const std::size_t file_count =
+      std::ranges::count_if(files, [&](const rocksdb::LiveFileMetaData& file) {
+        return file.size >= resources_.options.sst_file_bytes / kBacklogFileSizeDivisor;
+      });
+  set_backlog_file_count(file_count > kLevel0CompactionFileCount ? file_count : 0);
   invalidate_iterators();
 }
 

@@ -110,6 +110,7 @@ class Instance {
   std::optional<CompactionPlan> plan_compaction();
   void run_compaction(absl::FunctionRef<void()> run_job);
   void handle_layout_change();
+  void set_backlog_file_count(std::size_t file_count);
   void handle_background_error(const rocksdb::Status& status);
 
   SharedResources& resources_;

@@ -322,6 +322,7 @@ Result<void> StorageManager::install_snapshot(bool tolerates_log_damage,
   if (!tolerates_log_damage || !log_result.has_error(ErrorCode::kCorruption)) {
     TDB_TRY(log_result);
   }
+  TDB_TRY(storage->get_engine().resume_compaction());
   record_verification(log_result);
 
   is_used_ = true;

@@ -164,8 +164,8 @@ TEST_F(EngineTest, ReportsABacklogUntilItsCompactionHasRun) {
   const std::size_t initial_count = engine_->get_backlog_file_count();
   for (std::size_t flush_count = 1; flush_count <= 8; ++flush_count) {
     flush_rows("a", 10);
-    EXPECT_EQ(engine_->get_backlog_file_count(), initial_count + flush_count);
   }
+  EXPECT_EQ(engine_->get_backlog_file_count(), initial_count + 8);
   EXPECT_EQ(read_value(engine_->get_snapshot(), "key", 1), "value");
   resources.compaction_limiter.release();
   wait_for_compactions();

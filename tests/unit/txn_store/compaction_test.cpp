@@ -18,9 +18,9 @@ TEST_F(CompactionTest, ReclaimsADroppedTableBeforeTheIdleAccountCloses) {
   TestServer server(runtime_, [](StoreOptions& options) { options.idle_timeout = 1ms; });
   Account& account = server.create_owner();
   commit_rows(account, "row", 3);
-  commit_row(account, "large", make_incompressible_value(1'000'000)).value();
+  commit_row(account, "large", make_incompressible_value(5'000'000)).value();
   wait_until([&] { return !account.get_statistics().is_open; });
-  ASSERT_GT(account.get_statistics().engine_bytes, 1'000'000);
+  ASSERT_GT(account.get_statistics().engine_bytes, 5'000'000);
 
   run_transaction(account, [](Transaction& transaction) {
     return transaction.drop_space(kShop);
