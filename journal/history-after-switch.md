@@ -26,7 +26,7 @@ fewer disks than before the move.
   segment boundaries are not. So the standby can supply the history too.
 - Sources are named by copy identifier. Any copy of the account would be simpler, but after a forced
   recovery a retired copy can hold other commits at the same offsets.
-- A retired copy asks the owner and the standby whether they need it before it is deleted.
+- A retired copy is deleted only after the owner and the standby have reported a complete history.
 
 ## Mistakes on the way
 
@@ -34,6 +34,11 @@ fewer disks than before the move.
   direction. On a slow link that would have delayed heartbeats. Pacing both directions of one connection can
   deadlock, because receipts queue behind paced data, so there is a second lane.
 - `drain` ignored retired copies. With one copy, an operator could have wiped the only history.
+- **The first version lost history**, which a fault test found with process kills alone. It deleted a retired copy
+  that had answered "not received" for all missing files. In a chain of moves A, B, C, copy B answered so, then
+  received the file from A, which was deleted, and then B was deleted on its old answer. No answer is remembered now.
+- Seeds 262, 82107 and 92540 moved an account that had lost its standby. It then looked redundant while its history
+  was on one disk, and that disk failed. Such moves now send the history first, and `status` shows a copy that is fetching.
 
 ## Checks
 

@@ -8,6 +8,8 @@ namespace tenantdb::changelog {
 namespace {
 
 constexpr Duration kProgressTimeout = 60s;
+// Longer than a source's restart and the retry after it.
+constexpr Duration kFailureTimeout = 4s;
 
 }  // namespace
 
@@ -59,7 +61,7 @@ Result<void> MissingFiles::wait_for_file(const std::string& name) const {
   std::unique_lock lock(mutex_);
   for (auto entry = entries_.find(name); entry != entries_.end(); entry = entries_.find(name)) {
     const TimePoint deadline = std::max(start_time, progress_time_.load()) + kProgressTimeout;
-    if (entry->second.error) {
+    if (runtime_.now() >= entry->second.failure_deadline) {
       return *entry->second.error;
     }
     if (runtime_.now() >= deadline) {
@@ -72,7 +74,7 @@ Result<void> MissingFiles::wait_for_file(const std::string& name) const {
       unclaimed_names_.push_back(name);
     }
     ++waiter_count_;
-    changed_.wait_until(lock, deadline);
+    changed_.wait_until(lock, std::min(deadline, entry->second.failure_deadline));
     --waiter_count_;
   }
   return {};
@@ -111,6 +113,8 @@ void MissingFiles::fail_file(const std::string& name, const Error& error) {
   const std::lock_guard guard(mutex_);
   if (const auto entry = entries_.find(name); entry != entries_.end()) {
     entry->second.error = error;
+    entry->second.failure_deadline =
+        std::min(entry->second.failure_deadline, runtime_.now() + kFailureTimeout);
     changed_.notify_all();
   }
 }

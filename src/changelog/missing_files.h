@@ -27,8 +27,8 @@ class MissingFiles {
   std::uint64_t get_byte_count() const { return byte_count_; }
   std::vector<HistoryFile> list_files() const;
 
-  // Returns once the file is not missing. Fails with the error of the last attempt to fetch it, or
-  // with kUnavailable if nothing has arrived for a minute.
+  // Returns once the file is not missing. Fails once attempts to fetch it have failed for a few
+  // seconds, or with kUnavailable if nothing has arrived for a minute.
   Result<void> wait_for_file(const std::string& name) const;
   bool has_waiters() const;
 
@@ -43,6 +43,7 @@ class MissingFiles {
     HistoryFile file;
     bool is_claimed = false;
     std::optional<Error> error;
+    TimePoint failure_deadline = kNoDeadline;  // From then on, readers get `error`.
   };
 
   Runtime& runtime_;

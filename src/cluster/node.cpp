@@ -516,7 +516,12 @@ Result<AccountRecord> Node::recover_account(const std::string& name, TimePoint d
 std::vector<CopyStatus> Node::list_copies() const {
   std::vector<CopyStatus> copies;
   for (const auto& controller : implementation_->controllers.list_controllers()) {
-    copies.push_back(controller->get_state().status);
+    CopyStatus& copy = copies.emplace_back(controller->get_state().status);
+    const std::optional<CopyId> id = find_copy_id(copy.record, implementation_->identity.name);
+    if (id && copy.detail.empty() &&
+        implementation_->history_fetcher.is_fetching({copy.record.id, *id})) {
+      copy.detail = "fetching its change logs";
+    }
   }
   return copies;
 }

@@ -47,7 +47,7 @@ DEFECTS = [
         "TDB_TRY(file->sync());", "TDB_TRY(file->get_size());"),
     Defect(
         "delete_source_before_history_arrives", "src/cluster/replication/copy_check.cpp",
-        "if (is_needed) {", "if (false) {"),
+        "if (!history_sources.empty()) {", "if (false) {"),
     Defect(
         "name_history_file_before_sync", "src/txn/store/history_backfill.cpp",
         "TDB_TRY(output->sync());", ""),

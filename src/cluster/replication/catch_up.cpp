@@ -108,7 +108,10 @@ Result<void> CatchUp::create_copy() {
 
 Result<std::string> CatchUp::choose_history_sources(std::uint64_t history_bytes) {
   TDB_ASSIGN(const std::vector<CopyLocation> own_sources, read_history_sources(account_));
-  if (own_sources.empty() && (!is_destination(record_, replica_.server) ||
+  // An account that lacks its standby needs a second disk for its history as soon as for its
+  // tables.
+  const bool has_all_copies = record_.standby || context_.options.copy_count == 1;
+  if (own_sources.empty() && (!has_all_copies || !is_destination(record_, replica_.server) ||
                               history_bytes < context_.options.min_deferred_history_bytes)) {
     return std::string();
   }

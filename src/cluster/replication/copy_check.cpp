@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "cluster/peer_protocol.h"
-#include "cluster/replication/history_fetcher.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -22,12 +21,11 @@ Result<CopyCondition> run_check(ReplicationContext& context, const CopyCheck::Re
     return Error{ErrorCode::kNotFound, "there is no other copy"};
   }
   if (request.standby) {
-    TDB_ASSIGN(const CopyCondition condition,
-               run_check(context,
-                         {.account_id = request.account_id,
-                          .location = request.standby,
-                          .retired_copy_ids = request.retired_copy_ids},
-                         is_cancelled));
+    TDB_ASSIGN(const CopyCondition condition, run_check(context,
+                                                        {.account_id = request.account_id,
+                                                         .location = request.standby,
+                                                         .requires_history = true},
+                                                        is_cancelled));
     if (condition == CopyCondition::kNeedsHistory) {
       return condition;
     }
@@ -39,9 +37,7 @@ Result<CopyCondition> run_check(ReplicationContext& context, const CopyCheck::Re
   wire::CopyCheck message;
   message.set_account_id(to_number(request.account_id));
   message.set_copy_id(to_number(request.location->copy_id));
-  for (const CopyId id : request.retired_copy_ids) {
-    message.add_retired_copy_ids(to_number(id));
-  }
+  message.set_requires_history(request.requires_history);
   if (request.max_age) {
     message.set_max_age_ns(request.max_age->count());
   }
@@ -80,9 +76,10 @@ Result<void> CopyCheckService::serve_check(net::RpcStream& stream) {
                       context_.identity.name, request.copy_id());
   }
   wire::CopyCondition reply;
-  for (const std::uint64_t id : request.retired_copy_ids()) {
-    TDB_ASSIGN(const bool is_needed, context_.history_fetcher.needs_source(*copy, CopyId{id}));
-    if (is_needed) {
+  // No weaker condition is safe: a source that lacks a file now may be about to receive it.
+  if (request.requires_history()) {
+    TDB_ASSIGN(const std::string history_sources, copy->read_history_sources());
+    if (!history_sources.empty()) {
       reply.set_needs_history(true);
       return send_message(stream, reply);
     }

@@ -26,7 +26,7 @@ class CopyCheckService {
 enum class CopyCondition : std::uint8_t {
   kIntact,
   kLogDamaged,
-  kNeedsHistory,  // From one of CopyCheck::Request::retired_copy_ids.
+  kNeedsHistory,  // Not all change logs have arrived. Only with `requires_history`.
 };
 
 // One check, which runs in the background. The destructor cancels it and never suspends.
@@ -40,8 +40,8 @@ class CopyCheck {
     std::optional<Duration> max_age;
     // If set, this local copy is verified first. The check fails with kCancelled if it is intact.
     std::shared_ptr<txn::Account> damaged_copy;
-    // The copies to be deleted. `standby` is asked too whether it needs their history.
-    std::vector<CopyId> retired_copy_ids;
+    // Whether the copy must have all its history. `standby` then must too.
+    bool requires_history = false;
     std::optional<CopyLocation> standby;
   };
 

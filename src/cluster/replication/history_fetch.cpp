@@ -63,13 +63,12 @@ void HistoryFetch::run() {
 
 HistoryStatus HistoryFetch::wait_for_status(TimePoint deadline) {
   pass_ended_.wait_until(deadline);
-  const std::lock_guard guard(mutex_);
-  return status_;
+  return get_status();
 }
 
-bool HistoryFetch::has_exhausted_source(CopyId id) const {
+HistoryStatus HistoryFetch::get_status() const {
   const std::lock_guard guard(mutex_);
-  return unanswered_copy_ids_ && !unanswered_copy_ids_->contains(id);
+  return status_;
 }
 
 Result<bool> HistoryFetch::run_pass(bool is_first) {
@@ -90,7 +89,7 @@ Result<bool> HistoryFetch::run_pass(bool is_first) {
   if (is_first) {
     wait_for_switch(missing_files);
   } else {
-    add_current_members(pass.sources);
+    add_current_members(pass);
   }
 
   const TimePoint start_time = context_.runtime.now();
@@ -109,23 +108,24 @@ Result<bool> HistoryFetch::run_pass(bool is_first) {
     // The server may have restarted at another address.
     std::ignore = context_.addresses.refresh_address(server, context_.directory.make_deadline());
   }
-  const std::lock_guard guard(mutex_);
-  unanswered_copy_ids_ = pass.unanswered_copy_ids;
   TDB_TRY(pass.result);
   return false;
 }
 
 // An owner and its standby have one history. Any other copy's may differ, after a forced recovery.
-void HistoryFetch::add_current_members(std::vector<CopyLocation>& sources) {
+void HistoryFetch::add_current_members(Pass& pass) {
   const txn::CopyKey key = copy_->get_key();
   const auto result = context_.directory.read_account(get_account_name(*copy_), key.account);
   if (!result.ok() || !*result || !(*result)->standby) {
     return;
   }
   std::vector<CopyLocation> members{(*result)->owner, *(*result)->standby};
-  if (std::erase(members, CopyLocation{context_.identity.name, key.copy}) > 0 &&
-      std::ranges::count(sources, members.front()) == 0) {
-    sources.push_back(members.front());
+  if (std::erase(members, CopyLocation{context_.identity.name, key.copy}) == 0) {
+    return;
+  }
+  pass.owner = (*result)->owner;
+  if (std::ranges::count(pass.sources, members.front()) == 0) {
+    pass.sources.push_back(members.front());
   }
 }
 
@@ -170,6 +170,7 @@ Result<void> HistoryFetch::fetch_file(Pass& pass, const HistoryFile& file) {
   const CopyLocation* damaged_source = nullptr;
   std::optional<Error> retention_error;
   bool have_all_answered = true;
+  bool has_owner_removed_file = false;  // As by `log discard`, which a standby follows.
   std::string causes;
   for (const CopyLocation& source : pass.sources) {
     const Result<void> result = fetch_from_source(pass, file, source, /*tolerates_damage=*/false);
@@ -181,10 +182,10 @@ Result<void> HistoryFetch::fetch_file(Pass& pass, const HistoryFile& file) {
       damaged_source = &source;
     } else if (result.has_error(ErrorCode::kNotFound)) {
       retention_error = result.error();
+      has_owner_removed_file |= source == pass.owner;
     } else if (!result.has_error(ErrorCode::kFailedPrecondition)) {
       have_all_answered = false;
       const std::lock_guard guard(mutex_);
-      pass.unanswered_copy_ids.insert(source.copy_id);
       if (result.has_error(ErrorCode::kUnavailable) || result.has_error(ErrorCode::kTimeout)) {
         pass.unreachable_servers.emplace(source.server, result.error());
       }
@@ -195,9 +196,7 @@ Result<void> HistoryFetch::fetch_file(Pass& pass, const HistoryFile& file) {
     if (fetch_from_source(pass, file, *damaged_source, /*tolerates_damage=*/true).ok()) {
       return {};
     }
-    const std::lock_guard guard(mutex_);
-    pass.unanswered_copy_ids.insert(damaged_source->copy_id);
-  } else if (have_all_answered && retention_error) {
+  } else if ((have_all_answered || has_owner_removed_file) && retention_error) {
     TDB_PROBE("cluster.missing_history_expired");
     pass.backfill->expire_file(file);
     return *retention_error;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "cluster/replication/context.h"
 #include "cluster/status.h"
@@ -23,25 +22,24 @@ class HistoryFetch {
 
   // Returns when the history is complete, the copy has been deleted or `stopped` is set.
   void run();
+  HistoryStatus get_status() const;
   // Returns early once a pass over the files has ended.
   HistoryStatus wait_for_status(TimePoint deadline);
-  // Whether the last pass has shown that the copy `id` is of no use for the files still missing.
-  bool has_exhausted_source(CopyId id) const;
 
  private:
   struct Pass {
     std::vector<CopyLocation> sources;
+    std::optional<CopyLocation> owner;  // If this copy is the owner or the standby.
     std::unique_ptr<txn::HistoryBackfill> backfill;
     std::unique_ptr<txn::DiskReservation> reservation;
     // Guarded by `mutex_`.
     std::map<std::string, Error> unreachable_servers;
-    std::set<CopyId> unanswered_copy_ids;
     Result<void> result;
   };
 
   // Returns whether the history is complete.
   Result<bool> run_pass(bool is_first);
-  void add_current_members(std::vector<CopyLocation>& sources);
+  void add_current_members(Pass& pass);
   void wait_for_switch(const changelog::MissingFiles& missing_files);
   void fetch_files(Pass& pass);
   Result<void> fetch_file(Pass& pass, const changelog::HistoryFile& file);
@@ -56,7 +54,6 @@ class HistoryFetch {
 
   mutable Mutex mutex_;  // Guards the members below.
   HistoryStatus status_;
-  std::optional<std::set<CopyId>> unanswered_copy_ids_;  // In the last whole pass.
 };
 
 }  // namespace tenantdb::cluster

@@ -19,18 +19,15 @@ HistoryFetcher::HistoryFetcher(ReplicationContext& context)
 }
 
 void HistoryFetcher::start() {
-  context_.tasks.spawn(
-      "resume history",
-      [this] {
-        for (const std::shared_ptr<txn::Account>& copy : context_.store.list_copies()) {
-          // A fetch repeats a read that has failed.
-          if (const Result<std::string> sources = copy->read_history_sources();
-              (!sources.ok() || !sources->empty()) && !copy->is_awaiting_snapshot()) {
-            start_fetch(copy);
-          }
-        }
-      },
-      Placement::kBulkLoop);
+  context_.runtime.run_blocking([this] {
+    for (const std::shared_ptr<txn::Account>& copy : context_.store.list_copies()) {
+      // A fetch repeats a read that has failed.
+      if (const Result<std::string> sources = copy->read_history_sources();
+          (!sources.ok() || !sources->empty()) && !copy->is_awaiting_snapshot()) {
+        start_fetch(copy);
+      }
+    }
+  });
 }
 
 void HistoryFetcher::start_fetch(const std::shared_ptr<txn::Account>& copy) {
@@ -58,10 +55,9 @@ Result<HistoryStatus> HistoryFetcher::wait_for_history(txn::Account& copy, TimeP
   return HistoryStatus{.is_complete = sources.empty()};
 }
 
-Result<bool> HistoryFetcher::needs_source(txn::Account& copy, CopyId source_id) {
-  TDB_ASSIGN(const std::string sources, copy.read_history_sources());
-  const std::shared_ptr<HistoryFetch> fetch = find_fetch(copy.get_key());
-  return !sources.empty() && !(fetch && fetch->has_exhausted_source(source_id));
+bool HistoryFetcher::is_fetching(txn::CopyKey key) {
+  const std::shared_ptr<HistoryFetch> fetch = find_fetch(key);
+  return fetch && !fetch->get_status().is_complete;
 }
 
 std::shared_ptr<HistoryFetch> HistoryFetcher::find_fetch(txn::CopyKey key) {

@@ -15,7 +15,7 @@ class HistoryFetcher {
   // Registers the RPC handler.
   explicit HistoryFetcher(ReplicationContext& context);
 
-  // Resumes the fetches of the previous process.
+  // Resumes the fetches of the previous process. Suspends.
   void start();
   void stop() { stopped_.set(); }
   // Does nothing if the copy has a fetch.
@@ -23,8 +23,7 @@ class HistoryFetcher {
 
   // Returns at `deadline`, or earlier if the history is complete or cannot be fetched now.
   Result<HistoryStatus> wait_for_history(txn::Account& copy, TimePoint deadline);
-  // Whether the account's copy `source_id` may hold history that `copy` lacks.
-  Result<bool> needs_source(txn::Account& copy, CopyId source_id);
+  bool is_fetching(txn::CopyKey key);
 
  private:
   std::shared_ptr<HistoryFetch> find_fetch(txn::CopyKey key);

@@ -86,10 +86,8 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
     CopyCheck::Request request{.account_id = record.id,
                                .location = record.owner,
                                .max_age = max_age,
+                               .requires_history = true,
                                .standby = record.standby};
-    for (const std::shared_ptr<txn::Account>& copy : copies_) {
-      request.retired_copy_ids.push_back(copy->get_key().copy);
-    }
     check_.emplace(context_, std::move(request), actor.make_waker());
     check_epoch_ = record.epoch;
   }
@@ -102,7 +100,7 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
                                       : is_history_needed_.value_or(false);
   if (condition.ok() && (*is_history_needed_ || !had_enough_copies_)) {
     TDB_PROBE("cluster.retired_copy_supplies_history");
-    description_ = "kept until its change logs have been copied";
+    description_ = "kept until the owner and the standby have all change logs";
     return check_time_ = context_.runtime.now() + kHistoryCheckInterval;
   }
   const Result<void> result =

@@ -114,12 +114,26 @@ TEST(HistoryFetchTest, AccountMovesOnWhileItsHistoryIsUnreachable) {
     EXPECT_TRUE(read_history(cluster, "s1").has_error(ErrorCode::kUnavailable));
     EXPECT_EQ(cluster.move_account("shop", "s2")->phase, cluster::MovePhase::kCompleted);
     EXPECT_TRUE(cluster.insert_key("shop", "later").ok());
-    EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_stored_copies("s1") == 0; }));
+    cluster.root.sleep_for(20s);
+    EXPECT_EQ(cluster.count_stored_copies("s1"), 1);
 
     cluster.get_machine("s0").start();
     cluster.root.sleep_for(20s);
     EXPECT_EQ(cluster.count_stored_copies("s0"), 0);
+    EXPECT_EQ(cluster.count_stored_copies("s1"), 0);
     EXPECT_GT(read_history(cluster, "s2").value(), kAccountBytes);
+  });
+}
+
+TEST(HistoryFetchTest, AccountWithoutItsStandbySendsTheHistoryBeforeTheSwitch) {
+  ScriptedCluster::run(make_slow_scenario(3, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", kAccountBytes);
+    const std::string destination = find_unused_server(cluster);
+    cluster.get_machine(cluster.get_record("shop").standby->server).cut_power(std::nullopt);
+    ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_record("shop").standby; }));
+    cluster.move_account("shop", destination).value();
+    cluster.get_machine("s0").cut_power(std::nullopt);
+    EXPECT_GT(read_history(cluster, destination).value(), kAccountBytes);
   });
 }
 
