@@ -13,7 +13,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} do not serve"}
       - alert: TenantdbAccountsWithoutStandby
-        expr: tenantdb_accounts_degraded{problem="no_standby"} > 0
+        expr: tenantdb_accounts_degraded{problem=~"no_standby|missing_history"} > 0
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} accounts on {{ $labels.instance }} have one copy"}

@@ -518,8 +518,8 @@ std::vector<CopyStatus> Node::list_copies() const {
   for (const auto& controller : implementation_->controllers.list_controllers()) {
     CopyStatus& copy = copies.emplace_back(controller->get_state().status);
     const std::optional<CopyId> id = find_copy_id(copy.record, implementation_->identity.name);
-    if (id && copy.detail.empty() &&
-        implementation_->history_fetcher.is_fetching({copy.record.id, *id})) {
+    copy.lacks_history = id && implementation_->history_fetcher.is_fetching({copy.record.id, *id});
+    if (copy.lacks_history && copy.detail.empty()) {
       copy.detail = "fetching its change logs";
     }
   }

@@ -72,7 +72,8 @@ struct CopyStatus {
   AccountRecord record;  // As this server last saw it.
   CopyRole role = CopyRole::kRetired;
   bool serving = false;
-  bool is_damaged = false;        // It has tolerated damage, which `detail` describes.
+  bool is_damaged = false;  // It has tolerated damage, which `detail` describes.
+  bool lacks_history = false;
   bool supplies_history = false;  // Another copy may still need a retired copy's change logs.
   // Why an owner does not serve or lacks a standby, or why a replica is not current. Else empty.
   std::string detail;

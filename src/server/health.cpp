@@ -3,6 +3,8 @@
 namespace tenantdb::server {
 namespace {
 
+constexpr std::string_view kMissingHistoryProblem = "missing_history";
+
 std::string_view find_problem(const cluster::CopyStatus& owner, int expected_copy_count) {
   if (owner.record.needs_recovery) {
     return "needs_recovery";
@@ -13,7 +15,10 @@ std::string_view find_problem(const cluster::CopyStatus& owner, int expected_cop
   if (owner.is_damaged) {
     return "damaged";
   }
-  return expected_copy_count > 1 && !owner.record.standby ? "no_standby" : "";
+  if (expected_copy_count > 1 && !owner.record.standby) {
+    return "no_standby";
+  }
+  return owner.lacks_history ? kMissingHistoryProblem : "";
 }
 
 }  // namespace
@@ -25,6 +30,9 @@ CopySummary summarize_copies(const std::vector<cluster::CopyStatus>& copies,
     summary.standby_count += copy.role == cluster::CopyRole::kStandby;
     summary.candidate_count += copy.role == cluster::CopyRole::kCandidate;
     summary.retired_count += copy.role == cluster::CopyRole::kRetired;
+    if (copy.role == cluster::CopyRole::kStandby && copy.lacks_history) {
+      summary.degraded_accounts.push_back({copy.record.name, kMissingHistoryProblem, copy.detail});
+    }
     if (copy.role != cluster::CopyRole::kOwner) {
       continue;
     }

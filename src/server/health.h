@@ -9,10 +9,11 @@
 
 namespace tenantdb::server {
 
-// An account that this server owns, and that does not serve or lacks a copy.
+// An account that this server owns, and that does not serve or lacks a copy; or one whose standby
+// on this server lacks history.
 struct DegradedAccount {
   std::string name;
-  std::string_view problem;  // "needs_recovery", "not_serving" or "no_standby".
+  std::string_view problem;  // docs/cli.md lists the values.
   std::string detail;
 };
 

@@ -203,7 +203,8 @@ std::string format_cluster_metrics(const CopySummary& copies,
                                     {"retired", copies.retired_count}}) {
     metrics.add_gauge("tenantdb_copies", "Account copies on this server.", count, {{"role", role}});
   }
-  for (const char* problem : {"needs_recovery", "not_serving", "damaged", "no_standby"}) {
+  for (const char* problem :
+       {"needs_recovery", "not_serving", "damaged", "no_standby", "missing_history"}) {
     metrics.add_gauge(
         "tenantdb_accounts_degraded",
         "Owned accounts that do not serve, are damaged or lack a copy.",

@@ -19,6 +19,10 @@ def create_large_account(cluster):
     return account
 
 
+def list_problems(cluster):
+    return [account["problem"] for account in cluster.run_json("status")["degraded_accounts"]]
+
+
 def test_move_switches_after_the_tables_and_returns_after_the_history(make_cluster):
     cluster = make_cluster(server_count=2, copies=1)
     account = create_large_account(cluster)
@@ -49,6 +53,7 @@ def test_move_reports_history_that_a_lost_source_still_holds(make_cluster):
     assert move.result()["state"] == "completed" and not move.result()["is_history_complete"]
     assert "has not arrived" in move.result()["detail"]
     assert account.execute("SELECT COUNT(*) FROM shop.files") == [(ROW_COUNT,)]
+    assert list_problems(cluster) == ["missing_history"]
     cluster.servers[0].start()
-    wait_until(lambda: "fetched the history" in cluster.servers[1].read_log())
+    wait_until(lambda: not list_problems(cluster))
     account.verify()

@@ -145,7 +145,8 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   }
   const auto failed_count =
       std::ranges::count_if(degraded_accounts, [](const json::value& account) {
-        return account.at("problem") != "no_standby" && account.at("problem") != "damaged";
+        return account.at("problem") != "no_standby" && account.at("problem") != "damaged" &&
+               account.at("problem") != "missing_history";
       });
   if (options.checks_accounts && failed_count > 0) {
     return make_error(ErrorCode::kUnavailable, "accounts do not serve: count={}", failed_count);
