@@ -76,6 +76,12 @@ On 8-CPU machines, at a fifth of the standard size, where the CPUs are the limit
 A later run under a profiler took 5.5 s and stalled 215 ms. `syncfs` would share more syncs, but it also writes the dirty
 pages of every other program on the file system.
 
+## Imports
+
+`bench/run bulk-load` tried a limit of 64 or 256 windows a second in place of `limits.large_commit_rate`. With two CPUs for each
+server, the import reached only 17-20 MB/s under every limit, and the neighbours' p99 was 7.0 and 12.1 ms against 7.7. That
+shows no gain, so the fixed limit stays. An import's flushes, fragments and compactions are scheduled like any others.
+
 ## Separate machines
 
 Three servers and the clients on four machines with 8 CPUs, at a fifth of the standard rates, four moves each. A tunnel in user

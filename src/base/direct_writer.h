@@ -4,11 +4,10 @@
 
 namespace tenantdb {
 
-// Appends to a file that was opened with OpenOptions::direct. All functions block.
+// Fills an empty file that was opened with OpenOptions::direct. All functions block.
 class DirectWriter {
  public:
-  // `offset` is a multiple of kBlockBytes.
-  explicit DirectWriter(File& file, std::uint64_t offset = 0) : file_(file), offset_(offset) {}
+  explicit DirectWriter(File& file) : file_(file) {}
 
   Result<void> append(std::string_view data);
   // Writes what is buffered. Unless that ends at a block boundary, it becomes the end of the file.
@@ -18,7 +17,7 @@ class DirectWriter {
   static constexpr std::size_t kBufferBytes = std::size_t{256} << 10;
 
   File& file_;
-  std::uint64_t offset_;
+  std::uint64_t offset_ = 0;
   BlockBuffer buffer_{kBufferBytes};
   std::size_t buffered_bytes_ = 0;
 };

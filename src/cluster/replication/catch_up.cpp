@@ -1,5 +1,6 @@
 #include "cluster/replication/catch_up.h"
 
+#include <absl/cleanup/cleanup.h>
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/directory/copy_label.h"
@@ -164,6 +165,11 @@ Result<void> CatchUp::finish_transfer() {
   if (warms_replica) {
     account_.start_recording_reads();
   }
+  const absl::Cleanup stop_recording = [&] {
+    if (warms_replica) {
+      account_.stop_recording_reads();
+    }
+  };
   Result<void> file_result;
   Result<bool> tail_result = false;
   Event files_done;
