@@ -133,7 +133,7 @@ class TransactionManager {
 
   // Serializes the next part of the open transactions, or of their changes since earlier exports,
   // without stopping any. The destination must import each export since the one with `is_first`.
-  // While exports are incomplete, large transactions are slowed to half their rate. Suspends.
+  // While exports are incomplete, large transactions are slowed. Suspends.
   virtual AdvanceExport export_ahead(bool is_first) = 0;
   // Frees what the exports keep for later ones. Call it when a move has ended.
   virtual void end_export() = 0;

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kExportTimeout = 1s;
 constexpr Duration kMaxDelay = 1s;
+// A write may be sent twice, in its memtable and then in its run, so a backlog shrinks only
+// above 2.
+constexpr std::uint64_t kSentBytesPerWrittenByte = 4;
 constexpr std::int64_t kMaxCreditBytes = std::int64_t{1} << 20;
 
 }  // namespace
@@ -18,7 +21,8 @@ void ExportThrottle::record_export(std::uint64_t byte_count) {
   const std::lock_guard guard(mutex_);
   end_time_ = runtime_.now() + kExportTimeout;
   credit_bytes_ =
-      std::min(kMaxCreditBytes, credit_bytes_ + static_cast<std::int64_t>(byte_count / 2));
+      std::min(kMaxCreditBytes,
+               credit_bytes_ + static_cast<std::int64_t>(byte_count / kSentBytesPerWrittenByte));
   changed_.notify_all();
 }
 

@@ -7,8 +7,8 @@
 
 namespace tenantdb::txn {
 
-// While a move has a backlog of open transactions to send, limits the large ones to half the rate
-// at which it sends, so that the backlog shrinks. Thread-safe.
+// While a move has a backlog of open transactions to send, limits the large ones to a quarter of
+// the rate at which it sends, so that the backlog shrinks. Thread-safe.
 class ExportThrottle {
  public:
   explicit ExportThrottle(Runtime& runtime) : runtime_(runtime) {}
