@@ -177,6 +177,7 @@ def measure_load(
         arguments.samples.write_text(json.dumps({
             "start_time": start_time, "moves": movers.completed, "visit_ms": visitors.latencies_ms,
             "commit_ms": clients["latency_ms"], "timeline_ms": clients["timeline_ms"],
+            "no_move_stall_ms": movers.control_stalls_ms,
         }))
 
     visitors.check_rows()
@@ -196,6 +197,7 @@ def measure_load(
         "moves_per_hour": round(3600 * move_count / duration),
         "move_failures": collections.Counter(movers.failures),
         "stall_ms": summarize_values([move["stall_ms"] for move in movers.completed]),
+        "no_move_stall_ms": summarize_values(movers.control_stalls_ms),
         "write_pause_ms": summarize_values([move["write_pause_ms"] for move in movers.completed]),
         "move_duration_ms": summarize_values([move["duration_ms"] for move in movers.completed]),
         "failover_count": sum(list_increases(before, after, "tenantdb_failovers_total")),

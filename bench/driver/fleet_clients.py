@@ -19,6 +19,9 @@ MOVE_TIMEOUT_MS = 20_000
 # Sessions resume and the old copy is retired after the move has reported its end.
 MOVE_TAIL_SECONDS = 0.1
 WRITE_INTERVAL_SECONDS = 0.01
+CONTROL_ACCOUNT_SHARE = 10  # One in this many accounts never moves.
+CONTROL_THREAD_COUNT = 4
+DEFAULT_WINDOW_SECONDS = 0.25
 ZIPF_EXPONENT = 0.99
 VISITOR_COUNT = 8
 
@@ -70,7 +73,10 @@ class RepeatingThreads:
 
 
 class Movers(RepeatingThreads):
-    """Each thread moves accounts of its own to random servers, and writes to them meanwhile."""
+    """Each thread moves accounts of its own to random servers, and writes to them meanwhile.
+
+    Control threads write in the same way, for windows of the same length, to accounts that stay.
+    """
 
     def __init__(
         self, api: AdminApi, admin_addresses: dict[str, str], owners: dict[str, str],
@@ -84,12 +90,20 @@ class Movers(RepeatingThreads):
         self._sql_addresses = sql_addresses
         self.completed: list[Any] = []  # Each move's final status, and its stall_ms.
         self.failures: list[str] = []
+        self.control_stalls_ms: list[float] = []
+        names = list(sql_addresses)
+        control_names = names[CONTROL_ACCOUNT_SHARE - 1::CONTROL_ACCOUNT_SHARE]
+        del names[CONTROL_ACCOUNT_SHARE - 1::CONTROL_ACCOUNT_SHARE]
         for index in range(count):
-            self._start_thread(self._measure_move, list(sql_addresses)[index::count])
+            self._start_thread(self._measure_move, names[index::count])
+        for index in range(min(CONTROL_THREAD_COUNT, len(control_names))):
+            self._start_thread(self._measure_control, control_names[index::CONTROL_THREAD_COUNT])
 
-    def _measure_move(self, names: list[str]) -> None:
-        name = random.choice(names)
-        with connect_to_account(self._sql_addresses[name], name) as connection:
+    def _measure_stall(
+        self, address: str, name: str, action: Callable[[], Any]
+    ) -> tuple["Future[Any]", float]:
+        """Returns the finished `action`, and the longest wait of a write while it ran."""
+        with connect_to_account(address, name) as connection:
             execute_script(
                 connection,
                 "CREATE DATABASE IF NOT EXISTS probe; USE probe;"
@@ -98,16 +112,33 @@ class Movers(RepeatingThreads):
             )
             waits: list[float] = []
             with ThreadPoolExecutor(1) as executor:
-                move = executor.submit(self._move_account, name)
-                while not waits or not move.done():
+                future = executor.submit(action)
+                while not waits or not future.done():
                     waits.append(measure_milliseconds(
                         lambda: query_rows(connection, "UPDATE counter SET value = value + 1")
                     ))
                     time.sleep(max(0, WRITE_INTERVAL_SECONDS - waits[-1] / 1000))
             value = query_value(connection, "SELECT value FROM counter")
             assert value == len(waits), f"account={name} {value=} acknowledged={len(waits)}"
+        return future, max(waits)
+
+    def _measure_control(self, names: list[str]) -> None:
+        seconds = DEFAULT_WINDOW_SECONDS
+        if self.completed:
+            seconds = random.choice(self.completed)["duration_ms"] / 1000 + MOVE_TAIL_SECONDS
+        # A moving account, too, is mostly reached through another server.
+        address = random.choice(list(self._sql_addresses.values()))
+        self.control_stalls_ms.append(
+            self._measure_stall(address, random.choice(names), lambda: time.sleep(seconds))[1]
+        )
+
+    def _measure_move(self, names: list[str]) -> None:
+        name = random.choice(names)
+        move, stall_ms = self._measure_stall(
+            self._sql_addresses[name], name, lambda: self._move_account(name)
+        )
         try:
-            self.completed.append(move.result() | {"stall_ms": max(waits), "end_time": time.time()})
+            self.completed.append(move.result() | {"stall_ms": stall_ms, "end_time": time.time()})
         except AdminError as error:
             self.failures.append(re.sub(r"=\S+", "=*", str(error)))
             with suppress(CommandError):  # The next failure asks again.
