@@ -12,8 +12,14 @@ namespace {
 
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kMaxProbeInterval = 1s;
-// One lost packet delays a handshake beyond the probe's timeout.
+// One lost packet delays a handshake beyond the probe's timeout, so a probe opens several
+// connections.
 constexpr std::size_t kMaxProbeConnectionCount = 5;
+constexpr Duration kProbeConnectionInterval = 30ms;
+// A handshake takes milliseconds of CPU time at both ends, which delays heartbeats and so causes
+// further probes. These bound all probes of a process.
+constexpr Duration kMeanHandshakeInterval = 100ms;
+constexpr int kMaxHandshakeBurst = 20;
 // Probes end this long after the last query.
 constexpr Duration kQueryTimeout = 300ms;
 
@@ -102,12 +108,13 @@ void FailureDetector::run_probes(const std::string& server, Peer& peer) {
     const TimePoint start_time = runtime.now();
     const TimePoint contact_time = peer.contact_time;
     const TimePoint suspicion_time = contact_time + options.get_suspicion_timeout();
-    if (!std::exchange(peer.is_probe_requested, false) && start_time < suspicion_time) {
+    const bool is_requested = std::exchange(peer.is_probe_requested, false);
+    if (!is_requested && start_time < suspicion_time) {
       wait_for_request(suspicion_time);
       continue;
     }
     lock.unlock();
-    const Verdict verdict = probe_peer(server, contact_time);
+    const Verdict verdict = probe_peer(server, contact_time, is_requested);
     if (verdict == Verdict::kAnswered) {
       record_contact(server);
     }
@@ -137,8 +144,25 @@ void FailureDetector::run_probes(const std::string& server, Peer& peer) {
   peer.verdict = Verdict::kUnknown;
 }
 
+bool FailureDetector::has_contact_since(const std::string& server, TimePoint time) {
+  const std::lock_guard guard(lock_);
+  return get_peer(server).contact_time > time;
+}
+
+net::Lane FailureDetector::choose_probe_lane() {
+  const TimePoint now = context_.runtime.now();
+  const std::lock_guard guard(lock_);
+  if (handshake_time_ > now + kMaxHandshakeBurst * kMeanHandshakeInterval) {
+    TDB_PROBE("cluster.probe_without_handshake");
+    return net::Lane::kControl;
+  }
+  handshake_time_ = std::max(handshake_time_, now) + kMeanHandshakeInterval;
+  TDB_PROBE("cluster.probe_with_handshake");
+  return net::Lane::kProbe;
+}
+
 FailureDetector::Verdict FailureDetector::probe_peer(const std::string& server,
-                                                     TimePoint contact_time) {
+                                                     TimePoint contact_time, bool is_requested) {
   Runtime& runtime = context_.runtime;
   const ClusterOptions& options = context_.options;
   if (!context_.directory.read_entry(make_server_key(context_.identity.name)).ok()) {
@@ -151,12 +175,17 @@ FailureDetector::Verdict FailureDetector::probe_peer(const std::string& server,
     return Verdict::kRefused;
   }
   std::vector<std::unique_ptr<net::RpcStream>> streams;
+  TimePoint connection_time = runtime.now();
   // The timeout is counted in short waits, so that a pause of this process uses up only one.
   const Duration silence = std::min(runtime.now() - contact_time, options.get_suspicion_timeout());
   for (Duration remaining = options.standby_timeout - silence; remaining > Duration::zero();) {
     const TimePoint wait_time = runtime.now();
-    if (streams.size() < kMaxProbeConnectionCount) {
-      streams.push_back(context_.rpc.open_stream(*address, net::Lane::kProbe, kProbeMethod));
+    if (has_contact_since(server, contact_time) && !is_requested) {
+      return Verdict::kUnknown;
+    }
+    if (streams.size() < kMaxProbeConnectionCount && wait_time >= connection_time) {
+      connection_time = wait_time + kProbeConnectionInterval;
+      streams.push_back(context_.rpc.open_stream(*address, choose_probe_lane(), kProbeMethod));
       std::ignore = streams.back()->send(server);  // The same error ends receive().
     }
     for (const auto& stream : streams) {

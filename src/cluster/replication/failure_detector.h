@@ -58,7 +58,11 @@ class FailureDetector {
 
   Peer& get_peer(const std::string& server) TDB_REQUIRES(lock_);
   void run_probes(const std::string& server, Peer& peer);
-  Verdict probe_peer(const std::string& server, TimePoint contact_time);
+  // A heartbeat ends the probe, unless record_disconnection() has requested it.
+  Verdict probe_peer(const std::string& server, TimePoint contact_time, bool is_requested);
+  bool has_contact_since(const std::string& server, TimePoint time);
+  // A new connection while the budget for handshakes lasts, and then the existing one.
+  net::Lane choose_probe_lane();
 
   ReplicationContext& context_;
   const Listener listener_;
@@ -66,6 +70,7 @@ class FailureDetector {
   Event stopped_;
   SpinLock lock_;
   ConditionVariable probe_requested_;
+  TimePoint handshake_time_ TDB_GUARDED_BY(lock_);           // The budget is used up until then.
   std::map<std::string, Peer> peers_ TDB_GUARDED_BY(lock_);  // Entries are never removed.
 };
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/probe.h"
 #include "simulator/tests/scripted_cluster.h"
 
 namespace tenantdb::simulator {
@@ -105,6 +106,30 @@ TEST(DetectionTest, FaultsThatNoServerCausesChangeNoPlacement) {
     cluster.fabric.unblock_all_links();
     expect_unchanged("an outage of the whole network");
     EXPECT_EQ(writer.get_error_count(), 0);
+  });
+}
+
+TEST(DetectionTest, LateHeartbeatsOfManyPeersCauseABoundedRateOfHandshakes) {
+  constexpr int kServerCount = 8;
+  constexpr int kAccountCount = 80;
+  ScriptedCluster::run(make_scripted_scenario(kServerCount, 2), [](ScriptedCluster& cluster) {
+    for (int index = 0; index < kAccountCount; ++index) {
+      cluster.create_account(fmt::format("a{}", index), fmt::format("s{}", index % kServerCount));
+    }
+    auto initial_counts = get_probe_counts();
+    const auto count_new = [&](const char* name) {
+      return get_probe_counts()[name] - initial_counts[name];
+    };
+    for (const TimePoint end_time = cluster.root.now() + 10s; cluster.root.now() < end_time;) {
+      for (Machine& machine : cluster.machines) {
+        machine.pause(170ms);
+        cluster.root.sleep_for(50ms);
+      }
+    }
+    // Each server may use a burst of 20, and 10 a second.
+    EXPECT_LE(count_new("cluster.probe_with_handshake"), kServerCount * 125);
+    EXPECT_GT(count_new("cluster.probe_without_handshake"), 0);
+    EXPECT_EQ(count_new("cluster.peer_lost"), 0);
   });
 }
 
