@@ -80,3 +80,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} uses over 80% of its file descriptors"}
+      - alert: TenantdbCertificateExpiresSoon
+        expr: tenantdb_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.setting }} of {{ $labels.instance }} expires within 21 days"}

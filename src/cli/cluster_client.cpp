@@ -1,7 +1,6 @@
 #include "cli/cluster_client.h"
 
 #include "base/task_group.h"
-#include "cli/output.h"
 #include "cluster/directory/placement.h"
 #include "cluster/etcd/directory.h"
 #include "cluster/peer_protocol.h"
@@ -135,22 +134,6 @@ std::vector<Result<json::object>> ClusterClient::call_servers(
     results[index] = make_client(identity.name, identity.admin_address).call(request);
   });
   return results;
-}
-
-Result<json::array> ClusterClient::collect_from_fleet(std::string_view operation,
-                                                      std::string_view key) const {
-  TDB_ASSIGN(const auto servers, list_servers());
-  json::array elements;
-  for (Result<json::object>& result : call_servers(servers, {operation})) {
-    if (!result) {
-      print_diagnostic("tenantdb: warning: " + result.error().message);
-      continue;
-    }
-    for (json::value& element : result->at(key).as_array()) {
-      elements.push_back(std::move(element));
-    }
-  }
-  return elements;
 }
 
 }  // namespace tenantdb::cli

@@ -52,8 +52,6 @@ class ClusterClient {
   // Calls all `servers` in parallel, and returns their results in order.
   std::vector<Result<json::object>> call_servers(const std::vector<cluster::ServerRecord>& servers,
                                                  const AdminRequest& request) const;
-  // Concatenates the arrays `key` of every server's response, and warns about silent servers.
-  Result<json::array> collect_from_fleet(std::string_view operation, std::string_view key) const;
 
  private:
   Runtime& runtime_;

@@ -1,15 +1,80 @@
 #include "cli/command.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <map>
+#include <numeric>
+#include <set>
 
 #include "server/units.h"
 
 namespace tenantdb::cli {
 namespace {
 
-constexpr int kUsageExitCode = 2;
+constexpr std::size_t kMaxSuggestionDistance = 2;
+
+// The Levenshtein distance.
+std::size_t compute_edit_distance(std::string_view left, std::string_view right) {
+  std::vector<std::size_t> distances(right.size() + 1);
+  std::iota(distances.begin(), distances.end(), 0);
+  for (const char character : left) {
+    std::size_t diagonal = distances[0]++;
+    for (std::size_t index = 1; index <= right.size(); ++index) {
+      const std::size_t substitution = diagonal + (character == right[index - 1] ? 0 : 1);
+      diagonal = distances[index];
+      distances[index] = std::min({substitution, diagonal + 1, distances[index - 1] + 1});
+    }
+  }
+  return distances.back();
+}
+
+// Returns a clause that names the candidates nearest to `word`, or "" if none is near.
+std::string format_suggestion(const std::string& word, const std::vector<std::string>& candidates) {
+  std::map<std::size_t, std::set<std::string>> by_distance;
+  for (const std::string& candidate : candidates) {
+    by_distance[compute_edit_distance(absl::AsciiStrToLower(word), candidate)].insert(candidate);
+  }
+  if (by_distance.empty() || by_distance.begin()->first > kMaxSuggestionDistance) {
+    return "";
+  }
+  return fmt::format(" (did you mean \"{}\"?)", fmt::join(by_distance.begin()->second, "\" or \""));
+}
+
+// The subcommands and options that are valid after `app`.
+std::vector<std::string> list_words(const CLI::App& app) {
+  std::vector<std::string> words;
+  for (const CLI::App* subcommand : app.get_subcommands(nullptr)) {
+    words.push_back(subcommand->get_name());
+  }
+  for (const CLI::App* scope = &app; scope != nullptr; scope = scope->get_parent()) {
+    for (const CLI::Option* option : scope->get_options()) {
+      for (const std::string& name : option->get_lnames()) {
+        words.push_back("--" + name);
+      }
+    }
+  }
+  return words;
+}
+
+// CLI11 reports a mistyped word as the absence of the right one, so unparsed words come first.
+Error make_usage_error(const CLI::App& root, const CLI::ParseError& error) {
+  const CLI::App* command = &root;
+  std::string path = root.get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    path += " " + command->get_name();
+  }
+  std::string message = error.what();
+  if (const std::vector<std::string> unparsed = root.remaining(true); !unparsed.empty()) {
+    // The value of a mistyped option may be a password.
+    const std::string word = unparsed.front().substr(0, unparsed.front().find('='));
+    message = fmt::format("unexpected argument \"{}\"{}", word,
+                          format_suggestion(word, list_words(*command)));
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{}; see `{} --help`", message, path);
+}
 
 // CLI11 would read "010" as octal and "-1" as the largest unsigned value.
 std::string normalize_decimal(std::string& text) {
@@ -23,19 +88,10 @@ std::string normalize_decimal(std::string& text) {
 
 // Appends one `case` branch per command, keyed by its path, that lists the words valid after it.
 void append_completion_cases(const CLI::App& app, const std::string& path, std::string& cases) {
-  std::vector<std::string> words;
   for (const CLI::App* subcommand : app.get_subcommands(nullptr)) {
-    words.push_back(subcommand->get_name());
     append_completion_cases(*subcommand, path + "/" + subcommand->get_name(), cases);
   }
-  for (const CLI::App* scope = &app; scope != nullptr; scope = scope->get_parent()) {
-    for (const CLI::Option* option : scope->get_options()) {
-      for (const std::string& name : option->get_lnames()) {
-        words.push_back("--" + name);
-      }
-    }
-  }
-  cases += fmt::format("    {}) echo '{}' ;;\n", path, fmt::join(words, " "));
+  cases += fmt::format("    {}) echo '{}' ;;\n", path, fmt::join(list_words(app), " "));
 }
 
 }  // namespace
@@ -118,13 +174,17 @@ CommandLine::CommandLine(const std::string& description, const std::string& vers
 
 CommandLine::~CommandLine() = default;
 
-std::optional<int> CommandLine::parse_arguments(int argument_count, const char* const* arguments) {
+Result<bool> CommandLine::parse_arguments(int argument_count, const char* const* arguments) {
   try {
     app_->parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
-    return app_->exit(error) == 0 ? 0 : kUsageExitCode;
+    if (error.get_exit_code() != 0) {
+      return make_usage_error(*app_, error);
+    }
+    app_->exit(error);
+    return false;
   }
-  return std::nullopt;
+  return true;
 }
 
 std::string CommandLine::format_completion_script() const {

@@ -75,9 +75,9 @@ class CommandLine {
   ~CommandLine();
 
   Command get_root() { return {*app_, selected_action_}; }
-  // Returns an exit code if parsing itself ends the program: help, version or a usage error.
-  std::optional<int> parse_arguments(int argument_count, const char* const* arguments);
-  // Requires: parse_arguments() returned no exit code.
+  // Returns false if it has printed the help or the version instead of selecting an action.
+  Result<bool> parse_arguments(int argument_count, const char* const* arguments);
+  // Requires: parse_arguments() returned true.
   const Action& get_selected_action() const { return selected_action_; }
   // A bash completion script for the whole command tree.
   std::string format_completion_script() const;

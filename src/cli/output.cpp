@@ -59,6 +59,10 @@ void print_diagnostic(std::string_view text) {
   write_to_standard_error(escape_control_characters(text) + "\n");
 }
 
+void print_json_diagnostic(const std::string& serialized_json) {
+  write_to_standard_error(serialized_json + "\n");
+}
+
 std::string format_cell(const json::value& value, CellFormat format) {
   if (value.is_null() || value == "") {
     return "-";

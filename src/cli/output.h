@@ -15,6 +15,7 @@ void print_line(std::string_view text);
 // Prints trusted text as it is. Exits the program if standard output fails.
 void print_document(std::string_view text);
 void print_diagnostic(std::string_view text);
+void print_json_diagnostic(const std::string& serialized_json);
 
 enum class CellFormat : std::uint8_t { kText, kNumber, kByteCount, kMilliseconds };
 

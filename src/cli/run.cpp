@@ -1,5 +1,6 @@
 #include "cli/run.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <exception>
 
@@ -8,6 +9,13 @@
 
 namespace tenantdb::cli {
 namespace {
+
+constexpr int kUsageExitCode = 2;
+
+void print_error(const Error& error, bool prints_json) {
+  prints_json ? print_json_diagnostic(server::encode_error(error))
+              : print_diagnostic("tenantdb: " + error.message);
+}
 
 Result<void> run_action(const Action& action, Context& context) {
   try {
@@ -47,12 +55,19 @@ int run_command_line(int argument_count, const char* const* arguments) {
         return Result<void>();
       });
 
-  if (const auto exit_code = command_line.parse_arguments(argument_count, arguments)) {
-    return *exit_code;
+  const Result<bool> has_action = command_line.parse_arguments(argument_count, arguments);
+  if (!has_action.ok()) {
+    // A failed parse may not have set `context.prints_json`.
+    print_error(has_action.error(),
+                std::count(arguments, arguments + argument_count, std::string_view("--json")) > 0);
+    return kUsageExitCode;
+  }
+  if (!*has_action) {
+    return EXIT_SUCCESS;
   }
   if (const Result<void> result = run_action(command_line.get_selected_action(), context);
       !result) {
-    print_diagnostic("tenantdb: " + result.error().message);
+    print_error(result.error(), context.prints_json);
     return EXIT_FAILURE;
   }
   return EXIT_SUCCESS;

@@ -66,6 +66,16 @@ std::string format_process_metrics(bool is_ready) {
   return metrics.format();
 }
 
+std::string format_certificate_metrics(const CertificateExpiries& expiries) {
+  MetricList metrics;
+  for (const auto& [setting, expiry] : expiries) {
+    metrics.add_gauge("tenantdb_certificate_expiry_timestamp_seconds",
+                      "When the first certificate expires, of those loaded from a setting's file.",
+                      expiry.time_since_epoch().count(), {{"setting", setting}});
+  }
+  return metrics.format();
+}
+
 std::string format_isolation_metrics(const ResourceStatistics& statistics) {
   const IterationStatistics iterations = get_iteration_statistics();
   MetricList metrics;

@@ -7,6 +7,7 @@
 #include "cluster/directory/checked_directory.h"
 #include "cluster/status.h"
 #include "mysql/statistics.h"
+#include "server/certificate_expiry.h"
 #include "server/health.h"
 #include "txn/store.h"
 
@@ -15,6 +16,7 @@
 namespace tenantdb::server {
 
 std::string format_process_metrics(bool is_ready);
+std::string format_certificate_metrics(const CertificateExpiries& expiries);
 std::string format_isolation_metrics(const ResourceStatistics& statistics);
 std::string format_sql_metrics(const mysql::ServerStatistics& statistics);
 std::string format_directory_metrics(const cluster::DirectoryHealth& health, bool is_available,

@@ -89,6 +89,7 @@ Result<void> Service::open() {
     gateway_router_ = cluster::make_gateway_router(runtime_, access_->get_directory(), *rpc_);
   }
   TDB_TRY(create_mysql_server());
+  TDB_ASSIGN(certificate_expiries_, read_certificate_expiries(configuration_));
   if (node_) {
     TDB_TRY(rpc_->listen(configuration_.rpc_endpoint.listen));
   }
@@ -272,6 +273,7 @@ std::string Service::format_metrics() const {
   std::string text = format_process_metrics(state_ == State::kReady) +
                      format_isolation_metrics(mysql_server_->get_governor().get_statistics()) +
                      format_sql_metrics(mysql_server_->get_statistics());
+  text += format_certificate_metrics(certificate_expiries_);
   text += format_directory_metrics(
       access_->get_directory().get_health(), describe_directory_problem().empty(),
       node_ ? node_->get_membership().get_inventory().list_unexplained_copies().size() : 0);

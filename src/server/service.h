@@ -7,6 +7,7 @@
 #include "base/system_runtime.h"
 #include "mysql/server.h"
 #include "server/admin/operations.h"
+#include "server/certificate_expiry.h"
 #include "server/configuration.h"
 #include "server/directory_monitor.h"
 #include "server/local_logins.h"
@@ -49,6 +50,7 @@ class Service {
   const Configuration configuration_;
   std::atomic<State> state_ = State::kStarting;
 
+  CertificateExpiries certificate_expiries_;
   std::unique_ptr<ClusterAccess> access_;
   std::unique_ptr<DirectoryMonitor> directory_monitor_;
   std::unique_ptr<txn::Store> store_;  // Null in a gateway.

@@ -55,6 +55,11 @@ def test_completion(line: str, expected: str) -> None:
 
 @pytest.mark.parametrize("arguments, exit_code, message", [
     ([], 2, "subcommand"),
+    (["stauts"], 2, 'did you mean "status"'),
+    (["acount", "list"], 2, 'did you mean "account"'),
+    (["account", "suspnd", "a"], 2, 'did you mean "suspend"'),
+    (["account", "create", "a", "--pasword=x"], 2, '"--pasword" (did you mean "--password"'),
+    (["account", "xylophone"], 2, '"xylophone"; see `tenantdb account --help`'),
     (["move", "a"], 2, "--to"),
     (["log", "show", "a/b", "--from", "-1"], 2, "--from"),
     (["log", "show", "a"], 1, "ACCOUNT/DATABASE"),
@@ -75,6 +80,10 @@ def test_errors_name_their_cause(
     result = cluster.run(*arguments, check=False)
     assert (result.returncode, result.stdout) == (exit_code, "")
     assert message in result.stderr
+    result = cluster.run(*arguments, "--json", check=False)
+    assert (result.returncode, result.stdout) == (exit_code, "")
+    error = json.loads(result.stderr)["error"]
+    assert message in error["message"].replace("\x1b", "\\x1b") and error["code"] != "internal"
 
 
 def test_cluster_comes_from_the_environment(
@@ -221,3 +230,12 @@ def test_list_of_names_on_standard_input_is_not_taken_as_a_password(cluster: Clu
     assert result.returncode != 0 and "more than one line" in result.stderr
     cluster.run("account", "create", "listed1", stdin="secret\r\n\r\n")
     Account(cluster, "listed1", "secret").connect().close()
+
+
+def test_list_of_moves_fails_if_a_server_is_silent(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=2)
+    cluster.get_server("s1").kill()
+    result = cluster.run("moves", "list", "--json", check=False)
+    assert (result.returncode, json.loads(result.stdout)) == (1, {"moves": []})
+    error = json.loads(result.stderr)["error"]
+    assert error["code"] == "unavailable" and "s1" in error["message"]

@@ -3,6 +3,8 @@
 import json
 import re
 import resource
+import ssl
+import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Callable, Optional
@@ -50,6 +52,16 @@ def test_metrics_name_no_account_and_cover_the_alerts(cluster: Cluster, account:
     alerts = (REPOSITORY / "packaging/alerts.yml").read_text()
     names = {name.partition("{")[0] for name in samples}
     assert set(re.findall(r"\b(?:tenantdb|process)_\w+", alerts)) <= names
+
+
+@pytest.mark.parametrize("setting", ["tls.authority", "tls.certificate"])
+def test_certificate_expiry_metric(cluster: Cluster, setting: str) -> None:
+    server = cluster.servers[0]
+    path = server.directory / server.get_setting(setting)
+    output = subprocess.check_output(["openssl", "x509", "-enddate", "-noout", "-in", path])
+    expected = ssl.cert_time_to_seconds(output.decode().strip().removeprefix("notAfter="))
+    name = f'tenantdb_certificate_expiry_timestamp_seconds{{setting="{setting}"}}'
+    assert server.read_metrics()[name] == expected
 
 
 def test_monitoring_port_and_structured_log(make_cluster: MakeCluster) -> None:

@@ -130,11 +130,18 @@ Result<json::object> send_restore(const ClusterClient& cluster,
   return cluster.call_server(server, request);
 }
 
+Result<json::value> encode_target_time(Context& context, const RestoreOptions& options) {
+  if (!options.time) {
+    return json::value();
+  }
+  TDB_ASSIGN(const WallTime time, server::parse_time_or_time_of_day(
+                                      *options.time, context.get_runtime().get_wall_time()));
+  return json::value(server::format_time(time));
+}
+
 Result<void> run_restore(Context& context, const RestoreOptions& options) {
   TDB_TRY(cluster::validate_name("account", options.name));
-  if (options.time) {
-    TDB_TRY(server::parse_time(*options.time));
-  }
+  TDB_ASSIGN(const json::value time, encode_target_time(context, options));
   SnapshotFile snapshot;
   if (!options.snapshot_path.empty()) {
     TDB_ASSIGN(snapshot, open_snapshot_file(options.snapshot_path));
@@ -153,7 +160,7 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
       {"has_source", source.has_value()},
       {"replays", !options.no_replay},
       {"to_sequence", encode_optional(options.sequence)},
-      {"to_time", encode_optional(options.time)},
+      {"to_time", time},
       {"password", encode_optional(options.password)}};
   TDB_ASSIGN(json::object result,
              send_restore(*cluster, source, {"account/restore", parameters, snapshot.file.get()}));
@@ -189,8 +196,9 @@ void add_backup_commands(Command root) {
   restore.add_parameter("--to-sequence", options.sequence,
                         "The last commit; by default the newest");
   restore
-      .add_parameter("--to-time", options.time,
-                     "Include the commits up to this time, such as 2031-05-04T14:02:00Z")
+      .add_parameter(
+          "--to-time", options.time,
+          "Include the commits up to this time, such as '14:02 UTC' or 2031-05-04T14:02:00Z")
       .exclude_option("--to-sequence");
   restore.add_flag("--no-replay", options.no_replay, "Restore only the snapshot")
       .exclude_option("--from-account")

@@ -1,4 +1,5 @@
 #include "cli/commands/commands.h"
+#include "cli/fleet_rows.h"
 #include "cli/move_tracker.h"
 
 namespace tenantdb::cli {
@@ -42,7 +43,8 @@ Result<void> run_move_command(Context& context, const MoveOptions& options) {
 
 Result<void> run_list(Context& context) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  TDB_ASSIGN(const json::array moves, cluster->collect_from_fleet("move/list", "moves"));
+  TDB_ASSIGN(const auto servers, cluster->list_servers());
+  const FleetRows moves = collect_rows(cluster->call_servers(servers, {"move/list"}), "moves");
   print_rows(context, "moves",
              {{"ACCOUNT", "account"},
               {"FROM", "source"},
@@ -54,8 +56,8 @@ Result<void> run_list(Context& context) {
               {"RETAINED", "retained_bytes", CellFormat::kByteCount},
               {"REMAINING", "estimated_remaining_ms", CellFormat::kMilliseconds},
               {"WAITING FOR", "detail"}},
-             moves);
-  return {};
+             moves.rows);
+  return moves.check_complete("moves");
 }
 
 Result<void> run_cancel(Context& context, const MoveOptions& options) {

@@ -2,6 +2,7 @@
 #include <array>
 
 #include "cli/commands/commands.h"
+#include "cli/fleet_rows.h"
 
 namespace tenantdb::cli {
 namespace {
@@ -81,18 +82,11 @@ Result<void> run_top(Context& context, const TopOptions& options) {
   TDB_ASSIGN(const std::vector<Resource> resources, select_resources(options));
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   TDB_ASSIGN(auto responses, list_copies(*cluster, options.server));
+  FleetRows copies = collect_rows(std::move(responses), "copies");
   json::array accounts;
-  std::size_t silent_count = 0;
-  for (Result<json::object>& response : responses) {
-    if (!response) {
-      print_diagnostic("tenantdb: warning: " + response.error().message);
-      ++silent_count;
-      continue;
-    }
-    for (json::value& copy : response->at("copies").as_array()) {
-      if (copy.at("role") == "owner") {
-        accounts.push_back(std::move(copy));
-      }
+  for (json::value& copy : copies.rows) {
+    if (copy.at("role") == "owner") {
+      accounts.push_back(std::move(copy));
     }
   }
   sort_accounts(accounts, resources);
@@ -109,12 +103,7 @@ Result<void> run_top(Context& context, const TopOptions& options) {
               {"DATA", "data_bytes", CellFormat::kByteCount},
               {"DISK", "disk_bytes", CellFormat::kByteCount}},
              accounts);
-  if (silent_count > 0) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the list lacks the accounts of servers that did not answer: server_count={}",
-                      silent_count);
-  }
-  return {};
+  return copies.check_complete("accounts");
 }
 
 }  // namespace

@@ -14,25 +14,47 @@ using testing::HasSubstr;
 TEST(UnitsTest, ParsesSizes) {
   EXPECT_EQ(parse_byte_count("12").value(), 12U);
   EXPECT_EQ(parse_byte_count("3 mib").value(), 3U << 20);
+  EXPECT_EQ(parse_byte_count("64M").value(), 64U << 20);
   EXPECT_EQ(parse_byte_count("2GB").value(), 2'000'000'000U);
-  for (const char* text : {"", "GiB", "-1", "1.5GiB", "1G", "9000000TiB", "99999999999999999999"}) {
+  for (const char* text :
+       {"", "GiB", "-1", "1.5GiB", "1Gbit", "9000000TiB", "99999999999999999999"}) {
     EXPECT_FALSE(parse_byte_count(text).ok()) << text;
   }
 }
 
 TEST(UnitsTest, ParsesDurations) {
   EXPECT_EQ(parse_duration("1.5S").value(), 1500ms);
-  for (const char* text : {"", "5", "-1s", "inf", "9999999h"}) {
+  EXPECT_EQ(parse_duration("0").value(), 0s);
+  EXPECT_EQ(parse_duration("7d").value(), 168h);
+  EXPECT_EQ(parse_duration("1w1.5d").value(), 204h);
+  EXPECT_EQ(parse_duration(" 2 Hours 10 min ").value(), 130min);
+  for (const char* text :
+       {"", "5", "d", "1h30", "1 2s", "1mo", "1y", "1,5s", "-1s", "inf", "9999999h"}) {
     EXPECT_FALSE(parse_duration(text).ok()) << text;
   }
 }
 
 TEST(UnitsTest, ATimeNeedsAZone) {
-  for (const char* text : {"2031-05-04T14:02:00Z", "2031-05-04 16:02 +02:00", "2031-05-04T14:02Z",
-                           "2031-05-04 14:02:00Z"}) {
+  for (const char* text :
+       {"2031-05-04T14:02:00Z", "2031-05-04 16:02 +02:00", "2031-05-04T14:02Z",
+        "2031-05-04 14:02:00Z", "2031-05-04 14:02 UTC", "2031-05-04T14:02:00 gmt"}) {
     EXPECT_EQ(format_time(parse_time(text).value()), "2031-05-04T14:02:00.000000Z");
   }
   EXPECT_FALSE(parse_time("2031-05-04 14:02:00").ok());
+}
+
+TEST(UnitsTest, ATimeOfDayIsTodayInItsZone) {
+  const WallTime now = parse_time("2031-05-04T23:30:00Z").value();
+  for (const auto& [text, expected] : {std::pair("14:02 UTC", "2031-05-04T14:02:00.000000Z"),
+                                       {"01:15:07 +02:00", "2031-05-04T23:15:07.000000Z"},
+                                       {"9:00 -05:00", "2031-05-04T14:00:00.000000Z"},
+                                       {"2030-01-02 03:04Z", "2030-01-02T03:04:00.000000Z"}}) {
+    EXPECT_EQ(format_time(parse_time_or_time_of_day(text, now).value()), expected);
+  }
+  for (const char* text :
+       {"", "UTC", "14:02", "14:02 CST", "2:02 pm UTC", "04/05/2031 14:02 UTC"}) {
+    EXPECT_FALSE(parse_time_or_time_of_day(text, now).ok()) << text;
+  }
 }
 
 class SettingsTest : public testing::Test {
