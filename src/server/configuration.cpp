@@ -118,7 +118,7 @@ void bind_limit_settings(Settings& settings, Configuration& configuration) {
   settings.add_byte_count(
       "limits.large_commit_rate", configuration.store.large_commit_rate, 0,
       "The bytes per second of one account's commits of 16 KiB or more, while other accounts are "
-      "committing; 0 removes the limit. It protects their latency from an import.");
+      "committing; 0 removes the limit. It rises as far as their latency allows.");
 }
 
 void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {

@@ -38,8 +38,8 @@ struct StoreOptions {
   std::uint64_t min_staged_bytes = std::uint64_t{4} << 20;
   // The largest payload of a fragment; at most changelog::kPartBytes.
   std::size_t fragment_bytes = changelog::kPartBytes;
-  // Bytes per second of one account's large commits, while other accounts commit small ones. 0
-  // removes the limit.
+  // Bytes per second of one account's large commits, while other accounts commit small ones. It
+  // rises as far as their latency allows. 0 removes the limit.
   std::uint64_t large_commit_rate = std::uint64_t{32} << 20;
   Duration idle_timeout = std::chrono::seconds(30);
   // A statement fails with kNotOwner after waiting this long for its OwnershipConfirmer.

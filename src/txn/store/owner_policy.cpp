@@ -102,7 +102,7 @@ void OwnerPolicy::limit_large_commits(std::uint64_t byte_count, const Term& term
     return;
   }
   large_commit_time_.store(now, std::memory_order_relaxed);
-  const std::uint64_t bytes_per_second = context_.options.large_commit_rate;
+  const std::uint64_t bytes_per_second = context_.large_commit_pacer.get_bytes_per_second();
   if (bytes_per_second == 0 || now > small_commit_time + kActivityWindow) {
     return;
   }
@@ -111,7 +111,15 @@ void OwnerPolicy::limit_large_commits(std::uint64_t byte_count, const Term& term
   next_large_commit_time_ = get_next_turn(now, commit_time, byte_count, bytes_per_second);
   if (commit_time > now) {
     TDB_PROBE("store.large_commit_delayed");
+    context_.large_commit_pacer.record_delayed_commit(now);
     changed_.wait_until(lock, commit_time, [&] { return !term.is_active; });
+  }
+}
+
+void OwnerPolicy::record_commit_latency(TimePoint start_time) {
+  if (start_time > large_commit_time_.load(std::memory_order_relaxed) + kActivityWindow) {
+    const TimePoint now = runtime_.now();
+    context_.large_commit_pacer.record_small_commit(now, now - start_time);
   }
 }
 

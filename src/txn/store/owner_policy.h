@@ -30,8 +30,10 @@ class OwnerPolicy {
   void throttle_commit(std::uint64_t byte_count, const Term& term);
   // Waits for the commit's turn under CommitLimits::max_commits_per_second, or until the term ends.
   void limit_commit_rate(std::uint64_t commits_per_second, const Term& term);
-  // Waits for the commit's turn under StoreOptions::large_commit_rate, or until the term ends.
+  // Waits for the commit's turn at the rate of the LargeCommitPacer, or until the term ends.
   void limit_large_commits(std::uint64_t byte_count, const Term& term);
+  // Call it when a commit that was sequenced at `start_time` has been applied.
+  void record_commit_latency(TimePoint start_time);
   // Delays the commit in proportion to its size, while the account's writes outrun compaction.
   void limit_compaction_backlog(std::uint64_t byte_count, const engine::Engine& engine,
                                 const Term& term);

@@ -355,7 +355,10 @@ void Sequencer::abort_commits() {
 }
 
 Result<void> Sequencer::wait_until_applied(Sequence sequence) {
-  return log_.wait_for_commit(sequence, *term_);
+  const TimePoint start_time = context_.runtime.now();
+  TDB_TRY(log_.wait_for_commit(sequence, *term_));
+  policy_.record_commit_latency(start_time);
+  return {};
 }
 
 void Sequencer::report_read_error(const Error& error) {

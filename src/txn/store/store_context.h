@@ -13,6 +13,7 @@
 #include "engine/environment.h"
 #include "txn/store.h"
 #include "txn/store/disk_budget.h"
+#include "txn/store/large_commit_pacer.h"
 #include "txn/store/scratch_space.h"
 #include "wal/wal.h"
 
@@ -37,6 +38,7 @@ struct StoreContext {
   std::atomic<std::uint64_t> log_bytes_removed_early = 0;
   // The last commit of an account that has made no large one recently.
   std::atomic<TimePoint> small_commit_time{};
+  LargeCommitPacer large_commit_pacer{options.large_commit_rate};
 
   // Suspends while checkpoints lag so far behind that recovery time and memory would be unbounded.
   // Large writes wait sooner, so that they cannot make the other accounts wait.
