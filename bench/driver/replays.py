@@ -9,8 +9,9 @@ from contextlib import closing
 from driver.cpus import use_cpus
 from driver.options import STANDARD_RATE, Figures, Options
 from driver.systems import TenantDb
-from faults.admin import wait_until_healthy
+from harness import wait_until
 from harness.background import run_in_background
+from harness.load import list_account_names
 
 FAULT_INTERVAL_SECONDS = 2
 OUTAGE_SECONDS = 1.5
@@ -41,7 +42,7 @@ def fail_server(system: TenantDb, index: int, is_paused: bool) -> Counter[str]:
     time.sleep(OUTAGE_SECONDS)
     with use_cpus(system.cpu_plan.get_server_cpus(index)):
         (server.resume if is_paused else server.start)()
-    wait_until_healthy(system.cluster.directory)
+    wait_until(lambda: not system.cluster.run_json("status")["degraded_accounts"])
     return read_recovery_counts(system, index) - counts
 
 
@@ -65,7 +66,7 @@ def measure_replays(options: Options, is_paused: bool) -> Figures:
 
     def move_accounts(stop_event: threading.Event) -> None:
         while not stop_event.wait(0.1):
-            account = f"shop{random.randrange(group['account_count'])}"
+            account = random.choice(list_account_names(group))
             destination = random.choice(cluster.servers).name
             move = cluster.run("move", account, "--to", destination, check=False)
             counts["move_count"] += move.returncode == 0
