@@ -178,7 +178,6 @@ Result<ForwardedRequest> decode_request(std::string_view message,
 void encode_reply(const ForwardedReply& reply, std::string& message) {
   wire::Reply fields;
   fields.set_next_sequence_id(reply.next_sequence_id);
-  fields.set_ends_inside_packet(reply.ends_inside_packet);
   if (reply.response) {
     fields.set_completion(to_number(reply.response->completion));
     fields.set_error_code(reply.response->error_code);
@@ -211,7 +210,6 @@ Result<ForwardedReply> decode_reply(std::string_view message) {
     return make_malformed_error(fields);
   }
   reply.next_sequence_id = fields.next_sequence_id();
-  reply.ends_inside_packet = fields.ends_inside_packet();
   if (fields.has_completion()) {
     reply.response = {.completion = static_cast<Completion>(fields.completion()),
                       .error_code = static_cast<std::uint16_t>(fields.error_code()),

@@ -38,7 +38,6 @@ Result<ForwardedRequest> decode_request(std::string_view message,
 struct ForwardedReply {
   std::string_view packets;
   std::uint8_t next_sequence_id = 0;
-  bool ends_inside_packet = false;
   std::string_view trace;  // See Response::trace.
   // The remaining members are set only in a final reply.
   std::optional<Response> response;

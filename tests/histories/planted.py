@@ -40,7 +40,7 @@ def check_planted_violations(record: Record) -> None:
         "unexpected error: Operation(kind='plain'": update_last(
             "plain", error=CONNECTION_LOST, member=GATEWAY, start=0),
         "unexpected error: Operation(kind='transfer'": update_last(
-            "transfer", error=ROLLED_BACK, member=GATEWAY, start=0),
+            "transfer", error=ROLLED_BACK, member=GATEWAY, start=0, end=record.faults[0].end),
         "increment transaction": lambda record: record.rows["increment"].update(extra=[(0, 1)]),
         "insert id was issued twice": update_last("plain", insert_id=1),
         "row that no client": lambda record: record.rows["plain"].update(extra=[(0, 0)]),

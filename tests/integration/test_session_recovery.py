@@ -321,18 +321,22 @@ def test_transaction_beyond_the_journal_limit_is_rolled_back(shop):
 
 
 @pytest.mark.parametrize("member", ["g0", "s1"])
-def test_result_continues_after_the_rows_that_the_client_has(shop, member):
+@pytest.mark.parametrize("row_count, repeat_count", [(8000, 200), (30, 80_000)])
+def test_result_continues_after_the_bytes_that_the_client_has(
+    shop, member, row_count, repeat_count
+):
     """The result is far larger than the buffers between the owner and the client."""
     cursor = open_session(shop, member=member).cursor(pymysql.cursors.SSCursor)
     cursor.execute(
-        "SELECT a.id, b.id, c.id, c.amount, NOW(6), REPEAT(UUID(), 200)"
-        " FROM stock a STRAIGHT_JOIN stock b STRAIGHT_JOIN stock c")
-    rows = list(cursor.fetchmany(10))
+        f"SELECT a.id, b.id, c.id, c.amount, NOW(6), REPEAT(UUID(), {repeat_count})"
+        f" FROM stock a STRAIGHT_JOIN stock b STRAIGHT_JOIN stock c LIMIT {row_count}")
+    rows = list(cursor.fetchmany(2))
     shop.execute("UPDATE shop.stock SET amount = 1")
     kill_owner(shop)
     rows += cursor.fetchall()
-    assert len({row[:3] for row in rows}) == len(rows) == 20 ** 3
+    assert len({row[:3] for row in rows}) == len(rows) == row_count
     assert len({row[3:5] for row in rows}) == 1
+    assert all(row[5] == row[5][:36] * repeat_count for row in rows)
 
 
 def test_auto_increment_value_is_never_issued_twice(make_cluster):

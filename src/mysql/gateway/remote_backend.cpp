@@ -177,10 +177,7 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
     }
     auto reply = message ? decode_reply(reply_message_ = std::move(*message)) : message.error();
     if (!reply) {
-      // Nothing can follow half a packet.
-      const Completion completion =
-          reply_.ends_inside_packet ? Completion::kClosed : Completion::kOwnerLost;
-      return {.completion = classify_failure(reply.error(), completion),
+      return {.completion = classify_failure(reply.error(), Completion::kOwnerLost),
               .has_sent_rows = has_sent_rows,
               .trace = partial_trace_};
     }

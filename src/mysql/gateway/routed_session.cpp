@@ -79,6 +79,9 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
   std::string trace;
   for (int lost_count = 0;;) {
     const Response response = attempt_request(request, channel);
+    if (response.completion == Completion::kClosed && !trace.empty()) {
+      channel.get_writer().clear();  // The client might take an error for the rest of a row.
+    }
     if (is_final(response)) {
       return response;
     }

@@ -5,13 +5,11 @@
 #include "base/resources/session_meter.h"
 #include "mysql/forwarding.h"
 #include "mysql/owner/hosted_session.h"
+#include "mysql/owner/reply_trace.h"
 #include "mysql/split_messages.h"
 
 namespace tenantdb::mysql {
 namespace {
-
-// A large row is split, so that it does not hold up the other sessions on its connection.
-constexpr std::size_t kMaxReplyMessageBytes = 256 << 10;
 
 class ForwardedSession final : private ReplyChannel {
  public:
@@ -100,15 +98,23 @@ class ForwardedSession final : private ReplyChannel {
     }
   }
 
+  // A large row is split, so that the gateway need not hold all of it.
   Result<void> flush() override {
-    ForwardedReply reply{.trace = session_.get_trace()};
-    return send_reply(reply);
+    std::string_view packets = get_writer().get_bytes();
+    const absl::Cleanup clear_writer = [this] { get_writer().clear(); };
+    for (const std::string& trace : session_.get_traces()) {
+      const std::string_view piece = packets.substr(0, ReplyTrace::kPieceBytes);
+      packets.remove_prefix(piece.size());
+      TDB_TRY(send_message({piece, get_writer().get_sequence_id(), trace}));
+    }
+    return {};
   }
 
   // Every reply carries the session's state, so that the gateway can resume it elsewhere without
   // this server's help.
   Result<void> send_final_reply(const Request& request, const Response& response) {
-    ForwardedReply reply{.trace = response.trace, .response = response};
+    ForwardedReply reply{get_writer().get_bytes(), get_writer().get_sequence_id(), response.trace,
+                         response};
     std::string settings;
     if (response.session) {
       if (session_.update_state(state_)) {
@@ -120,19 +126,7 @@ class ForwardedSession final : private ReplyChannel {
     if (request.kind == RequestKind::kPrepare) {
       reply.statement = std::exchange(statement_, {});
     }
-    return send_reply(reply);
-  }
-
-  Result<void> send_reply(ForwardedReply& reply) {
-    PacketWriter& writer = get_writer();
-    const absl::Cleanup clear_writer = [&writer] { writer.clear(); };
-    reply.packets = writer.get_bytes();
-    reply.next_sequence_id = writer.get_sequence_id();
-    while (reply.packets.size() > kMaxReplyMessageBytes) {
-      TDB_TRY(send_message(
-          {.packets = reply.packets.substr(0, kMaxReplyMessageBytes), .ends_inside_packet = true}));
-      reply.packets.remove_prefix(kMaxReplyMessageBytes);
-    }
+    const absl::Cleanup clear_writer = [this] { get_writer().clear(); };
     return send_message(reply);
   }
 

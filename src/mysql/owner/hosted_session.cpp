@@ -99,7 +99,7 @@ Response HostedSession::dispatch_request(const Request& request, ReplyChannel& c
 }
 
 Response HostedSession::run_traced_request(const Request& request, ReplyChannel& channel) {
-  TracedReply reply(request, *session_, channel, trace_);
+  TracedReply reply(request, *session_, channel, traces_);
   Response response = request.kind == RequestKind::kQuery || request.kind == RequestKind::kExecute
                           ? run_statement(request, reply)
                           : runner_->run_request(request, reply);
@@ -109,7 +109,7 @@ Response HostedSession::run_traced_request(const Request& request, ReplyChannel&
     }
     reply.update_trace();
   }
-  response.trace = trace_;
+  response.trace = traces_.back();
   return response;
 }
 

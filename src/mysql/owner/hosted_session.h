@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/sync.h"
 #include "mysql/backend.h"
@@ -33,8 +34,8 @@ class HostedSession final : public Backend, private RegisteredSession, private s
 
   // See resume_token.h. Empty unless it is required and the session has been created.
   const std::string& get_resume_token() const { return resume_token_; }
-  // Of the part of the running request's reply that has been flushed, or is being flushed.
-  std::string_view get_trace() const { return trace_; }
+  // During a flush of the reply channel; see TracedReply.
+  const std::vector<std::string>& get_traces() const { return traces_; }
   void cancel_statement() override;
 
  private:
@@ -70,7 +71,7 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   std::string resume_token_;
   std::shared_ptr<txn::TransactionManager> transactions_;
   Sequence known_sequence_{};  // See SessionSummary.
-  std::string trace_;
+  std::vector<std::string> traces_;
   std::optional<std::uint64_t> exported_settings_version_;
   SpinLock lock_;  // Guards changes of `session_`, and its use by other tasks.
   std::unique_ptr<sql::Session> session_;

@@ -13,7 +13,7 @@ std::optional<ReplyTrace> ReplyTrace::decode(std::string_view trace,
   }
   statement_inputs = fields.statement_inputs();
   return ReplyTrace{static_cast<std::uint8_t>(fields.first_sequence_id()), fields.reply_bytes(),
-                    fields.reply_hash()};
+                    fields.reply_hash(), fields.ends_inside_packet()};
 }
 
 void ReplyTrace::encode(const sql::Session& session, std::string& trace) const {
@@ -22,27 +22,30 @@ void ReplyTrace::encode(const sql::Session& session, std::string& trace) const {
   fields.set_first_sequence_id(first_sequence_id);
   fields.set_reply_bytes(byte_count);
   fields.set_reply_hash(hash);
+  fields.set_ends_inside_packet(ends_inside_packet);
   fields.SerializeToString(&trace);
 }
 
-void ReplyTrace::add_packets(std::string_view packets) {
-  if (!packets.empty()) {
-    byte_count += packets.size();
-    hash = compute_hash64(packets, hash);
-  }
+void ReplyTrace::take_piece(std::string_view& packets) {
+  const std::string_view piece = packets.substr(0, kPieceBytes);
+  packets.remove_prefix(piece.size());
+  byte_count += piece.size();
+  hash = compute_hash64(piece, hash);
+  ends_inside_packet = !packets.empty();
 }
 
 TracedReply::TracedReply(const Request& request, const sql::Session& session, ReplyChannel& target,
-                         std::string& trace)
+                         std::vector<std::string>& traces)
     : ReplyChannel(target.get_writer()),
       session_(session),
       target_(target),
-      trace_(trace),
+      traces_(traces),
       reply_{.first_sequence_id = get_writer().get_sequence_id()},
       traced_bytes_(get_writer().get_bytes().size()) {
-  trace_ = request.trace;
-  if (std::string inputs; !trace_.empty()) [[unlikely]] {
-    reply_ = ReplyTrace::decode(trace_, inputs).value_or(reply_);
+  traces_.resize(1);
+  traces_.back() = request.trace;
+  if (std::string inputs; !request.trace.empty()) [[unlikely]] {
+    reply_ = ReplyTrace::decode(request.trace, inputs).value_or(reply_);
   }
 }
 
@@ -53,8 +56,12 @@ Result<void> TracedReply::flush() {
 }
 
 void TracedReply::update_trace() {
-  reply_.add_packets(get_writer().get_bytes().substr(traced_bytes_));
-  reply_.encode(session_, trace_);
+  std::string_view packets = get_writer().get_bytes().substr(traced_bytes_);
+  for (std::size_t piece_count = 1; !packets.empty(); ++piece_count) {
+    reply_.take_piece(packets);
+    traces_.resize(piece_count);
+    reply_.encode(session_, traces_.back());
+  }
 }
 
 RepeatedReply::RepeatedReply(const ReplyTrace& expected, ReplyChannel* client)
@@ -75,10 +82,12 @@ bool RepeatedReply::take_packets() {
     return actual_.byte_count == expected_.byte_count && actual_.hash == expected_.hash;
   };
   PacketWriter& writer = get_writer();
-  if (client_ != nullptr && has_matched()) {
-    client_->get_writer().append_packets(writer.get_bytes(), writer.get_sequence_id());
-  } else {
-    actual_.add_packets(writer.get_bytes());
+  std::string_view packets = writer.get_bytes();
+  while (!packets.empty() && (client_ == nullptr || !has_matched())) {
+    actual_.take_piece(packets);
+  }
+  if (!packets.empty()) {
+    client_->get_writer().append_packets(packets, writer.get_sequence_id());
   }
   writer.clear();
   return actual_.byte_count < expected_.byte_count || has_matched();

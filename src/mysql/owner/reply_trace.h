@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "mysql/backend.h"
 
@@ -13,24 +14,29 @@ namespace tenantdb::mysql {
 // it forms a trace, with which another owner repeats the request and checks that it gives the same
 // bytes. Gateways store traces without reading them.
 struct ReplyTrace {
+  // Flushed packets are traced, and forwarded, in pieces of at most this size.
+  static constexpr std::size_t kPieceBytes = 256 << 10;
+
   // Returns nullopt if `trace` is malformed.
   static std::optional<ReplyTrace> decode(std::string_view trace, std::string& statement_inputs);
   // Replaces `trace`, using the inputs of the session's current statement.
   void encode(const sql::Session& session, std::string& trace) const;
-  // The hash depends on where the reply is flushed, which is the same for equal replies.
-  void add_packets(std::string_view packets);
+  // Adds the first piece of `packets`, and removes it from them. The hash depends on where the
+  // reply is flushed, which is the same for equal replies.
+  void take_piece(std::string_view& packets);
 
   std::uint8_t first_sequence_id = 0;
   std::uint64_t byte_count = 0;
   std::uint64_t hash = 0;
+  bool ends_inside_packet = false;
 };
 
 // Computes the trace of one request's reply while that passes to `target`.
 class TracedReply final : public ReplyChannel {
  public:
-  // Whenever `target` is flushed, `trace` covers its packets.
+  // Whenever `target` is flushed, `traces` has the trace after each piece of its packets.
   TracedReply(const Request& request, const sql::Session& session, ReplyChannel& target,
-              std::string& trace);
+              std::vector<std::string>& traces);
 
   Result<void> flush() override;
   // Adds the packets that have not been flushed.
@@ -39,7 +45,7 @@ class TracedReply final : public ReplyChannel {
  private:
   const sql::Session& session_;
   ReplyChannel& target_;
-  std::string& trace_;
+  std::vector<std::string>& traces_;
   ReplyTrace reply_;
   std::size_t traced_bytes_;  // Of those in the writer.
 };

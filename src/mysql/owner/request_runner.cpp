@@ -47,7 +47,7 @@ Response reply_with_error(ReplyChannel& channel, ErrorNumber number, std::string
 
 Response RequestRunner::run_request(const Request& request, ReplyChannel& channel) {
   if (request.is_outcome_only && !session_.has_recovered_outcome()) [[unlikely]] {
-    return abort_transaction(channel);
+    return abort_transaction(request, channel);
   }
   if (request.trace.empty()) [[likely]] {
     return dispatch_request(request, channel);
@@ -56,7 +56,8 @@ Response RequestRunner::run_request(const Request& request, ReplyChannel& channe
   if (const std::optional<Response> response = repeat_request(request, &channel)) {
     return *response;
   }
-  return has_committed ? Response{.completion = Completion::kClosed} : abort_transaction(channel);
+  return has_committed ? Response{.completion = Completion::kClosed}
+                       : abort_transaction(request, channel);
 }
 
 std::optional<Response> RequestRunner::repeat_request(const Request& request,
@@ -190,7 +191,11 @@ Response RequestRunner::use_database(std::string_view name, ReplyChannel& channe
                                                    : report_failure(reply, channel);
 }
 
-Response RequestRunner::abort_transaction(ReplyChannel& channel) {
+Response RequestRunner::abort_transaction(const Request& request, ReplyChannel& channel) {
+  if (std::string inputs;
+      ReplyTrace::decode(request.trace, inputs).value_or(ReplyTrace()).ends_inside_packet) {
+    return {.completion = Completion::kClosed};  // No error can follow half a packet.
+  }
   ColumnCollector sink(capabilities_);
   const sql::Reply& reply = session_.execute("ROLLBACK", false, sink);
   if (reply.outcome == sql::Outcome::kNotOwner) {

@@ -34,7 +34,7 @@ class RequestRunner {
   Response prepare_statement(const Request& request, ReplyChannel& channel);
   Response execute_statement(const Request& request, ReplyChannel& channel);
   Response list_fields(const Request& request, ReplyChannel& channel);
-  Response abort_transaction(ReplyChannel& channel);
+  Response abort_transaction(const Request& request, ReplyChannel& channel);
   std::uint16_t get_flags() const { return get_status_flags(session_.get_status()); }
   Response finish_statement(const sql::Reply& reply, StreamingSink& sink, ReplyChannel& channel);
 
