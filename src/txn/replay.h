@@ -26,6 +26,11 @@ class Replay {
   // for each checked record. Requires: `reader` starts at or before the database's position.
   virtual Result<void> check_earlier_log(DatabaseId database, changelog::Reader& reader,
                                          changelog::RecordVisitor on_record) = 0;
+  // Gives each key that `records` write its first before image since the replay was opened. So the
+  // commits from any point up to the snapshot's, in order, take the data back to that point, except
+  // in spaces that they drop. Afterwards only get_snapshot() and get_counter() are meaningful.
+  virtual Result<void> undo_records(std::string_view records) = 0;
+  virtual std::uint64_t get_counter(Space space) = 0;
   // As Account::verify_contents().
   virtual Result<AccountContents> verify_contents() = 0;
 };

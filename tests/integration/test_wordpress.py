@@ -45,6 +45,18 @@ def test_publishing_searching_and_administration(site: WordPress) -> None:
     assert "wp_commentmeta" in "".join(site.take_database_errors())
 
 
+def test_deleted_posts_are_restored_in_place(site: WordPress, account: Account) -> None:
+    site.publish_post("Sourdough", "Feed the starter.")
+    sequence = account.get_status()["sequence"]
+    visitor = Browser(site.server.url)
+    site.tenant.execute("DELETE FROM wp_posts")
+    assert "Sourdough" not in visitor.fetch_page("/?s=starter")
+    account.cluster.run("restore", account.name, "--in-place", "--to-sequence", sequence)
+    assert "Sourdough" in visitor.fetch_page("/?s=starter")
+    site.publish_post("Rye", "Bake it slowly.")
+    assert site.take_database_errors() == []
+
+
 def test_serves_pages_and_takes_comments_through_moves(site: WordPress, account: Account) -> None:
     post_ids = [site.publish_post(f"Recipe {index}", "Whisk the eggs.") for index in range(3)]
     comments: list[str] = []

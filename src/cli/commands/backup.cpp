@@ -24,6 +24,8 @@ struct RestoreOptions {
   std::optional<std::string> time;
   std::optional<std::string> password;
   bool no_replay = false;
+  bool is_in_place = false;
+  std::optional<std::string> database_name;
 };
 
 void print_contents(const Context& context, const json::object& result, std::string_view action) {
@@ -139,14 +141,61 @@ Result<json::value> encode_target_time(Context& context, const RestoreOptions& o
   return json::value(server::format_time(time));
 }
 
+// The request is sent once: repeating a restore that has committed would discard later commits.
+Result<void> restore_in_place(Context& context, const RestoreOptions& options,
+                              const json::value& time, File* snapshot_file) {
+  if (snapshot_file == nullptr && !options.sequence && !options.time) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--in-place requires --to-sequence, --to-time or --snapshot");
+  }
+  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_ASSIGN(const OwnerResponse account, cluster->call_owner(options.name, {"account/show"}));
+  const json::object parameters = {{"account", options.name},
+                                   {"database", encode_optional(options.database_name)},
+                                   {"has_snapshot", snapshot_file != nullptr},
+                                   {"to_sequence", encode_optional(options.sequence)},
+                                   {"to_time", time}};
+  Result<json::object> result = cluster->call_server(
+      account.record.owner.server, {"account/restore_in_place", parameters, snapshot_file});
+  if (result.has_error(ErrorCode::kNotOwner)) {
+    return make_error(
+        ErrorCode::kNotOwner,
+        "account={} has changed its owner, and nothing has been restored; repeat the command",
+        options.name);
+  }
+  if (!result && is_transient(result.error())) {
+    return make_error(
+        ErrorCode::kOutcomeUnknown,
+        "{}; the restore has committed completely or not at all, and `log show` tells which",
+        result.error().message);
+  }
+  TDB_TRY(result);
+  (*result)["name"] = options.name;
+  print_result(
+      context, *result,
+      fmt::format(
+          "Restored {}{} to sequence {}. To undo that, restore it in place with --to-sequence {}.",
+          options.name, options.database_name ? "/" + *options.database_name : "",
+          get_number(*result, "sequence"), get_number(*result, "undo_sequence")));
+  return {};
+}
+
 Result<void> run_restore(Context& context, const RestoreOptions& options) {
   TDB_TRY(cluster::validate_name("account", options.name));
   TDB_ASSIGN(const json::value time, encode_target_time(context, options));
   SnapshotFile snapshot;
   if (!options.snapshot_path.empty()) {
     TDB_ASSIGN(snapshot, open_snapshot_file(options.snapshot_path));
-  } else if (options.source_name.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "--snapshot or --from-account is required");
+  }
+  if (options.is_in_place) {
+    return restore_in_place(context, options, time, snapshot.file.get());
+  }
+  if (options.database_name) {
+    return make_error(ErrorCode::kInvalidArgument, "--database requires --in-place");
+  }
+  if (!snapshot.file && options.source_name.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--in-place, --snapshot or --from-account is required");
   }
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
   if (cluster->get_account(options.name)) {
@@ -185,16 +234,19 @@ void add_backup_commands(Command root) {
       .set_required();
 
   Command restore = root.add_subcommand(
-      "restore", "Create an account from a snapshot and the original account's change logs");
+      "restore", "Restore an account's earlier state, in place or as a new account");
   RestoreOptions& options = restore.set_action(run_restore);
-  restore.add_parameter("NEW_ACCOUNT", options.name, "Also its main login").set_required();
+  restore
+      .add_parameter("ACCOUNT", options.name, "A new account, or with --in-place an existing one")
+      .set_required();
   restore.add_parameter("--snapshot", options.snapshot_path, "A file from `snapshot create`");
   restore
       .add_parameter("--from-account", options.source_name,
                      "Use no snapshot: replay this account's history, if all of it is retained")
       .exclude_option("--snapshot");
-  restore.add_parameter("--to-sequence", options.sequence,
-                        "The last commit; by default the newest");
+  restore.add_parameter(
+      "--to-sequence", options.sequence,
+      "The last commit; by default the newest, or with --in-place the snapshot's");
   restore
       .add_parameter(
           "--to-time", options.time,
@@ -205,6 +257,14 @@ void add_backup_commands(Command root) {
       .exclude_option("--to-time");
   restore.add_parameter("--password", options.password,
                         "By default the current one of the original main login");
+  restore
+      .add_flag("--in-place", options.is_in_place,
+                "Change the live account, in one commit that can be undone")
+      .exclude_option("--from-account")
+      .exclude_option("--no-replay")
+      .exclude_option("--password");
+  restore.add_parameter("--database", options.database_name,
+                        "With --in-place: restore only this database");
 }
 
 }  // namespace tenantdb::cli

@@ -25,6 +25,7 @@ constexpr Operation kOperations[] = {
     {"account/record", read_record},
     {"account/recover", recover_account, true},
     {"account/restore", restore_account, true},
+    {"account/restore_in_place", restore_in_place, true},
     {"account/resume", resume_account, true},
     {"account/sessions", list_sessions},
     {"account/show", show_account},

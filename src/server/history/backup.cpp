@@ -71,45 +71,12 @@ class Restore {
     }
     if (const auto text = find_text(parameters_, "to_time")) {
       TDB_ASSIGN(const WallTime time, parse_time(*text));
-      TDB_ASSIGN(target_, find_sequence_at(time, now, end));
+      TDB_ASSIGN(
+          target_,
+          find_sequence_at(server_.runtime, request_, feed_ ? source_.account.get() : nullptr, time,
+                           {start, manifest_ ? manifest_->time : WallTime::min()}, {end, now}));
     }
     return {};
-  }
-
-  Result<Sequence> find_sequence_at(WallTime time, WallTime now, Sequence end) const {
-    RestorePointSearch::Commit start;
-    if (manifest_) {
-      start = {manifest_->head.sequence, manifest_->time};
-    }
-    if (time < start.time) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "cannot restore to time={}: the snapshot includes a commit of {}",
-                        format_time(time), format_time(start.time));
-    }
-    if (!feed_) {
-      return make_error(ErrorCode::kNotFound,
-                        "cannot restore to time={}: no change log continues the snapshot",
-                        format_time(time));
-    }
-    if (time > now) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "cannot restore to time={}: the history ends now, at {}; check the UTC "
-                        "offset",
-                        format_time(time), format_time(now));
-    }
-    RestorePointSearch search(time, start);
-    TDB_ASSIGN(CommitFeed feed, CommitFeed::open(*source_.account, start.sequence));
-    TDB_TRY(feed.feed_commits(end, [&](std::string_view records) -> Result<void> {
-      while (!records.empty()) {
-        const changelog::Record record = changelog::take_record(records);
-        if (record.header.ends_commit()) {
-          TDB_ASSIGN(const bool is_restore, sql::is_restore_record(record));
-          TDB_TRY(search.add_commit({record.header.sequence, record.header.time}, is_restore));
-        }
-      }
-      return request_.check_connected();
-    }));
-    return search.finish_search(server_.runtime.get_wall_time());
   }
 
   Result<void> fill_copy(txn::Account& account) {

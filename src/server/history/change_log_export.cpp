@@ -30,9 +30,13 @@ json::value encode_image(const std::optional<sql::RowChange::Image>& image) {
 Result<sql::DroppedDatabase> read_dropped_database(txn::Account& account,
                                                    const txn::DatabaseStatus& database) {
   TDB_ASSIGN(const auto reader, account.open_log(database.id, database.position));
-  TDB_ASSIGN(const auto record, reader->read_next());
   std::optional<sql::DroppedDatabase> dropped;
-  if (record) {
+  while (!dropped) {
+    TDB_ASSIGN(const auto record, reader->read_next());
+    if (!record) {
+      return make_error(ErrorCode::kNotFound, "the database has been dropped: database_id={}",
+                        to_number(database.id));
+    }
     TDB_TRY(record->visit_mutations([&](const changelog::Mutation& mutation) -> Result<void> {
       if (mutation.kind == changelog::Mutation::Kind::kAnnotation) {
         TDB_ASSIGN(sql::CommitAnnotation annotation, sql::decode_annotation(mutation.annotation));
@@ -40,10 +44,6 @@ Result<sql::DroppedDatabase> read_dropped_database(txn::Account& account,
       }
       return {};
     }));
-  }
-  if (!dropped) {
-    return make_error(ErrorCode::kNotFound, "the database has been dropped: database_id={}",
-                      to_number(database.id));
   }
   return std::move(*dropped);
 }
@@ -67,7 +67,11 @@ Result<txn::DatabaseStatus> find_database(txn::Account& account, std::string_vie
   }
   TDB_ASSIGN(const txn::AccountContents contents, account.get_contents());
   for (auto status = contents.databases.rbegin(); status != contents.databases.rend(); ++status) {
-    if (status->is_dropped && status->oldest_position <= status->position) {
+    // An in-place restore removes a database's name and keys without dropping its identifier.
+    const bool is_removed =
+        status->is_dropped || (status->id != kSystemDatabase &&
+                               std::ranges::count(names, status->id, &sql::DatabaseName::id) == 0);
+    if (is_removed && status->oldest_position <= status->position) {
       TDB_ASSIGN(const sql::DroppedDatabase dropped, read_dropped_database(account, *status));
       if (dropped.name == name) {
         return *status;

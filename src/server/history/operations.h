@@ -17,6 +17,8 @@ OperationResult discard_change_logs(const ServerParts& server, Request& request)
 OperationResult export_snapshot(const ServerParts& server, Request& request);
 // Creates an account from an attached snapshot archive, a local account's change logs, or both.
 OperationResult restore_account(const ServerParts& server, Request& request);
+// Commits the changes that take an account's databases back to an earlier commit.
+OperationResult restore_in_place(const ServerParts& server, Request& request);
 // Compares this server's copy with a replay of its own change logs.
 OperationResult verify_copy(const ServerParts& server, Request& request);
 // Returns the hash that identifies this copy's history up to a sequence.

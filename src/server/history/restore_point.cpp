@@ -1,6 +1,8 @@
 #include "server/history/restore_point.h"
 
+#include "server/history/commit_feed.h"
 #include "server/units.h"
+#include "sql/inspect/restored_logins.h"
 
 namespace tenantdb::server {
 namespace {
@@ -52,6 +54,40 @@ Error RestorePointSearch::make_clock_error(Commit earlier, Commit later) const {
                     "and sequence={} has {}; choose a commit with `log show` and --to-sequence",
                     format_time(target_time_), to_number(earlier.sequence),
                     format_time(earlier.time), to_number(later.sequence), format_time(later.time));
+}
+
+Result<Sequence> find_sequence_at(Runtime& runtime, const Request& request, txn::Account* account,
+                                  WallTime time, RestorePointSearch::Commit start,
+                                  RestorePointSearch::Commit end) {
+  if (time < start.time) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot restore to time={}: the snapshot includes a commit of {}",
+                      format_time(time), format_time(start.time));
+  }
+  if (account == nullptr) {
+    return make_error(ErrorCode::kNotFound,
+                      "cannot restore to time={}: no change log continues the snapshot",
+                      format_time(time));
+  }
+  if (time > end.time) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot restore to time={}: the history ends now, at {}; check the UTC "
+                      "offset",
+                      format_time(time), format_time(end.time));
+  }
+  RestorePointSearch search(time, start);
+  TDB_ASSIGN(CommitFeed feed, CommitFeed::open(*account, start.sequence));
+  TDB_TRY(feed.feed_commits(end.sequence, [&](std::string_view records) -> Result<void> {
+    while (!records.empty()) {
+      const changelog::Record record = changelog::take_record(records);
+      if (record.header.ends_commit()) {
+        TDB_ASSIGN(const bool is_restore, sql::is_restore_record(record));
+        TDB_TRY(search.add_commit({record.header.sequence, record.header.time}, is_restore));
+      }
+    }
+    return request.check_connected();
+  }));
+  return search.finish_search(runtime.get_wall_time());
 }
 
 }  // namespace tenantdb::server

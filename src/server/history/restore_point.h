@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "changelog/record.h"
+#include "server/admin/request.h"
 
 namespace tenantdb::server {
 
@@ -33,5 +34,11 @@ class RestorePointSearch {
   Commit latest_included_;  // By time.
   std::optional<Commit> first_excluded_;
 };
+
+// Searches the commits of `account` after `start`. Those through `end.sequence` must be applied,
+// and include all up to `end.time`. `account` is null if no change log continues `start`.
+Result<Sequence> find_sequence_at(Runtime& runtime, const Request& request, txn::Account* account,
+                                  WallTime time, RestorePointSearch::Commit start,
+                                  RestorePointSearch::Commit end);
 
 }  // namespace tenantdb::server

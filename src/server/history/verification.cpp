@@ -4,7 +4,7 @@
 #include "base/task_group.h"
 #include "server/history/commit_feed.h"
 #include "server/history/operations.h"
-#include "server/history/snapshot_archive.h"
+#include "server/history/uploaded_snapshot.h"
 #include "sql/inspect.h"
 #include "txn/replay.h"
 
@@ -47,13 +47,6 @@ class Verification {
  public:
   Verification(const ServerParts& server, Request& request, LocalCopy copy)
       : server_(server), request_(request), copy_(std::move(copy)) {}
-
-  ~Verification() {
-    replay_.reset();
-    if (!upload_directory_.empty()) {
-      (void)remove_tree(server_.file_system, upload_directory_);  // Or else at the next start.
-    }
-  }
 
   // The feed is open before the scan fixes the sequence to compare at, and pins the history.
   OperationResult run(bool has_snapshot) {
@@ -150,7 +143,7 @@ class Verification {
   Result<const char*> start_replay(bool has_snapshot) {
     if (has_snapshot) {
       TDB_ASSIGN(const Sequence sequence, receive_snapshot());
-      TDB_TRY(open_replay(upload_directory_, sequence));
+      TDB_TRY(open_replay(upload_->get_directory(), sequence));
       return "snapshot";
     }
     if (const Result<void> result = open_replay("", Sequence{0});
@@ -170,18 +163,7 @@ class Verification {
   }
 
   Result<Sequence> receive_snapshot() {
-    SnapshotArchiveReader archive([this] { return request_.read_attachment_part(); });
-    TDB_ASSIGN(const SnapshotManifest manifest, archive.read_manifest());
-    TDB_ASSIGN(const auto reservation,
-               server_.store.reserve_disk(manifest.get_total_bytes(), manifest.files.size()));
-    upload_directory_ =
-        fmt::format("{}/{:016x}", server_.upload_directory, server_.runtime.generate_random());
-    TDB_TRY(archive.extract_files(
-        server_.runtime, [this](const std::string& name) -> Result<std::unique_ptr<File>> {
-          const std::string path = upload_directory_ + "/" + name;
-          TDB_TRY(create_directories(server_.file_system, get_parent_path(path)));
-          return server_.file_system.open_file(path, {OpenMode::kTruncate});
-        }));
+    TDB_ASSIGN(const SnapshotManifest manifest, upload_.emplace(server_).receive_files(request_));
     // A standby may be slightly behind the owner's snapshot.
     TDB_TRY(copy_.account->wait_until_applied(manifest.head.sequence,
                                               server_.runtime.now() + kOperationTimeout));
@@ -191,7 +173,7 @@ class Verification {
   const ServerParts& server_;
   Request& request_;
   const LocalCopy copy_;
-  std::string upload_directory_;
+  std::optional<UploadedSnapshot> upload_;
   std::unique_ptr<txn::FileSnapshot> snapshot_;
   std::optional<CommitFeed> feed_;
   std::unique_ptr<txn::Replay> replay_;

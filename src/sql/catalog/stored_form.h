@@ -21,6 +21,11 @@ inline constexpr std::string_view kPendingSpacesKeyPrefix = "p";
 // In every database: the references to parent tables, described below.
 inline constexpr std::string_view kChildKeyPrefix = "r";
 
+// Its counter numbers the rows of all of a database's tables that have no primary key.
+inline constexpr SpaceId kRowIdCounterSpace{1};
+// The definitions of about 20,000 tables. They go into a dropped database's last change log record.
+inline constexpr std::size_t kMaxDroppedDefinitionBytes = std::size_t{16} << 20;
+
 // The key of one retained version of a table, whose value is as for the current version. Versions
 // of one row space sort in order, after make_table_versions_prefix().
 std::string make_table_version_key(SpaceId row_space, std::uint32_t version);

@@ -1,3 +1,4 @@
+#include "sql/catalog/stored_form.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/names.h"
 #include "sql/ddl/statements.h"
@@ -5,9 +6,6 @@
 
 namespace tenantdb::sql {
 namespace {
-
-// The definitions of about 20,000 tables. They go into one change log record.
-constexpr std::size_t kMaxDroppedDefinitionBytes = std::size_t{16} << 20;
 
 void require_no_table_locks(const SessionContext& context) {
   if (!context.get_settings().table_locks.empty()) {

@@ -4,6 +4,7 @@
 
 #include "base/coding.h"
 #include "sql/catalog/long_keys.h"
+#include "sql/catalog/stored_form.h"
 #include "sql/executor/stale_entries.h"
 #include "sql/executor/table_reader.h"
 #include "sql/storage_error.h"
@@ -13,9 +14,6 @@ namespace tenantdb::sql {
 namespace {
 
 constexpr txn::ReadOptions kExclusiveRead{.lock = txn::LockMode::kExclusive};
-
-// Its counter numbers the rows of all of a database's tables that have no primary key.
-constexpr SpaceId kRowIdCounterSpace{1};
 
 }  // namespace
 

@@ -14,6 +14,8 @@ using changelog::Mutation;
 
 constexpr std::size_t kCopyBufferBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxPrintedKeyBytes = 64;
+// Precedes a key to mark it as undone. No database with keys has this identifier.
+constexpr std::string_view kUndoneKeyPrefix = "\xff\xff\xff\xff";
 
 Result<void> copy_file(FileSystem& file_system, const std::string& source_path,
                        const std::string& target_path) {
@@ -82,7 +84,42 @@ class ScratchReplay final : public Replay {
     return get_contents();
   }
 
+  Result<void> undo_records(std::string_view records) override {
+    while (!records.empty()) {
+      TDB_ASSIGN(const changelog::Record record, changelog::parse_record(records));
+      TDB_TRY(source_.visit_expanded(record, [this](const auto& part) { return undo_part(part); }));
+    }
+    return {};
+  }
+
+  std::uint64_t get_counter(Space space) override { return state_.get_space(space).counter; }
+
  private:
+  Result<void> undo_part(const changelog::Record& part) {
+    TDB_TRY(context_.disk_budget.check_write(part.bytes.size()));
+    const engine::Snapshot snapshot = engine_->get_snapshot();
+    std::vector<std::pair<std::string, std::optional<std::string_view>>> first_images;
+    TDB_TRY(part.visit_mutations([&](const Mutation& mutation) -> Result<void> {
+      if (mutation.kind == Mutation::Kind::kWrite) {
+        key_ = kUndoneKeyPrefix;
+        append_engine_key(key_, {part.header.database, mutation.space}, mutation.key);
+        TDB_ASSIGN(const engine::Snapshot::Lookup marker, snapshot.get(key_, value_buffer_));
+        if (!marker.value) {
+          first_images.emplace_back(key_, mutation.before);
+        }
+      }
+      return {};
+    }));
+    return commit_to_scratch_engine(context_, *engine_, [&](engine::Writer& writer) {
+      for (const auto& [marker_key, image] : first_images) {
+        writer.write(std::string_view(marker_key).substr(kUndoneKeyPrefix.size()), image);
+      }
+      for (const auto& [marker_key, image] : first_images) {
+        writer.write(marker_key, "");
+      }
+    });
+  }
+
   Result<void> apply_part(const changelog::Record& part) {
     TDB_TRY(context_.disk_budget.check_write(part.bytes.size()));
     TDB_TRY(check_before_images(part));

@@ -1,0 +1,214 @@
+#include <algorithm>
+#include <map>
+
+#include "base/task_group.h"
+#include "server/history/commit_feed.h"
+#include "server/history/operations.h"
+#include "server/history/restore_point.h"
+#include "server/history/uploaded_snapshot.h"
+#include "server/units.h"
+#include "sql/inspect/database_restore.h"
+#include "txn/replay.h"
+
+namespace tenantdb::server {
+namespace {
+
+// Rebuilds the earlier state in scratch space without any lock, and then commits its differences
+// from the live data. Blocks in system calls, so it needs a thread of its own.
+class InPlaceRestore {
+ public:
+  InPlaceRestore(const ServerParts& server, Request& request, const LocalCopy& copy)
+      : server_(server),
+        request_(request),
+        parameters_(request.get_parameters()),
+        record_(copy.status.record),
+        account_(*copy.account),
+        history_pin_(account_.pin_history(Sequence{0})) {}
+
+  OperationResult run() {
+    if (get_flag(parameters_, "has_snapshot")) {
+      TDB_TRY(receive_snapshot());
+    }
+    TDB_TRY(find_retained_range());
+    TDB_TRY(choose_target());
+    TDB_TRY(upload_ ? replay_onto_snapshot() : reconstruct_from_history());
+    const sql::RestoreSource source{
+        target_, replay_->get_snapshot(), std::move(missing_spaces_), [this](txn::Space space) {
+          return std::max(later_counters_[space], replay_->get_counter(space));
+        }};
+    TDB_ASSIGN(const Sequence undo_sequence,
+               sql::restore_databases(server_.runtime, account_, source,
+                                      {find_text(parameters_, "database"),
+                                       [this] { return request_.check_connected(); }}));
+    return json::object{{"server", server_.name},
+                        {"sequence", to_number(target_)},
+                        {"undo_sequence", to_number(undo_sequence)}};
+  }
+
+ private:
+  Result<void> receive_snapshot() {
+    TDB_ASSIGN(manifest_, upload_.emplace(server_).receive_files(request_));
+    if (manifest_.account_id == record_.id) {
+      return {};
+    }
+    // An account that was restored from the snapshot has its history under another identifier.
+    if (const auto head = account_.find_head(manifest_.head.sequence);
+        !head || *head != manifest_.head) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the snapshot belongs to another account: snapshot_account={}",
+                        manifest_.account_name);
+    }
+    return {};
+  }
+
+  // Bisects for the sequence after which all commits are retained.
+  Result<void> find_retained_range() {
+    end_time_ = server_.runtime.get_wall_time();
+    end_ = account_.get_progress().sequenced.sequence;
+    TDB_TRY(account_.wait_until_applied(end_, server_.runtime.now() + kOperationTimeout));
+    for (Sequence upper = end_; oldest_ < upper;) {
+      const Sequence middle{(to_number(oldest_) + to_number(upper)) / 2};
+      if (const auto feed = CommitFeed::open(account_, middle);
+          feed.has_error(ErrorCode::kNotFound)) {
+        oldest_ = get_successor(middle);
+      } else {
+        TDB_TRY(feed);
+        upper = middle;
+      }
+    }
+    return {};
+  }
+
+  Result<void> choose_target() {
+    using Commit = RestorePointSearch::Commit;
+    const Commit start =
+        upload_ ? Commit{manifest_.head.sequence, manifest_.time} : Commit{oldest_};
+    if (const auto text = find_text(parameters_, "to_time")) {
+      TDB_ASSIGN(const WallTime time, parse_time(*text));
+      TDB_ASSIGN(target_, find_sequence_at(server_.runtime, request_, &account_, time, start,
+                                           {end_, end_time_}));
+      if (!upload_ && target_ == oldest_) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "cannot restore to time={}: the retained history begins later", *text);
+      }
+      return {};
+    }
+    target_ = Sequence{
+        upload_ ? find_number(parameters_, "to_sequence").value_or(to_number(start.sequence))
+                : get_number(parameters_, "to_sequence")};
+    const Sequence first = std::max(start.sequence, Sequence{1});
+    const Sequence last = start.sequence < oldest_ ? first : std::max(first, end_);
+    if (target_ < first || target_ > last) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cannot restore to sequence={}: sequences {} to {} are available",
+                        to_number(target_), to_number(first), to_number(last));
+    }
+    return {};
+  }
+
+  Result<void> replay_onto_snapshot() {
+    TDB_TRY(scan_later_commits(end_));
+    return replay_forward(upload_->get_directory(), manifest_.head.sequence);
+  }
+
+  // Undoing the later commits takes time in proportion to them, but a drop has no before images.
+  Result<void> reconstruct_from_history() {
+    TDB_ASSIGN(live_files_, account_.create_snapshot(txn::SnapshotScope::kTablesOnly));
+    const Sequence end = live_files_->get_contents().head.sequence;
+    TDB_ASSIGN(std::set<txn::Space> dropped_spaces, scan_later_commits(end));
+    if (!dropped_spaces.empty() && oldest_ == Sequence{0}) {
+      return replay_forward("", Sequence{0});
+    }
+    missing_spaces_ = std::move(dropped_spaces);
+    TDB_ASSIGN(replay_, server_.store.open_replay(account_, live_files_->get_directory()));
+    return read_commits(
+        target_, end, [this](std::string_view records) { return replay_->undo_records(records); });
+  }
+
+  Result<void> replay_forward(const std::string& snapshot_directory, Sequence start) {
+    TDB_ASSIGN(replay_, server_.store.open_replay(account_, snapshot_directory));
+    return read_commits(start, target_, [this](std::string_view records) {
+      return replay_->apply_records(records);
+    });
+  }
+
+  // Fills `later_counters_` from the retained commits after the target, and returns the spaces that
+  // they drop. A catalog space stands for its whole database.
+  Result<std::set<txn::Space>> scan_later_commits(Sequence end) {
+    using Kind = changelog::Mutation::Kind;
+    std::set<txn::Space> dropped_spaces;
+    const auto scan_records = [&](std::string_view records) -> Result<void> {
+      while (!records.empty()) {
+        const changelog::Record record = changelog::take_record(records);
+        if (record.header.is_fragment()) {
+          continue;
+        }
+        TDB_TRY(record.visit_mutations([&](const changelog::Mutation& mutation) {
+          const txn::Space space{record.header.database, mutation.kind == Kind::kDropDatabase
+                                                             ? txn::kCatalogSpace
+                                                             : mutation.space};
+          if (mutation.is_drop()) {
+            dropped_spaces.insert(space);
+          } else if (mutation.kind == Kind::kRaiseCounter) {
+            later_counters_[space] = std::max(later_counters_[space], mutation.counter);
+          }
+          return Result<void>();
+        }));
+      }
+      return {};
+    };
+    TDB_TRY(read_commits(std::max(target_, oldest_), end, scan_records));
+    return dropped_spaces;
+  }
+
+  Result<void> read_commits(Sequence after, Sequence last,
+                            absl::FunctionRef<Result<void>(std::string_view records)> sink) {
+    if (after >= last) {
+      return {};
+    }
+    TDB_ASSIGN(CommitFeed feed, CommitFeed::open(account_, after));
+    return feed.feed_commits(last, [&](std::string_view records) -> Result<void> {
+      TDB_TRY(request_.check_connected());
+      return sink(records);
+    });
+  }
+
+  const ServerParts& server_;
+  Request& request_;
+  const json::object& parameters_;
+  const cluster::AccountRecord& record_;
+  txn::Account& account_;
+  const std::unique_ptr<txn::RetentionPin> history_pin_;
+  std::optional<UploadedSnapshot> upload_;
+  SnapshotManifest manifest_;  // Of `upload_`.
+  std::unique_ptr<txn::FileSnapshot> live_files_;
+  std::unique_ptr<txn::Replay> replay_;
+  // The commits after `oldest_` are retained, and those through `end_` include all up to
+  // `end_time_`.
+  Sequence oldest_{};
+  Sequence end_{};
+  WallTime end_time_;
+  Sequence target_{};
+  std::set<txn::Space> missing_spaces_;
+  std::map<txn::Space, std::uint64_t> later_counters_;
+};
+
+}  // namespace
+
+OperationResult restore_in_place(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(const LocalCopy copy,
+             get_owned_copy(server, get_text(request.get_parameters(), "account")));
+  OperationResult result = json::object();
+  TaskGroup restorer(server.runtime);
+  restorer.spawn_thread("restore", [&] {
+    try {
+      result = InPlaceRestore(server, request, copy).run();
+    } catch (const std::invalid_argument& error) {  // A parameter is missing or of another type.
+      result = Error{ErrorCode::kInvalidArgument, error.what()};
+    }
+  });
+  restorer.join();
+  return result;
+}
+
+}  // namespace tenantdb::server

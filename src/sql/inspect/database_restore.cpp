@@ -1,0 +1,340 @@
+#include "sql/inspect/database_restore.h"
+
+#include <algorithm>
+#include <map>
+
+#include "sql/catalog/annotation.h"
+#include "sql/catalog/catalog_store.h"
+#include "sql/catalog/stored_form.h"
+#include "sql/inspect/catch_errors.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// Other statements queue behind a waiting restore, so it gives up sooner than they do.
+constexpr Duration kLockTimeout = 10s;
+constexpr int kMaxAttemptCount = 100;
+constexpr std::uint64_t kKeysPerCancellationCheck = 4096;
+
+// One name's table or view. Either pointer may be null.
+struct TablePair {
+  // Otherwise the live table is removed, and the source's is created in new spaces.
+  bool has_same_definition() const {
+    return source && live && source->definition == live->definition;
+  }
+
+  TablePtr source;
+  TablePtr live;
+};
+
+struct DatabasePair {
+  std::optional<Database> source;
+  std::optional<Database> live;
+  std::map<std::string, TablePair> tables;
+};
+
+// The row space comes first. A view has none.
+std::vector<txn::Space> list_spaces(const Table& table) {
+  if (table.definition->kind != TableKind::kBase) {
+    return {};
+  }
+  std::vector<txn::Space> spaces{table.get_row_space()};
+  for (const SpaceId space : table.index_spaces) {
+    if (space != table.row_space) {
+      spaces.push_back({table.database, space});
+    }
+  }
+  return spaces;
+}
+
+std::unique_ptr<engine::Cursor> open_cursor(const engine::Snapshot& snapshot, txn::Space space,
+                                            std::string_view prefix = {}) {
+  std::string lower;
+  txn::append_engine_key(lower, space, prefix);
+  return snapshot.open_cursor({lower, engine::get_prefix_end(lower)});
+}
+
+// Returns the key within its space, or nullopt at the end or if `cursor` is null.
+std::optional<std::string_view> read_next_key(engine::Cursor* cursor) {
+  if (cursor == nullptr || !get_or_throw(cursor->next())) {
+    return std::nullopt;
+  }
+  return cursor->key().substr(txn::kSpacePrefixBytes);
+}
+
+// One transaction that restores the databases. Methods throw SqlError.
+class RestoreAttempt {
+ public:
+  // `deadlock_counts` outlives the attempt, and orders the table locks of the next one.
+  RestoreAttempt(txn::Transaction& transaction, const RestoreSource& source,
+                 const DatabaseRestoreOptions& options, std::map<txn::Space, int>& deadlock_counts)
+      : transaction_(transaction),
+        store_(transaction, txn::LockMode::kExclusive),
+        source_(source),
+        options_(options),
+        deadlock_counts_(deadlock_counts) {}
+
+  Sequence run(Runtime& runtime, txn::Account& account) {
+    get_or_throw(transaction_.begin_statement({.lock_timeout = kLockTimeout}));
+    read_source_catalog();
+    lock_live_catalog();
+    lock_live_tables();
+    const Sequence previous_sequence = transaction_.get_latest_sequence();
+    get_or_throw(account.wait_until_applied(previous_sequence, runtime.now() + kLockTimeout));
+    live_snapshot_ = get_or_throw(account.get_snapshot());
+    for (const auto& [name, database] : databases_) {
+      database.source ? restore_database(database) : remove_database(database);
+    }
+    set_annotation(kSystemDatabase);
+    get_or_throw(options_.check_not_cancelled());
+    get_or_throw(transaction_.commit());
+    return previous_sequence;
+  }
+
+ private:
+  void require_source_space(txn::Space space, std::string_view name) const {
+    if (source_.missing_spaces.contains(space)) {
+      throw_storage_error(make_error(
+          ErrorCode::kFailedPrecondition,
+          "{} has been dropped, truncated or rebuilt since sequence={}, and the retained history "
+          "lacks its contents; pass an earlier --snapshot",
+          name, to_number(source_.sequence)));
+    }
+  }
+
+  void read_source_catalog() {
+    const auto databases =
+        open_cursor(source_.snapshot, {kSystemDatabase, txn::kCatalogSpace}, kDatabaseKeyPrefix);
+    while (get_or_throw(databases->next())) {
+      const Database database = decode_database(databases->value());
+      if (database.name != options_.database_name.value_or(database.name)) {
+        continue;
+      }
+      const txn::Space catalog{database.id, txn::kCatalogSpace};
+      require_source_space(catalog, database.name);
+      DatabasePair& pair = databases_[database.name];
+      pair.source = database;
+      const auto tables = open_cursor(source_.snapshot, catalog, kTableKeyPrefix);
+      while (get_or_throw(tables->next())) {
+        const auto table = std::make_shared<const Table>(decode_table(tables->value(), database));
+        for (const txn::Space space : list_spaces(*table)) {
+          require_source_space(space, database.name + "." + table->definition->name);
+        }
+        pair.tables[table->definition->name].source = table;
+      }
+    }
+  }
+
+  // Every DDL statement locks its database's entry, so these locks exclude all of them.
+  void lock_live_catalog() {
+    std::vector<Database> databases;
+    if (!options_.database_name) {
+      databases = store_.list_databases();
+    } else if (const auto database = store_.find_database(*options_.database_name)) {
+      require_independent_database(*database);
+      databases.push_back(*database);
+    } else if (databases_.empty()) {
+      throw_storage_error(
+          make_error(ErrorCode::kNotFound, "no such database: name={}", *options_.database_name));
+    }
+    for (const Database& database : databases) {
+      DatabasePair& pair = databases_[database.name];
+      pair.live = database;
+      for (const TablePtr& table : store_.list_tables(database)) {
+        pair.tables[table->definition->name].live = table;
+      }
+    }
+  }
+
+  // Restoring only one side of a foreign key could leave rows without their parents.
+  void require_independent_database(const Database& database) {
+    const auto is_other = [&](const std::string& name) {
+      return !name.empty() && name != database.name;
+    };
+    for (const TablePtr& table : store_.list_tables(database)) {
+      if (std::ranges::any_of(table->child_tables, is_other, &QualifiedName::database) ||
+          std::ranges::any_of(table->definition->foreign_keys, is_other,
+                              &ForeignKeyDefinition::parent_database)) {
+        throw_storage_error(make_error(
+            ErrorCode::kFailedPrecondition,
+            "a foreign key links {}.{} with another database; restore without --database",
+            database.name, table->definition->name));
+      }
+    }
+  }
+
+  // A deadlock at a table shows that the application locks it before those already locked.
+  void lock_live_tables() {
+    std::multimap<int, const TablePair*, std::greater<>> tables;
+    for (const auto& [database_name, database] : databases_) {
+      for (const auto& [name, table] : database.tables) {
+        if (table.live && table.live->definition->kind == TableKind::kBase) {
+          tables.emplace(deadlock_counts_[table.live->get_row_space()], &table);
+        }
+      }
+    }
+    for (const auto& [deadlock_count, table] : tables) {
+      const txn::Space space = table->live->get_row_space();
+      Result<void> result = transaction_.lock_space(space, table->has_same_definition()
+                                                               ? txn::SpaceLockMode::kUpdate
+                                                               : txn::SpaceLockMode::kExclusive);
+      deadlock_counts_[space] += result.has_error(ErrorCode::kDeadlock) ? 1 : 0;
+      get_or_throw(std::move(result));
+    }
+  }
+
+  void restore_database(const DatabasePair& pair) {
+    const std::uint64_t write_mark = transaction_.get_write_mark();
+    Database database = *pair.source;
+    database.id = pair.live ? pair.live->id : get_or_throw(transaction_.create_database());
+    store_.put_database(database);
+    for (const auto& [name, table] : pair.tables) {
+      if (table.live && !table.has_same_definition()) {
+        remove_table(*table.live);
+      }
+      if (table.source) {
+        restore_rows(table, table.has_same_definition() ? *table.live
+                                                        : create_table(*table.source, database));
+      }
+    }
+    raise_counter({database.id, kRowIdCounterSpace},
+                  source_.get_counter({pair.source->id, kRowIdCounterSpace}));
+    if (options_.database_name) {
+      require_independent_database(database);
+    }
+    if (transaction_.get_write_mark() != write_mark) {
+      set_annotation(database.id);
+    }
+  }
+
+  // The identifier remains, without a name or keys: a drop would discard the before images.
+  void remove_database(const DatabasePair& pair) {
+    const Database& database = *pair.live;
+    for (const auto& [name, table] : pair.tables) {
+      remove_table(*table.live);
+    }
+    set_annotation(database.id,
+                   DroppedDatabase{database.name, store_.list_table_versions(
+                                                      database, kMaxDroppedDefinitionBytes)});
+    store_.erase_database(database);
+    replace_keys({database.id, txn::kCatalogSpace}, nullptr, kTableVersionKeyPrefix);
+  }
+
+  Table create_table(const Table& source, const Database& database) {
+    Table table = source;
+    table.database = database.id;
+    table.valid_after = transaction_.get_latest_sequence();
+    std::map<SpaceId, SpaceId> new_spaces;
+    for (const txn::Space space : list_spaces(source)) {
+      new_spaces[space.id] = get_or_throw(transaction_.create_space(database.id)).id;
+    }
+    table.row_space = new_spaces[source.row_space];
+    for (SpaceId& space : table.index_spaces) {
+      space = new_spaces.at(space);
+    }
+    store_.put_table(table);
+    return table;
+  }
+
+  void remove_table(const Table& table) {
+    for (const txn::Space space : list_spaces(table)) {
+      replace_keys(space, nullptr);
+    }
+    for (const SpaceId space : store_.exchange_pending_spaces(table, {})) {
+      get_or_throw(transaction_.drop_space({table.database, space}));
+    }
+    store_.erase_table(table);
+  }
+
+  // Requires: `target` has the definition of `pair.source`.
+  void restore_rows(const TablePair& pair, const Table& target) {
+    const std::vector<txn::Space> source_spaces = list_spaces(*pair.source);
+    const std::vector<txn::Space> target_spaces = list_spaces(target);
+    TDB_CHECK(source_spaces.size() == target_spaces.size(),
+              "tables with one definition differ in their number of spaces");
+    if (target_spaces.empty()) {
+      return;
+    }
+    for (std::size_t index = 0; index < target_spaces.size(); ++index) {
+      replace_keys(target_spaces[index], open_cursor(source_.snapshot, source_spaces[index]).get());
+    }
+    raise_counter(target.get_row_space(), source_.get_counter(pair.source->get_row_space()));
+    if (pair.live && pair.live->definition->find_auto_increment_column()) {
+      raise_counter(target.get_row_space(),
+                    get_or_throw(transaction_.get_counter(pair.live->get_row_space())));
+    }
+  }
+
+  // Writes the differences that make the keys of `space` under `prefix` equal to those of `source`.
+  // A null `source` is empty.
+  void replace_keys(txn::Space space, engine::Cursor* source, std::string_view prefix = {}) {
+    get_or_throw(transaction_.lock_space(space, txn::SpaceLockMode::kUpdate));
+    const std::unique_ptr<engine::Cursor> live = open_cursor(live_snapshot_, space, prefix);
+    std::optional<std::string_view> source_key = read_next_key(source);
+    std::optional<std::string_view> live_key = read_next_key(live.get());
+    while (source_key || live_key) {
+      const std::string_view key =
+          !source_key || (live_key && *live_key < *source_key) ? *live_key : *source_key;
+      const auto before = live_key == key ? std::optional(live->value()) : std::nullopt;
+      const auto after = source_key == key ? std::optional(source->value()) : std::nullopt;
+      if (before != after) {
+        get_or_throw(transaction_.write(space, key, before, after));
+      }
+      live_key = before ? read_next_key(live.get()) : live_key;
+      source_key = after ? read_next_key(source) : source_key;
+      if (++compared_key_count_ % kKeysPerCancellationCheck == 0) {
+        get_or_throw(options_.check_not_cancelled());
+      }
+    }
+  }
+
+  // Leaves a sufficient counter alone, so that an unchanged database gets no change log record.
+  void raise_counter(txn::Space space, std::uint64_t minimum) {
+    if (minimum > get_or_throw(transaction_.get_counter(space))) {
+      get_or_throw(transaction_.raise_counter(space, minimum));
+    }
+  }
+
+  void set_annotation(DatabaseId database, std::optional<DroppedDatabase> dropped = {}) {
+    get_or_throw(transaction_.set_annotation(
+        database,
+        encode_annotation({fmt::format("RESTORE TO SEQUENCE {}", to_number(source_.sequence)),
+                           std::move(dropped)})));
+  }
+
+  txn::Transaction& transaction_;
+  CatalogStore store_;
+  const RestoreSource& source_;
+  const DatabaseRestoreOptions& options_;
+  std::map<txn::Space, int>& deadlock_counts_;
+  std::map<std::string, DatabasePair> databases_;
+  engine::Snapshot live_snapshot_;
+  std::uint64_t compared_key_count_ = 0;
+};
+
+}  // namespace
+
+Result<Sequence> restore_databases(Runtime& runtime, txn::Account& account,
+                                   const RestoreSource& source,
+                                   const DatabaseRestoreOptions& options) {
+  TDB_ASSIGN(const auto transactions, account.get_transactions());
+  std::map<txn::Space, int> deadlock_counts;
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    TDB_TRY(options.check_not_cancelled());
+    const auto transaction = transactions->begin({.is_single_statement = true});
+    Result<Sequence> result = catch_errors([&] {
+      return RestoreAttempt(*transaction, source, options, deadlock_counts).run(runtime, account);
+    });
+    if (result.has_error(ErrorCode::kLockTimeout)) {
+      break;
+    }
+    if (!result.has_error(ErrorCode::kDeadlock)) {
+      return result;
+    }
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the account's transactions keep its tables locked, and nothing has been "
+                    "restored; run `account suspend` first");
+}
+
+}  // namespace tenantdb::sql

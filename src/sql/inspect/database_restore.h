@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/runtime.h"
+#include "txn/account.h"
+
+namespace tenantdb::sql {
+
+// An account's databases as of an earlier commit.
+struct RestoreSource {
+  Sequence sequence{};
+  engine::Snapshot snapshot;
+  // The spaces whose contents `snapshot` lacks. A catalog space stands for its whole database.
+  std::set<txn::Space> missing_spaces;
+  // The highest known value of a space's counter, later commits included.
+  std::function<std::uint64_t(txn::Space)> get_counter;
+};
+
+struct DatabaseRestoreOptions {
+  std::optional<std::string> database_name;  // By default all databases.
+  std::function<Result<void>()> check_not_cancelled;
+};
+
+// Makes the databases of `account` equal to those of `source` in one commit, and returns a sequence
+// as of which they had their former state. It changes no login or limit, and lowers no counter. It
+// erases keys instead of dropping spaces, so the commit's before images suffice to undo it.
+// An error other than kOutcomeUnknown means that nothing has changed.
+Result<Sequence> restore_databases(Runtime& runtime, txn::Account& account,
+                                   const RestoreSource& source,
+                                   const DatabaseRestoreOptions& options);
+
+}  // namespace tenantdb::sql
