@@ -240,8 +240,16 @@ class LayeredEngine final : public Engine {
     }
     const std::shared_ptr<Instance> instance = instance_;
     lock.unlock();
-    return resources_.runtime.run_blocking(
+    Result<void> result = resources_.runtime.run_blocking(
         [&] { return instance->run_checked([&] { return instance->verify_files(is_verified); }); });
+    if (result.ok()) {
+      return {};
+    }
+    // Nor does one that was replaced meanwhile, as a read-only one is by the first flush.
+    lock.lock();
+    const bool was_replaced = instance != instance_;
+    lock.unlock();
+    return was_replaced ? verify_files(is_verified) : result;
   }
 
  private:

@@ -412,6 +412,22 @@ TEST_F(EngineTest, ReadsOfOtherKeysAvoidTheBlockOfALargeValue) {
                   .has_error(ErrorCode::kCorruption));
 }
 
+TEST_F(EngineTest, VerificationSurvivesTheFirstFlushAndItsCompaction) {
+  flush_rows("a", 10);
+  reopen_engine();
+  bool is_first_file = true;
+  const Result<void> result = engine_->verify_files([&](std::string_view name) {
+    if (std::exchange(is_first_file, false)) {
+      while (std::filesystem::exists(fmt::format("{}/data/{}", root_, name))) {
+        flush_rows("a", 10);
+        wait_for_compactions();
+      }
+    }
+    return false;
+  });
+  EXPECT_TRUE(result.ok()) << result.error().message;
+}
+
 TEST_F(EngineTest, DamagedFileIsNamed) {
   for (int index = 0; index < 1000; ++index) {
     engine_->publish(stage_write(std::to_string(index), std::to_string(index * 7919)));
