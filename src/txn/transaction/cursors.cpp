@@ -78,6 +78,9 @@ class LockingCursor final : public SpaceCursor {
       : SpaceCursor(transaction, space), options_(options) {}
 
   Result<bool> next() override {
+    // A stretch that was locked before it was read needs no check. Every flush fails the check, so
+    // a slow step would otherwise repeat for as long as flushes interrupt it.
+    std::optional<LockedStep> locked_step;
     while (true) {
       if (source_ == nullptr) {
         latest_ = transaction_.get_latest();
@@ -92,9 +95,15 @@ class LockingCursor final : public SpaceCursor {
           const LockOutcome outcome,
           transaction_.lock_scan_step(space_, remove_prefix(passed),
                                       has_key ? std::optional(key_) : std::nullopt, options_));
+      const std::string_view boundary =
+          direction_ == Direction::kForward ? passed.upper : passed.lower;
       if (outcome == LockOutcome::kWaited ||
-          transaction_.get_latest().may_differ_from(latest_, passed)) {
+          (transaction_.get_latest().may_differ_from(latest_, passed) &&
+           locked_step != LockedStep(boundary, has_key))) {
         TDB_PROBE("txn.locking_scan_repeated");
+        if (outcome == LockOutcome::kLocked) {
+          locked_step.emplace(boundary, has_key);
+        }
         source_.reset();
         continue;
       }
@@ -110,6 +119,9 @@ class LockingCursor final : public SpaceCursor {
   }
 
  private:
+  // The far end of a stretch, and whether a key lies there.
+  using LockedStep = std::pair<std::string, bool>;
+
   // From the previous key through the source's current one, or to the end of the range.
   KeyRange get_passed_range(bool has_key) {
     if (!has_key) {

@@ -8,6 +8,32 @@ namespace {
 
 using IsolationTest = TransactionTest;
 
+TEST_F(IsolationTest, FlushesRepeatAStepOfALockingScanOnlyOnce) {
+  // The scan's first step passes all of these deleted rows, which outlasts a flush.
+  const auto transaction = begin();
+  for (int index = 0; index < 300'000; ++index) {
+    const std::string key = fmt::format("a{:06}", index);
+    transaction->put(kTable, key, std::nullopt, "value").value();
+    transaction->erase(kTable, key, "value").value();
+  }
+  write(*transaction, "b", "1").value();
+  const std::atomic<std::uint64_t>& repeat_count = register_probe("txn.locking_scan_repeated");
+  const std::uint64_t max_repeat_count = repeat_count + 2;
+  Event has_scanned;
+  TaskGroup tasks(runtime_);
+  tasks.spawn("flusher", [&] {
+    for (int index = 0; !has_scanned.is_set() && repeat_count <= max_repeat_count; ++index) {
+      const auto writer = begin();
+      writer->put({kTable.database, SpaceId{21}}, std::to_string(index), std::nullopt, "").value();
+      writer->commit().value();
+      engine_->flush(engine_->get_published_sequence(), "").value();
+    }
+  });
+  EXPECT_EQ(scan(*transaction, {}, kForUpdate), (Contents{{"b", "1"}}));
+  has_scanned.set();
+  EXPECT_LE(repeat_count, max_repeat_count);
+}
+
 TEST_F(IsolationTest, RepeatableReadKeepsItsSnapshotButLockingReadsSeeTheNewest) {
   commit_rows({{"a", "1"}});
   const auto reader = begin();
