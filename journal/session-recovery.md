@@ -60,6 +60,9 @@ One wrong guess: a metadata lock counted as a lock that a snapshot relies on, wh
 session's `LOCK TABLES` had sent it down the slow path. The stricter history check found read-only
 transactions failing with 1213 in five of six scenarios.
 
+A second one: a result could continue only between packets, so a dump of large rows was disconnected
+in most failovers. Each forwarded piece of 256 KiB now has its own hash.
+
 ## Auto-increment values
 
 | Option | Result |
@@ -77,3 +80,57 @@ left before it closes, and a move carries the exact counters.
 A cursor at the owner would have to be carried by moves and rebuilt after failovers. MariaDB also
 materializes the whole result, so the gateway stores the encoded rows, beyond 1 MiB in a file. Tests
 compare the packets with MariaDB's, and run PHP's mysqli. MySQL Connector/J itself was not available.
+
+## Measurements
+
+### Contended transactions
+
+`bench/run replay-kill replay-pause --scale 0.2 --connections 400 --cpus 4 --seconds 230 --repeats 1
+--set pin_threads=false` at `045deaf`: 4,000 transactions/s through two gateways, a fifth of the standard
+load. Every table matched the acknowledged writes.
+
+| Faults | Moves | Commits recovered | Transactions replayed | Client errors |
+|---|---|---|---|---|
+| 51 kills | 489 | 312 | 651 | 0 |
+| 52 pauses | 344 | 432 | 1,551 | 0 |
+
+The machine had 32 CPUs at a load average of 50 to 110, so its times say little: the slowest client waited
+0.7 s and 13.7 s. In a second run of 40 pauses, also without an error, the waits of up to 5 s built up
+and drained over many seconds, as a backlog does.
+
+### Cost to ordinary commits
+
+The target was 5%, and **it was not shown**. The commit before this work (`04eb647`) ran against that
+commit plus receipts, reservations and replay, with
+`bench/run standard --loads autocommit transactions --systems tenantdb --cpus 4 --seconds 8`, alternately
+on an otherwise idle 32-core virtual machine. Commits per second:
+
+| Load | Before | After | Change of the median |
+|---|---|---|---|
+| Autocommit | 50,300; 53,300; 52,200 | 45,300; 48,600; 41,300 | -13% |
+| Autocommit, `--gateway` | 67,700; 66,800; 61,000 | 57,000; 57,500; 48,300 | -15% |
+| Transactions | 19,600; 17,200; 18,800 | 16,200; 17,000; 11,000 | -14% |
+| Transactions, `--gateway` | 28,000; 25,700; 26,300 | 24,900; 27,200; 19,100 | -5% |
+
+The host was busier during the third pair. Two other observations disagree about autocommit, and the
+difference is unexplained. A profile of the owner puts about 3% of its time in the new code, Protocol
+Buffers included. And the two builds, run side by side four times on a busy machine at `--scale 0.3`,
+used these mean CPU microseconds per commit:
+
+| Load | Before | After |
+|---|---|---|
+| Autocommit | 83 | 82 |
+| Autocommit, `--gateway` | 64 | 65 |
+| Transactions | 392 | 473 |
+| Transactions, `--gateway` | 361 | 351 |
+
+Runs this short overstate the cost to transactions: each of the 10,000 tables takes its first two or
+three reservations within them, an estimated 15% more commits. Starting with a reservation of 32 would
+halve that, at the price of a gap in every recently written table after a crash. It was not tried.
+
+### Planted defects
+
+`tests/simulator/run_defects.py` has seven defects in this code. The recorded history of the `failover`
+scenario detected six: an ignored outcome, an earlier commit's outcome, replies that are not compared, a
+new snapshot, a new random seed and an ignored reservation. A directed test detects the seventh, a
+snapshot that is restored after its locks were lost.
