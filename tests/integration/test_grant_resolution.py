@@ -57,6 +57,8 @@ def test_grants_of_other_matching_hosts_apply_after_those_of_the_login(tenant, u
 
 
 def test_netmask_selects_the_login(tenant, user):
+    # Without a matching login, MariaDB's error number is that of an arbitrary other login.
+    tenant.execute(f"CREATE USER {user} IDENTIFIED BY 'y'")
     tenant.execute(f"CREATE USER {user}@'127.0.1.0/255.255.255.0' IDENTIFIED BY 'x'")
     assert get_login_error(tenant.port, user) == 1045
     tenant.execute(f"CREATE USER {user}@'127.0.1.%' IDENTIFIED BY 'y'")
