@@ -62,6 +62,20 @@ later rows. **The stalls of these runs show nothing**: without a move they reach
 - Fetching the history from the standby took 440-550 ms in the quiet run, and from the source 730-1,170 ms. The other two runs
   show no difference. Copying the *tables* from the standby was not built.
 
+## The chosen options
+
+Three servers with two CPUs each on one 8-CPU machine, at a fifth of the standard rates; six pairs of alternating runs of
+10 moves, on four machines. The CPUs limit the copy. The second build also has other work on the commit path, so
+**the scheduler's own gain is not isolated**.
+
+| Medians, ms | History afterwards, old pacer | Scheduler, buffered tables, 8 streams, repeated reads |
+|---|---|---|
+| Stall | 26; 26; 14; 71; 23; 16 | 24; 20; 11; 38; 9; 16 |
+| Without a move | 15; 11; 7; 30; 12; 10 | 13; 11; 5; 13; 7; 9 |
+| Fence to first write | 6.9; 6.8; 7.0; 22.3; 10.6; 9.9 | 4.0; 4.3; 3.4; 6.4; 4.8; 4.5 |
+| Installation | 57; 53; 36; 80; 53; 49 | 15; 15; 9; 13; 8; 10 |
+| Until the switch, after 340 of 680 MB | 1,663; 1,698; 1,022; 1,953; 1,257; 1,108 | 1,567; 1,494; 847; 1,826; 916; 1,234 |
+
 ## Drain
 
 On 8-CPU machines, at a fifth of the standard size, where the CPUs are the limit. One run on each of two machines:
@@ -99,3 +113,13 @@ not keep their schedule even without a move.
 Here the stall is the link's queue, which each statement crosses. A shorter target halves it, but jitter then
 shrinks the window, so 20 ms stays. The tables are incompressible, so the third row shows the link's variation
 and no gain of compression.
+
+| Drain of 50 accounts, alternately | Duration, s | Longest stall, ms | p99, ms | p99 without a drain, ms |
+|---|---|---|---|---|
+| Old pacer | 4.7; 4.7; 5.9 | 1,060; 330; 192 | 78; 59; 82 | 26; 22; 21 |
+| Scheduler | 5.9; 5.3; unfinished | 114; 85 | 58; 46 | 31; 20 |
+
+One move of 3.2 GB of tables and 3.2 GB of history, right after their import, switched after 15.9 s and ended after 31.0 s.
+Its snapshot took 0.4 s. It ran at 207 MB/s, or 79% of the 261 MB/s that raw TCP reached on the idle link. It stalled
+112 ms, against 149 ms in the window without a move, so **the limit of 50 ms was not shown**. A larger account did not fit:
+of 24 GB free, a destination keeps 17 GiB for its own accounts.
