@@ -41,6 +41,31 @@ machine. These are successive diagnostic runs, not alternating ones.
 A thread with a private descriptor table could also report a crash early, but only to peers that connect to it. The
 second process needs no protocol, and helps gateways too.
 
+## On separate machines
+
+Three 8-core virtual machines each ran a server and an etcd member, and a fourth the gateway and the clients. One server
+owned at least 246 of 250 accounts, at 20,000 autocommit writes/s over 1,024 connections, while four accounts moved
+continuously. The load generator found no client error and no lost or repeated write.
+
+| Fault | Rounds | Slowest client: minimum, ms | Median, ms | Maximum, ms | Rounds over the target |
+|---|---|---|---|---|---|
+| Kill, before `f096124` | 17 | 83 | 107 | 165 | 12 |
+| Pause, before it | 17 | 372 | 390 | 413 | 0 |
+| Partition, before it | 17 | 367 | 394 | 543 | 1 |
+| Kill | 33 | 61 | 77 | 96 | 0 |
+| Pause | 33 | 350 | 371 | 516 | 1 |
+| Partition | 33 | 354 | 374 | 598 | 2 |
+| Power loss, on loop devices | 10 | 385 | 446 | 620 | 1 |
+
+`f096124` removed a read of each record between the verdict and the takeover, which shortened that step from about 20
+to 9 ms. The two builds did not alternate, and differ in other commits too. A run between them was discarded because the
+server's disk filled, so that its accounts could not return.
+
+Of a kill's wait, about 12 ms are detection, 9 ms the takeover, and 20 ms the wait for replayed transactions. The rounds
+over 500 ms are not explained. The machine that lost power never held etcd's leader, whose election would add to the wait.
+Between faults, when the server returned and took 246 accounts back twelve at a time, clients waited up to 766 ms; that
+is not profiled.
+
 ## Packet loss and saturation
 
 `bench/run packet-loss --scale 0.1` drops 5% of all packets, with 25 accounts at 2,000 commits/s.
@@ -53,6 +78,9 @@ second process needs no protocol, and helps gateways too.
 The remaining removals follow repeated retransmission timeouts of the link's own connection, during which commits do
 wait. The slowest commit took 5.1 s. One standby judged its owner lost, and heard from it before its margin had passed.
 
+`bench/run saturation --scale 0.4 --seconds 1800` ran a closed loop on 100 accounts beside a busy process for each CPU and
+two synchronous bulk writers. It had no client error, failover or removed standby, and the slowest commit took 332 ms.
+
 ## Slow disks
 
 An absolute limit would move accounts in circles when all disks are slow, so a server compares its sync time with the
@@ -62,6 +90,9 @@ copy. A cutover needs a sync on the source within 400 ms, so the slowest owners 
 
 ## Mistakes
 
+- The five connections of a probe were first opened 5 ms apart, without a limit. With 403 servers on shared CPUs, the
+  handshakes delayed heartbeats, which caused more probes, until they took 60% of all CPU time and thousands of
+  accounts failed over. Three saturated servers had not shown it. `84d76f4` bounds them.
 - A handler returned `kTimeout`, which its peer took for the expiry of its own deadline, and retried without end. A
   stream now reports that code as `kUnavailable`.
 - A snapshot sent zeros after one failed read of a change log. Seed 4688 showed that a transient error could so damage

@@ -1,5 +1,7 @@
 # Leases and failover
 
+[Read confirmation](read-confirmation.md) and [probes](fast-takeover.md) have replaced this design.
+
 ## Problem
 
 A server with 250 accounts must fail over within 2 s, a replaced owner must never answer a read, and

@@ -49,4 +49,21 @@ eight. It was wrong because a loop with eight connections rarely has more than t
 that wakes another CPU of a virtual machine costs about as much as the read: `send` was 52% of the owner's profile, over
 half of it in the wake-up.
 
+The cost is mostly latency, so it shrinks with more connections. Page loads/s of `bench/run pages --copies 2 --cpus 2
+--scale 0.05 --seconds 5` on one 8-core virtual machine, in three alternating rounds. The gateway shares the clients' CPUs.
+
+| | 16 connections | 128 connections |
+|---|---|---|
+| MariaDB | 1,665, 1,914, 1,624 | 1,590, 1,356, 1,279 |
+| Direct | 2,177, 2,516, 2,174 | 2,617, 3,103, 2,665 |
+| Direct, `read_lease = "20ms"` | 3,384, 4,299, 3,390 | 3,151, 2,847, 3,056 |
+| Gateway | 969, 1,672, 1,449 | 2,162, 2,418, 2,389 |
+| Gateway, `read_lease = "20ms"` | 1,679, 2,371, 2,558 | 2,910, 3,018, 2,784 |
+
+With eight connections for each CPU, confirmation takes this machine from 2.0 to 1.3 times MariaDB, below the target.
+
+`experiments/confirmation_batching.patch` delays a loop's confirmations until it is idle. With 16 connections, six runs
+gave 2,164 to 2,966 pages/s without it and 1,921 to 3,035 with a limit of 150 µs; 50 and 400 µs were no better. That is
+within the noise, so it is not in the product.
+
 The cost is accepted because the alternative is a wrong answer under default settings.
