@@ -109,6 +109,9 @@ struct SessionSummary {
   // A final commit that follows all commits of the answered requests, and precedes any other's.
   Sequence known_sequence{};
   TransactionId transaction_id{};  // See sql::Session::get_transaction_id().
+  // The epoch in which the server became the owner, by a failover or a restart; 0 after a
+  // hand-over.
+  Epoch takeover_epoch{};
 };
 
 struct Response {

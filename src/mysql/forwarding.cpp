@@ -66,6 +66,7 @@ void encode_summary(const SessionSummary& session, wire::SessionSummary& fields)
   fields.set_wait_timeout_seconds(session.wait_timeout / 1s);
   fields.set_known_sequence(to_number(session.known_sequence));
   fields.set_transaction_id(to_number(session.transaction_id));
+  fields.set_takeover_epoch(to_number(session.takeover_epoch));
 }
 
 SessionSummary decode_summary(const wire::SessionSummary& fields) {
@@ -73,7 +74,8 @@ SessionSummary decode_summary(const wire::SessionSummary& fields) {
            fields.has_no_backslash_escapes(), fields.has_ansi_quotes()},
           fields.wait_timeout_seconds() * 1s,
           Sequence{fields.known_sequence()},
-          TransactionId{fields.transaction_id()}};
+          TransactionId{fields.transaction_id()},
+          Epoch{fields.takeover_epoch()}};
 }
 
 using SessionIdField = google::protobuf::RepeatedField<std::uint64_t>;

@@ -274,6 +274,23 @@ def test_statement_is_not_sent_to_a_third_owner(shop):
     assert query_rows(connection, "SELECT * FROM orders") == []
 
 
+def test_statement_outlasts_any_number_of_broken_connections(make_cluster):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    with closing(ReplyProxy(cluster.servers[0])) as proxy, ThreadPoolExecutor() as pool:
+        cluster.start()
+        account = create_shop(cluster)
+        update = "UPDATE stock SET amount = amount + 1 WHERE id = 1"
+        holder = open_session(account, "BEGIN", update, member="s0")
+        error_number = pool.submit(get_error_number, open_session(account), update)
+        for wait_count in range(1, 6):
+            wait_until(lambda: error_number.done() or wait_count <= int(
+                query_rows(holder, "SHOW STATUS LIKE 'Innodb_row_lock_waits'")[0][1]))
+            proxy.reset_connections()
+        holder.commit()
+        assert error_number.result() is None
+        assert query_value(holder, "SELECT SUM(amount) FROM stock") == 2
+
+
 def test_lost_transaction_stays_open_until_the_client_is_told(shop):
     first_commands = [
         lambda connection: connection.ping(reconnect=False),

@@ -17,7 +17,7 @@ constexpr Duration kIdleResumeRetryDelay = 500ms;
 constexpr Duration kRouteWaitInterval = 250ms;
 constexpr Duration kRouteErrorDelay = 10ms;
 // A statement may be what makes its owners fail, so it is not sent to more of them than this.
-constexpr int kMaxLostAttemptCount = 2;
+constexpr int kMaxFailedOwnerCount = 2;
 
 constexpr Response kClosedResponse{.completion = Completion::kClosed};
 
@@ -77,8 +77,8 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
     return kClosedResponse;
   }
   std::string trace;
-  for (int lost_count = 0;;) {
-    const Response response = attempt_request(request, channel);
+  for (int failed_owner_count = 0;;) {
+    const Response response = attempt_request(request, failed_owner_count, channel);
     if (response.completion == Completion::kClosed && !trace.empty()) {
       channel.get_writer().clear();  // The client might take an error for the rest of a row.
     }
@@ -90,19 +90,19 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
       request.trace = trace = response.trace;
       request.is_outcome_only |= trace.empty();
     }
-    if (response.completion == Completion::kOwnerLost) {
-      request.is_outcome_only |= ++lost_count >= kMaxLostAttemptCount;
-    }
     replace_backend(nullptr);
     // A statement whose commit of the open transaction was found runs despite `is_outcome_only`.
-    if (client_.is_closed() || lost_count > kMaxLostAttemptCount + 1) {
+    if (client_.is_closed() || failed_owner_count > kMaxFailedOwnerCount) {
       return kClosedResponse;
     }
   }
 }
 
-Response RoutedSession::attempt_request(const Request& request, ReplyChannel& channel) {
+Response RoutedSession::attempt_request(Request& request, int& failed_owner_count,
+                                        ReplyChannel& channel) {
   if (backend_ == nullptr) {
+    const bool was_lost = is_outcome_unknown_;
+    const Epoch previous_epoch = summary_.takeover_epoch;
     const Response resumed =
         resume_session(channel, context_.runtime.now() + context_.options.routing_timeout,
                        is_outcome_unknown_ ? nullptr : &request);
@@ -117,6 +117,10 @@ Response RoutedSession::attempt_request(const Request& request, ReplyChannel& ch
     if (backend_ == nullptr) {
       return resumed.completion == Completion::kNotOwner ? report_missing_owner(channel)
                                                          : kClosedResponse;
+    }
+    // An owner that was only unreachable is still there, or has handed the account over.
+    if (was_lost && summary_.takeover_epoch > previous_epoch) {
+      request.is_outcome_only |= ++failed_owner_count >= kMaxFailedOwnerCount;
     }
   }
   return run_on_backend(request, channel);
@@ -214,7 +218,7 @@ Response RoutedSession::attach_backend(Request first_request, ReplyChannel& chan
     }
     if (route) {
       // A server that has just become the owner is as likely to answer as any. On a retry, a
-      // request that was sent along would needlessly count as a lost attempt.
+      // request that was sent along would needlessly get an unknown outcome.
       const bool is_new_owner = route_ != nullptr && route_->server != (*route)->server;
       route_ = std::move(*route);
       create_backend();

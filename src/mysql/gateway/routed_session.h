@@ -58,8 +58,9 @@ class RoutedSession final : private HandoverTracker::Session {
                           const Request* next_request = nullptr);
   // Runs one statement, on as many owners as it takes.
   Response execute_statement(Request request, ReplyChannel& channel);
-  // Runs `request` once, on a new backend if there is none.
-  Response attempt_request(const Request& request, ReplyChannel& channel);
+  // Runs `request` once, on a new backend if there is none. Counts the owners that have failed
+  // while they had it.
+  Response attempt_request(Request& request, int& failed_owner_count, ReplyChannel& channel);
   Response run_on_backend(const Request& request, ReplyChannel& channel);
   Response report_missing_owner(ReplyChannel& channel) const;
   TimePoint add_jitter(Duration delay);

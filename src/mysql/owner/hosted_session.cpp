@@ -50,7 +50,7 @@ Response HostedSession::execute(const Request& request, ReplyChannel& channel) {
       known_sequence_ = transactions_->get_visible_sequence();
     }
     response.session = {session_->get_status(), session_->get_wait_timeout(), known_sequence_,
-                        session_->get_transaction_id()};
+                        session_->get_transaction_id(), takeover_epoch_};
   }
   return response;
 }
@@ -268,7 +268,7 @@ Response HostedSession::run_statement(const Request& request, ReplyChannel& chan
 }
 
 Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transactions(
-    Epoch pipelining_epoch) const {
+    Epoch pipelining_epoch) {
   TDB_ASSIGN(const auto account,
              context_.router.get_local_account(header_.account_id,
                                                context_.runtime.now() + kOwnershipTimeout));
@@ -277,6 +277,9 @@ Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transaction
     log_info("refused a request that was sent to an earlier owner: account={} epoch={}",
              header_.account_name, to_number(pipelining_epoch));
     return Error{ErrorCode::kNotOwner, "the request's route is outdated"};
+  }
+  if (transactions_ == nullptr && !transactions->get_replay_barrier().was_handed_over()) {
+    takeover_epoch_ = account->get_first_owner_epoch();
   }
   return transactions;
 }

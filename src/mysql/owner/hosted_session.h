@@ -45,8 +45,7 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   Response resume_session(const Request& request, ReplyChannel& channel);
   Response run_statement(const Request& request, ReplyChannel& channel);
   // See Request::pipelining_epoch.
-  Result<std::shared_ptr<txn::TransactionManager>> find_transactions(
-      Epoch pipelining_epoch = {}) const;
+  Result<std::shared_ptr<txn::TransactionManager>> find_transactions(Epoch pipelining_epoch = {});
   // Empty if none is required.
   Result<std::string> compute_required_token() const;
   // Errors are those of SessionRegistry::add_session().
@@ -70,7 +69,9 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   const bool requires_resume_token_;
   std::string resume_token_;
   std::shared_ptr<txn::TransactionManager> transactions_;
-  Sequence known_sequence_{};  // See SessionSummary.
+  // See SessionSummary for both.
+  Sequence known_sequence_{};
+  Epoch takeover_epoch_{};
   std::vector<std::string> traces_;
   std::optional<std::uint64_t> exported_settings_version_;
   SpinLock lock_;  // Guards changes of `session_`, and its use by other tasks.
