@@ -53,7 +53,7 @@ continuously. The load generator found no client error and no lost or repeated w
 | Pause, before it | 17 | 372 | 390 | 413 | 0 |
 | Partition, before it | 17 | 367 | 394 | 543 | 1 |
 | Kill | 33 | 61 | 77 | 96 | 0 |
-| Pause | 33 | 350 | 371 | 516 | 1 |
+| Pause | 33 | 350 | 372 | 516 | 1 |
 | Partition | 33 | 354 | 374 | 598 | 2 |
 | Power loss, on loop devices | 10 | 385 | 446 | 620 | 1 |
 
@@ -74,9 +74,10 @@ is not profiled.
 |---|---|---|---|---|---|
 | One connection | 1 min | 0 | 0 | 2, both for an unanswered probe | 0.48% |
 | Five connections | 10 min | 0 | 0 | 7, all for a record unacknowledged for 1 s | 0.37% |
+| Five, 30 ms apart and limited for the process | 10 min | 0 | 0 | 9, seven of them for that reason | 0.46% |
 
-The remaining removals follow repeated retransmission timeouts of the link's own connection, during which commits do
-wait. The slowest commit took 5.1 s. One standby judged its owner lost, and heard from it before its margin had passed.
+Those removals probably follow repeated retransmission timeouts of the link's own connection, during which commits do
+wait. The slowest commit took 5.1 s in the second run and 8.0 s in the third.
 
 `bench/run saturation --scale 0.4 --seconds 1800` ran a closed loop on 100 accounts beside a busy process for each CPU and
 two synchronous bulk writers. It had no client error, failover or removed standby, and the slowest commit took 332 ms.
