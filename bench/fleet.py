@@ -161,11 +161,10 @@ def measure_load(
     time.sleep(max(0, arguments.start_time - time.time()))
 
     before = read_metrics(api, admin_addresses + api.etcd_addresses)
-    start_time = time.time()
     movers = Movers(
-        api, {server["name"]: server["admin_address"] for server in servers}, owners,
-        sql_addresses, arguments.moves,
+        api, {server["name"] for server in servers}, owners, sql_addresses, arguments.moves
     )
+    start_time = time.time()
     visitors = Visitors(idle_addresses, arguments.databases, arguments.visit_rate)
     with closing(movers), closing(visitors):
         report = run_load(group, duration=arguments.seconds, timeline_step=1)

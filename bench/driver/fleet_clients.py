@@ -79,13 +79,18 @@ class Movers(RepeatingThreads):
     """
 
     def __init__(
-        self, api: AdminApi, admin_addresses: dict[str, str], owners: dict[str, str],
+        self, api: AdminApi, destinations: set[str], owners: dict[str, str],
         sql_addresses: dict[str, str], count: int,
     ) -> None:
-        """`admin_addresses` is by server. The keys of `sql_addresses` are the moving accounts."""
+        """The keys of `sql_addresses` are the moving accounts."""
         super().__init__()
         self._api = api
-        self._admin_addresses = admin_addresses
+        self._destinations = destinations
+        # A failover can make any server an owner.
+        self._admin_addresses = {
+            server["name"]: server["admin_address"]
+            for server in (api.run_command("status")["servers"] if count else [])
+        }
         self._owners = owners
         self._sql_addresses = sql_addresses
         self.completed: list[Any] = []  # Each move's final status, and its stall_ms.
@@ -147,7 +152,7 @@ class Movers(RepeatingThreads):
 
     def _move_account(self, name: str) -> Any:
         source = self._owners[name]
-        destination = random.choice(list(self._admin_addresses.keys() - {source}))
+        destination = random.choice(list(self._destinations - {source}))
         address = self._admin_addresses[source]
         move = self._api.call_operation(
             address, "move/start", account=name, destination=destination
