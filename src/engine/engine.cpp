@@ -448,8 +448,8 @@ class LayeredEngine final : public Engine {
   // Lock order: `flush_mutex_`, `write_lock_`, `generation_lock_`. Replacing `generation_` takes
   // all three, so any one of them suffices to read it.
   Mutex flush_mutex_;
-  std::shared_ptr<Instance> instance_;  // Guarded by `flush_mutex_`. Null while there are no files.
-  bool was_opened_for_writing_ TDB_GUARDED_BY(flush_mutex_) = false;
+  std::shared_ptr<Instance> instance_;   // Guarded by `flush_mutex_`. Null without files.
+  bool was_opened_for_writing_ = false;  // Guarded by `flush_mutex_`.
   SpinLock write_lock_;
   std::atomic<std::size_t> unflushed_bytes_ = 0;
   alignas(64) mutable SpinLock generation_lock_;

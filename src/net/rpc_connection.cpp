@@ -337,8 +337,8 @@ Result<std::string> RpcConnection::MessageStream::receive(TimePoint deadline) {
 
 double RpcConnection::MessageStream::get_link_bytes_per_second() const {
   const std::lock_guard guard(connection_->mutex_);
-  const std::optional<DelayWindow>& window = connection_->delay_window_;
-  return window ? window->get_bytes_per_second() : RpcStream::get_link_bytes_per_second();
+  return connection_->delay_window_ ? connection_->delay_window_->get_bytes_per_second()
+                                    : RpcStream::get_link_bytes_per_second();
 }
 
 void RpcConnection::MessageStream::interrupt_receive() {
