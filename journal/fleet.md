@@ -245,3 +245,28 @@ and receives 2.1 GB through one pacer. The roofline is 4.2 GB at the disk's 1.3-
 One fixed cost did matter. To keep the pinned-bytes budget, each snapshot first waited for the server's
 whole removal queue: 49 ms on average and up to 218 in the third row, and by estimate over a minute
 after a 30 GB account has left. Released snapshots now count against the budget until they are gone.
+
+## Fast failure detection on 403 servers
+
+At `357c24f` the fleet collapsed while its accounts were being created. The rate fell from 190 to 70
+accounts a second, the machines spent 61% of their CPU time in libcrypto, and one machine logged 147 lost
+peers and 112 takeovers in 80 s. Each heartbeat that was 90 ms late opened five TLS connections, whose
+handshakes ran on the control loops of both servers and delayed further heartbeats. The simulator charges
+no CPU time for a handshake, so it could not show this.
+
+`84d76f4` ends a probe at a heartbeat and gives each process a budget for handshakes. All 100,750 accounts
+were then created in 240 s with no lost peer. With 50 moves, the few lost peers came in two bursts 30 s
+apart, on many machines at once; the cause was not found.
+
+With 400 moves the feedback returned. A process saw up to 49 abandoned handshakes a second, five times
+the probes' budget. A link with no heartbeat for 500 ms reset its connections, even during their handshakes.
+Now only a link that has had a heartbeat does, and the budget is 4 handshakes a second instead of 10. The two
+changes were measured together and on a newer commit, in one run each:
+
+| 400 moves | Takeovers | Standby removals | Failed moves | Client errors | Commit p99 |
+|---|---|---|---|---|---|
+| Before | 13,540 | 22,585 | 517 | 4, and two of eight generators could not connect | 3.6-6.7 s |
+| After | 1,563 | 3,871 | 55 | 0 | 0.8-1.4 s |
+
+No server had failed, so the remaining takeovers are still wrong. Handshakes outside the control loop, or
+TLS session resumption, are the next things to try.

@@ -18,7 +18,7 @@ constexpr std::size_t kMaxProbeConnectionCount = 5;
 constexpr Duration kProbeConnectionInterval = 30ms;
 // A handshake takes milliseconds of CPU time at both ends, which delays heartbeats and so causes
 // further probes. These bound all probes of a process.
-constexpr Duration kMeanHandshakeInterval = 100ms;
+constexpr Duration kMeanHandshakeInterval = 250ms;
 constexpr int kMaxHandshakeBurst = 20;
 // Probes end this long after the last query.
 constexpr Duration kQueryTimeout = 300ms;

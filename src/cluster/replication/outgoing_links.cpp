@@ -87,7 +87,9 @@ Result<void> OutgoingLinks::run_link(const std::string& server, Link& link) {
       "heartbeat",
       [&] {
         const Error error = exchange_heartbeats(server, address, link, answered).error();
-        if (error.code == ErrorCode::kTimeout) {
+        // An unanswered link may still be in its handshake, and repeating that would add to the
+        // load that delays it. Its connection has timeouts of its own.
+        if (error.code == ErrorCode::kTimeout && answered.is_set()) {
           context_.rpc.reset_connections(address);
         }
         link.fail(error);

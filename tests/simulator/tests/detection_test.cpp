@@ -126,8 +126,8 @@ TEST(DetectionTest, LateHeartbeatsOfManyPeersCauseABoundedRateOfHandshakes) {
         cluster.root.sleep_for(50ms);
       }
     }
-    // Each server may use a burst of 20, and 10 a second.
-    EXPECT_LE(count_new("cluster.probe_with_handshake"), kServerCount * 125);
+    // Each server may use a burst of 20, and 4 a second.
+    EXPECT_LE(count_new("cluster.probe_with_handshake"), kServerCount * 65);
     EXPECT_GT(count_new("cluster.probe_without_handshake"), 0);
     EXPECT_EQ(count_new("cluster.peer_lost"), 0);
   });
