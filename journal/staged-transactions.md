@@ -61,6 +61,20 @@ block after a cold start: a large value gets a block of its own, and its file re
 test shows that the block is not read; their gain was not timed alone. An ingestion still empties the
 account's row cache.
 
+## Pacing
+
+Imports beside other writers had a fixed 32 MiB/s. That rate is now a floor. It rises by an eighth
+each 50 ms while the other accounts' longest commit stays within twice its baseline, and otherwise
+falls by a quarter.
+
+These trials are single runs of `bench/run heavy-account` with ten moves, on an 8-core virtual machine.
+
+| Trial | Small writes' stall | Cost | Verdict |
+|---|---|---|---|
+| Stage from 512 KiB instead of 4 MiB | Beside an import, median 22 to 5.6 ms | DDL took 11.6 s instead of 4.3 | Dropped |
+| DDL batches of 256 KiB instead of 1 MiB | Beside DDL, median 38 to 13 ms | None measured | Kept |
+| A move's throttle queues small commits apart from large ones | Beside DDL, worst 668 to 32 ms, with the smaller batches | | Kept |
+
 ## Checks
 
 The simulator cuts the power at each disk change of a staged transaction, on the owner, the standby,
