@@ -65,7 +65,9 @@ account's row cache.
 
 Imports beside other writers had a fixed 32 MiB/s. That rate is now a floor. It rises by an eighth
 each 50 ms while the other accounts' longest commit stays within twice its baseline, and otherwise
-falls by a quarter.
+falls by a quarter. In three alternating runs of `bench/run bulk-load` on an 8-core virtual machine,
+the import went from 25.4 MB/s (20.5-26.2) to 28.3 (25.1-28.6), and the neighbours' p99 from 8.7 ms
+(7.8-15) to 6.9 (6.8-10.1). The ranges overlap, and a faster machine was not measured.
 
 These trials are single runs of `bench/run heavy-account` with ten moves, on an 8-core virtual machine.
 
@@ -81,3 +83,17 @@ The simulator cuts the power at each disk change of a staged transaction, on the
 both, and both sides of a move. It finds a missing sync of the fragment file at seed 2, and a read past
 a pending ingestion at seed 15. The fault test with `--stage-all` passed 16 faults with 7,629
 acknowledged writes.
+
+## Open findings
+
+[Performance](../docs/performance.md#small-writes-beside-heavy-loads) has the figures of T12.
+
+- The stalls of 126-220 ms with moves all occurred in runs with the 60 MB row. I suspect the first read
+  of its block on the new owner, but did not confirm it.
+- Three runs of the mix with 60 or 100 moves ended early, with a move refused for lack of disk space.
+  The disk had 24 GiB free, of which a copy leaves 17, and in the one run that I watched the servers
+  used 7 to 8. Their small writes saw no error, but their stalls were not reported.
+- One of seven completed runs ended with `verify` matching on the owner and failing on the standby with
+  "retention has removed the commit", for the sequence at which the owner was verified. Change logs were
+  limited to 256 MiB. Probably nothing pins that sequence on the standby until the copies' hashes are
+  compared. It is not fixed.
