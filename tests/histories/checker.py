@@ -7,7 +7,7 @@ from collections import Counter
 from typing import Any, Iterator
 
 from histories.record import (
-    CONFLICT_ERRORS, CONNECTION_LOST, CONTENDED_KINDS, DUPLICATE_KEY, ROLLED_BACK,
+    ACCESS_DENIED, CONFLICT_ERRORS, CONNECTION_LOST, CONTENDED_KINDS, DUPLICATE_KEY, ROLLED_BACK,
     SESSION_STATE_KINDS, WRITE_KINDS, Operation, Record, Rows,
 )
 
@@ -17,10 +17,16 @@ def list_allowed_errors(record: Record, operation: Operation) -> Iterator[int]:
     may_roll_back = operation.kind in SESSION_STATE_KINDS + CONTENDED_KINDS
     faults = [fault for fault in record.faults if fault.overlaps(operation)]
     # No statement is sent to a third owner.
-    may_roll_back |= sum(len(fault.killed_members) for fault in faults) > 1
+    loses_two_owners = sum(fault.server_fault_count for fault in faults) > 1
+    may_roll_back |= loses_two_owners
+    if loses_two_owners and operation.kind == "streamed_result":
+        yield CONNECTION_LOST  # No error can follow a part of a row.
     for fault in faults:
         if operation.member in fault.killed_members:
             yield CONNECTION_LOST
+            # A server without copies cannot tell an emptied directory from that of a new cluster.
+            if fault.erases_directory and not operation.statement:
+                yield ACCESS_DENIED
         if operation.member in fault.affected_members and may_roll_back:
             yield ROLLED_BACK
 

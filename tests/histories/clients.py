@@ -348,7 +348,8 @@ def create_clients(account: Account) -> list[Client]:
     """Most kinds have one client at the gateway and one at a server."""
     servers = [server.name for server in account.cluster.servers]
     paired_kinds = [
-        *(kind for kind in WRITE_KINDS if kind not in ("plain", "spilled")),
+        *(kind for kind in WRITE_KINDS
+          if kind not in ("plain", "spilled", "bulk", "new_connection")),
         "snapshot", "temporary_table", "warning", "lock_exchange",
     ]
     placements = [
@@ -385,8 +386,12 @@ def create_schema(account: Account) -> None:
 
 def wait_for_progress(clients: list[Client]) -> None:
     """Waits until each frequent client has completed an operation that it began after this call."""
+    def has_progressed(client: Client) -> bool:
+        return client.kind in PAUSE_SECONDS or any(
+            operation.start > start and not operation.error for operation in client.history[-50:]
+        )
+
     start = time.monotonic()
-    wait_until(lambda: all(
-        any(operation.start > start and not operation.error for operation in client.history[-50:])
-        for client in clients if client.kind not in PAUSE_SECONDS
-    ), "every client makes progress")
+    for client in clients:
+        wait_until(lambda: has_progressed(client), f"{client.member}-{client.kind} makes progress",
+                   timeout=start + 60 - time.monotonic())

@@ -5,7 +5,8 @@ from typing import Any, Callable
 
 from histories.checker import find_violations
 from histories.record import (
-    CONNECTION_LOST, DUPLICATE_KEY, GATEWAY, ROLLED_BACK, WRITE_KINDS, Operation, Record
+    ACCESS_DENIED, CONNECTION_LOST, DUPLICATE_KEY, GATEWAY, ROLLED_BACK, WRITE_KINDS, Operation,
+    Record,
 )
 
 
@@ -41,6 +42,8 @@ def check_planted_violations(record: Record) -> None:
             "plain", error=CONNECTION_LOST, member=GATEWAY, start=0),
         "unexpected error: Operation(kind='transfer'": update_last(
             "transfer", error=ROLLED_BACK, member=GATEWAY, start=0, end=record.faults[0].end),
+        "unexpected error: Operation(kind='batch'": update_last(
+            "batch", error=ACCESS_DENIED, statement="", start=0),
         "increment transaction": lambda record: record.rows["increment"].update(extra=[(0, 1)]),
         "insert id was issued twice": update_last("plain", insert_id=1),
         "row that no client": lambda record: record.rows["plain"].update(extra=[(0, 0)]),

@@ -3,14 +3,15 @@
 from dataclasses import dataclass, field
 from typing import Any, Optional
 
-DUPLICATE_KEY, ROLLED_BACK, CONNECTION_LOST = 1062, 1213, 2013
+ACCESS_DENIED, DUPLICATE_KEY, ROLLED_BACK, CONNECTION_LOST = 1045, 1062, 1213, 2013
 GATEWAY = "g0"
 # Each kind of write inserts one row into the table of its name, which has this extra index.
 WRITE_KINDS = {
     "transfer": "KEY", "named_lock": "KEY", "table_lock": "KEY", "gap_lock": "KEY",
     "unique_key": "UNIQUE KEY", "batch": "KEY", "plain": "KEY", "read_committed": "KEY",
     "long_data": "KEY", "spilled": "KEY", "idle_transaction": "KEY", "long_read": "KEY",
-    "load_data": "KEY", "increment": "KEY", "random_value": "KEY",
+    "load_data": "KEY", "increment": "KEY", "random_value": "KEY", "bulk": "KEY",
+    "new_connection": "KEY",
 }
 # The errors that a kind causes by itself, without any fault.
 CONFLICT_ERRORS = {"unique_key": DUPLICATE_KEY, "gap_lock": ROLLED_BACK}
@@ -52,6 +53,8 @@ class Fault:
     affected_members: list[str]  # Only their clients may get an error.
     killed_members: list[str]  # Only their clients may be disconnected.
     stalled_members: list[str]  # Their clients may wait until the fault ends.
+    server_fault_count: int = 1
+    erases_directory: bool = False
 
     def overlaps(self, operation: Operation) -> bool:
         return self.start < operation.end and operation.start < self.end

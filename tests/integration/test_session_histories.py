@@ -5,8 +5,8 @@ statements: locks, savepoints, snapshots, variables, prepared statements and tem
 TENANTDB_HISTORY_ROUNDS repeats both phases, TENANTDB_HISTORY_SEED varies the faults, and
 TENANTDB_HISTORY_MAX_STALL bounds a client's wait for one write in a fault, in seconds. With
 TENANTDB_HISTORY_SATURATE, a neighbour keeps an event loop of each server busy, so that sessions
-change loops. The checker needs the whole change log, which exceeds the default retention after
-about four rounds.
+change loops. TENANTDB_HISTORY_SETTINGS is a JSON object of server settings, and
+TENANTDB_HISTORY_COMBINED_FAULTS the number of faults in a round of the scenario `combined`.
 """
 
 import contextlib
@@ -31,6 +31,8 @@ from harness import Account, Cluster, wait_until
 from harness.background import run_in_background
 from histories.checker import find_longest_stalls, find_violations
 from histories.clients import create_clients, create_schema, wait_for_progress
+from histories.combined_faults import CombinedFault
+from histories.extended_clients import create_extended_clients
 from histories.injector import (
     CUTOVER_FAULTS, FAILOVER_FAULTS, HANDOVER_FAULTS, HARMLESS_FAULTS, AccountInjector
 )
@@ -47,9 +49,9 @@ SCENARIOS = {
     "single_copy": [*CUTOVER_FAULTS, "cancel_move", "drain_owner"],
     "handover": HANDOVER_FAULTS,
     "failover": FAILOVER_FAULTS * 3,
+    "combined": ["combined"] * int(os.environ.get("TENANTDB_HISTORY_COMBINED_FAULTS", 3)),
 }
 SERVER_NAMES = ["s0", "s1", "s2"]
-KILLING_PREFIXES = ("kill", "terminate", "restart", "erase", "restore", "fail_over")
 MAX_CUTOVER_STALL_SECONDS = 2  # Promise P3.
 CLONE_NEWNET = 0x40000000
 
@@ -71,7 +73,9 @@ def scenario(request: pytest.FixtureRequest) -> Iterator[str]:
             assert libc.setns(original_namespace.fileno(), CLONE_NEWNET) == 0
 
 
-def describe_fault(kind: str, start: float, target: str, copy_count: int) -> Fault:
+def describe_fault(
+    kind: str, start: float, target: str, killed_members: list[str], copy_count: int
+) -> Fault:
     members = [GATEWAY, *SERVER_NAMES]
     affected_members, stalled_members = members, [target]
     if kind in HARMLESS_FAULTS:
@@ -84,10 +88,10 @@ def describe_fault(kind: str, start: float, target: str, copy_count: int) -> Fau
         stalled_members = members
     elif kind == "cut_link":
         stalled_members = [member for member in members if member != GATEWAY]
-    killed_members = [target] if kind.startswith(KILLING_PREFIXES) else []
-    if kind in ("kill_everything", "fail_over_twice"):
-        killed_members = SERVER_NAMES
-    return Fault(kind, start, time.monotonic(), affected_members, killed_members, stalled_members)
+    return Fault(
+        kind, start, time.monotonic(), affected_members, killed_members, stalled_members,
+        server_fault_count=len(killed_members),
+    )
 
 
 def read_rows(account: Account) -> Rows:
@@ -111,6 +115,8 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
     copy_count = 1 if scenario == "single_copy" else 2
     cluster = make_cluster(
         start=False, gateway_count=1, copies=copy_count,
+        settings=json.loads(os.environ.get("TENANTDB_HISTORY_SETTINGS", "{}")),
+        server_count=4 if scenario == "combined" else 3,
         etcd_member_count=3 if scenario in ("storage", "network") else 1,
     )
     injector = AccountInjector(cluster, seed, use_firewall=scenario == "network")
@@ -128,6 +134,8 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
     destinations = itertools.cycle(SERVER_NAMES)
     snapshot_path = cluster.directory / "snapshot"
     clients, generator, faults = create_clients(account), random.Random(seed), []
+    if scenario == "combined":
+        clients += create_extended_clients(account)
     (writer,) = (client for client in clients if (client.member, client.kind) == (GATEWAY, "plain"))
     neighbour_loads = [
         functools.partial(saturate_loop, cluster.create_account(server=name))
@@ -137,7 +145,7 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
         wait_for_progress(clients)
         snapshot = cluster.run_json("snapshot", "create", account.name, "--output", snapshot_path)
         for _ in range(int(os.environ.get("TENANTDB_HISTORY_ROUNDS", 1))):
-            for _ in range(21):
+            for _ in range(6 if scenario == "combined" else 21):
                 account.move_to(next(destinations))
                 time.sleep(generator.uniform(0, 0.1))
             print("loop migrations:", [
@@ -146,10 +154,16 @@ def test_session_histories(scenario: str, make_cluster: Callable[..., Cluster]) 
             ])
             for kind in SCENARIOS[scenario]:
                 wait_until_healthy(cluster.directory)
-                start = time.monotonic()
-                target = injector.inject_fault(account, kind, writer)
+                if kind == "combined":
+                    faults.append(CombinedFault(account, generator).inject_fault())
+                else:
+                    start = time.monotonic()
+                    pids = {member: member.pid for member in [*cluster.servers, *cluster.gateways]}
+                    target = injector.inject_fault(account, kind, writer)
+                    killed = [member.name for member, pid in pids.items() if member.pid != pid]
+                    faults.append(describe_fault(kind, start, target.name, killed, copy_count))
                 wait_for_progress(clients)
-                faults.append(describe_fault(kind, start, target.name, copy_count))
+                faults[-1].end = time.monotonic()
 
     logs = {database: account.read_change_log(database) for database in ["checking", "savings"]}
     assert follower.poll() is None, follower.communicate()[1]
