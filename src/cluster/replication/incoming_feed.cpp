@@ -25,7 +25,7 @@ IncomingFeed::IncomingFeed(ReplicationContext& context, std::shared_ptr<Incoming
       account_name_(std::move(account_name)),
       host_(std::move(host)) {}
 
-void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::Welcome welcome) {
+void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::AttachReply attach_reply) {
   {
     const std::lock_guard guard(account_mutex_);
     account_ = std::move(account);
@@ -33,7 +33,7 @@ void IncomingFeed::accept(std::shared_ptr<txn::Account> account, wire::Welcome w
   is_accepted_ = true;
   if (!is_closed_) {
     wire::FeedMessage message;
-    *message.mutable_welcome() = std::move(welcome);
+    *message.mutable_attach_reply() = std::move(attach_reply);
     link_->get_link().send_message(get_id(), std::move(message));
   }
   for (bool has_messages = true; has_messages;) {

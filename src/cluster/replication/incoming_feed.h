@@ -35,8 +35,8 @@ class IncomingFeed final : public Link::Endpoint,
   IncomingFeed(ReplicationContext& context, std::shared_ptr<IncomingLink> link, FeedId id,
                std::string account_name, std::weak_ptr<Host> host);
 
-  // Answers the owner's Attach with `welcome`. `account` is nullptr without a copy.
-  void accept(std::shared_ptr<txn::Account> account, wire::Welcome welcome);
+  // Answers the owner's Attach with `attach_reply`. `account` is nullptr without a copy.
+  void accept(std::shared_ptr<txn::Account> account, wire::AttachReply attach_reply);
   void reject(const Error& error);
   // Unlike the feed's own reports, this one is sent even if the feed closes first.
   void report_durable(Sequence sequence);

@@ -16,46 +16,46 @@ Result<bool> contains_head(txn::Account& account, const changelog::Head& head) {
 }
 
 Result<void> describe_records(txn::Account& account, const changelog::Head& base,
-                              wire::Welcome& welcome) {
+                              wire::AttachReply& attach_reply) {
   const txn::Progress progress = account.get_progress();
-  *welcome.mutable_head() = *welcome.mutable_committed() = to_wire(progress.sequenced);
-  welcome.set_durable(to_number(progress.durable));
+  *attach_reply.mutable_head() = *attach_reply.mutable_committed() = to_wire(progress.sequenced);
+  attach_reply.set_durable(to_number(progress.durable));
   if (progress.committed < progress.sequenced.sequence) {
     TDB_ASSIGN(const changelog::Head committed, account.find_head(progress.committed));
     TDB_ASSIGN(const Epoch tail_epoch, read_epoch(account, progress.sequenced.sequence));
-    *welcome.mutable_committed() = to_wire(committed);
-    welcome.set_tail_epoch(to_number(tail_epoch));
+    *attach_reply.mutable_committed() = to_wire(committed);
+    attach_reply.set_tail_epoch(to_number(tail_epoch));
   }
   if (base.sequence >= progress.committed) {
     TDB_ASSIGN(const bool contains_base, contains_head(account, base));
-    welcome.set_contains_base(contains_base);
+    attach_reply.set_contains_base(contains_base);
   }
   return {};
 }
 
 }  // namespace
 
-Result<wire::Welcome> describe_log(txn::Account* account, const changelog::Head& base) {
-  wire::Welcome welcome;
+Result<wire::AttachReply> describe_log(txn::Account* account, const changelog::Head& base) {
+  wire::AttachReply attach_reply;
   CopyState state = CopyState::kMissing;
   if (account != nullptr && account->get_quarantine_reason()) {
     state = CopyState::kDamaged;
   } else if (account != nullptr) {
     state = account->is_awaiting_snapshot() ? CopyState::kAwaitingSnapshot : CopyState::kPresent;
-    TDB_TRY(describe_records(*account, base, welcome));
+    TDB_TRY(describe_records(*account, base, attach_reply));
   }
-  welcome.set_state(to_number(state));
-  return welcome;
+  attach_reply.set_state(to_number(state));
+  return attach_reply;
 }
 
-Result<LogComparison> compare_logs(txn::Account& account, const wire::Welcome& welcome) {
+Result<LogComparison> compare_logs(txn::Account& account, const wire::AttachReply& attach_reply) {
   const txn::Progress progress = account.get_progress();
-  LogComparison comparison{.replica = {.state = static_cast<CopyState>(welcome.state()),
-                                       .head = from_wire(welcome.head()),
-                                       .committed = from_wire(welcome.committed()),
-                                       .contains_base = welcome.contains_base(),
-                                       .is_current = welcome.is_current(),
-                                       .tail_epoch = Epoch{welcome.tail_epoch()}},
+  LogComparison comparison{.replica = {.state = static_cast<CopyState>(attach_reply.state()),
+                                       .head = from_wire(attach_reply.head()),
+                                       .committed = from_wire(attach_reply.committed()),
+                                       .contains_base = attach_reply.contains_base(),
+                                       .is_current = attach_reply.is_current(),
+                                       .tail_epoch = Epoch{attach_reply.tail_epoch()}},
                            .owner_committed = progress.committed};
   const ReplicaLog& replica = comparison.replica;
   if (replica.state == CopyState::kMissing || replica.state == CopyState::kDamaged) {

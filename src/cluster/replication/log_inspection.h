@@ -10,9 +10,9 @@ namespace tenantdb::cluster {
 
 // On the replica. `account` is nullptr without a copy; `base` is that of the owner's Attach. It
 // reads only the records in doubt, so an idle account stays closed.
-Result<wire::Welcome> describe_log(txn::Account* account, const changelog::Head& base);
+Result<wire::AttachReply> describe_log(txn::Account* account, const changelog::Head& base);
 
 // On the owner. Sets the members of LogComparison that describe the two logs.
-Result<LogComparison> compare_logs(txn::Account& account, const wire::Welcome& welcome);
+Result<LogComparison> compare_logs(txn::Account& account, const wire::AttachReply& attach_reply);
 
 }  // namespace tenantdb::cluster

@@ -45,7 +45,7 @@ void OutgoingFeed::start() {
   }
 }
 
-// Waiting for the Welcome would add a round trip to the first commit and the first read.
+// Waiting for the AttachReply would add a round trip to the first commit and the first read.
 Result<void> OutgoingFeed::continue_handover() {
   const Sequence base = parameters_.base.sequence;
   TDB_ASSIGN(auto records, account_.open_stream(base, txn::StreamEnd::kSequenced));
@@ -179,14 +179,14 @@ bool OutgoingFeed::fill_message(wire::FeedMessage& message) {
 }
 
 void OutgoingFeed::handle_message(wire::FeedMessage& message) {
-  if (message.has_welcome()) {
+  if (message.has_attach_reply()) {
     parameters_.quorum->record_acceptance(parameters_.replica.copy_id, get_id(), link_);
   }
-  if (message.has_welcome() && !parameters_.follows_handover) {
+  if (message.has_attach_reply() && !parameters_.follows_handover) {
     context_.tasks.spawn(
         "catch-up",
-        [self = shared_from_this(), welcome = message.welcome()] {
-          if (const Result<void> result = self->catch_up_replica(welcome); !result.ok()) {
+        [self = shared_from_this(), attach_reply = message.attach_reply()] {
+          if (const Result<void> result = self->catch_up_replica(attach_reply); !result.ok()) {
             self->fail(result.error());
           }
         },
@@ -274,10 +274,10 @@ void OutgoingFeed::report_replica(Sequence durable, Sequence applied) {
   }
 }
 
-Result<void> OutgoingFeed::catch_up_replica(const wire::Welcome& welcome) {
+Result<void> OutgoingFeed::catch_up_replica(const wire::AttachReply& attach_reply) {
   const std::lock_guard guard(parameters_.progress->mutex);
   TDB_TRY(streams_.sleep_for(Duration::zero()));
-  TDB_ASSIGN(LogComparison comparison, compare_logs(account_, welcome));
+  TDB_ASSIGN(LogComparison comparison, compare_logs(account_, attach_reply));
   comparison.is_standby =
       get_role(parameters_.record, parameters_.replica.server) == CopyRole::kStandby;
   comparison.is_owner_current = parameters_.is_owner_current;
@@ -293,7 +293,8 @@ Result<void> OutgoingFeed::catch_up_replica(const wire::Welcome& welcome) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the replica's log cannot be continued: server={} copy_state={} "
                       "replica_sequence={} owner_sequence={}",
-                      parameters_.replica.server, welcome.state(), to_number(replica.head.sequence),
+                      parameters_.replica.server, attach_reply.state(),
+                      to_number(replica.head.sequence),
                       to_number(account_.get_progress().sequenced.sequence));
   }
   Sequence start = replica.head.sequence;
@@ -302,7 +303,7 @@ Result<void> OutgoingFeed::catch_up_replica(const wire::Welcome& welcome) {
   } else if (action == AttachAction::kDiscardAfterCommitted) {
     start = replica.committed.sequence;
   }
-  report_replica(std::min(start, Sequence{welcome.durable()}), replica.committed.sequence);
+  report_replica(std::min(start, Sequence{attach_reply.durable()}), replica.committed.sequence);
   CatchUp catch_up(context_, account_, parameters_.record, parameters_.replica, streams_,
                    *parameters_.progress, *this);
   TDB_ASSIGN(auto records, catch_up.run(action, start));

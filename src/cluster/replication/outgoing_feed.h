@@ -77,7 +77,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   void report_phase(FeedPhase phase, std::string detail) override;
   void report_replica(Sequence durable, Sequence applied) override;
 
-  Result<void> catch_up_replica(const wire::Welcome& welcome);
+  Result<void> catch_up_replica(const wire::AttachReply& attach_reply);
   Result<void> continue_handover();
   void start_following(std::unique_ptr<txn::CommitStream> records);
   // Whether the replica has left a commit unacknowledged for too long.

@@ -162,18 +162,18 @@ Result<void> RoleExecutor::attach_feed(std::shared_ptr<IncomingFeed> feed,
   copies_.select_copy(copy_id);
   feed_ = std::move(feed);
   const changelog::Head base = from_wire(attach.base());
-  wire::Welcome welcome;
+  wire::AttachReply attach_reply;
   if (!attach.follows_handover()) {
     machine_.handle_cutover_end(context_.now(), std::nullopt);
-    TDB_ASSIGN(welcome, describe_log(account.get(), base));
+    TDB_ASSIGN(attach_reply, describe_log(account.get(), base));
   } else if (account && account->get_progress().sequenced == base) {
     account->commit_through(std::min(base.sequence, Sequence{attach.durable()}));
   } else {
     return make_error(ErrorCode::kAborted, "the log has changed since the hand-over: account={}",
                       record.name);
   }
-  welcome.set_is_current(machine_.is_current());
-  feed_->accept(account, std::move(welcome));
+  attach_reply.set_is_current(machine_.is_current());
+  feed_->accept(account, std::move(attach_reply));
   return {};
 }
 

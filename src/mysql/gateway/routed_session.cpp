@@ -71,7 +71,7 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
 }
 
 Response RoutedSession::execute_statement(Request request, ReplyChannel& channel) {
-  if ((needs_attention_ || account_->get_version() != route_version ||
+  if ((is_backend_check_due_ || account_->get_version() != route_version ||
        (backend_ != nullptr && backend_->has_old_known_sequence())) &&
       !check_backend(channel)) {
     return kClosedResponse;
@@ -127,7 +127,7 @@ Response RoutedSession::attempt_request(Request& request, int& failed_owner_coun
 }
 
 std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
-  if (!needs_attention_ && backend_ != nullptr) [[likely]] {
+  if (!is_backend_check_due_ && backend_ != nullptr) [[likely]] {
     return follow_time_ = kNoDeadline;
   }
   if (follow_time_ == kNoDeadline) {
@@ -155,7 +155,7 @@ bool RoutedSession::needs_replay() {
 }
 
 void RoutedSession::wake_session() {
-  request_attention();
+  request_backend_check();
   const std::lock_guard guard(backend_lock_);
   if (backend_ != nullptr) {
     backend_->interrupt_wait();
@@ -176,13 +176,13 @@ void RoutedSession::kill_session(bool is_query_only) {
   }
 }
 
-void RoutedSession::request_attention() {
-  needs_attention_ = true;
+void RoutedSession::request_backend_check() {
+  is_backend_check_due_ = true;
   client_.interrupt_read();
 }
 
 bool RoutedSession::check_backend(ReplyChannel& channel) {
-  needs_attention_ = false;
+  is_backend_check_due_ = false;
   if (backend_ == nullptr) {
     return true;
   }
@@ -254,7 +254,7 @@ void RoutedSession::create_backend() {
   } else {
     replace_backend(std::make_unique<RemoteBackend>(
         RemoteBackend::Dependencies{context_, *account_, client_, *this}, route_, header_,
-        [this] { request_attention(); }));
+        [this] { request_backend_check(); }));
   }
 }
 

@@ -39,7 +39,7 @@ class RoutedSession final : private HandoverTracker::Session {
   Duration get_wait_timeout() const { return summary_.wait_timeout; }
 
  private:
-  void request_attention();
+  void request_backend_check();
   void wake_session() override;
   sql::ProcessInfo get_process_info() const override;
   void kill_session(bool is_query_only) override;
@@ -70,7 +70,7 @@ class RoutedSession final : private HandoverTracker::Session {
   const std::shared_ptr<cluster::AccountRoute> account_;
   SessionHeader header_;
   SessionSummary summary_;
-  std::atomic<bool> needs_attention_ = false;
+  std::atomic<bool> is_backend_check_due_ = false;
   std::shared_ptr<const cluster::Route> route_;  // Of the current or last backend.
   SessionState state_;                           // As of the last response.
   ReplayJournal journal_{context_.journal_budget, header_.account_id};
