@@ -40,7 +40,6 @@ class PlanCache {
   void add_plan(const NormalizedStatement& statement, const StatementContext& context,
                 PlanPtr plan);
 
-
  private:
   struct Settings {
     const Collation* collation;
