@@ -84,6 +84,22 @@ both, and both sides of a move. It finds a missing sync of the fragment file at 
 a pending ingestion at seed 15. The fault test with `--stage-all` passed 16 faults with 7,629
 acknowledged writes.
 
+## Verification beside retention
+
+One of seven completed runs of `bench/run heavy-account`, with change logs limited to 256 MiB, ended
+with `verify` failing on the standby with "retention has removed the commit", for the sequence at which
+the owner was verified. Each copy pins its history for its own replay. The hashes are compared in a
+later request, and by then retention could have removed that commit from the copy that was ahead.
+
+| Option | Verdict |
+|---|---|
+| Hold a pin across requests | Needs a lease for a client that disappears, and exceeds the size limit for longer. |
+| Repeat the verification | Scans everything again and has the same race. |
+| Compare at the standby's applied commit if the earlier one is removed | Chosen. A hash covers all earlier commits, and the reported coverage is unchanged. |
+
+If the owner has removed that commit too, the error is transient and the verification starts again. A
+test reproduces the failure by delaying the comparison in a proxy. The benchmark was not run again.
+
 ## Open findings
 
 [Performance](../docs/performance.md#small-writes-beside-heavy-loads) has the figures of T12.
@@ -93,7 +109,3 @@ acknowledged writes.
 - Three runs of the mix with 60 or 100 moves ended early, with a move refused for lack of disk space.
   The disk had 24 GiB free, of which a copy leaves 17, and in the one run that I watched the servers
   used 7 to 8. Their small writes saw no error, but their stalls were not reported.
-- One of seven completed runs ended with `verify` matching on the owner and failing on the standby with
-  "retention has removed the commit", for the sequence at which the owner was verified. Change logs were
-  limited to 256 MiB. Probably nothing pins that sequence on the standby until the copies' hashes are
-  compared. It is not fixed.

@@ -3,19 +3,23 @@
 import socket
 import threading
 from contextlib import suppress
+from typing import Callable
 
 from harness.cluster import Server
 
 
 class ReplyProxy:
-    """Stands in front of a server's peer port. Create it before the server starts."""
+    """Stands in front of a server's `endpoint` port. Create it before the server starts."""
 
-    def __init__(self, server: Server) -> None:
-        self._target = ("127.0.0.1", server.get_port("rpc.listen"))
+    def __init__(self, server: Server, endpoint: str = "rpc") -> None:
+        # Each new connection removes the first callback and runs it before any byte is relayed.
+        self.connect_callbacks: list[Callable[[], None]] = []
+        self.connection_closed = threading.Event()
+        self._target = ("127.0.0.1", server.get_port(f"{endpoint}.listen"))
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._sockets: list[socket.socket] = []
         self._drops_replies = False
-        server.configure({"rpc.advertise": f"127.0.0.1:{self._listener.getsockname()[1]}"})
+        server.configure({f"{endpoint}.advertise": f"127.0.0.1:{self._listener.getsockname()[1]}"})
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
     def drop_replies(self) -> None:
@@ -42,6 +46,8 @@ class ReplyProxy:
     def _serve_caller(self, caller: socket.socket) -> None:
         with suppress(OSError), caller, socket.create_connection(self._target) as server:
             self._sockets += [caller, server]
+            if self.connect_callbacks:
+                self.connect_callbacks.pop(0)()
             for connection in caller, server:
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             replies = threading.Thread(target=self._copy_bytes, args=(server, caller, True))

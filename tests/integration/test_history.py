@@ -3,6 +3,7 @@
 import json
 import shutil
 import threading
+from contextlib import closing
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any, Callable, ContextManager
@@ -12,6 +13,7 @@ import pytest
 
 from harness import Account, Cluster, query_rows, wait_until
 from harness.background import run_in_background
+from harness.reply_proxy import ReplyProxy
 
 MakeCluster = Callable[..., Cluster]
 
@@ -184,6 +186,38 @@ def test_history_that_retention_has_removed(make_cluster: MakeCluster, tmp_path:
     shop.execute("DROP DATABASE shop")
     insertion, _ = shop.read_change_log("shop", "--from", 203)
     assert insertion["changes"][0]["after"] == {"id": "200", "state": "new", "code": None}
+
+
+def test_verify_after_retention_removes_the_verified_commit(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(start=False, server_count=2, settings={
+        "change_log.segment_size": "4KiB", "storage.checkpoint_interval": "100ms",
+    })
+    owner, standby = cluster.servers
+    standby.configure({"change_log.retention_size": "16KiB"})
+    with closing(ReplyProxy(owner, "admin")) as owner_proxy, \
+            closing(ReplyProxy(standby, "admin")) as standby_proxy:
+        cluster.start()
+        shop = create_shop(cluster.create_account(server=owner.name))
+        wait_until(lambda: not cluster.run_json("status")["degraded_accounts"])
+        insert_orders(shop, range(1))
+
+        def commit_after_owner_verification() -> None:
+            assert owner_proxy.connection_closed.wait(60)
+            insert_orders(shop, range(1, 4))
+
+        def remove_verified_commit() -> None:
+            segments = list(standby.data_directory.glob("accounts/*/log/1-*.log"))
+            insert_orders(shop, range(4, 14), "x" * 5000)
+            wait_until(lambda: not any(segment.exists() for segment in segments))
+
+        wait_until(lambda: any(standby.data_directory.glob("accounts/*/log/1-*.log")))
+        assert list_orders(shop) == [0]
+        owner_proxy.connection_closed.clear()
+        # The first connection verifies the standby, and the second asks for the owner's commit.
+        standby_proxy.connect_callbacks += [commit_after_owner_verification, remove_verified_commit]
+        owner_copy, standby_copy = shop.verify()["copies"]
+        assert not standby_proxy.connect_callbacks
+        assert owner_copy["result"] == standby_copy["result"] == "match"
 
 
 def test_verify_under_load(shop: Account, tmp_path: Path) -> None:

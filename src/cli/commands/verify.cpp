@@ -17,24 +17,47 @@ struct VerifyOptions {
 
 using CopyResults = std::vector<Result<json::object>>;
 
+// Checks that the copy on `server` has the "hash" of `head` at its "sequence". kNotFound if
+// retention has removed that commit.
+Result<void> check_history_hash(const ClusterClient& cluster, const std::string& account_name,
+                                const cluster::ServerRecord& server, const json::object& head) {
+  TDB_ASSIGN(const json::object actual,
+             cluster.call_server(
+                 server.identity.name,
+                 {"history/hash", {{"account", account_name}, {"sequence", head.at("sequence")}}}));
+  if (actual.at("hash") != head.at("hash")) {
+    return make_error(ErrorCode::kCorruption, "the two copies' histories differ at sequence={}",
+                      get_number(head, "sequence"));
+  }
+  return {};
+}
+
 // Each copy is verified at a sequence of its own. They agree if the one that is ahead has the
 // other's hash at the other's sequence, because that hash covers every earlier record and checksum.
+// For the same reason, a later commit can replace one that retention has removed in the meantime.
 Result<void> compare_histories(const ClusterClient& cluster, const std::string& account_name,
                                const std::vector<cluster::ServerRecord>& servers,
                                const CopyResults& results) {
   const bool is_owner_ahead =
       get_number(*results[0], "sequence") > get_number(*results[1], "sequence");
   const json::object& earlier = *results[is_owner_ahead ? 1 : 0];
-  TDB_ASSIGN(
-      const json::object later,
-      cluster.call_server(
-          servers[is_owner_ahead ? 0 : 1].identity.name,
-          {"history/hash", {{"account", account_name}, {"sequence", earlier.at("sequence")}}}));
-  if (later.at("hash") != earlier.at("hash")) {
-    return make_error(ErrorCode::kCorruption, "the two copies' histories differ at sequence={}",
-                      get_number(earlier, "sequence"));
+  Result<void> result =
+      check_history_hash(cluster, account_name, servers[is_owner_ahead ? 0 : 1], earlier);
+  if (!result.has_error(ErrorCode::kNotFound)) {
+    return result;
   }
-  return {};
+  TDB_ASSIGN(
+      const json::object standby_head,
+      cluster.call_server(servers[1].identity.name, {"history/head", {{"account", account_name}}}));
+  // The applied sequence of a standby that has just restarted may be below the verified one.
+  if (get_number(standby_head, "sequence") >= get_number(earlier, "sequence")) {
+    result = check_history_hash(cluster, account_name, servers[0], standby_head);
+  }
+  if (result.has_error(ErrorCode::kNotFound)) {
+    return make_error(ErrorCode::kUnavailable, "cannot compare the two copies' histories: {}",
+                      result.error().message);
+  }
+  return result;
 }
 
 struct Report {

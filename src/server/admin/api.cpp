@@ -35,6 +35,7 @@ constexpr Operation kOperations[] = {
     {"directory/rejoin", rejoin_cluster, true},
     {"directory/survey", survey_disk, true},
     {"history/hash", find_history_hash},
+    {"history/head", get_history_head},
     {"log/discard", discard_change_logs, true},
     {"log/find", find_change_log},
     {"log/read", export_change_log},

@@ -200,6 +200,14 @@ OperationResult verify_copy(const ServerParts& server, Request& request) {
   return result;
 }
 
+OperationResult get_history_head(const ServerParts& server, Request& request) {
+  TDB_ASSIGN(const LocalCopy copy,
+             get_local_copy(server, get_text(request.get_parameters(), "account")));
+  TDB_ASSIGN(const txn::AccountContents contents, copy.account->get_contents());
+  return json::object{{"sequence", to_number(contents.head.sequence)},
+                      {"hash", fmt::format("{:016x}", contents.head.hash)}};
+}
+
 OperationResult find_history_hash(const ServerParts& server, Request& request) {
   const json::object& parameters = request.get_parameters();
   TDB_ASSIGN(const LocalCopy copy, get_local_copy(server, get_text(parameters, "account")));
