@@ -30,7 +30,7 @@ if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cpp)
   target_link_libraries(tenantdb PRIVATE ${TENANTDB_ALLOCATOR} tenantdb_cli)
 endif()
 
-foreach(directory bench experiments/commit_protocol packaging)
+foreach(directory bench experiments packaging)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()
