@@ -1,276 +1,137 @@
 # Audit of the promises
 
-The problem: `tests/faults` checks P1 to P5 with one workload, but the design and the manuals promise
-more, above all about what a session keeps. A model that wrote none of the product listed the promises,
-recorded client histories under faults, and checked them. The check is
-`tests/integration/test_session_histories.py`, with its clients and checker in `tests/histories/`.
+The problem: after `24c602a`, the cutover, failover, read safety, the directory, large commits, history
+transfer and session recovery were all rewritten, and each was tested alone. A model that wrote none of
+them reviewed the changed tests, recorded client histories under overlapping faults, and checked them.
+It then fixed findings 1 to 3 itself. [The first release's audit](promise-audit-first-release.md)
+describes the recorder and lists the earlier promises, which the same runs check again.
 
-No run found a lost, repeated or uncommitted write. The audits found three stalls, an error during
-partitions, wrong answers about named locks, and wrong answers through an index on an expression; all
-are fixed. One write of an earlier check exceeded 2 s, for an unknown reason.
-[The assumptions](assumptions-etcd-mysql.md)
-about etcd and the protocol have their own entry.
+No recorded history had a lost, repeated or uncommitted write. Directed scripts and the simulator found
+a loss of change logs, the quarantine of an intact copy and a stale read. The last two are fixed, and
+`status` now warns before the first. One stall of 4 s is unexplained.
 
 ## The check
 
-Thirty-six clients of one account, connected to a gateway and to the three servers, record each operation.
-They keep their connection after an error reply. A round has 21 move commands and then a scenario's
-faults, most of which hit the owner just as a move starts. `log show --follow` runs throughout.
+The new scenario `combined` of `tests/integration/test_session_histories.py` has four servers, a gateway
+and one etcd member. It adds clients with spilled transactions, cursors, slowly read results, DDL,
+logins, a connection for each write, and autocommit reads at every server. Each of its faults starts a
+move and waits for a trigger: the start, the catch-up, the switch, the history fetch, or a transaction
+being staged. Up to five actions follow, 0 to 400 ms apart:
 
-| Scenario | Faults |
+| Target | Actions |
 |---|---|
-| `process` | SIGTERM, kill, pause and immediate restart of the owner; kill of the destination; cancel; drain; a damaged change log at the owner |
-| `storage` | A longer pause; empty disk; old disk; kill or pause of an etcd member; all of etcd; every server and etcd |
-| `network` | The owner loses all packets, those it sends, or those it receives; the destination, one link or an etcd member is cut off. The gateway still reaches every server. |
-| `handover` | Just after the switch, while sessions resume: kill or pause the gateway, the new owner or the former owner, for 2.5 s |
-| `single_copy` | Those of `process` without SIGTERM and damage, with one copy |
+| Source, destination, old standby | Kill, restart or pause up to three; or erase one disk |
+| etcd | Pause, kill, or erase it and later run `directory rebuild` |
+| Other | Pause the gateway; start another move |
 
-The `process` scenario ends by planting 20 violations in its own record, one for each message of the
-checker, and each must be reported. The bound on stalls and the progress during a fault both failed on
-the real defect of finding 5. Three defects were also planted in the server:
+A run has eight such faults, each followed by `verify` of both copies. From `204ded0` on, a snapshot taken
+during the fault is verified too. A seed fixes the actions, but not their timing.
 
-| Planted defect | Result |
-|---|---|
-| A transaction that was sent ahead of the fence keeps its stamp when it changes | `handover` fails: a client stops making progress |
-| The new owner ignores a gateway's pending sessions | `handover` fails: long reads end in error 1213 |
-| The new owner ignores a gateway's ended sessions | At first the 11 tests of disconnects and locks passed; see [changed tests](#tests-that-changed). Six fail now. |
-
-## Results
-
-The check ran on `40a5364` (or `7db398b`, with the same `src/`), and again on `b2b3041`, after a fix of
-`FIND_IN_SET`. Every run had a 2 s bound on stalls, 8 CPUs and data on tmpfs, while other jobs kept the
-load average between 15 and 80 on 32 CPUs. These are all the runs on those sources, and none had a wrong
-reply, row, log or error. Operations include the workload's own conflicts, and refused connections at a
-killed server.
-
-| Run | Operations | Of those, successful | Longest write: moves alone; faults |
-|---|---|---|---|
-| `40a5364`: all five scenarios at once, seed 1 | 83,217 | 70,158 | 0.22 s; 1.54 s |
-| `handover`, seed 2 | 23,002 | 17,824 | 0.08 s; 1.15 s |
-| All five at once, seed 11, two rounds | 162,929 | 141,253 | 0.41 s; 1.51 s |
-| `process`, `network` and `handover`, seed 12, with saturated loops: 34 connections changed loops during the moves | 79,662 | 68,903 | 0.25 s; 1.46 s |
-| `tests/faults`, seed 91: 16 faults, 473 moves | 305,292 | 279,940 | 0.14 s; 1.35 s after a single fault |
-| `b2b3041`: all five at once, seed 13, two rounds | 158,079 | 141,252 | 0.41 s; 1.59 s |
-| `tests/faults`, seed 92: 16 faults, 485 moves | 378,588 | 351,298 | 0.21 s; 1.34 s after a single fault |
-
-**One failure elsewhere is open.** Under ThreadSanitizer, `log show --follow` once had not caught up at the
-end of `process` ([sanitizers](fuzzing-and-sanitizers.md)). It did not occur in these runs. The command
-exits on a corruption or I/O error instead of retrying, which is a possible cause but was not shown.
-
-The histories hold few open transactions and little data, so one script, which is not kept, ran 480
-connections with open transactions on 19,200 rows, flushing at 1 MiB. It compared each read and the
-final table with a model: 76,346 statements and 121 moves gave no error and no difference.
-
-Earlier runs, on a machine with a load average of 10 to 200:
-
-| Commit | Runs | Operations | Result |
-|---|---|---|---|
-| `23ca0bd`, `9061a2f`, `04344bd` | Six of 2 to 4 rounds; 17 clients, process faults only | 160,713 | Clean; missed finding 4 |
-| `8602d3f` | `process`, `storage`, `network` | 78,000 | Findings 5 and 6. One false report: an autocommit insert into a temporary table may be disconnected, as the manual says. |
-| `8bd485a` | `storage`; `process`, 2 rounds | 71,000 | Clean |
-| `1df2157` | `single_copy`, `network` | 37,000 | Findings 5 and 6 |
-| `1670d24` | `process`, `storage`, `single_copy` | 77,000 | Clean |
-| `e0f598d` | `process`, `network` twice; `tests/faults` | 48,000 and 268,000 | Finding 5; `tests/faults` was clean |
-| `88b412d` | `process`, `storage`, `network` | 80,000 | Clean |
-| `2ffc44f` | Four scenarios; `process` again with 1 and 2 rounds | 205,000 | Clean |
-| `b060b41` | Four scenarios twice; `tests/faults` | 248,247 and 82,083 | No wrong answer. **One write of `single_copy` took 2.50 s, which failed the bound.** |
-| `559e46f` | `handover`; `process` with saturated loops | 38,938 | Clean |
-
-**The 2.50 s write is not explained.** It followed a cancelled move that had never fenced, at a load
-average near 200. The owner's slow query log has no insert for that time, so the time passed outside the
-statement: in the client process, a gateway or an event loop. No other run has reproduced it. A separate
-run of `tests/faults` on that busy machine reported stalls of 2.12 and 2.13 s
-([fault testing](fault-testing.md)).
+The checker can fail: the `process` scenario plants 24 violations in its own record, and findings 5 to 7
+are its reports on real defects. The regression tests of findings 1 to 3 fail without their fixes.
 
 ## Promises
 
-"Other tests" means that no history covers the promise: the named tests do, and this audit did not
-review them.
-
 | Promise | Source | Check |
 |---|---|---|
-| P1: an acknowledged commit survives, in data and log | Design | Each acknowledged token has one row and one log entry |
-| P1: nothing uncommitted is in a log | Design | No row for a failed operation or without one; the log followed during the faults equals the final log |
-| P2: no gaps, commit order, exact replay | Design | Positions; sequences against real time; logged inserts against the tables; `verify` |
-| P3: one writer | Design | Races for unique keys and for values that only a lock protects |
-| P3: a cutover or single failure stalls writes for at most 2 s | Design, operations | Each client's longest single insert. Clients of the failed server itself are exempt. |
-| P4: reads see acknowledged writes, also at a former owner | Design, replication | Each snapshot holds the transfers acknowledged before it |
-| P5: both logs or neither | Design | Both databases log the same sequences; balances sum to 0 in each snapshot |
-| A move, a cancel and a drain cause no client error | README, moves | Only the workload's own conflicts are accepted |
-| Nor does the loss of one or all etcd members | Operations | The same. Commits during the outage: `tests/faults`. |
-| A planned restart causes no error at other servers and gateways | Operations | The same, during SIGTERM |
-| An empty or old disk catches up before it answers | Replication | All checks, after each at the owner |
-| A damaged change log is found and rebuilt while the account serves | Operations | `verify` fails and later passes; no client error; the final log is complete |
-| A gateway follows a failover while the old owner stays cut off | Clients | The fault lasts until the gateway's client has committed |
-| A move carries write sets, savepoints and snapshots | Transactions | Transfers with `ROLLBACK TO`; snapshots open for up to 0.5 s |
-| A transaction that was sent ahead of the fence never continues from an outdated state | Moves | Idle transactions update, delete, roll back to a savepoint and read their own row, with pauses of up to 60 ms |
-| A carried transaction stays open during a long read at the former owner | Clients | Reads of 1.5 s, above the 1 s resume timeout, and then a commit |
-| It is rolled back after 1 s without its gateway, and the session then gets error 1213 | Clients, transactions | `handover`: no row after 1213, mutual exclusion, and no error at other servers. The 1 s itself: `test_gateway.py`. |
-| A statement that is sent with its session's state runs once | Moves | One row for each token, also when the new owner is killed or paused |
-| `LOAD DATA LOCAL` follows a move, and fails as an `INSERT` does | Clients | A file of one row, sent in two pieces |
-| A connection keeps its session on another event loop | Architecture | All checks, with `TENANTDB_HISTORY_SATURATE` |
-| `READ COMMITTED` has a snapshot per statement, and sees its own writes | Transactions | A second read in the transaction |
-| A spilled transaction is atomic, and a move waits for it | Transactions | Updates of 5 MiB of rows; versions are 1, 2, 3 |
-| A move carries named, table and gap locks | Clients | Mutual exclusion under each |
-| An interrupted statement takes and releases each named lock once | Clients | Replies of a statement that does both |
-| A move keeps variables, prepared statements, last insert id, warnings and temporary tables | Clients | Each reply against the client's model |
-| The same for binary prepared statements and pending long data | Clients | A token sent in two pieces |
-| A multi-statement command runs each statement once | Clients | The inserted value of a variable, and one row for each command |
-| Error 1213 means rollback; a fault causes no other error | Clients | No row after it |
-| A gateway disconnects only if a commit is in doubt | Clients | The statement in flight at each disconnect |
-| A failover keeps variables and prepared statements, and reports lost locks | Clients | Clients continue on the same connection, under the checks above |
-| No reply depends on a commit that is then lost | Transactions | Each error 1062 has a committed row |
-| DDL is atomic, and a move only delays it | SQL | Index builds beside inserts; each acknowledged statement is logged once, and no failed one; `verify` |
-| `log show --follow` continues across moves and failovers | Command line | Equal to the final log |
-| A snapshot under load, restored to a sequence, gives that state | Operations | Equal to the log's prefix, at a random sequence |
-| Updates have right before images; unmoved neighbours see no error in a move | Design | `tests/faults`, run beside this check |
-| Commits survive power loss; torn writes; recovery under a second crash | Storage | **Not in these histories:** SIGKILL keeps the page cache. Other tests: the simulator, and [runs on machines](fault-testing.md). |
-| A damaged data file quarantines one copy; a hung or full disk; retention; one sync per group | Storage, operations | Other tests: unit tests, the simulator, `test_history.py`, `test_load.py` |
-| Move budgets, default limits, limits that move with the account, `rebalance`, `account recover` | Moves, operations | Other tests: `test_disk_budget.py`, `test_fleet.py`, `test_placement.py` |
-| Isolation of accounts, credentials, no password in a log | Design, operations | Other tests: `test_tenant_isolation.py`, `test_server_process.py` |
-| Certificate roles, revocation, etcd's access control, and resume tokens | Deployment, operations | The code was read. Other tests: `test_credentials.py`, `rpc_test.cpp`, `resume_token_test.cpp` |
-| The destination checks each snapshot file as it arrives | Moves | The code was read. Other tests: `replication_test.cpp` |
-| Limits on transaction memory, large commits and a file's size; a first login waits 5 s for etcd | Transactions, storage, clients | Other tests: `isolation_test.cpp`, `commit_test.cpp`, `test_load_data.py`, `test_etcd_outage.py` |
-| SQL agrees with MariaDB or gets error 1235; dumps import | SQL | Other tests: `tests/differential`, `test_dumps.py` |
-| Deletes, foreign keys and lock escalation during faults; clock drift | Transactions, replication | Not checked here |
-| Targets T1 to T10 | Design | Measured in [Performance](../docs/performance.md); not audited |
+| P1 to P5 | Design | All scenarios, `tests/faults`, and power losses on separate machines |
+| A single failure or a cutover stalls a write for at most 2 s | Design | Every run has that bound, except during combined faults |
+| Each statement takes effect once, and gets its real reply | Clients | One row for each token; DDL steps that fail if repeated; the script below |
+| Open transactions continue, or get 1213 for a listed reason, also after a second failure | Clients | `failover`, `combined`: checksums, random values, increments |
+| A partly sent result and a cursor continue from their snapshot | Clients | `streamed_result`, `cursor`. Finding 5. |
+| A client learns of each lost transaction, lock and temporary table | Clients | Mutual exclusion; no row after 1213; temporary rows |
+| No `AUTO_INCREMENT` value is issued twice | Changelog | All ids that clients saw, those of rollbacks included |
+| A replaced owner gives no stale read | Replication | `latest_read`; `test_stale_reads.py`. Finding 3. |
+| A move carries transactions of any size and rolls none back | Moves | `bulk`, with savepoints; no error outside a fault. Finding 6. |
+| A staged transaction is atomic, and in no log before its commit | Storage | The trigger `staging`; runs with `storage.min_staged_size = 0` |
+| A hand-over needs no etcd; a restart voids or completes it | Moves | etcd and the members fail at the trigger `switch` |
+| The disks suffice: `directory rebuild` returns every commit | Directory | etcd erased around a hand-over, also together with a disk. Finding 7. |
+| A move never lowers redundancy; a history fetch survives failures | Moves | Disks erased during the fetch; `verify`; the final log. Finding 4. |
+| `log show --follow`, `snapshot create`, `restore` and `verify` stay exact | Operations | After all of the above |
+| An in-place restore is one commit, and its exit status is true | Operations | The script below |
+| Nothing destroys the last good copy | Replication | The simulator's damage phase. Finding 1. |
+| Stopped or stepped clocks, slow and full disks, retention, unknown formats, the upgrade, certificate roles, limits | Various | **Not checked here**; the simulator and other tests cover them |
+| Targets T1 to T16 | Design | Not audited |
 
-A write that waits for a lock is not bound by 2 s: a lock of a client whose own server or gateway is
-paused or cut off can last until the fault ends. The longest operation in the latest runs took 5.25 s,
-in the scenario that stops every server.
+## Results
 
-## The review of `a973d56` to `40a5364`
+The runs used virtual machines of 8 CPUs, two runs at a time, with data on tmpfs.
 
-The changes to transactions, sessions, replication, the engine and the network were read, and part of
-those to SQL; the collation tables and most functions were not. That gave findings 7 and 8. The new query
-plans (joined groups of derived tables, removed outer joins, skipped duplicates) agreed with MariaDB on 241
-queries aimed at their preconditions. Two properties are by design, but worth knowing:
+The check was repeated on `25598e9`. No run had a wrong reply, row, log or error, but **one failed the
+2 s bound** (finding 9).
 
-- A snapshot file that is damaged between its check and the end of the copy is installed; a later read
-  or `verify` finds the damage. Before, all files were checked at the end.
-- A snapshot waits up to 30 s for a compaction backlog, also when it replaces a lost standby. That
-  lengthens the time with one copy.
+| Runs | Seeds | Successful operations | Longest write: moves alone; a single fault |
+|---|---|---|---|
+| The six older scenarios, twice each | 1118, and 1119 or 1120 | 205,122 | 0.32 s; 0.77 s |
+| `combined`, 40 faults | 1118-1120, 1128, 1130 | 346,037 | 0.31 s |
+| `tests/faults`, 584 moves | 1118 | 586,991 writes | Within the bound |
+| The same with one copy and no bound, 253 moves | 1120 | 123,746 writes | 0.22 s |
+| The same with four servers, 261 moves | 1119 | 67,051 writes | 0.41 s; **4.00 s** |
 
-## Did the slower DDL client hide a fault?
+Earlier runs, all of them:
 
-No. Its pause had been raised from 50 to 300 ms after three runs of four rounds were stopped at 170 s.
-At 50 ms, that test passed four rounds in 145 s at `8602d3f`. Six rounds at `1df2157` gave:
-
-| Round | 1 | 2 | 3 | 4 | 5 | 6 |
-|---|---|---|---|---|---|---|
-| Largest copy, MiB | 0 | 16 | 99 | 294 | 634 | 1,053 |
-| Its move, s | 0.06 | 0.19 | 0.50 | 1.12 | 1.72 | 2.93 |
-| Longest write pause, ms | 9 | 11 | 10 | 30 | 5 | 20 |
-| Longest operation during the moves, s | 0.54 | 0.51 | 0.49 | 0.59 | 0.73 | 0.65 |
-
-Each index build logs the whole index, so the history grows quadratically, and a move copies it. Moves
-stay linear in its size, and no client or DDL statement starves. The six-round run failed its four
-comparisons with the log, because the 1 GiB retention had removed the start: `oldest_position` was
-20,066, the remaining positions had no gap, and `verify` matched. The pause is 50 ms again.
-
-The cost is real for operators: 4.5 MB of data had 1.2 GB of history, and repeated index builds shorten
-the time that `restore` can reach.
-
-## Tests that changed
-
-Each change to an existing test since the first audit was read against its parent. Those not listed are
-renamings, moves or additions.
-
-| Commit | Change | Verdict |
+| Sources | Runs and seeds | Result |
 |---|---|---|
-| `ec1dc8d` | `tests/faults` no longer accepts any error, stalls of one client, or a run whose moves all fail | Stricter. A seed picks other targets than before. |
-| `5e702e9` | The sync count ignores the write of `directory_revision` | Sound: it exempts one sync of each of two paths, so a sync per commit still fails |
-| `812e85b` | The soak compares minima, not medians | Weaker: growth that began in the last third passed. `b3a3fa6` compares the last ninth, and tests that case. Rising peaks still pass. |
-| `812e85b`, `c48a8c6` | The soak has a 2 MiB row cache, and its allocator returns pages after 2 s | Sound for finding leaks, but the figures are not those of the default settings |
-| `3349229` | The soak uses the server's own allocator policy, and idles 30 s instead of 6 s before a sample | Same limits, and closer to the product. A run of the same length has fewer rounds and samples. |
-| `5466626` | `tests/faults` no longer excuses an increment for 5 s after a kill | Stricter |
-| `5466626` | The test of a disconnect after a move waits 2 s for a lock, and the resume timeout fell to 1 s | Weaker: it passed by that timeout alone. `67d1e82` asserts that none occurs. |
-| `9a37443` | After seed 329 failed, the simulator's final check also waits until each copy has the directory's epoch | Sound: one more condition, within the same timeout, and the same checks afterwards |
-| `4ec199e` | After a soak stopped at more than 44 writes of unknown outcome, its background load is checked after each fault, not each round | Every write is still checked, and each account must now move in each fault. That load pauses between faults, so it is lighter. |
-| `c53b587` | ThreadSanitizer ignores races in `ASN1_STRING_cmp` | Weaker by that one OpenSSL function |
-| `ae37a38` | Pausing a process waits until its threads have stopped | Sound: the pause is no shorter |
-| `953bbc3`, `7340eae` | The test of ASCII weights skips tailored collations, and lets a character weigh as a space | Weaker on the weights. A new test compares keys with comparisons in every collation. |
-| `03409be` | The character set that must be refused is `sjis`, since `cp1251` works | Sound |
+| `008eeae` | The six older scenarios and `tests/faults` (default, `--stage-all`, four servers), 218 to 220 | 20 of 21 clean. `single_copy` 218 had error 1213 in two long reads, and passes since the checker adds up consecutive faults. |
+| `008eeae` | `combined`: 1, 218-220, 318-320, 328-330, 418-420, 428-430 | Findings 5, 6 and 7 |
+| `204ded0` | `combined` with 1 MiB flushes and 256 KiB segments: 518-520, 528, 530 | Findings 2, 5 and 7. Seed 529 did not finish. |
+| `204ded0` | Every commit staged, 618-620: `handover`, `failover`, `combined` | Five clean. `failover` 619 had a write of 2.05 s. `combined` stopped at finding 2. |
+| `806524a` | `combined`: 718-720, 728-730, 738, 740, 818-820, 828-830, 838, 840 | Eleven had only finding 5. Five filled the tmpfs with the test's own snapshots. |
+| `36f99cc` | `combined`: 218-220, 418-420, 918-920, 928-930 | Eight clean. Three had the remainder of finding 5. In 928 a restarted server's port was in use. |
+| `6cc60e2` | The six older scenarios: 1; `single_copy`: 218; `combined`: 419, 918, 919, 928, 1020 | Clean |
+| `3cf791a`, `36f99cc` | Simulator: 300 seeds from 700000, and 2,500 each from 1800000 and 2000000 | Findings 1 and 8. Another 2,500 from 1900000 reported nothing before their time limit. |
+
+**Power loss** hit three servers and their etcd members on separate machines, under `tests/faults
+--cluster`. It discards unsynced pages but keeps `O_DIRECT` writes, so some losses hit a build without
+`O_DIRECT`. The longest stall, 15 s, equals the clients' read timeout on a dead connection.
+
+| Sources, seed | Losses of all servers: buffered; default | Acknowledged writes | Moves | Violations |
+|---|---|---|---|---|
+| `008eeae`, 232 | 4, two of them with every commit staged; 1 | 228,539 | 282 | 0 |
+| `6cc60e2`, 233 | 3, one of them staged; 1, and one of a single server | 80,134 | 86 | 0 |
+
+**Scripts** that are not kept:
+
+| Script | Result |
+|---|---|
+| Ten sessions repeat about 70 statements (DDL in batches, foreign keys, implicit commits, `LOAD DATA`, users), and compare each reply with a run without faults | 27,812 statements, 56 failovers, 82 moves: no difference |
+| The differential test against MariaDB, through a gateway | 441 move commands, 30,137 statements: no difference. 93 kills, 24,182 statements: only generated ids differed. They were lower, as expected if a crash returns the unseen ids of failed inserts. |
+| In-place restores beside transfers and snapshot reads, with 30 failures and 34 move commands | 130 successes were logged once, and 17 failures never; no client error |
 
 ## Findings
 
-### 1. A lock granted at the fence had no session (fixed in `3dc7539`)
-
-Servers logged `rolling back transactions that no session resumed` with counts up to 73 for 17
-clients, beside `GET_LOCK` and `LOCK TABLES` statements that took 5 s. An interrupted lock request
-dropped its session transaction, although the move had carried it, sometimes with the lock. Each
-later move carried it again and restarted its timeout. The session now keeps and resumes it.
-
-| Six clients, 100 moves, one run each | Longest lock and unlock, before | After |
+| | Defect | Resolution |
 |---|---|---|
-| `GET_LOCK` | 14.96 s | 0.05 s |
-| `LOCK TABLES` | 13.68 s | 0.04 s |
+| 1 | `verify` of an idle account used its read-only engine instance. If a first flush and a compaction followed meanwhile, the removed files counted as damage. Seed 700045 quarantined the last intact copy. | `492ea9f` |
+| 2 | Any flush made a locking scan repeat its step. An `UPDATE` behind 1,200 deleted rows ran for 62 s, until the other clients stopped. | `36f99cc` |
+| 3 | A replaced owner answered a view without tables, and `PREPARE`, from its old catalog. The other 37 kinds of read were right. | `705636f`. A successful `PREPARE` stays provisional, and is documented. |
+| 4 | After a disk was lost during a history fetch, `status` showed no problem although one disk held the history. Replacing the next disk lost all of it. | `806524a`: `status` lists `missing_history`. `--check` still exits with 0 then. |
+| 5 | Losing the owner within a row of 256 KiB closed the connection, in most failovers of such a result. | `2f6d89b`. After two failed owners it still does, since no error can follow half a row; documented. |
+| 6 | With both sources of the history down, a carried transaction got error 1030. | It waits 4 s and then gets 1213. Seed 418 passes. |
+| 7 | A server without copies that starts on an emptied etcd answers logins with 1045, for about 130 ms here. | Documented: it cannot tell that from a new cluster. |
+| 8 | **Open.** Seed 2000810 fails the simulator's 2 s bound. One transaction stages 696 small fragments at 4 ms each, while the others commit and no fence occurs. | The bound was left as it is. |
+| 9 | **Open.** `python3 -m faults DIR --seed 1119 --servers 4 --max-stall 2` stalled a client for 4.00 s while `s0` received no packets. Its accounts were taken over after 0.5 s; two had moved there 0.1 s before the fault. | Not explained, and the history was not kept. 4 s is also a peer connection's silence timeout, so a gateway may have missed a takeover. 42 further such faults (seeds 1218-1220) stalled for at most 1.01 s. |
 
-### 2. A disconnect just after a move left its locks for 5 s (fixed in `23e8531`)
+The checker accepts what remains of findings 5 and 7, for exactly those faults and clients. The auditor
+added both exemptions after runs had failed, and nobody else has reviewed them.
 
-An idle session follows its account after 100 to 200 ms. If the client disconnected first, nothing
-ended the carried transaction. The next request for its row, table or named lock waited 4.99 to
-5.00 s; it now waits at most 0.01 s, because the gateway resumes the session before it closes it.
+## Tests that changed
 
-The timeout still applies if the client disconnects before its gateway learns of the switch, or if the
-gateway dies then. Each further move restarted it, until `b800ca0`. Since `5466626` it is 1 s, and
-the gateway reports ended sessions instead of resuming them.
+Every removed or changed line under `tests/` since `24c602a` was read. Those not listed follow a renamed
+interface or add cases.
 
-The eight regression cases for both findings in `test_sessions.py` fail without the fixes.
-
-### 3. An interrupted statement acquires a named lock twice (fixed)
-
-| Step | Session | Statement |
-|---|---|---|
-| 1 | A | `DO GET_LOCK('b', 0)` |
-| 2 | B | `SELECT GET_LOCK('a', 100), GET_LOCK('b', 100)`, which waits |
-| 3 | | The account moves. |
-| 4 | A | `DO RELEASE_LOCK('b')` |
-| 5 | B | `DO RELEASE_LOCK('a'), RELEASE_LOCK('b')` |
-| 6 | A | `SELECT IS_FREE_LOCK('a')` returns 0; expected 1 |
-
-The result was the same without the two earlier fixes. The export held the named locks' counts as they
-were, not as of the statement's start, and the statement then ran again. Finding 4 has the fix.
-
-Until `50b05c5`, a release ran twice. If `SELECT RELEASE_LOCK('a'), GET_LOCK('b', 100)` waited
-during a move, it returned NULL instead of 1 for `a`.
-
-### 4. A fix of finding 3 disconnected `SELECT GET_LOCK` (`4244926`; fixed)
-
-That commit exported the counts as of the statement's start. A statement that had acquired a named lock
-then checked the fence at its end, after it had sent its row, and so could not run again. `SELECT GET_LOCK('a', 9), SLEEP(1.5)` with a move during the sleep gets
-error 2013 at `04344bd`, and succeeds at `9061a2f`. Twelve clients that repeated a plain
-`SELECT GET_LOCK` and `SELECT RELEASE_LOCK` had one disconnect in 253 moves.
-
-The fix was reverted, and applied again with such a statement's rows held back until it ends, as those
-of locking reads are. Twelve such clients then ran 16,562 cycles through 300 moves without an error.
-
-### 5. A gateway waited for a replaced owner for the whole partition (fixed in `88b412d`)
-
-A gateway left a former owner to finish as long as it answered a ping, for the sake of long reads after
-a move. An owner cut off from its standby and etcd answers too, while its commits wait without end. The
-standby had taken over after 0.9 s, and the gateway knew it. `tests/faults` missed this because its
-clients connect to servers, which the partition also separates from the owner.
-
-| The gateway's longest write, in a partition | Before | After |
-|---|---|---|
-| Of 2.5 s, nine times before and three after | 2.55 to 2.99 s | 1.31 to 1.51 s |
-| That lasts until the write ends | Over 60 s | The same as above |
-
-### 6. An owner without a lease answered with error 1030 (fixed in `b800ca0`)
-
-Reads at a cut-off owner failed after 1 s, about ten times in each `network` run, where the manual says
-that they run again or get error 1213. The stricter `tests/faults` found it at the same time.
-
-### 7. An index on an expression changed a query's answer (fixed in `dc4295f`)
-
-A condition that repeated an indexed expression read the stored value, which was computed under the
-writer's settings. With `KEY ((DATE(ts)))` and a row at 23:00 UTC on January 3, a session at `+05:00` found
-nothing for `DATE(ts) = '2024-01-04'`, and a `DELETE` of January 3 removed the row. `MONTHNAME` did the same
-under `lc_time_names`. Only functions that no setting affects now use the index.
-
-### 8. A statement could run after its gateway was gone (fixed in `67d1e82`)
-
-If the stream ended while a statement was queued behind its session's resume request, nothing would
-cancel that statement, and it kept the session's locks until it ended. This was read, not reproduced,
-and the fix has no test of its own.
+| Change | Verdict |
+|---|---|
+| `faults/availability.py`, `histories/checker.py` and `test_gateway.py` accept fewer errors in a failover | Stricter |
+| The histories took killed servers from the fault's name, so `kill_etcd` allowed disconnects at the owner, and `fail_over_twice` at all three servers | **Weakened; restored.** The test now compares process ids. |
+| The histories allow 1213 if consecutive faults kill two servers during one operation | **Relaxed after failing runs, justified** by the manual, and still stricter than at `24c602a`. Its planted violation now spans one fault, and is still reported. |
+| The histories bound a move's stall by 2 s; the soak checks peaks and keeps its load; `loop_balancer_test`, `transfer_test`, `test_limits.py`, `engine_fault_test`, the `verify` assertions | Stricter |
+| The simulator checks a write's locking reads only once a later read, commit or rollback succeeds | **Weakened, justified:** the manual calls them provisional. It also skips those of a transaction that then deadlocks. |
+| Differential rules: errors 1142, 1143 and 1356 are equal; so are 1761 and a duplicate primary key | **Weakened, justified:** both servers must refuse, and the data is still compared. The rule for February 30 is gone. |
+| The differential scenarios omit five behaviours of MariaDB | No loss: `24c602a` generated none of them |
+| A standby may discard records; a slow disk is replaced; a shared checksum mismatch or a short segment does not quarantine; a damaged log moves; a server waits for a restored etcd; a record has several candidates | As strict, for behaviour that changed on purpose |
+| `recovery_policy_test`, `transfer_scheduler_test`, the lease test, the defect `unfence_on_timeout`, the rollback of a spilled transaction and the spilled case of `LargeCommitTest` are gone | Their mechanisms are gone, and the replacements have tests |
+| `ReportsABacklog…` no longer reopens the engine | Slightly weaker; no move waits for that backlog any more |
+| `test_credentials.py`, `test_delay_relay.py`, `test_loop_affinity.py`, `ReservationsExcludeEachOther`, `session_registry_test`, `FailedIngestion…`, `SpilledTransactionDelays…`, the greeting in `rpc_test`, the netmask test | As strict, by other means |
+| Other unsupported character sets, statements, nestings and size suffixes; login names without an account's prefix | As strict |
+| Since their addition: the model loses no disk while any server's pending request leaves one member; `CompactionTest` drops 5 MB instead of 1 MB | Narrower, justified: a sole copy's disk cannot be lost safely, and small accounts are left to RocksDB |
