@@ -100,9 +100,35 @@ later request, and by then retention could have removed that commit from the cop
 If the owner has removed that commit too, the error is transient and the verification starts again. A
 test reproduces the failure by delaying the comparison in a proxy. The benchmark was not run again.
 
-## Open findings
+## Small writes beside heavy loads
 
-[Performance](../docs/performance.md#small-writes-beside-heavy-loads) has the figures of T12.
+T12 asks for a stall p99 of at most 50 ms and none over 250 ms. **The p99 is missed** beside all loads
+but dumps and temporary tables. No stall exceeded 250 ms in the completed runs, no client saw an error, and
+no standby removal was counted.
+
+These are single runs of `3cf791a`, with three servers, etcd and the clients on one 8-core virtual
+machine and one disk. Each load had 50 moves, so its p99 is its worst. The mix is four runs of 12 moves.
+Without moves, a stall is the longest write in one second. MariaDB ran earlier on the same kind of machine.
+
+| Stall beside, ms: median / worst | With moves | Without | MariaDB, without | Neighbours' p99: with moves / without the load |
+|---|---|---|---|---|
+| Import | 31 / 61 | 25 / 59 | 26 / 415 | 8.8 / 2.7 |
+| Update of a million rows | 17 / 67 | 10 / 28 | 10 / 2,327 | 9.2 / 5.5 |
+| 60 MB row | 40 / 159 | 18 / 68 | 1,732 / 3,060 | 22 / 10 |
+| DDL | 20 / 52 | 12 / 23 | 19 / 53 | 8.1 / 10 |
+| Dump | 12 / 30 | 6 / 14 | 8 / 15 | 7.4 / 2.7 |
+| Temporary table | 9 / 36 | 5 / 7 | 15 / 34 | 5.4 / 2.7 |
+| Random mix | 25–68 / 220 | 13–27 / 139 | 31 / 3,525 | 7.7–24 / 1.4–12 |
+
+Neighbours' p99 more than doubled beside most loads, which **misses T7**. Three longer runs of the mix
+did not complete, and one `verify` gave an error; the adjacent sections describe both.
+
+```sh
+bench/run heavy-account --repeats 1 --scale 0.1 --seconds 60 --moves 200 --cpus 8 --set threads=3
+# The mix: --heavy-loads mix --seconds 20 --moves 12
+```
+
+## Open findings
 
 - The stalls of 126-220 ms with moves all occurred in runs with the 60 MB row. I suspect the first read
   of its block on the new owner, but did not confirm it.
