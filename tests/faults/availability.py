@@ -22,6 +22,8 @@ def is_error_allowed(operation: Operation, fault: Fault) -> bool:
         return True
     # Only an increment's replay can differ, and no statement is sent to a third owner.
     may_roll_back = operation.role == "increment" or len(fault.killed_servers) > 1
+    may_roll_back |= any(
+        operation.start <= kill_time <= operation.end for kill_time in fault.repeated_kill_times)
     return operation.error_number == ROLLED_BACK and may_roll_back
 
 

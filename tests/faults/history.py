@@ -59,6 +59,7 @@ class Fault:
     # The servers that were killed, and those that were paused or lost packets.
     killed_servers: set[str] = field(default_factory=set)
     silent_servers: set[str] = field(default_factory=set)
+    repeated_kill_times: list[float] = field(default_factory=list)  # Of a restarted server.
     longest_stall: float = 0  # Of any account, or any client of another server, in seconds.
 
     def overlaps(self, start: float, end: float) -> bool:

@@ -106,6 +106,7 @@ class FaultInjector:
                 launcher = self._spawn_launcher(server)
                 time.sleep(self._random.uniform(0.02, 0.3))
                 if server.is_running():
+                    self._fault.repeated_kill_times.append(time.monotonic())
                     server.kill()
                     self.kill_count += 1
                 launcher.communicate()
