@@ -33,6 +33,13 @@ def test_only_documented_errors_are_allowed(
     assert len(list(check_errors([operation], [KILL]))) == (0 if is_allowed else 1)
 
 
+@pytest.mark.parametrize("kill_time, violation_count", [(10.5, 1), (11.5, 0), (12.5, 1)])
+def test_repeated_kill_explains_only_the_operation_that_it_interrupts(kill_time, violation_count):
+    fault = Fault("kill_during_recovery", 10, 14, {"s0"}, repeated_kill_times=[kill_time])
+    operation = Operation(11, 12, error="message", error_number=1213, server="s1", role="read")
+    assert len(list(check_errors([operation], [fault]))) == violation_count
+
+
 @pytest.mark.parametrize("moves, expected", [
     ([Move(1, 2, has_changed_owner=True), Move(9, 11, "error")], []),
     ([Move(1, 2, has_changed_owner=True), Move(15, 16, "error")], ["no fault explains"]),
