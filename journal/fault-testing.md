@@ -127,3 +127,11 @@ is the default seed, 1; the seed of the failed run above was not recorded.
 
 Since the failed run, the checker has lost its allowance of 5 s, and a pause waits until the process
 has stopped.
+
+## Error 1213 after a restarted owner's second kill
+
+At `1ded289`, the one-copy fault test failed in `kill_during_recovery`: two commits got error 1213. The owner had
+served again twice between its kills, so two failures had interrupted each statement, and a gateway then gives up
+by design. The checker allowed that only for two different servers. It now also allows it for an operation during
+which a restarted server was killed again. Raising the gateway's bound instead would let a statement that crashes
+its owner do so more often.

@@ -116,3 +116,11 @@ The load average was 18 to 90 on 32 CPUs.
 Two failures before that commit were not the product's. A "paused" owner committed two writes,
 because the harness did not wait for `SIGSTOP` to take effect; it does now. Sixteen reports in the
 planner came from a build during which a header changed, and a consistent build had none.
+
+## After requests began to change threads
+
+- ThreadSanitizer, on a build from before streamed transactions and the I/O scheduler: 190 tests passed, with no report.
+- AddressSanitizer and UndefinedBehaviorSanitizer at `36f99cc`: no report; 644 tests passed and 15 failed.
+  Thirteen depend on resident memory or on the memory holder, and `tests/run-sanitized` now leaves them out.
+  One needs `LD_PRELOAD`, which the script now allows. `test_loop_affinity` never saw a migration, and was not
+  investigated. The changed script has not been run.

@@ -63,3 +63,20 @@ rounds, 128 faults, 7,102 moves and 3.1 million acknowledged writes. There was n
 
 Disk use was still rising slowly, within the limits. The longest stall was 3.40 s, under `stop_etcd`; under
 every other fault it was at most 1.48 s.
+
+## With peaks and continuous load
+
+The soak now also compares each round's peaks, and its load runs through all faults of a round. The limits
+for peaks were set before the first run. Both runs used an 8-CPU virtual machine.
+
+| Commit | Seconds | Acknowledged writes | Moves | Result |
+|---|---|---|---|---|
+| `7aeb120` | 1,500 | 1,379,680 | 3,947 | Two violations |
+| `8a4fcf6` | 1,800 | 1,468,522 | 4,417 | None |
+
+- In the first run, a read got error 1213 during one cut link: the same living owner counted twice as a
+  failed one. `6cc60e2` fixed that after the second run had begun, so that run does not show the fix.
+- Its other violation was the idle descriptors of `s2`, which rose from 65 to 76. That server is killed and
+  erased repeatedly, and its samples range from about 65 to 90. We took it for noise, without proof, and kept the limit.
+- The soak does not bound stalls. In the second run, one client's gap overlapped all four faults of a round
+  and counted as 3.45 s. **Its cause is open.** The next longest was 1.03 s.
