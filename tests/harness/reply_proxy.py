@@ -12,9 +12,9 @@ class ReplyProxy:
     """Stands in front of a server's `endpoint` port. Create it before the server starts."""
 
     def __init__(self, server: Server, endpoint: str = "rpc") -> None:
-        # Each new connection removes the first callback and runs it before any byte is relayed.
-        self.connect_callbacks: list[Callable[[], None]] = []
-        self.connection_closed = threading.Event()
+        # Each new connection removes the first callback and runs it before its request is relayed.
+        self.request_callbacks: list[Callable[[], None]] = []
+        self.connection_threads: list[threading.Thread] = []  # Each ends with its connection.
         self._target = ("127.0.0.1", server.get_port(f"{endpoint}.listen"))
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._sockets: list[socket.socket] = []
@@ -41,17 +41,23 @@ class ReplyProxy:
         with suppress(OSError):
             while True:
                 caller = self._listener.accept()[0]
-                threading.Thread(target=self._serve_caller, args=(caller,), daemon=True).start()
+                thread = threading.Thread(target=self._serve_caller, args=(caller,), daemon=True)
+                thread.start()
+                self.connection_threads.append(thread)
 
     def _serve_caller(self, caller: socket.socket) -> None:
         with suppress(OSError), caller, socket.create_connection(self._target) as server:
             self._sockets += [caller, server]
-            if self.connect_callbacks:
-                self.connect_callbacks.pop(0)()
             for connection in caller, server:
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             replies = threading.Thread(target=self._copy_bytes, args=(server, caller, True))
             replies.start()
+            if self.request_callbacks:
+                callback = self.request_callbacks.pop(0)
+                # The reply to the ClientHello completes the caller's TLS 1.3 handshake, so its
+                # 1.5 s timeout does not limit the callback. The server's, of 10 s, does.
+                server.sendall(caller.recv(1 << 16))
+                callback()
             self._copy_bytes(caller, server, False)
             replies.join()
 

@@ -193,30 +193,34 @@ def test_verify_after_retention_removes_the_verified_commit(make_cluster: MakeCl
         "change_log.segment_size": "4KiB", "storage.checkpoint_interval": "100ms",
     })
     owner, standby = cluster.servers
-    standby.configure({"change_log.retention_size": "16KiB"})
+    owner.configure({"change_log.retention_size": "16KiB"})
     with closing(ReplyProxy(owner, "admin")) as owner_proxy, \
             closing(ReplyProxy(standby, "admin")) as standby_proxy:
         cluster.start()
         shop = create_shop(cluster.create_account(server=owner.name))
         wait_until(lambda: not cluster.run_json("status")["degraded_accounts"])
         insert_orders(shop, range(1))
-
-        def commit_after_owner_verification() -> None:
-            assert owner_proxy.connection_closed.wait(60)
-            insert_orders(shop, range(1, 4))
+        verified_position = shop.get_status()["databases"][1]["position"]
+        wait_until(
+            lambda: shop.verify()["copies"][1]["databases"][1]["position"] == verified_position)
+        connection_index = len(standby_proxy.connection_threads)
+        commit_removed = threading.Event()
 
         def remove_verified_commit() -> None:
-            segments = list(standby.data_directory.glob("accounts/*/log/1-*.log"))
-            insert_orders(shop, range(4, 14), "x" * 5000)
-            wait_until(lambda: not any(segment.exists() for segment in segments))
+            wait_until(lambda: len(standby_proxy.connection_threads) > connection_index)
+            standby_proxy.connection_threads[connection_index].join()
+            insert_orders(shop, range(1, 11), "x" * 5000)
+            wait_until(lambda: (
+                shop.get_status()["databases"][1]["oldest_position"] > verified_position + 1))
+            commit_removed.set()
 
-        wait_until(lambda: any(standby.data_directory.glob("accounts/*/log/1-*.log")))
-        assert list_orders(shop) == [0]
-        owner_proxy.connection_closed.clear()
-        # The first connection verifies the standby, and the second asks for the owner's commit.
-        standby_proxy.connect_callbacks += [commit_after_owner_verification, remove_verified_commit]
+        # The owner gets its request once it has removed the commit that the standby verified.
+        owner_proxy.request_callbacks.append(remove_verified_commit)
         owner_copy, standby_copy = shop.verify()["copies"]
-        assert not standby_proxy.connect_callbacks
+        assert commit_removed.is_set()
+        # A retry of the whole verification would report a later position for the standby.
+        assert standby_copy["databases"][1]["position"] == verified_position
+        assert owner_copy["databases"][1]["first_verified_position"] > verified_position + 1
         assert owner_copy["result"] == standby_copy["result"] == "match"
 
 
