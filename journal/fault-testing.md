@@ -135,3 +135,10 @@ served again twice between its kills, so two failures had interrupted each state
 by design. The checker allowed that only for two different servers. It now also allows it for an operation during
 which a restarted server was killed again. Raising the gateway's bound instead would let a statement that crashes
 its owner do so more often.
+
+## Open: error 1213 in a move just after a link returns
+
+At `c4dc983`, the one-copy network test failed once. About 0.3 s after `cut_link` had ended, the account moved from
+`s2` to `s1`. An open transaction of a client of `s0` was then replayed instead of resumed, a reply differed, and the
+client got error 1213. No write was lost. The cause is open. A first guess is that `s0` still reached `s1` through a relay
+or a connection that was backing off, so its session missed the carried transaction. The test is unchanged.
