@@ -70,7 +70,9 @@ def measure_case(case: Case, account: Account) -> str:
             account.execute(statement, database="shop")
         STOP_EVENT.clear()
         probe = stack.enter_context(ProcessPoolExecutor(1)).submit(
-            run_probe, account.cluster.get_member("g0").sql_port, account.name, account.password)
+            run_probe, account.cluster.get_member("g0").sql_port, account.name, account.password,
+            "shop",
+        )
         stack.callback(STOP_EVENT.set)
         time.sleep(1)
         move = account.move_to("s1" if account.get_status()["standby"] == "s2" else "s2")

@@ -10,15 +10,17 @@ from functools import partial
 from pathlib import Path
 from typing import Callable
 
-from driver.abusive_tenant import measure_abusive_tenant
+from driver.abusive_tenant import ABUSES, measure_abusive_tenant
+from driver.backups import measure_backups
 from driver.bulk_load import measure_bulk_load
 from driver.comparisons import (
     LARGE_DATASET_CACHE_BYTES, PREPARATIONS, STANDARD_LOADS, compare_systems,
 )
 from driver.cpus import ALL_CPUS, CpuPlan
+from driver.cutover import FROZEN_MEMBER_COUNTS, measure_cutover
 from driver.failover import measure_failover
 from driver.failures import measure_idle_cost, measure_restart
-from driver.heavy_account import CASES, measure_heavy_account
+from driver.heavy_account import CASES, measure_heavy_account, measure_remote_heavy_account
 from driver.moves import measure_drain, measure_moves
 from driver.options import Figures, Options, Results
 from driver.replays import measure_replays
@@ -29,8 +31,13 @@ from driver.systems import Environment
 # Each run of these starts from a new cluster.
 CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "move": measure_moves,
+    **{
+        f"cutover-{condition}": partial(measure_cutover, condition=condition)
+        for condition in FROZEN_MEMBER_COUNTS
+    },
     "drain": measure_drain,
     "bulk-load": measure_bulk_load,
+    "backup": measure_backups,
     "restart": measure_restart,
     "failover-kill": partial(measure_failover, kind="kill"),
     "failover-pause": partial(measure_failover, kind="pause"),
@@ -43,7 +50,10 @@ CLUSTER_BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     "abusive-tenant": measure_abusive_tenant,
 }
 HEAVY_ACCOUNT = "heavy-account"
-REMOTE_BENCHMARKS = {"move": measure_remote_moves, "drain": measure_remote_drain}
+REMOTE_BENCHMARKS = {
+    "move": measure_remote_moves, "drain": measure_remote_drain,
+    HEAVY_ACCOUNT: measure_remote_heavy_account,
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -57,6 +67,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--mysqld", default="", metavar="PATH", help="also compare with this MySQL server")
     add("--loads", nargs="*", choices=STANDARD_LOADS, default=list(STANDARD_LOADS),
         help="the loads of `standard` and `larger-than-memory`")
+    add("--abuses", nargs="+", choices=ABUSES, default=ABUSES, help="the cases of `abusive-tenant`")
     add("--heavy-loads", nargs="+", choices=CASES, default=CASES,
         help="the loads of `heavy-account`")
     add("--heavy-scale", type=float, default=1, help="factor for the sizes of those loads")
@@ -72,6 +83,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--scale", type=float, default=1, help="factor for account counts, sizes and rates")
     add("--connections", type=int, default=0, help="0 selects the benchmark's own count")
     add("--moves", type=int, default=200, help="moves per run")
+    add("--moves-per-cluster", type=int, default=50,
+        help="`move` then starts a new cluster, because the account grows by 15 MB per move")
     add("--faults", type=int, default=5, help="failures per run")
     add("--think-seconds", type=float, default=0, help="pause in the mover's transactions")
     add("--mover-megabytes", type=int, default=300, help="size of the moving account")
@@ -80,7 +93,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--active-databases", type=int, default=1, help="the mover's databases with traffic")
     add("--set", action="append", default=[], metavar="NAME=JSON", help="a tenantdb setting")
     add("--directory", type=Path, default=Path("/var/tmp"), help="where to keep the data")
-    add("--cluster", type=Path, help="run `move` or `drain` once on this running, empty cluster")
+    add("--cluster", type=Path, help="run the benchmark once on this running, empty cluster")
     add("--report", default="", metavar="PATH", help="save the full report of the last move run")
     add("--json", action="store_true", help="print every run's figures as JSON")
     arguments = parser.parse_args()
@@ -89,7 +102,7 @@ def parse_arguments() -> argparse.Namespace:
     if arguments.round_trip_ms and not set(arguments.benchmarks) <= set(CLUSTER_BENCHMARKS):
         parser.error(f"--round-trip-ms delays only tenantdb: benchmarks={arguments.benchmarks}")
     if arguments.cluster and arguments.benchmarks not in [[name] for name in REMOTE_BENCHMARKS]:
-        parser.error(f"--cluster takes `move` or `drain`: benchmarks={arguments.benchmarks}")
+        parser.error(f"--cluster takes one of {[*REMOTE_BENCHMARKS]}: {arguments.benchmarks=}")
     if arguments.mysqld:
         arguments.systems.append("mysql")
     return arguments
@@ -138,9 +151,9 @@ def main() -> None:
                 systems=arguments.systems, copies=arguments.copies, use_gateway=arguments.gateway,
                 repeat_count=arguments.repeats, seconds=arguments.seconds, scale=arguments.scale,
                 connection_count=arguments.connections, move_count=arguments.moves,
-                fault_count=arguments.faults,
+                moves_per_cluster=arguments.moves_per_cluster, fault_count=arguments.faults,
                 think_seconds=arguments.think_seconds, mover_megabytes=arguments.mover_megabytes,
-                mover_workload=arguments.mover_workload,
+                mover_workload=arguments.mover_workload, abuses=arguments.abuses,
                 active_database_count=arguments.active_databases,
                 report_path=arguments.report, loads=arguments.loads, rates=arguments.rates,
                 heavy_loads=arguments.heavy_loads, heavy_scale=arguments.heavy_scale,

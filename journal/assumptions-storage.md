@@ -27,6 +27,7 @@ second path to a rare operation.
 | `GetLiveFiles` gives files and a `MANIFEST` length that belong together | `db_filesnapshot.cc` | Both are taken under one lock. |
 | `EnableFileDeletions()` undoes only our own call | `db.h` | It forces by default, but `flush_mutex_` serializes the callers. |
 | A read-only instance deletes nothing; a failed `MANIFEST` write deletes nothing | Fixes in 11.6.0 and 9.5.0 | Both are false in 7.8. The file system adapter refuses the deletions. |
+| RocksDB ignores a torn last record of a `MANIFEST` | One simulator seed | Only if the file ends inside it. With a lost sector, it reports a checksum mismatch, and the copy was quarantined. The file system adapter now ends the file at such a record. |
 | A damaged `MANIFEST` is noticed | Every byte inverted in turn | Six bytes in record headers look like a torn tail, and the engine opens at an older state. The store compares that state with its checkpoint, and quarantines the copy. |
 | `fdatasync` covers a file's size but not its name | `fsync(2)` | Creations and renames are followed by a sync of the directory. |
 | A write-back error reaches the writer | `fsync(2)`: it reaches descriptors that were open at the time | WAL, change log and SST files stay open from their write to their sync, and errors of `sync_file_range` count as failed writes. |

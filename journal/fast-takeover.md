@@ -66,6 +66,49 @@ over 500 ms are not explained. The machine that lost power never held etcd's lea
 Between faults, when the server returned and took 246 accounts back twelve at a time, clients waited up to 766 ms; that
 is not profiled.
 
+## Long series
+
+Three servers of six threads and a client machine, each with 8 cores, a tunnelled network with round trips of 2 to 20 ms
+under load, and 20,000 commits/s. Each round moved 246 accounts back, waited 2 s and failed their server. The control is the
+second before each fault. No series had a client error or a lost or repeated write.
+
+| Series | Fault | Rounds | Slowest client: minimum, ms | Median, ms | Maximum, ms | Over the target |
+|---|---|---|---|---|---|---|
+| Two gateways of two threads, three runs from `f2e45c0` to `1626de1` | Control | 158 | 40 | 192 | 1,550 | |
+| | Kill | 54 | 89 | 142 | 557 | 51 |
+| | Pause | 53 | 395 | 477 | 1,791 | 23 |
+| | Partition | 51 | 377 | 473 | 1,099 | 17 |
+| The same at `3703a6a`, with the server's data on a loop device | Control | 18 | 128 | 414 | 2,957 | |
+| | Power loss | 10 | 436 | 540 | 2,664 | 6 |
+| | Power loss, WAL without `O_DIRECT` | 8 | 427 | 1,052 | 3,324 | 6 |
+| One gateway of six threads, `c461d84` | Control | 55 | 37 | 64 | 190 | |
+| | Kill | 18 | 73 | 92 | 130 | 6 |
+| | Pause | 17 | 391 | 425 | 461 | 0 |
+| | Partition | 17 | 395 | 415 | 502 | 1 |
+| | Partition with etcd's leader | 3 | 541 | 635 | 755 | 3 |
+
+The last series ended when the server's disk reached its reserve, and power losses were not repeated with its gateway.
+After its last partition of etcd's leader had healed, one client waited 1.49 s; that is not explained.
+
+- **Recovering sessions formed a convoy.** Trace points in the gateway put the first outliers after the takeover: sessions
+  of the busiest account took up to 290 ms to resume, since each passed two mutexes in turn. With one reader and a broadcast
+  (`cebb3f0`), the slowest took 84 ms.
+- **Small gateways overloaded two loops.** The first guess for the slow control windows was the hypervisor's steal time, but
+  probes on the standbys saw no pause of a CPU or a sync over 30 ms. Two of the server's loops were 80% busy and three idle, because
+  loop i of every gateway used loop i of the server. Open-loop clients then built a backlog. `c461d84` gives each gateway a
+  random offset; its gain alone was not measured. One gateway still uses only as many loops as it has threads.
+- **etcd's read left the path.** A refusal right after a heartbeat needs none, and for a silent peer it counts toward the timeout.
+
+On one 32-core machine, `bench/run failover-kill --cpus 6 --faults 10 --seconds 1` ran alternately before and after the first
+and the third change together. The gain is small, since wake-ups are cheap there:
+
+| Commit | Median of each run, ms | Maximum of each run, ms |
+|---|---|---|
+| `b09e72d` | 62; 60; 68 | 69; 70; 82 |
+| `f2e45c0` | 61; 55; 60 | 72; 67; 77 |
+
+On one 8-core machine at `1626de1` with `--scale 0.3 --cpus 2 --faults 50`, pauses took 317 to 357 ms and partitions 321 to 349 ms.
+
 ## Packet loss and saturation
 
 `bench/run packet-loss --scale 0.1` drops 5% of all packets, with 25 accounts at 2,000 commits/s.
@@ -82,6 +125,11 @@ wait. The slowest commit took 5.1 s in the second run and 8.0 s in the third.
 `bench/run saturation --scale 0.4 --seconds 1800` ran a closed loop on 100 accounts beside a busy process for each CPU and
 two synchronous bulk writers. It had no client error, failover or removed standby, and the slowest commit took 332 ms.
 
+Later, the same ran on 250 accounts at 24,000 commits/s, shortly after `f2e45c0`, with none of those either and a slowest commit
+of 284 ms. Two further runs of 10 minutes with packet loss had no client error or failover. The first, beside a soak, removed 89
+standbys and had one copy for 0.41% of the time; the second, at `1626de1`, removed 59 and had 0.46%. These count accounts,
+not links. Their slowest commits took 9.4 and 7.8 s.
+
 ## Slow disks
 
 An absolute limit would move accounts in circles when all disks are slow, so a server compares its sync time with the
@@ -94,6 +142,8 @@ copy. A cutover needs a sync on the source within 400 ms, so the slowest owners 
 - The five connections of a probe were first opened 5 ms apart, without a limit. With 403 servers on shared CPUs, the
   handshakes delayed heartbeats, which caused more probes, until they took 60% of all CPU time and thousands of
   accounts failed over. Three saturated servers had not shown it. `84d76f4` bounds them.
+- A probe counted as refused when etcd timed out on the peer's address, or when this server reset the control connection that
+  the probe shared. Either meant an immediate takeover. Both were found by reading the code, and have no directed test.
 - A handler returned `kTimeout`, which its peer took for the expiry of its own deadline, and retried without end. A
   stream now reports that code as `kUnavailable`.
 - A snapshot sent zeros after one failed read of a change log. Seed 4688 showed that a transient error could so damage

@@ -136,9 +136,22 @@ by design. The checker allowed that only for two different servers. It now also 
 which a restarted server was killed again. Raising the gateway's bound instead would let a statement that crashes
 its owner do so more often.
 
-## Open: error 1213 in a move just after a link returns
+## Error 1213 in a move just after a link returns
 
 At `c4dc983`, the one-copy network test failed once. About 0.3 s after `cut_link` had ended, the account moved from
 `s2` to `s1`. An open transaction of a client of `s0` was then replayed instead of resumed, a reply differed, and the
-client got error 1213. No write was lost. The cause is open. A first guess is that `s0` still reached `s1` through a relay
-or a connection that was backing off, so its session missed the carried transaction. The test is unchanged.
+client got error 1213. No write was lost. [A session now outlasts a change of its path](session-paths.md). The test is unchanged.
+
+## Seeds after that fix
+
+Each seed had 10 to 16 faults, with one or two copies; about half ran on two CPUs.
+
+| Code | Seeds | Failed |
+|---|---|---|
+| With resumable session streams | 139 | 0 |
+| With held statements forwarded by a move's source | 28 | 3 |
+| `9ab8b0e` | 101 | 0 |
+
+In the three failures, a reader got error 1213. The source resumes a session without the gateway's replay journal, and packet
+loss had delayed that beyond the carried transaction's timeout. The gateway's own retry dropped the journal too. The first
+regression test passed without the fix, because a source forwards statements only until etcd has the hand-over.

@@ -49,7 +49,7 @@ Each new run's stalls, in order. Odd moves leave the busy server, and even ones 
 
 From about move 39, every move off the busy server stalls 35 ms or more, in all three runs. The returning moves mostly do not.
 The first write never came later than 16 ms after the fence, so the time is lost outside the hand-over itself.
-The cause was not traced. The old commit's runs were too short to show whether it does the same.
+[The cause was traced later](stall-causes.md#late-moves-read-ahead). The old commit's runs were too short to show whether it does the same.
 
 ## Commits with two copies
 

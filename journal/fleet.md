@@ -270,3 +270,53 @@ changes were measured together and on a newer commit, in one run each:
 
 No server had failed, so the remaining takeovers are still wrong. Handshakes outside the control loop, or
 TLS session resumption, are the next things to try.
+
+## Handshakes, and machines that are short of CPU
+
+[The earlier runs](fleet-earlier-runs.md) had ten servers on each machine, whose one tunnel process was nearly saturated.
+The runs below have four on 4 cores, so they cannot be compared with those.
+
+A handshake took 6 to 8 ms of CPU time for both ends together. The guess was OpenSSL 3.0's slow decoding of certificates,
+but that is a tenth. Three quarters are the key exchange: the machines' OpenSSL configuration prefers P-384.
+
+| Option | Result |
+|---|---|
+| Session resumption | Saves about 20%, since it repeats the key exchange, and most moves connect a new pair. Not built. |
+| Choose X25519 in the product | It would override the operator's policy, and is OpenSSL's default anyway. Not built. |
+| Do not send the authority's certificate | Saves 0 to 35% in a noisy test |
+| Handshakes on low-priority threads | In a rehearsal with 100 servers and 100 moves, still 896 takeovers. Handshakes took 17% of a machine. |
+| Fewer connections | By count, from about 17 to 11 for a move. Confirmations start on the control connection, a small copy uses one connection, and an unused source opens none for sessions. |
+| Gateways acknowledge that they are connected | Replaces a fixed wait of 20 ms, which was shorter than a handshake under load |
+| Links without feeds end after 2 s instead of 10, and unused watches after 3 s instead of 30 | Heartbeats were nearly half of all packets |
+
+All that were built went into the first run, so their separate gains are not known. It had 248 takeovers even without moves,
+away from two machines of which the hypervisor withheld 54%. Each verdict reset connections, and the new handshakes waited
+in one queue until their second step timed out. Two more changes followed, again together: a server skips a handshake whose
+first step has waited for a quarter of its timeout, and a peer with repeatedly late heartbeats gets up to 500 ms more.
+Extending after a single late heartbeat delayed the failover of a link that flaps once and then fails.
+
+| Run | Moves at a time | Takeovers | Standby removals | Failed moves | Moves per hour | Stall p50 | Stall p99 | p99 without a move |
+|---|---|---|---|---|---|---|---|---|
+| First | 0 | 248 | 883 | | | | | 95 |
+| First | 50 | 249 | 388 | 3 | 243,000 | 25 | 254 | 145 |
+| First | 400 | 7,985 | 21,061 | 398 | 633,000 | 63 | 1,368 | 369 |
+| Last | 0 | 0 | 0 | | | | | 80 |
+| Last | 50 | 0 | 0 | 0 | 244,000 | 37 | 235 | 124 |
+| Last | 400 | 690 | 517 | 138 | 636,000 | 87 | 1,240 | 416 |
+
+The first run had the changes up to `1cd9aab` and the last those up to `acdeab6`, each without some unrelated ones.
+In the first, 155 of the failures were starts at an owner that had failed over; the benchmark now looks the owner up again, as the
+command does. The last run reused the first's accounts after a restart, so most were already away from their gateway and
+their standby's ring position. Its machines were 54% busy without moves, against 43%.
+
+A run between the two is void: its loads overlapped in time and overwrote each other's counters. It did show that with one handshake
+thread, `status` reported a quarter of the servers as unresponsive.
+
+One machine was lost for good after the last run's loads. All accounts had two copies again at the next look, two minutes later. The
+history checks then ran with its servers left out of their health check. Four printed their totals, 767,000 operations and 1,394 moves.
+The other four had passed and were dropping their accounts when the machines were released.
+
+**What remains.** The tail belongs to the slowest machines. With 400 moves, 59% of the worst 1% of the stalls involve five machines,
+and the pause is 1% of those stalls. The two worst were over 96% busy, of which the tunnel took a quarter.
+A mover that is stuck on such a machine keeps retrying its handshakes, and others keep arriving. Admitting moves by the
+load of their destination, before any connection, is the next thing to try.

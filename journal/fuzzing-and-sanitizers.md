@@ -124,3 +124,19 @@ planner came from a build during which a header changed, and a consistent build 
   Thirteen depend on resident memory or on the memory holder, and `tests/run-sanitized` now leaves them out.
   One needs `LD_PRELOAD`, which the script now allows. `test_loop_affinity` never saw a migration, and was not
   investigated. The changed script has not been run.
+
+## With stored programs, imports and backups
+
+That script's `address` mode ran no test at all, because its `shift` removed `-k`.
+
+At `c829e94`, both sanitizers reported one defect. Handshakes had moved to detached threads, whose end raced with
+OpenSSL's exit handler in the command line. The handler is now disabled. One command also hung under
+AddressSanitizer, presumably for that reason.
+
+At `df46b69`, neither made a report. Both ran beside the whole test suite, with three runnable threads for each
+CPU, and were stopped after 18 minutes with a few tests left. `test_installation.py` was left out.
+
+| Sanitizer | Passed | Failed, and not investigated |
+|---|---|---|
+| Address and undefined behaviour | 773 | `check_reply_lost_at_former_owner`, as at `c829e94`. It passes alone on an idle machine. |
+| Thread | 197 | A staging test found two new fragment files instead of one. The session histories had three unexpected errors in `process`, and a bulk client without progress for 57 s in `combined`. |

@@ -123,7 +123,7 @@ and no gain of compression.
 The sixth drain of both series did not finish. In the second, the earlier clusters' files had filled the destinations to the
 space that they keep for their own accounts; the first was not inspected in time. **The 44 s are unexplained.** One server began
 no copy for 9 s, and its last eight 33 s later; each copy was fast, and nothing was logged. That fits candidates that stalled
-for `rebuild_delay` (10 s), after which `PeerSelector` avoided the only possible peer for 30 s. The first stall's cause is open.
+for `rebuild_delay` (10 s), after which `PeerSelector` avoided the only possible peer for 30 s. [The causes were traced later](stall-causes.md#drains).
 
 One move of 3.2 GB of tables and 3.2 GB of history, right after their import, switched after 15.9 s and ended after 31.0 s.
 Its snapshot took 0.4 s. It ran at 207 MB/s, or 79% of the 261 MB/s that raw TCP reached on the idle link. It stalled

@@ -39,3 +39,9 @@ commit's size. Replicas are not slowed, since that would lengthen a failover.
 RocksDB rewrites a file that was ingested straight into the last level once a later snapshot exists, only to
 zero its sequence numbers. Giving the empty key a file of its own would let sequential imports skip level 0,
 but for that reason would still write them twice. It was not measured.
+
+## The cost to large imports
+
+With the backpressure, an import of several gigabytes runs at the rate of its account's one compaction: 25-35 MB/s for
+1.8-3.7 GB in 40 databases, with 2 or 32 connections. Statements of 256 KB then wait up to 1 s. An unlimited I/O window
+changed nothing (61 s for 1.8 GB in both cases), so the limit is the compaction's CPU time and its write amplification.

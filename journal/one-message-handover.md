@@ -53,12 +53,28 @@ does not write a record that allows a hand-over, or its restart would void one.
 The price of the second difference: if the source restarts and reaches etcd before the destination does,
 the account returns to the source, and the move runs again.
 
-### Held statements do not follow the hand-over
+### Held statements
 
-The proposal had the source forward them. The source redirects their gateways instead, as it sends the
-hand-over, and the destination holds a session that arrives first. A gateway on either member loses nothing.
-For a gateway that is half a round trip from both, forwarding would commit half a round trip earlier, but the
-reply would return through the source: the client waits two and a half round trips either way.
+At first the source only redirected their gateways. For a gateway that is half a round trip from both members, the first
+write then commits two round trips after the fence, and the client has its reply after two and a half. Forwarding as
+proposed commits half a round trip earlier, but returns the reply through the source, so the client gains nothing.
+
+The source now starts the session's stream at the destination, with the two messages that the gateway would send, and tells
+the gateway that stream's key. The gateway continues the stream on its own connection, as it does after a change of path,
+and gets the reply directly. Both the commit and the reply come half a round trip earlier. A gateway that does not
+get the key, or whose route names another server, treats the outcome as unknown and looks it up.
+
+The simulator's SQL sessions found two defects in the first version, in about one of 100 seeds with delays and resets:
+
+- **A statement ran twice.** The gateway gave up a delayed request and ran it on the next owner. The account moved again, and
+  the first owner then forwarded the request to the third. A request now goes only to the direct successor of its session's owner.
+- A session that waited for its gateway to reach the destination did not serve its own stream, and was closed as a stale one.
+
+A third was found by reading: a session that resumes with an unknown outcome must check its ownership after it has ended its
+predecessor, which may have forwarded the request. With these fixes, 600 seeds pass.
+
+The fault tests with real processes found a fourth, fixed in `9ab8b0e`. A forwarded session had no journal to replay, so its
+transaction got error 1213 if packet loss outlasted the resume timeout.
 
 ## Measurements
 
@@ -110,6 +126,51 @@ A move to a third server now has one more write, the publication. Storing the ha
 standby's return would save it. They stay apart because the first write shows that etcd accepts writes. A read
 does not, and at etcd's quota commits would otherwise wait for a third copy that cannot be removed.
 
+### With forwarded statements
+
+The first comparison was repeated with `e4b1885` and 10 moves, twice each. The old protocol has one run at a round trip of 0.
+The hypervisor withheld 0.7-1.6 CPUs in the old runs and 0.3-1.1 in the new ones, which favours the new.
+
+| Round trip | Protocol | Pause | Fence to first write | Stall | Without a move |
+|---|---|---|---|---|---|
+| 0 | Old | 6.4 | 21 | 24 | 13 |
+| 0 | New | 1.2 | 4.7-5.7 | 14-17 | 12-15 |
+| 1.3-1.5 | Old | 6.6-13 | 20-37 | 26-40 | 14-21 |
+| 1.3-1.4 | New | 1.8-1.9 | 6.2-6.4 | 16-19 | 11-16 |
+| 30.7 | Old | 68 | 278-284 | 318-323 | 60-61 |
+| 30.7 | New | 16.4-17.0 | 50 | 101-105 | 53-55 |
+
+In two quieter runs at a round trip of 0, the new pause was 0.8 ms and the first write 3.8 ms. That includes the wait for a client's
+next write, which comes every 2.2 ms.
+
+### The steps of a cutover
+
+A temporary build recorded the time of each step. The table has three runs' medians of 16 moves, in µs after the fence,
+on the machine and with the load of [the published figures](../docs/fleet-performance.md#one-cutover).
+
+| Step | Time |
+|---|---|
+| Sessions exported, and the source's log synced | 16-20 |
+| Hand-over queued | 62-67 |
+| Hand-over read by the destination | 224-338 |
+| The destination's log synced | 428-510 |
+| The destination serves | 722-982 |
+| First session resumed | 863-1,110 |
+| First record sent to the standby | 1,206-1,512 |
+| First commit durable on both | 2,496-2,888 |
+
+Most of the pause is threads waking each other. Two variants ran alternately with the product, three times each:
+
+| Variant | Pause, ms | First write, ms |
+|---|---|---|
+| The product: the fence waits up to 10 ms for a moment when the source's log is synced | 0.81-1.06 | 2.5-2.9 |
+| The fence does not wait | 0.95-1.13 | 2.4-2.9 |
+| The destination stores the hand-over in etcd only after its first commit | 0.71-1.06 | 1.9-2.6 |
+
+The ranges overlap. The wait was kept because the trace shows its effect directly: without it the source's sync takes
+150-320 µs of the pause. The later store was not kept. It lengthens the time in which a restart voids the move, and its gain
+probably comes from etcd sharing the servers' disk here.
+
 ## Checks
 
 `tests/model` is the proposal's model rewritten for these rules. It checks for lost commits and stale reads.
@@ -132,10 +193,9 @@ message or restarts each server.
 | `1335bda` | 10,000 | One: a transient read error during a copy became damage to a change log |
 | `4f2a05c` | 10,000 | Two after a loss of etcd's data, with an account that is created and dropped |
 | `d34475c` | 10,200 | Two change log files that had not arrived after a move, and one transaction of 2.9 s without a fault |
+| With forwarded statements and the new lock order | 10,000 | None |
 
-None was a lost commit or a stale read. In the slow transaction's seed, 80196, the account never went 30 ms without
-ending a statement, and the load seems to exceed what its hot rows allow. A lock's waiters queue anew after each
-cutover, which may have added to that wait; this was not examined.
+None was a lost commit or a stale read. The slow transaction, of seed 80196, led to [a new order of lock queues](lock-queue-order.md).
 
 `run_defects.py` removes rules from the product. With 150 seeds for each:
 
@@ -145,6 +205,9 @@ cutover, which may have added to that wait; this was not examined.
 | `fence_before_publication`, `fence_during_write`, `read_before_tail_is_applied` | An invariant of the product: seeds 2, 36 and 4 |
 | `hand_over_before_sync`, `store_handover_unconditionally`, `take_over_before_attach`, `keep_shorter_log`, `exchange_no_records` | A scripted simulation |
 | `commit_without_candidate`, `accept_handover_without_log`, `accept_voided_handover`, `trust_unsynced_catch_up`, `refuse_attach_during_write` | Only the state machine's own tests |
+
+After statements were forwarded, these 16 defects and `repeat_forwarded_statement` ran again against the scripted tests alone.
+Each made one fail.
 
 ## What went wrong
 

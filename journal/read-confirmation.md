@@ -67,3 +67,51 @@ gave 2,164 to 2,966 pages/s without it and 1,921 to 3,035 with a limit of 150 µ
 within the noise, so it is not in the product.
 
 The cost is accepted because the alternative is a wrong answer under default settings.
+
+## Cheaper confirmations
+
+On 2 CPUs, a page made 13 sends, 8 wake-ups of another CPU and 3 polls with one copy, and 23, 18 and 15 with two. So a
+packet carried 1.2 confirmations. Waking a halted virtual CPU was 28% of the owner's samples, the rest of `send` 22%,
+SQL 13%, and accept, login and close together 7%. The confirmation's own code was 1%.
+
+`bench/run pages --scale 0.2 --connections 64 --seconds 3`, 8 CPUs for each server, the mean of two runs:
+
+| Variant | Pages/s | Standby's CPU µs for a page |
+|---|---|---|
+| One copy | 17,310 | |
+| Two copies | 9,794 | 302 |
+| All streams on one loop of the standby | 9,081 | 125 |
+| One packet in flight for each loop | 8,580 | 237 |
+| Both | 8,138 | 118 |
+| Every loop polls for 200 µs before it sleeps | 10,330 | 686 |
+| Polling, and one packet in flight | 10,620 | 488 |
+| Polling, and all streams on two loops | 10,848 | 203 |
+
+With 2 CPUs on two noisy machines, as the median ratio to the unchanged server over seven alternating rounds:
+
+| Variant | 16 connections | 64 connections |
+|---|---|---|
+| One copy | 2.10, 2.26 | 1.48, 1.20 |
+| *chain*: fibers that wake each other run without a poll in between | 1.02, 1.04 | 1.07, 1.00 |
+| *defer*: confirmations wait until the loop is idle | 0.90, 0.99 | 0.90, 1.04 |
+| *chain*, and one loop of the standby polls | 1.29, 1.55 | 1.17, 1.15 |
+| Also *defer*, and the owner polls | 1.41, 1.37 | 1.03, 1.11 |
+
+Larger batches lose in latency what they save in sends. Only a standby that is awake gains, so the product has the fourth
+row, with one such loop for four of the owner's. That loop polls only above 2,500 packets a second, and yields meanwhile.
+
+On 8 CPUs, alternately with its parent: 10,260, 9,768 and 8,757 pages/s against 8,476, 6,851 and 7,661. Only the first pair
+had no steal time.
+
+A real standby has clients of its own, and a confirmation then waited behind them. With 256 of those on 2 CPUs, running the
+standby's confirmation fibers first gave 1,915 pages/s (1,762–2,217) against 1,013 (729–1,247), in five alternating rounds.
+Doing the same on the owner gave 1,924, and was not kept.
+
+Not built, with the gain that the profile allows:
+
+| Option | At most | Why not |
+|---|---|---|
+| Authenticated datagrams | About 10%: half of each confirmation's kernel path | A second transport, with its own keys, retransmission, firewall rule and simulation |
+| Execution during the round trip | The 13% of SQL, and only while the loop has no other work | Every path that sends rows would need a check |
+| No confirmation at the login | 3% | A replaced owner would accept an old password |
+| One accepting loop for each CPU, and a cheaper login | Part of 7%, most of it in the kernel | |

@@ -36,11 +36,20 @@ together share one pass.
 | Work per statement | Hash the reply; copy the request at the gateway | Encode, send and import writes and locks: about the cost of replicating the commit again, and for reads too, since they take snapshots and locks |
 | Latency per statement | None | A round trip to the standby before each reply, or else the newest statements are lost and need a replay after all |
 | Restart, one copy, a broken link to the gateway, a second failure | Covered | Not covered |
-| Named locks, table locks, temporary tables | Lost | Could be kept |
+| Named locks, table locks, temporary tables | [Restored](#locks-and-temporary-tables), tables up to 64 KiB | Could be kept at any size |
 | Time at the takeover | Runs the statements again | None |
 | Failures under contention | Late replays | None |
 
-Only replay was built, so the right column is reasoned and not measured.
+Only replay was built in full. [A patch](../experiments/transaction_streaming.patch) for `f2e45c0` gives a lower bound
+on the cost of streaming: it removes the traces and the journal, and makes each writing statement wait for a round trip to
+the standby. It encodes, sends and imports no writes. These are three alternating runs of `bench/run standard --loads
+transactions --systems tenantdb --gateway --cpus 2 --scale 0.4 --seconds 15` on one 8-core virtual machine:
+
+| Open transactions | Transactions/s | Change of the median |
+|---|---|---|
+| Lost in a failover | 6,784; 6,795; 6,493 | |
+| Replayed | 6,256; 6,250; 6,379 | -8% |
+| Streamed, round trips only | 5,919; 5,842; 5,777 | -14% |
 
 **Equal replies are not enough.** The first design accepted any replay whose replies matched. But take a
 transaction that locks a parent row and then sums its children from a snapshot. If another transaction
@@ -62,6 +71,23 @@ transactions failing with 1213 in five of six scenarios.
 
 A second one: a result could continue only between packets, so a dump of large rows was disconnected
 in most failovers. Each forwarded piece of 256 KiB now has its own hash.
+
+## Locks and temporary tables
+
+These outlive transactions, so the replay journal does not cover them.
+
+| Option | Result |
+|---|---|
+| Keep every statement since the first `CREATE TEMPORARY TABLE` | Rejected on paper: `INSERT ... SELECT` reads newest versions under locks that are long gone, and its reply shows only a count. |
+| An image of the named locks and temporary rows in the session's state | Chosen. Each changing statement sends it whole, so it is limited to 64 KiB. |
+
+Temporary rows are private, so restoring them is always exact. A lock is exact only if nobody had it in between. The
+receipts of lost locks prove that for commits, but a session can take a named lock, work outside the database and release
+it without any commit. So the first use of a named or table lock after a loss now commits a receipt by itself. Restoring
+only behind the barrier would not do: the former owner may have dropped the session and granted its lock before it failed.
+
+The rule is coarse, since any commit before the restoration loses the lock. The barrier normally prevents that. A plain
+read of a table that was locked for writing leaves no receipt; it cannot change what the holder sees.
 
 ## Auto-increment values
 
@@ -98,6 +124,19 @@ The machine had 32 CPUs at a load average of 50 to 110, so its times say little:
 0.7 s and 13.7 s. In a second run of 40 pauses, also without an error, the waits of up to 5 s built up
 and drained over many seconds, as a backlog does.
 
+At the full 20,000 transactions/s, `bench/run replay-kill --cpus 5 --seconds 22` ran three times for each of two commits,
+alternately, on an otherwise idle 32-core virtual machine:
+
+| Commit | Kills | Moves | Open transactions | Error 1213 | Other errors |
+|---|---|---|---|---|---|
+| `b09e72d` | 12 | 138 | 1,417 | 5 | 0 |
+| `f2e45c0` | 12 | 155 | 1,383 | 1 | 0 |
+
+The later commit reached 19,450 to 19,890 transactions/s, and its slowest client waited 4.4 to 7.2 s. That is probably
+a backlog: the busiest database needs 2,300 transactions/s from 16 rows, or 7 ms for each, and the median took 7.5 to
+9 ms. On separate machines with a slower network, the same load reached 13,400/s, without an error in two kills, two
+pauses and two partitions.
+
 ### Cost to ordinary commits
 
 The target was 5%, and **it was not shown**. The commit before this work (`04eb647`) ran against that
@@ -127,6 +166,8 @@ used these mean CPU microseconds per commit:
 Runs this short overstate the cost to transactions: each of the 10,000 tables takes its first two or
 three reservations within them, an estimated 15% more commits. Starting with a reservation of 32 would
 halve that, at the price of a gap in every recently written table after a crash. It was not tried.
+
+[A later comparison](loop-scheduling.md#the-cost-of-surviving-a-failover), with less noise, found 3% and 7 to 11%.
 
 ### Planted defects
 

@@ -79,4 +79,9 @@ for peaks were set before the first run. Both runs used an 8-CPU virtual machine
 - Its other violation was the idle descriptors of `s2`, which rose from 65 to 76. That server is killed and
   erased repeatedly, and its samples range from about 65 to 90. We took it for noise, without proof, and kept the limit.
 - The soak does not bound stalls. In the second run, one client's gap overlapped all four faults of a round
-  and counted as 3.45 s. **Its cause is open.** The next longest was 1.03 s.
+  and counted as 3.45 s. [The likely cause](session-paths.md) is a connection in TCP's back-off. The next longest was 1.03 s.
+
+## After sessions learned to leave stalled connections
+
+Two runs of 30 minutes and 128 faults had longest stalls of 0.63 and 0.73 s. The first failed on disk growth: dropped accounts
+now stay for `account undrop`. The soak therefore shortens that grace period, and the second run, at `1626de1`, had no violation.

@@ -18,7 +18,7 @@ data must go. So a fragment's hash covers only the hash of its payload. The payl
 for each transaction, and a stub of 120 bytes keeps the chain whole. The commit refers to that file
 instead of copying it into the change log, so no byte is written again at the commit.
 
-Staging starts at `COMMIT`, not while statements run. Only then are the net changes known and sorted,
+At first, staging started at `COMMIT`; it now [runs beside the statements](streaming-transactions.md). Only at `COMMIT` are the net changes known and sorted,
 savepoints need no records, and a rollback costs nothing. The transaction's own commit still takes
 time in proportion to its size. A new owner starts an interrupted staging again.
 
@@ -129,6 +129,8 @@ bench/run heavy-account --repeats 1 --scale 0.1 --seconds 60 --moves 200 --cpus 
 ```
 
 ## Open findings
+
+[Small writes beside heavy loads](small-writes.md) follows these up.
 
 - The stalls of 126-220 ms with moves all occurred in runs with the 60 MB row. I suspect the first read
   of its block on the new owner, but did not confirm it.

@@ -97,3 +97,69 @@ The loops now flush their caches when the heap has halved (`2168ad1`). Two runs 
 timeout then ended at 78 and 80 MiB, after peaks of 2.4 GB instead of 1.4; there was no run without the
 flush. **The target of 40 MiB is missed.** Code leaves 13 MiB of it, and jemalloc never returns its
 metadata, which grows with the peak. Memtables and caches would need their own mappings.
+
+## Disk reads without a thread
+
+With data larger than memory, page loads were still level with MariaDB's (1,819 and 1,892 a second on 4 CPUs). The disk
+answered in 80 µs, but the server's CPUs were saturated: blocking threads had 30% of the samples, and waking them another
+7%. A `preadv2` with `RWF_NOWAIT` that fails has already started the read, so the fiber now sleeps for 120 µs and repeats
+its lookup, twice at most. io_uring would save the repetition only if RocksDB could suspend inside a lookup.
+
+Alternating runs of 5 s in one server, on 25.6 million rows:
+
+| | Pages/s | p99, ms |
+|---|---|---|
+| A thread for each miss | 2,541, 2,053, 2,283, 1,748 | 62, 67, 50, 86 |
+| Point reads repeat on the loop | 2,257, 3,050, 2,854, 3,465 | 29, 19, 27, 18 |
+
+Short scans then got the same path; before, they left the loop even for blocks in the page cache. That was not timed alone.
+
+## Preempted requests on a saturated loop
+
+With 2,500 accounts and 4,096 connections on 4 CPUs, the p99.9 was 5.2 and 6.8 s, and the slowest write took the whole run
+of 8 s. An iteration then lasts tens of milliseconds, and ran only one of the requests that had used up a time slice. They
+now get a fifth of each iteration. In three runs the p99.9 was 205 to 301 ms and the slowest write 393 ms, at 33,000 to
+43,000 commits/s against 30,000 and 45,000.
+
+## sysbench
+
+`oltp_read_write` is the closest workload in memory: 1.4 to 2.0 times MariaDB on 4 CPUs. Of its samples, `send` has 26%,
+range scans with their sorting 25%, point reads 7%, commits 5% and compaction 5%. We took the 15% inside the scans' cursor
+for cache misses, and compared that share, relative to `send`, in one or two runs each. None of these was kept:
+
+| Attempt | Cursor / `send` |
+|---|---|
+| Unchanged | 0.44, 0.52, 0.58 |
+| Prefetching 12 rows ahead instead of 4, a page's first rows, and memtable values | 0.53, 0.53 |
+| Also comparing keys by words instead of with `memcmp` | 0.56 |
+| Also huge pages | 0.52 |
+
+## Idle memory again
+
+90 s after load, 63 MiB were resident: 30 MiB of code and constants, which the page cache shares, and 33 MiB of anonymous
+memory. jemalloc reported 7.5 MB allocated in 18 MB of partly used pages, and 79,000 unused extent records, which it never
+frees. Four arenas instead of 16 gave 62 MiB. Returning free pages right after the start changed nothing. Unmapping the
+code would meet the target on paper and free no memory, so the server does not do that.
+
+## Runs beside MariaDB
+
+Operations per second in the three runs behind each median of [the manual](../docs/performance.md#other-workloads), and the
+ratio of the medians in the same benchmarks at `699db64`, when the machine with 2 CPUs had less steal time.
+
+| Condition | Load | tenantdb | MariaDB | Earlier ratio |
+|---|---|---|---|---|
+| 2 CPUs | Autocommit | 24,630–31,288 | 6,544–7,042 | 3.7 |
+| | Transactions | 4,172–7,439 | 2,742–2,885 | 2.7 |
+| | Pages | 1,320–3,979 | 1,372–1,793 | 2.0 |
+| Gateway | Autocommit | 21,606–22,921 | 6,024–6,870 | 4.4 |
+| | Transactions | 5,207–7,515 | 2,106–2,780 | 3.0 |
+| | Pages | 893–1,731 | 1,322–1,570 | 1.1 |
+| 2,500 accounts | Autocommit | 47,045–50,332 | 8,781–9,393 | 6.4 |
+| sysbench | `oltp_read_write` | 3,219–4,425 | 2,046–2,247 | 1.8 |
+| | `oltp_read_only` | 6,726–7,408 | 3,244–4,135 | 2.3 |
+| One row | Autocommit | 11,555–13,141 | 1,023–1,258 | 12 |
+| Slow syncs | Autocommit | 38,818–42,157 | 14,790–16,394 | 3.1 |
+| | Transactions | 24,491–25,519 | 7,029–8,217 | 3.6 |
+| | Pages | 7,748–9,600 | 3,557–4,445 | 2.2 |
+| Larger than memory | Autocommit | 20,969–33,110 | 8,003–8,845 | 3.7 |
+| | Pages | 2,310–2,966 | 1,679–2,038 | 1.3 |

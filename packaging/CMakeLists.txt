@@ -13,7 +13,6 @@ install(CODE "
 
 install(TARGETS tenantdb)
 install(FILES ${configuration} alerts.yml etcd.env DESTINATION ${CMAKE_INSTALL_DATADIR}/tenantdb)
-install(PROGRAMS restrict-etcd DESTINATION ${CMAKE_INSTALL_DATADIR}/tenantdb)
 install(FILES ${completion} RENAME tenantdb
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)

@@ -84,3 +84,8 @@ groups:
         expr: tenantdb_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.setting }} of {{ $labels.instance }} expires within 21 days"}
+      - alert: TenantdbBackupOld
+        expr: time() - tenantdb_backup_timestamp_seconds > 26 * 3600 and ignoring(role) tenantdb_copies{role="owner"} > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The accounts of {{ $labels.instance }} have no complete backup from the last 26 hours"}

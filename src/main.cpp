@@ -1,3 +1,5 @@
+#include <openssl/crypto.h>
+
 #include "cli/run.h"
 
 // jemalloc's options. HeapTrimmer returns freed memory. jemalloc would purge every 1/200 of its
@@ -10,5 +12,7 @@ const char* malloc_conf =
 }
 
 int main(int argument_count, char** arguments) {
+  // A detached thread may still be releasing its OpenSSL state when the process exits.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   return tenantdb::cli::run_command_line(argument_count, arguments);
 }

@@ -100,8 +100,6 @@ def run_workloads(port: int, clients: list[tuple[str, Workload]]) -> Iterator[li
     outcomes: list[bool] = []
 
     def repeat_workload(account_name: str, workload: Workload) -> None:
-        # This thread must not delay the load generator, whose CPUs it shares.
-        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         while not stop_event.is_set():
             try:
                 with connect_account(port, account_name) as connection:

@@ -17,7 +17,13 @@ CONNECTION_COUNT = 32
 ACCOUNT_COUNT = 10
 ARCHIVE_BYTES = 300_000_000
 MOVE_COUNT = 4
+MAX_STEAL_CPUS = 0.1
+MAX_ATTEMPT_COUNT = 3
+BASELINE_FIGURES = ["p99_ms", "worst_p99_ms", "steal_cpus", "attempt_count", "move_ms"]
 SETTINGS = {"limits.server_memory": "4GiB"}
+MIXED_ABUSES = ["expensive_rows", "wide_results", "slow_readers", "large_texts"]
+# Inserts come last, because their compactions would raise the next case's baseline.
+ABUSES = ["scans", *MIXED_ABUSES, "ten_accounts", "inserts"]
 
 
 def time_moves(system: TenantDb) -> list[float]:
@@ -31,20 +37,40 @@ def time_moves(system: TenantDb) -> list[float]:
     return durations
 
 
+def measure_latency(options: Options, group: Group, cpus: list[int]) -> Figures:
+    """Repeats the load while the hypervisor takes CPU time, which raises p99 more than any abuser.
+
+    `p99_ms` is that of the attempt with the least steal time.
+    """
+    reports = []
+    for _ in range(MAX_ATTEMPT_COUNT):
+        reports.append(options.run_load(group, cpus=cpus, seed=random.getrandbits(63)))
+        if reports[-1]["steal_cpus"] <= MAX_STEAL_CPUS:
+            break
+    reports.sort(key=lambda report: float(report["steal_cpus"]))
+    latencies = [report["groups"]["shop"]["latency_ms"]["p99"] for report in reports]
+    return {
+        "p99_ms": latencies[0], "steal_cpus": reports[0]["steal_cpus"],
+        "worst_p99_ms": max(latencies), "attempt_count": len(reports),
+    }
+
+
 def measure_case(
     options: Options, system: TenantDb, neighbours: Group, clients: list[tuple[str, Workload]]
 ) -> Figures:
     server = system.cluster.servers[0]
     metrics_before = server.read_metrics()
+    # On shared CPUs, the abusers' clients would delay the load generator's measurements.
+    cpus = options.environment.cpu_plan.get_client_cpus()
+    split_index = len(cpus) * 3 // 4
     with ExitStack() as stack:
         start_time = time.monotonic()
-        with use_cpus(options.environment.cpu_plan.get_client_cpus()):
+        with use_cpus(cpus[split_index:]):
             outcomes = stack.enter_context(run_workloads(system.port, clients))
-        report = options.run_load(neighbours, seed=random.getrandbits(63))
+        latency = measure_latency(options, neighbours, cpus[:split_index])
         move_durations = time_moves(system)
     metrics = {name: value - metrics_before[name] for name, value in server.read_metrics().items()}
-    return {
-        "p99_ms": report["groups"]["shop"]["latency_ms"]["p99"],
+    return latency | {
         "move_ms": statistics.mean(move_durations),
         "statements_per_second": outcomes.count(True) / (time.monotonic() - start_time),
         "refusal_count": outcomes.count(False),
@@ -77,17 +103,19 @@ def measure_abusive_tenant(options: Options) -> Figures:
         }
         cases["ten_accounts"] = [
             (account_name, workloads[name]) for account_name in list_account_names(mixers)
-            for name in ["expensive_rows", "wide_results", "slow_readers", "large_texts"]
+            for name in MIXED_ABUSES
         ] * options.scale_count(2)
 
         options.run_load(neighbours)  # Fills the caches and flushes the loaded data.
         time_moves(system)
-        alone = measure_case(options, system, neighbours, [])
-        figures = {"alone.p99_ms": alone["p99_ms"], "alone.move_ms": alone["move_ms"]}
-        for name, clients in cases.items():
-            case = measure_case(options, system, neighbours, clients)
-            case["p99_ratio"] = case.pop("p99_ms") / alone["p99_ms"]
-            case["move_ratio"] = case.pop("move_ms") / alone["move_ms"]
+        figures: Figures = {}
+        for name in options.abuses:
+            # Each case has its own baseline, which rises once the first checkpoint has begun.
+            alone = measure_case(options, system, neighbours, [])
+            case = measure_case(options, system, neighbours, cases[name])
+            case["p99_ratio"] = case["p99_ms"] / alone["p99_ms"]
+            case["move_ratio"] = case["move_ms"] / alone["move_ms"]
+            case |= {f"alone_{figure}": alone[figure] for figure in BASELINE_FIGURES}
             figures |= {f"{name}.{figure}": value for figure, value in case.items()}
         cluster = system.cluster
         return figures | {

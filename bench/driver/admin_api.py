@@ -18,6 +18,22 @@ class AdminError(Exception):
     pass
 
 
+class Connection(http.client.HTTPSConnection):
+    def call_operation(self, operation: str, **parameters: object) -> Any:
+        return json.loads(self.fetch_body(f"/v1/{operation}", json.dumps(parameters)))
+
+    def fetch_body(self, target: str, body: Optional[str] = None) -> str:
+        try:
+            self.request("GET" if body is None else "POST", target, body)
+            response = self.getresponse()
+            text = response.read().decode()
+        except (OSError, http.client.HTTPException) as error:
+            raise AdminError(f"{target}: {type(error).__name__}") from error
+        if response.status != 200:
+            raise AdminError(f"{target}: {text.strip()}")
+        return text
+
+
 class AdminApi:
     def __init__(self, cluster_directory: Path) -> None:
         self.cluster_directory = cluster_directory
@@ -28,34 +44,23 @@ class AdminApi:
         self._context.check_hostname = False
         self._context.load_cert_chain(paths["certificate"], paths["private_key"])
 
+    def connect(self, address: str, timeout: float = TIMEOUT_SECONDS) -> "closing[Connection]":
+        return closing(Connection(address, context=self._context, timeout=timeout))
+
     def run_command(self, *arguments: object) -> Any:
         result = run_tenantdb("--cluster", self.cluster_directory, *arguments, "--json")
         return json.loads(result.stdout)
 
     def call_operation(self, address: str, operation: str, **parameters: object) -> Any:
-        return json.loads(self._fetch_body(address, f"/v1/{operation}", json.dumps(parameters)))
+        with self.connect(address) as connection:
+            return connection.call_operation(operation, **parameters)
 
     def read_metrics(self, address: str) -> dict[str, float]:
         """Works for etcd members too. Returns nothing for a process that does not answer."""
         try:
-            lines = self._fetch_body(address, "/metrics", timeout=3).splitlines()
+            with self.connect(address, timeout=3) as connection:
+                lines = connection.fetch_body("/metrics").splitlines()
         except AdminError:
             return {}
         samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
         return {name: float(value) for name, value in samples}
-
-    def _fetch_body(
-        self, address: str, target: str, body: Optional[str] = None,
-        timeout: float = TIMEOUT_SECONDS,
-    ) -> str:
-        connection = http.client.HTTPSConnection(address, context=self._context, timeout=timeout)
-        try:
-            with closing(connection):
-                connection.request("GET" if body is None else "POST", target, body)
-                response = connection.getresponse()
-                text = response.read().decode()
-        except (OSError, http.client.HTTPException) as error:
-            raise AdminError(f"{target}: {type(error).__name__}") from error
-        if response.status != 200:
-            raise AdminError(f"{target}: {text.strip()}")
-        return text

@@ -20,6 +20,7 @@ from harness.commands import make_command
 from harness.load import Group, list_account_names
 
 MOVING_ACCOUNT_COUNT = 4
+TARGET_MS = {"kill": 100, "pause": 500, "partition": 500}
 
 enable_loopback_once = cache(enable_private_loopback)
 
@@ -133,5 +134,6 @@ def measure_failover(options: Options, kind: str) -> Figures:
         "slowest_client_min_ms": min(stalls),
         "slowest_client_p50_ms": get_quantile(stalls, 0.5),
         "slowest_client_ms": max(stalls),
+        "over_target_count": sum(stall > TARGET_MS[kind] for stall in stalls),
         "error_count": sum(sum(report["errors"].values()) for report in reports),
     }

@@ -44,8 +44,8 @@ def measure_restart(options: Options) -> Figures:
         )
 
 
-def get_resident_mebibytes(pid: int) -> float:
-    return int(re.findall(r"VmRSS:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) / 1024
+def get_resident_mebibytes(pid: int, field: str = "VmRSS") -> float:
+    return int(re.findall(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) / 1024
 
 
 def measure_idle_cost(options: Options) -> Figures:
@@ -57,6 +57,7 @@ def measure_idle_cost(options: Options) -> Figures:
             system.cluster.start()
         time.sleep(5)
         figures = {"idle_mib": get_resident_mebibytes(system.get_pid())}
+        figures["idle_anonymous_mib"] = get_resident_mebibytes(system.get_pid(), "RssAnon")
         durations = []
         for index in range(group["account_count"]):
             start = time.monotonic()
@@ -69,4 +70,7 @@ def measure_idle_cost(options: Options) -> Figures:
         figures["after_load_mib"] = get_resident_mebibytes(system.get_pid())
         time.sleep(IDLE_SECONDS)
         figures["idle_after_load_mib"] = get_resident_mebibytes(system.get_pid())
+        figures["idle_after_load_anonymous_mib"] = get_resident_mebibytes(
+            system.get_pid(), "RssAnon"
+        )
         return figures

@@ -146,23 +146,28 @@ class Movers(RepeatingThreads):
             self.completed.append(move.result() | {"stall_ms": stall_ms, "end_time": time.time()})
         except AdminError as error:
             self.failures.append(re.sub(r"=\S+", "=*", str(error)))
-            with suppress(CommandError):  # The next failure asks again.
-                placement = self._api.run_command("account", "show", name, "--placement")
-                self._owners[name] = placement["server"]
 
     def _move_account(self, name: str) -> Any:
+        """Like `tenantdb move`, it asks the directory for the owner, but only after a failover."""
+        try:
+            return self._run_move(name)
+        except AdminError as error:
+            if not re.match("/v1/move/start.*(not_owner|Error)", str(error)):
+                raise
+        with suppress(CommandError):  # The next failure asks again.
+            placement = self._api.run_command("account", "show", name, "--placement")
+            self._owners[name] = placement["server"]
+        return self._run_move(name)
+
+    def _run_move(self, name: str) -> Any:
         source = self._owners[name]
         destination = random.choice(list(self._destinations - {source}))
-        address = self._admin_addresses[source]
-        move = self._api.call_operation(
-            address, "move/start", account=name, destination=destination
-        )
-        while not move["has_ended"]:
-            # A move to a server that has just died would wait for a minute.
-            is_stuck = move["duration_ms"] > MOVE_TIMEOUT_MS
-            move = self._api.call_operation(
-                address, "move/cancel" if is_stuck else "move/wait", account=name
-            )
+        with self._api.connect(self._admin_addresses[source]) as connection:
+            move = connection.call_operation("move/start", account=name, destination=destination)
+            while not move["has_ended"]:
+                # A move to a server that has just died would wait for a minute.
+                operation = "move/cancel" if move["duration_ms"] > MOVE_TIMEOUT_MS else "move/wait"
+                move = connection.call_operation(operation, account=name)
         if move["state"] != "completed":
             raise AdminError(f"{move['state']}: {move['detail']}")
         self._owners[name] = destination

@@ -9,20 +9,25 @@ import time
 from collections import deque
 from contextlib import closing
 from dataclasses import replace
+from functools import partial
+from pathlib import Path
+from typing import Callable
 
 import pymysql
 
 from driver.abuses import connect_account
+from driver.admin_api import AdminApi
 from driver.comparisons import start_system
 from driver.cpus import use_cpus
 from driver.heavy_loads import HEAVY_LOADS, HeavyLoad
 from driver.moves import make_move_command, make_neighbour_group, start_three_servers
 from driver.options import Figures, Options, Results, get_quantile
+from driver.remote_moves import prepare_groups
 from driver.systems import System, TenantDb
-from harness import Account
 from harness.background import run_in_background
-from harness.load import PASSWORD, make_group
-from harness.sql import query_rows
+from harness.commands import run_tenantdb
+from harness.load import Group, make_group
+from harness.sql import Connection, query_rows
 
 MIX = "mix"
 CASES = [*HEAVY_LOADS, MIX]
@@ -30,15 +35,16 @@ MIX_CONNECTION_COUNT = 2
 ACCOUNT = "mover0"
 SMALL_WRITE_RATE = 500
 MOVE_INTERVAL_SECONDS = 0.5
-# The loads write gigabytes of history each minute, which every move would otherwise copy.
-SETTINGS = {"change_log.retention_size": "256MiB"}
+# The loads write gigabytes of history each minute, which every move would otherwise copy. A
+# destination keeps 17 times the minimum free space, which is too much for a small machine.
+SETTINGS = {"change_log.retention_size": "256MiB", "storage.min_free_space": "256MiB"}
 
 
 class LoadRunner:
     """Repeats randomly chosen loads, each on one connection at a time."""
 
-    def __init__(self, port: int, loads: list[HeavyLoad]) -> None:
-        self._port = port
+    def __init__(self, connect: Callable[[], Connection], loads: list[HeavyLoad]) -> None:
+        self._connect = connect
         self._idle_loads = deque(loads)
         self.cycle_seconds: list[float] = []
         self.errors: list[str] = []
@@ -51,7 +57,7 @@ class LoadRunner:
             load = self._idle_loads.pop()
             start_time = time.monotonic()
             try:
-                with connect_account(self._port, ACCOUNT, read_timeout=None) as connection:
+                with self._connect() as connection:
                     load.run_cycle(connection)
                 self.cycle_seconds.append(time.monotonic() - start_time)
             except pymysql.Error as error:
@@ -60,55 +66,72 @@ class LoadRunner:
             self._idle_loads.append(load)
 
 
+def make_groups(options: Options, port: int) -> list[Group]:
+    return [make_neighbour_group(options, port),
+            make_group("mover", port, connection_count=32, rate=SMALL_WRITE_RATE)]
+
+
+def count_standby_removals(cluster_directory: Path) -> float:
+    api = AdminApi(cluster_directory)
+    return sum(api.read_metrics(server["admin_address"])["tenantdb_standby_removals_total"]
+               for server in api.run_command("status")["servers"])
+
+
 class HeavyAccountBenchmark:
-    def __init__(self, options: Options, system: System) -> None:
+    """Runs on prepared `groups`, and moves the account if it has a `cluster_directory`."""
+
+    def __init__(
+        self, options: Options, groups: list[Group], cluster_directory: Path | None
+    ) -> None:
         self._options = options
-        self._system = system
+        self._groups = groups
+        self._cluster_directory = cluster_directory
+        host, port = groups[0]["addresses"][0].rsplit(":", 1)
+        self._connect = partial(connect_account, int(port), ACCOUNT, host=host, read_timeout=None)
         # The operator's command would delay the clients on its CPU by whole scheduler ticks.
         self._command_cpu, *self._client_cpus = options.environment.cpu_plan.get_client_cpus()
-        self._groups = [
-            make_neighbour_group(options, system.port),
-            make_group("mover", system.port, connection_count=32, rate=SMALL_WRITE_RATE),
-        ]
-        options.prepare_groups(system, *self._groups)
 
     def measure_cases(self) -> Figures:
-        alone = self._options.run_load(*self._groups, cpus=self._client_cpus)
-        figures = {"alone.neighbour_p99_ms": alone["groups"]["shop"]["latency_ms"]["p99"]}
+        figures: Figures = {}
+        alone_p99_ms = self._measure_neighbours_alone()
         for case in self._options.heavy_loads:
-            measured = self._measure_case(case)
+            measured = {"before.neighbour_p99_ms": alone_p99_ms} | self._measure_case(case)
+            measured["after.neighbour_p99_ms"] = alone_p99_ms = self._measure_neighbours_alone()
             # A whole run takes half an hour.
             print(case, *(f"{name}={value:.1f}" for name, value in measured.items()),
                   file=sys.stderr)
             figures |= {f"{case}.{name}": value for name, value in measured.items()}
-        if isinstance(self._system, TenantDb):
-            Account(self._system.cluster, ACCOUNT, PASSWORD).verify()
-            figures["standby_removal_count"] = sum(
-                server.read_metrics()["tenantdb_standby_removals_total"]
-                for server in self._system.cluster.servers
-            )
+        if self._cluster_directory:
+            run_tenantdb("--cluster", self._cluster_directory, "verify", ACCOUNT, timeout=3600)
+            figures["standby_removal_count"] = count_standby_removals(self._cluster_directory)
         return figures
+
+    def _measure_neighbours_alone(self) -> float:
+        report = self._options.run_load(
+            *self._groups, cpus=self._client_cpus, seed=random.getrandbits(63)
+        )
+        return float(report["groups"]["shop"]["latency_ms"]["p99"])
 
     def _measure_case(self, case: str) -> Figures:
         loads = [make_load(f"for_{name}", self._options.heavy_scale)
                  for name, make_load in HEAVY_LOADS.items() if case in (name, MIX)]
-        with connect_account(self._system.port, ACCOUNT) as connection:
+        with self._connect() as connection:
             for load in loads:
                 load.create_table(connection)
             # Without moves, a stall is the longest write in a window of one second.
             window_count = max(1, round(self._options.seconds / (1 + MOVE_INTERVAL_SECONDS)))
             figures = {f"no_move.{name}": value for name, value
                        in self._run_events(loads, "sleep 1", window_count).items()}
-            if isinstance(self._system, TenantDb):
+            if self._cluster_directory:
                 figures |= self._run_events(
-                    loads, make_move_command(self._system.cluster.directory, self._command_cpu),
+                    loads, make_move_command(self._cluster_directory, self._command_cpu),
                     max(1, self._options.move_count // (1 if case == MIX else 4)),
                 )
             query_rows(connection, "DROP TABLE " + ",".join(load.table for load in loads))
         return figures
 
     def _run_events(self, loads: list[HeavyLoad], command: str, event_count: int) -> Figures:
-        runner = LoadRunner(self._system.port, loads)
+        runner = LoadRunner(self._connect, loads)
         connection_count = min(len(loads), MIX_CONNECTION_COUNT)
         with use_cpus(self._client_cpus), run_in_background(*[runner.run_until] * connection_count):
             report = self._options.run_load(
@@ -121,6 +144,7 @@ class HeavyAccountBenchmark:
         return {
             "stall_p50_ms": statistics.median(stalls),
             "stall_p99_ms": get_quantile(stalls, 0.99),
+            "stalls_over_50_ms_count": sum(stall > 50 for stall in stalls),
             "stall_max_ms": max(*stalls, report["groups"]["mover"]["latency_ms"]["max"]),
             "neighbour_p99_ms": report["groups"]["shop"]["event_latency_ms"]["p99"],
             "event_p50_ms": statistics.median(event["duration_ms"] for event in report["events"]),
@@ -138,7 +162,16 @@ def run_on_system(options: Options, name: str) -> Figures:
         else start_system(options, name)
     )
     with closing(system):
-        return HeavyAccountBenchmark(options, system).measure_cases()
+        groups = make_groups(options, system.port)
+        options.prepare_groups(system, *groups)
+        cluster_directory = system.cluster.directory if isinstance(system, TenantDb) else None
+        return HeavyAccountBenchmark(options, groups, cluster_directory).measure_cases()
+
+
+def measure_remote_heavy_account(options: Options, cluster_directory: Path) -> Figures:
+    groups = make_groups(options, 0)
+    prepare_groups(cluster_directory, *groups)
+    return HeavyAccountBenchmark(options, groups, cluster_directory).measure_cases()
 
 
 def measure_heavy_account(options: Options) -> Results:

@@ -95,9 +95,9 @@ class Dump(HeavyLoad):
             connection, "SELECT SUBSTRING_INDEX(USER(), '@', 1), DATABASE()"
         )
         dump = subprocess.check_output([
-            "mariadb-dump", "--no-defaults", "--host=127.0.0.1", f"--port={connection.port}",
-            f"--user={user}", f"--password={PASSWORD}", "--single-transaction", "--compact",
-            "--no-create-info", database, self.table,
+            "mariadb-dump", "--no-defaults", f"--host={connection.host}",
+            f"--port={connection.port}", f"--user={user}", f"--password={PASSWORD}",
+            "--single-transaction", "--compact", "--no-create-info", database, self.table,
         ])
         row_count = dump.count(b"')")
         assert row_count == self.size, f"{row_count=} expected={self.size}"

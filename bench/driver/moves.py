@@ -8,6 +8,7 @@ import shlex
 import statistics
 import sys
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -75,18 +76,43 @@ def run_moves(options: Options, cluster_directory: Path, neighbours: Group, move
 
 
 def measure_moves(options: Options) -> Figures:
-    """Repeats the standard move, then checks the data, the change log and every copy."""
+    """The stalls are of all moves. Other figures are a sum, maximum or median of the clusters'."""
+    limit = options.moves_per_cluster
+    runs, reports = zip(*(
+        measure_moves_on_new_cluster(replace(options, move_count=min(count, limit)))
+        for count in range(options.move_count, 0, -limit)
+    ))
+    figures: Figures = {}
+    for name in runs[0]:
+        values = [run[name] for run in runs]
+        if name.endswith(("_count", "_commits")):
+            figures[name] = sum(values)
+        else:
+            is_maximum = name.endswith("_max") or "_peak_" in name
+            figures[name] = max(values) if is_maximum else statistics.median(values)
+    return figures | summarize_stalls(list(reports))
+
+
+def measure_moves_on_new_cluster(options: Options) -> tuple[Figures, Any]:
+    """Repeats the standard move, then checks the data, the change log and every copy.
+
+    Also returns the load generator's report.
+    """
     with closing(start_three_servers(options)) as system:
         neighbours = make_neighbour_group(options, system.port)
         mover = make_mover_group(options, system.port)
         options.prepare_groups(system, neighbours, mover)
         account = Account(system.cluster, "mover0", PASSWORD)
         initial_commit_count = count_logged_commits(account)
+        initial_data_bytes = account.get_status()["data_bytes"]
         pids = {server.name: server.pid for server in system.cluster.servers}
         with sample_peak_memory(pids) as peaks:
             figures = {f"{name}_initial_memory_mib": size for name, size in peaks.items()}
             report = run_moves(options, system.cluster.directory, neighbours, mover)
         figures |= {f"{name}_peak_memory_mib": size for name, size in peaks.items()}
+        figures["copied_per_live_byte_max"] = get_max_copy_ratio(
+            report, initial_data_bytes, account.get_status()["data_bytes"]
+        )
         logged = count_logged_commits(account) - initial_commit_count
         databases = report["groups"]["mover"]["databases"].values()
         acknowledged = sum(database["acknowledged_commits"] for database in databases)
@@ -100,7 +126,18 @@ def measure_moves(options: Options) -> Figures:
     )
     figures["verified_commits"] = logged
     figures |= summarize_first_writes(log) | summarize_steps(log, "mover")
-    return summarize_moves(report) | figures
+    return summarize_moves(report) | figures, report
+
+
+def get_max_copy_ratio(report: Any, initial_data_bytes: int, final_data_bytes: int) -> float:
+    """Compares each move's bytes before its switch with the live rows, which grow linearly."""
+    events = report["events"]
+    end_ms = events[-1]["start_ms"] + 2 * events[-1]["duration_ms"]
+    bytes_per_ms = (final_data_bytes - initial_data_bytes) / end_ms
+    return float(max(
+        json.loads(event["output"]).get("bytes_before_switch", 0)
+        / (initial_data_bytes + bytes_per_ms * event["start_ms"]) for event in events
+    ))
 
 
 def summarize_first_writes(log: str) -> Figures:
@@ -108,13 +145,16 @@ def summarize_first_writes(log: str) -> Figures:
     fence_times = sorted(
         map(int, re.findall(r"move completed: account=mover0 .* fence_time_us=(\d+)", log))
     )
-    delays = [
-        (write_time - fence_times[bisect.bisect(fence_times, write_time) - 1]) / 1000
-        for write_time in map(int, re.findall(r"first write.*account=mover0 time_us=(\d+)", log))
-    ]
+
+    def list_delays(event: str) -> list[float]:
+        times = map(int, re.findall(rf"{event}: account=mover0 .*time_us=(\d+)", log))
+        return [(time - fence_times[bisect.bisect(fence_times, time) - 1]) / 1000 for time in times]
+
+    delays = list_delays("first write after a switch")
     # A server logs no first write that takes longer than 250 ms.
     delays += [math.inf] * (len(fence_times) - len(delays))
     return {} if not delays else {
+        "fence_to_switch_p50_ms": statistics.median(list_delays("switched")),
         "fence_to_first_write_p50_ms": statistics.median(delays),
         "fence_to_first_write_p99_ms": get_quantile(delays, 0.99),
     }
@@ -130,17 +170,24 @@ def summarize_steps(log: str, account_prefix: str) -> Figures:
     return {name: statistics.median(values) for name, values in samples.items()}
 
 
+def summarize_stalls(reports: list[Any]) -> Figures:
+    figures: Figures = {}
+    for name, key in [("stall", "event_stalls_ms"), ("no_move_stall", "idle_stalls_ms")]:
+        stalls = [stall for report in reports for stall in report["groups"]["mover"][key]]
+        figures |= {
+            f"{name}_p50_ms": statistics.median(stalls),
+            f"{name}_p90_ms": get_quantile(stalls, 0.9),
+            f"{name}_p99_ms": get_quantile(stalls, 0.99),
+            f"{name}_max_ms": max(stalls),
+        }
+    return figures
+
+
 def summarize_moves(report: Any) -> Figures:
-    mover, neighbours = report["groups"]["mover"], report["groups"]["shop"]
+    neighbours = report["groups"]["shop"]
     moves = [json.loads(event["output"]) for event in report["events"]]
     copying_moves = [move for move in moves if move["bytes_copied"] > 0]
-    return {
-        "stall_p50_ms": statistics.median(mover["event_stalls_ms"]),
-        "stall_p90_ms": get_quantile(mover["event_stalls_ms"], 0.9),
-        "stall_p99_ms": get_quantile(mover["event_stalls_ms"], 0.99),
-        "stall_max_ms": max(mover["event_stalls_ms"]),
-        "no_move_stall_p50_ms": statistics.median(mover["idle_stalls_ms"]),
-        "no_move_stall_p99_ms": get_quantile(mover["idle_stalls_ms"], 0.99),
+    return summarize_stalls([report]) | {
         "write_pause_p50_ms": statistics.median(move["write_pause_ms"] for move in moves),
         "copying_move_count": len(copying_moves),
         "first_duration_ms": moves[0]["duration_ms"],

@@ -27,6 +27,7 @@ class Options:
     scale: float
     connection_count: int
     move_count: int
+    moves_per_cluster: int
     fault_count: int
     think_seconds: float
     mover_workload: str
@@ -34,6 +35,7 @@ class Options:
     active_database_count: int
     report_path: str
     loads: list[str]
+    abuses: list[str]
     heavy_loads: list[str]
     heavy_scale: float
     rates: list[int]

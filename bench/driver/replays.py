@@ -81,6 +81,8 @@ def measure_replays(options: Options, is_paused: bool) -> Figures:
         count for message, count in clients["errors"].items() if message.startswith("1213"))
     return {
         **counts,
+        "operations_per_second": clients["operations_per_second"],
+        "p50_ms": clients["latency_ms"]["p50"],
         "rolled_back_count": rollback_count,
         "other_error_count": sum(clients["errors"].values()) - rollback_count,
         "slowest_client_ms": max(clients["timeline_ms"]),

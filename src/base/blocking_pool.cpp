@@ -54,10 +54,8 @@ void BlockingPool::execute(absl::FunctionRef<void()> function) {
 }
 
 void BlockingPool::run_worker() {
-  set_up_thread(thread_kind_ == ThreadKind::kLongRequest ? "long request" : "blocking",
-                thread_kind_);
+  set_up_thread(runs_requests(thread_kind_) ? "long request" : "blocking", thread_kind_);
   while (Job* job = wait_for_job()) {
-    restart_time_slice();
     try {
       job->function();
     } catch (...) {

@@ -38,6 +38,11 @@ void purge_arena(unsigned arena_index) {
   mallctl(fmt::format("arena.{}.purge", arena_index).c_str(), nullptr, nullptr, nullptr, 0);
 }
 
+unsigned get_request_arena_index() {
+  static const auto index = read_statistic<unsigned>("arenas.create");
+  return index;
+}
+
 }  // namespace
 
 bool HeapTrimmer::has_unused_pages(const Samples& samples) {
@@ -48,6 +53,19 @@ bool HeapTrimmer::has_unused_pages(const Samples& samples) {
 void HeapTrimmer::flush_thread_cache() {
   if (mallctl != nullptr) {
     mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
+  }
+}
+
+void HeapTrimmer::use_request_arena() {
+  if (mallctl != nullptr) {
+    unsigned index = get_request_arena_index();
+    mallctl("thread.arena", nullptr, nullptr, &index, sizeof index);
+  }
+}
+
+void HeapTrimmer::release_free_request_pages() {
+  if (mallctl != nullptr) {
+    purge_arena(get_request_arena_index());
   }
 }
 

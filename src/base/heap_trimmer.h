@@ -21,7 +21,11 @@ class HeapTrimmer {
   // Returns the calling thread's cached allocations, which keep their pages in use.
   static void flush_thread_cache();
 
-  // Returns all free pages at once.
+  // Makes the calling thread allocate from the one arena of long requests. They then reuse each
+  // other's pages, and share no allocator lock with an event loop.
+  static void use_request_arena();
+  // Return the free pages of that arena, or of all, at once.
+  static void release_free_request_pages();
   static void release_free_pages();
 
   // Call it every few seconds. May compute for tens of milliseconds. Returns true each time

@@ -9,6 +9,7 @@ namespace tenantdb {
 class PageCacheReader {
  public:
   // Fills `buffer` without waiting for the disk. Returns false if it cannot, for any reason.
+  // The kernel then starts to read the missing pages.
   virtual bool try_read_at(std::uint64_t offset, std::span<char> buffer) = 0;
 
  protected:

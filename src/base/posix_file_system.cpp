@@ -23,6 +23,10 @@
 namespace tenantdb {
 namespace {
 
+// The kernel may not preempt a copy from or to the page cache for many megabytes, and an event loop
+// that wakes on the same CPU then waits for milliseconds.
+constexpr std::size_t kMaxCopyBytes = std::size_t{256} << 10;
+
 Error make_io_error(const char* operation, const std::string& path, int error_number = errno) {
   ErrorCode code = ErrorCode::kIoError;
   if (error_number == ENOENT) {
@@ -53,15 +57,18 @@ void count_read_bytes(std::size_t byte_count) {
 
 class PosixFile final : public File, public PageCacheReader {
  public:
-  PosixFile(Descriptor descriptor, std::string path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+  PosixFile(Descriptor descriptor, std::string path, bool is_direct)
+      : descriptor_(std::move(descriptor)),
+        path_(std::move(path)),
+        max_call_bytes_(is_direct ? SIZE_MAX : kMaxCopyBytes) {}
 
   Result<std::size_t> read_at(std::uint64_t offset, std::span<char> buffer) override {
-    yield_thread_if_due();
     std::size_t total = 0;
     while (total < buffer.size()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(
-          pread(descriptor_.get(), buffer.data() + total, buffer.size() - total, offset + total));
+      yield_thread_if_due();
+      const std::size_t size = std::min(buffer.size() - total, max_call_bytes_);
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pread(descriptor_.get(), buffer.data() + total, size, offset + total));
       TDB_TRY(check_return_value(count, "read", path_));
       if (count == 0) {
         break;
@@ -73,19 +80,25 @@ class PosixFile final : public File, public PageCacheReader {
   }
 
   bool try_read_at(std::uint64_t offset, std::span<char> buffer) override {
-    const iovec vector{buffer.data(), buffer.size()};
-    const bool is_read =
-        preadv2(descriptor_.get(), &vector, 1, offset, RWF_NOWAIT) == std::ssize(buffer);
-    count_read_bytes(is_read ? buffer.size() : 0);
-    return is_read;
+    for (std::size_t total = 0; total < buffer.size();) {
+      const iovec vector{buffer.data() + total, std::min(buffer.size() - total, max_call_bytes_)};
+      if (std::cmp_not_equal(preadv2(descriptor_.get(), &vector, 1, offset + total, RWF_NOWAIT),
+                             vector.iov_len)) {
+        return false;
+      }
+      total += vector.iov_len;
+    }
+    count_read_bytes(buffer.size());
+    return true;
   }
 
   Result<void> write_at(std::uint64_t offset, std::string_view data) override {
-    yield_thread_if_due();
     count_request_writes(data.size());
     while (!data.empty()) {
+      yield_thread_if_due();
+      const std::size_t size = std::min(data.size(), max_call_bytes_);
       const ssize_t count =
-          TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), data.data(), data.size(), offset));
+          TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), data.data(), size, offset));
       TDB_TRY(check_return_value(count, "write", path_));
       data.remove_prefix(count);
       offset += count;
@@ -144,6 +157,7 @@ class PosixFile final : public File, public PageCacheReader {
  private:
   const Descriptor descriptor_;
   const std::string path_;
+  const std::size_t max_call_bytes_;
 };
 
 int get_open_flags(OpenOptions options) {
@@ -173,7 +187,7 @@ class PosixFileSystem final : public FileSystem {
     if (!options.reads_ahead) {
       posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
     }
-    return std::make_unique<PosixFile>(std::move(descriptor), path);
+    return std::make_unique<PosixFile>(std::move(descriptor), path, options.direct);
   }
 
   Result<FileStatus> get_status(const std::string& path) override {

@@ -9,6 +9,8 @@ namespace {
 
 // About 3 microseconds, which is less than suspending and waking a task on another thread costs.
 constexpr int kSpinCount = 128;
+constexpr Duration kMaxYieldTime = 100us;
+constexpr Duration kSleepTime = 50us;
 
 void pause_cpu() {
 #if defined(__x86_64__)
@@ -21,11 +23,19 @@ void pause_cpu() {
 }  // namespace
 
 void SpinLock::lock_contended() {
+  TimePoint sleep_time = kNoDeadline;
   for (int attempt = 0; locked_.load(std::memory_order_relaxed) || !try_lock(); ++attempt) {
     if (attempt < kSpinCount) {
       pause_cpu();
+      continue;
+    }
+    // The holder has been preempted. If it waits for another CPU, only an idle one takes it over.
+    const TimePoint now = std::chrono::steady_clock::now();
+    sleep_time = std::min(sleep_time, now + kMaxYieldTime);
+    if (now < sleep_time) {
+      std::this_thread::yield();
     } else {
-      std::this_thread::yield();  // The holder has been preempted.
+      std::this_thread::sleep_for(kSleepTime);
     }
   }
 }

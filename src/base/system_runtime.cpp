@@ -26,6 +26,7 @@ constexpr std::size_t kLoopsPerBulkLoop = 2;
 SystemRuntime::SystemRuntime(std::size_t loop_count, bool pins_loops)
     : blocking_pool_(std::make_unique<BlockingPool>(ThreadKind::kBackground)),
       bulk_pool_(std::make_unique<BlockingPool>(ThreadKind::kBulk)),
+      request_pool_(std::make_unique<BlockingPool>(ThreadKind::kLongRequest)),
       control_loop_(std::make_unique<EventLoop>(0, "control", ThreadKind::kInteractive)) {
   const std::vector<int> cpus = list_usable_cpus();
   if (loop_count == 0) {
@@ -59,6 +60,7 @@ SystemRuntime::~SystemRuntime() {
   tasks_.wait_until_zero();
   blocking_pool_.reset();  // A worker may still be signalling a loop.
   bulk_pool_.reset();
+  request_pool_.reset();
   is_stopping_.set();
   memory_trimmer_.join();
 }
@@ -142,7 +144,9 @@ void SystemRuntime::execute_blocking(absl::FunctionRef<void()> function) {
       binding.swap_with_thread();
       meter->start_timer(now());
     };
-    blocking_pool_->execute([&] {
+    // Reading a large value takes milliseconds of CPU time before its size is known.
+    BlockingPool& pool = meter->get_account()->worker_count > 1 ? *request_pool_ : *blocking_pool_;
+    pool.execute([&] {
       const Duration start_cpu_time = read_thread_cpu_time();
       binding.swap_with_thread();
       const absl::Cleanup unbind = [&] {

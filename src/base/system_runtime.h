@@ -42,6 +42,7 @@ class SystemRuntime final : public Runtime {
 
   std::unique_ptr<BlockingPool> blocking_pool_;
   std::unique_ptr<BlockingPool> bulk_pool_;
+  std::unique_ptr<BlockingPool> request_pool_;  // For accounts with several long requests.
   std::unique_ptr<EventLoop> control_loop_;
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::vector<std::unique_ptr<EventLoop>> bulk_loops_;

@@ -26,11 +26,13 @@ class ThreadTask final : public Task {
     std::uint32_t expected = kRunning;
     bool timed_out = false;
     if (state_.compare_exchange_strong(expected, kParked)) {
+      suspend_time_slice();
       const timespec time = absl::ToTimespec(absl::FromChrono(deadline.time_since_epoch()));
       timed_out = syscall(SYS_futex, &state_, FUTEX_WAIT_BITSET_PRIVATE, kParked,
                           deadline == kNoDeadline ? nullptr : &time, nullptr,
                           FUTEX_BITSET_MATCH_ANY) != 0 &&
                   (errno == ETIMEDOUT || errno == EINVAL);  // EINVAL: a negative deadline.
+      restart_time_slice();
     }
     state_.exchange(kRunning);
     return !timed_out;

@@ -9,11 +9,17 @@
 namespace tenantdb {
 
 enum class ThreadKind : std::uint8_t {
-  kInteractive,  // Runs in short bursts that a client waits for.
-  kBackground,   // May compute for long.
-  kBulk,         // Computes for long, and no client waits for it. Has a lower priority.
-  kLongRequest,  // Runs a client's long request. Has the lowest priority.
+  kInteractive,   // Runs in short bursts that a client waits for.
+  kBackground,    // May compute for long.
+  kBulk,          // Computes for long, and no client waits for it. Has a lower priority.
+  kLongRequest,   // Runs a client's long request. Has a still lower priority.
+  kExtraRequest,  // Runs an account's further long requests. Has the lowest priority.
+  kTicker,        // Runs for microseconds, and must preempt all others.
 };
+
+inline bool runs_requests(ThreadKind kind) {
+  return kind == ThreadKind::kLongRequest || kind == ThreadKind::kExtraRequest;
+}
 
 // A system call.
 Duration read_thread_cpu_time();
@@ -31,5 +37,12 @@ void set_up_thread(const char* name, ThreadKind kind, std::optional<int> cpu = s
 void yield_thread_if_due();
 // Call it after a wait, so that a short job does not yield.
 void restart_time_slice();
+// Call it before a wait, so that end_overdue_time_slices() skips this thread.
+void suspend_time_slice();
+
+// Makes the kernel preempt the non-interactive threads that should have yielded by now, such as one
+// inside a large memcpy(), if others wait for their CPUs. Returns whether any of them has run since
+// the previous call.
+bool end_overdue_time_slices();
 
 }  // namespace tenantdb

@@ -67,8 +67,13 @@ void FragmentStore::add_fragment(const Record& fragment) {
   file.is_abandoned |= bytes->size() == kFragmentStubBytes || header.offset != file.size;
   if (!file.is_abandoned) {
     file.is_complete = header.kind == FragmentHeader::Kind::kLast;
+    if (header.batch_start != FragmentHeader::BatchStart::kNone) {
+      file.batch_offsets.push_back(header.offset);
+      file.last_batch_start = header.batch_start;
+    }
     file.size += bytes->size();
     unsynced_bytes_ += bytes->size();
+    unsynced_ids_.insert(header.staging);
     file.blocks.push_back({header.offset, std::move(bytes)});
   }
 }
@@ -78,10 +83,10 @@ void FragmentStore::add_commit(const Record& record) {
   const std::lock_guard guard(mutex_);
   committed_.insert(uncommitted_.extract(writes.staging));
   FragmentFile& file = committed_[writes.staging];
-  TDB_CHECK(file.is_complete && !file.is_abandoned && file.blocks.empty(),
-            "staging_id={} size={} synced_size={}", to_number(writes.staging), file.size,
-            file.get_synced_size());
-  const std::uint64_t byte_count = writes.end_offset - writes.begin_offset;
+  TDB_CHECK(file.is_complete && !file.is_abandoned, "staging_id={} size={}",
+            to_number(writes.staging), file.size);
+  const std::uint64_t byte_count = writes.count_fragment_bytes();
+  file.batch_offsets = std::vector<std::uint64_t>();
   file.commit_sequence = record.header.sequence;
   file.database_bytes[record.header.database] = byte_count;
   database_bytes_[record.header.database] += byte_count;
@@ -114,12 +119,6 @@ std::vector<StagingId> FragmentStore::list_stored() const {
     stagings.push_back(staging);
   }
   return stagings;
-}
-
-bool FragmentStore::is_synced(StagingId staging) const {
-  const std::lock_guard guard(mutex_);
-  const FragmentFile* file = find_file(staging);
-  return file == nullptr || file->blocks.empty();
 }
 
 Result<void> FragmentStore::verify_fragments(StagingId staging) const {
@@ -161,6 +160,7 @@ Result<std::shared_ptr<const std::string>> FragmentStore::read_fragment(
 
 Result<std::string> FragmentStore::read_bytes(StagingId staging, std::uint64_t offset,
                                               std::size_t byte_count) const {
+  const std::vector<Block> unsynced_blocks = list_unsynced_blocks(staging);
   return runtime_.run_blocking([&]() -> Result<std::string> {
     // What a missing or short file lacks stays zero, which the caller's check finds.
     std::string bytes(byte_count, '\0');
@@ -169,8 +169,21 @@ Result<std::string> FragmentStore::read_bytes(StagingId staging, std::uint64_t o
       TDB_TRY(file);
       TDB_TRY(file_system_.read_in_background(**file, offset, bytes));
     }
+    for (const Block& block : unsynced_blocks) {
+      const std::uint64_t begin = std::max(offset, block.offset);
+      const std::uint64_t end = std::min(offset + byte_count, block.offset + block.bytes->size());
+      if (begin < end) {
+        block.bytes->copy(&bytes[begin - offset], end - begin, begin - block.offset);
+      }
+    }
     return bytes;
   });
+}
+
+std::vector<Block> FragmentStore::list_unsynced_blocks(StagingId staging) const {
+  const std::lock_guard guard(mutex_);
+  const FragmentFile* file = find_file(staging);
+  return file == nullptr ? std::vector<Block>() : file->blocks;
 }
 
 std::uint64_t FragmentStore::get_uncommitted_bytes() const {
@@ -250,14 +263,16 @@ std::uint64_t FragmentStore::release_commits(DatabaseId database, Sequence throu
 
 bool FragmentStore::release_abandoned() {
   const std::lock_guard guard(mutex_);
-  const std::size_t count = std::erase_if(uncommitted_, [this](const FileMap::value_type& entry) {
-    const FragmentFile& file = entry.second;
-    if (file.is_abandoned) {
-      TDB_PROBE("changelog.abandoned_fragments_removed");
-      unsynced_bytes_ -= file.size - file.get_synced_size();
-    }
-    return file.is_abandoned;
-  });
+  const std::size_t count =
+      std::erase_if(uncommitted_, [this](const FileMap::value_type& entry) TDB_REQUIRES(mutex_) {
+        const FragmentFile& file = entry.second;
+        if (file.is_abandoned) {
+          TDB_PROBE("changelog.abandoned_fragments_removed");
+          unsynced_bytes_ -= file.size - file.get_synced_size();
+          unsynced_ids_.erase(entry.first);
+        }
+        return file.is_abandoned;
+      });
   return count > 0;
 }
 
@@ -267,22 +282,31 @@ Result<void> FragmentStore::sync_files() {
   }
   const std::lock_guard write_guard(write_mutex_);
   std::unique_lock lock(mutex_);
-  const FileMap files = uncommitted_;
+  const std::set<StagingId> stagings = unsynced_ids_;
   lock.unlock();
-  for (const FileMap::value_type& written : files) {
-    if (written.second.blocks.empty()) {
-      continue;
-    }
-    TDB_TRY(
-        runtime_.run_blocking([&] { return write_file(written.first, written.second.blocks); }));
-    const std::lock_guard guard(mutex_);
-    if (const auto entry = uncommitted_.find(written.first); entry != uncommitted_.end()) {
-      unsynced_bytes_ -= written.second.size - written.second.get_synced_size();
-      std::erase_if(entry->second.blocks,
-                    [&](const Block& block) { return block.offset < written.second.size; });
+  for (const StagingId staging : stagings) {
+    if (const std::vector<Block> blocks = list_unsynced_blocks(staging); !blocks.empty()) {
+      TDB_TRY(runtime_.run_blocking([&] { return write_file(staging, blocks); }));
+      mark_synced(staging, blocks.size());
     }
   }
   return {};
+}
+
+// The transaction may have been committed or released during the sync.
+void FragmentStore::mark_synced(StagingId staging, std::size_t block_count) {
+  const std::lock_guard guard(mutex_);
+  FileMap& files = committed_.contains(staging) ? committed_ : uncommitted_;
+  if (const auto entry = files.find(staging); entry != files.end()) {
+    FragmentFile& file = entry->second;
+    const std::uint64_t previous_size = file.get_synced_size();
+    file.blocks.erase(file.blocks.begin(),
+                      file.blocks.begin() + static_cast<std::ptrdiff_t>(block_count));
+    unsynced_bytes_ -= file.get_synced_size() - previous_size;
+    if (file.blocks.empty()) {
+      unsynced_ids_.erase(staging);
+    }
+  }
 }
 
 Result<void> FragmentStore::write_file(StagingId staging, const std::vector<Block>& blocks) {
@@ -307,6 +331,11 @@ void FragmentStore::encode_manifest(std::string& output) const {
       append_varint(output, file.size);
       append_varint(output, file.is_complete ? 1 : 0);
       append_varint(output, file.is_abandoned ? 1 : 0);
+      append_fixed(output, file.last_batch_start);
+      append_varint(output, file.batch_offsets.size());
+      for (const std::uint64_t offset : file.batch_offsets) {
+        append_varint(output, offset);
+      }
       append_varint(output, file.database_bytes.size());
       for (const auto& [database, byte_count] : file.database_bytes) {
         append_varint(output, to_number(database));
@@ -325,6 +354,10 @@ void FragmentStore::decode_manifest(ByteReader& reader) {
     file.size = reader.read_varint();
     file.is_complete = reader.read_varint() != 0;
     file.is_abandoned = reader.read_varint() != 0;
+    file.last_batch_start = reader.read_fixed<FragmentHeader::BatchStart>();
+    for (std::uint64_t count = reader.read_varint(); count > 0 && reader.ok(); --count) {
+      file.batch_offsets.push_back(reader.read_varint());
+    }
     for (std::uint64_t count = reader.read_varint(); count > 0 && reader.ok(); --count) {
       const auto database = static_cast<DatabaseId>(reader.read_varint());
       database_bytes_[database] += file.database_bytes[database] = reader.read_varint();

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,8 +26,14 @@ std::string get_fragment_file_name(StagingId staging);
 class FragmentStore {
  public:
   struct Extent {
+    bool has_final_batch() const { return last_batch_start >= FragmentHeader::BatchStart::kFinal; }
+    bool is_unspilled() const { return last_batch_start == FragmentHeader::BatchStart::kUnspilled; }
+
     std::uint64_t size = 0;
     bool is_complete = false;  // It includes the transaction's last fragment.
+    // Of the batches that have begun. A committed transaction has none.
+    std::vector<std::uint64_t> batch_offsets;
+    FragmentHeader::BatchStart last_batch_start{};
   };
 
   FragmentStore(Runtime& runtime, FileSystem& file_system, std::string directory,
@@ -38,14 +45,13 @@ class FragmentStore {
 
   // Both take checked records, in the account's order, once their place in it is final.
   void add_fragment(const Record& fragment);
-  // Requires: the transaction's file is complete and synced.
+  // Requires: the transaction's file is complete.
   void add_commit(const Record& record);
 
   // The transactions that are neither committed nor abandoned.
   std::vector<StagingId> list_uncommitted() const;
   std::optional<Extent> find_uncommitted(StagingId staging) const;
   std::vector<StagingId> list_stored() const;
-  bool is_synced(StagingId staging) const;
   // Reads all of a transaction's fragments that the store has. Suspends.
   Result<void> verify_fragments(StagingId staging) const;
   // Returns the checked fragment at `offset`. kNotFound if the store does not have it. Suspends.
@@ -95,6 +101,8 @@ class FragmentStore {
   std::string get_path(StagingId staging) const;
   // Returns null if there is none.
   const FragmentFile* find_file(StagingId staging) const TDB_REQUIRES(mutex_);
+  std::vector<Block> list_unsynced_blocks(StagingId staging) const;
+  void mark_synced(StagingId staging, std::size_t block_count);
   // Blocks.
   Result<void> write_file(StagingId staging, const std::vector<Block>& blocks);
 
@@ -107,7 +115,8 @@ class FragmentStore {
 
   mutable Mutex mutex_;
   FileMap uncommitted_ TDB_GUARDED_BY(mutex_);
-  FileMap committed_ TDB_GUARDED_BY(mutex_);  // These are synced.
+  FileMap committed_ TDB_GUARDED_BY(mutex_);
+  std::set<StagingId> unsynced_ids_ TDB_GUARDED_BY(mutex_);  // Of the files with blocks.
   std::map<DatabaseId, std::uint64_t> database_bytes_ TDB_GUARDED_BY(mutex_);
 };
 

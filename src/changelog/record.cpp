@@ -41,6 +41,8 @@ void read_databases(ByteReader& reader, Visitor visitor) {
   }
 }
 
+}  // namespace
+
 Mutation read_mutation(ByteReader& reader) {
   const auto tag = reader.read_fixed<std::uint8_t>();
   Mutation mutation{.kind = static_cast<Mutation::Kind>(tag & kKindMask)};
@@ -74,8 +76,6 @@ Mutation read_mutation(ByteReader& reader) {
   }
   return mutation;
 }
-
-}  // namespace
 
 std::vector<DatabaseId> Record::get_databases() const {
   std::vector<DatabaseId> databases;

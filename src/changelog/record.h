@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/coding.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
@@ -122,6 +123,8 @@ Result<Record> parse_record(std::string_view& input);
 Result<void> check_record_version(const RecordHeader& header);
 // As parse_record(), for bytes that have been checked before.
 Record take_record(std::string_view& input);
+// `reader` fails if the mutation is malformed.
+Mutation read_mutation(ByteReader& reader);
 
 // Building a record: begin_record(), append_mutation() for each, then seal_record().
 

@@ -57,17 +57,25 @@ Result<void> AdminClient::send_request(const AdminRequest& request) {
   }
   TDB_TRY(connection_->require_peer_role(net::PeerRole::kServer, deadline));
   std::uint64_t attachment_bytes = 0;
-  if (request.attachment != nullptr) {
-    TDB_ASSIGN(attachment_bytes, request.attachment->get_size());
+  for (const FileRange& range : request.attachment) {
+    attachment_bytes += range.size;
   }
   TDB_TRY(connection_->send_request(
       {"POST", fmt::format("{}{}", server::kOperationPrefix, request.operation),
        json::serialize(request.parameters) + "\n"},
       attachment_bytes, runtime_.now() + kResponseTimeout));
+  for (const FileRange& range : request.attachment) {
+    TDB_TRY(send_range(range));
+  }
+  return {};
+}
+
+Result<void> AdminClient::send_range(const FileRange& range) {
+  TDB_ASSIGN(const auto file, get_posix_file_system().open_file(range.path, {}));
   std::string part;
-  for (std::uint64_t offset = 0; offset < attachment_bytes; offset += part.size()) {
-    part.resize(std::min(kUploadPartBytes, attachment_bytes - offset));
-    TDB_TRY(request.attachment->read_at(offset, part));
+  for (std::uint64_t offset = 0; offset < range.size; offset += part.size()) {
+    part.resize(std::min(kUploadPartBytes, range.size - offset));
+    TDB_TRY(file->read_at(range.offset + offset, part));
     TDB_TRY(connection_->write_body_part(part, runtime_.now() + kUploadTimeout));
   }
   return {};

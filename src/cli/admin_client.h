@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/file_system.h"
 #include "base/runtime.h"
@@ -29,10 +30,18 @@ inline OutputHandler append_output(std::string& output) {
   };
 }
 
+struct FileRange {
+  std::string path;
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
+// The concatenation of its ranges.
+using Attachment = std::vector<FileRange>;
+
 struct AdminRequest {
   std::string_view operation;
   json::object parameters;
-  File* attachment = nullptr;
+  Attachment attachment;
   // Called before each attempt, so that the caller can discard the output of an earlier one.
   std::function<void()> on_start;
   // Receives a streamed response, in which case the result is an empty object.
@@ -57,6 +66,7 @@ class AdminClient {
 
  private:
   Result<void> send_request(const AdminRequest& request);
+  Result<void> send_range(const FileRange& range);
   // Repeats `read` after each timeout, as long as the server is alive.
   template <typename T>
   Result<T> read_while_alive(Result<T> (net::HttpConnection::*read)(TimePoint));

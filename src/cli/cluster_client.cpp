@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kDirectoryTimeout = 5s;
 constexpr Duration kOwnerTimeout = 10s;
+// Each page of accounts has its own deadline.
+constexpr std::size_t kPageSize = 25'000;
 constexpr Duration kRetryInterval = 50ms;
 constexpr std::size_t kMaxParallelCalls = 256;
 
@@ -27,13 +29,14 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::open(SystemRuntime& runtim
   server::Settings settings;
   server::bind_access_settings(settings, options);
   TDB_TRY(settings.load_file(fmt::format("{}/{}", cluster_directory, kClusterFileName)));
-  TDB_ASSIGN(auto access, server::ClusterAccess::open(runtime, options, /*keep_warm=*/false));
-  // These roles can use neither etcd nor the admin API, and etcd would not say why.
-  if (const net::PeerRole role = access->get_role();
-      role == net::PeerRole::kMonitor || role == net::PeerRole::kEtcd) {
+  TDB_TRY(server::check_tls_settings(options));
+  // etcd accepts only operators and servers, and would not say why it refuses another role.
+  TDB_ASSIGN(const auto tls_context, net::TlsContext::load(options.tls));
+  if (const net::PeerRole role = tls_context->get_own_role(); role != net::PeerRole::kServer) {
     TDB_TRY(net::require_role(role, net::PeerRole::kOperator,
                               "tls.certificate=" + options.tls.certificate));
   }
+  TDB_ASSIGN(auto access, server::ClusterAccess::open(runtime, options, /*keep_warm=*/false));
   return std::make_unique<ClusterClient>(runtime, std::move(access));
 }
 
@@ -65,6 +68,26 @@ Result<cluster::AccountRecord> ClusterClient::get_account(const std::string& nam
     }
   }
   return record;
+}
+
+Result<std::vector<cluster::AccountRecord>> ClusterClient::list_accounts(
+    const std::string& server, const std::string& start_after, std::size_t limit) const {
+  const cluster::Registry registry = get_registry();
+  std::vector<cluster::AccountRecord> records;
+  if (!server.empty()) {
+    TDB_TRY(get_server(server));
+    TDB_ASSIGN(records, registry.list_accounts_on_server(server, make_deadline()));
+    std::erase_if(records, [&](const auto& record) { return record.name <= start_after; });
+    std::ranges::sort(records, {}, &cluster::AccountRecord::name);
+    return records;
+  }
+  for (std::optional start = start_after; start && records.size() <= limit;) {
+    TDB_ASSIGN(const auto page,
+               registry.list_accounts(*start, std::min(limit, kPageSize), make_deadline()));
+    records.insert(records.end(), page.accounts.begin(), page.accounts.end());
+    start = page.next_start_after;
+  }
+  return records;
 }
 
 Result<cluster::ServerRecord> ClusterClient::get_server(const std::string& name) const {

@@ -37,6 +37,11 @@ class ClusterClient {
   bool can_read_from(const std::string& etcd_endpoint) const;
 
   Result<cluster::AccountRecord> get_account(const std::string& name) const;
+  // The accounts after `start_after` in name order: all, or at least one more than `limit`. Unless
+  // `server` is empty, only those with a copy on it.
+  Result<std::vector<cluster::AccountRecord>> list_accounts(const std::string& server,
+                                                            const std::string& start_after = "",
+                                                            std::size_t limit = SIZE_MAX) const;
   Result<cluster::ServerRecord> get_server(const std::string& name) const;
   Result<std::vector<cluster::ServerRecord>> list_servers() const;
   // Returns `requested_server`, or if that is empty one with free disk space and low load.

@@ -42,10 +42,13 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_top_command(root);
   add_account_commands(root);
   add_move_commands(root);
+  add_import_command(root);
   add_drain_commands(root);
   add_rebalance_command(root);
   add_log_commands(root);
-  add_backup_commands(root);
+  add_snapshot_command(root);
+  add_backup_command(root);
+  add_restore_command(root);
   add_verify_command(root);
   add_directory_commands(root);
   add_certificate_commands(root);

@@ -22,12 +22,13 @@ Result<server::SnapshotManifest> check_archive(File& file) {
 }  // namespace
 
 Result<SnapshotFile> open_snapshot_file(const std::string& path) {
-  TDB_ASSIGN(auto file, get_posix_file_system().open_file(path, {}));
+  TDB_ASSIGN(const auto file, get_posix_file_system().open_file(path, {}));
   Result<server::SnapshotManifest> manifest = check_archive(*file);
   if (!manifest) {
     return make_error(manifest.error().code, "{}: {}", path, manifest.error().message);
   }
-  return SnapshotFile{std::move(file), std::move(*manifest)};
+  TDB_ASSIGN(const std::uint64_t size, file->get_size());
+  return SnapshotFile{{{path, 0, size}}, std::move(*manifest)};
 }
 
 Result<bool> continues_snapshot(const ClusterClient& cluster, const cluster::AccountRecord& account,

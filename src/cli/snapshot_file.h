@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory>
+#include <optional>
 #include <string>
 
 #include "cli/cluster_client.h"
@@ -10,8 +10,12 @@ namespace tenantdb::cli {
 
 // A snapshot archive on the operator's machine.
 struct SnapshotFile {
-  std::unique_ptr<File> file;
+  bool is_present() const { return !attachment.empty(); }
+
+  Attachment attachment;
   server::SnapshotManifest manifest;
+  // From a backup, the change records through this sequence follow the archive.
+  std::optional<std::uint64_t> last_attached_sequence;
 };
 
 // Reads the whole file and checks its hash.

@@ -518,9 +518,15 @@ std::vector<CopyStatus> Node::list_copies() const {
   for (const auto& controller : implementation_->controllers.list_controllers()) {
     CopyStatus& copy = copies.emplace_back(controller->get_state().status);
     const std::optional<CopyId> id = find_copy_id(copy.record, implementation_->identity.name);
-    copy.lacks_history = id && implementation_->history_fetcher.is_fetching({copy.record.id, *id});
+    if (!id) {
+      continue;
+    }
+    const HistoryStatus history =
+        implementation_->history_fetcher.get_status({copy.record.id, *id});
+    copy.lacks_history = !history.is_complete;
+    copy.has_history_fetch_failed = !history.detail.empty();
     if (copy.lacks_history && copy.detail.empty()) {
-      copy.detail = "fetching its change logs";
+      copy.detail = copy.has_history_fetch_failed ? history.detail : "fetching its change logs";
     }
   }
   return copies;

@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "cluster/dropped_copy_retainer.h"
 
 namespace tenantdb::cluster {
 
@@ -62,6 +63,8 @@ struct ClusterOptions {
   std::uint64_t pinned_bytes_budget = std::uint64_t{64} << 30;
   // A cap on the combined rate of a server's snapshot transfers; 0 leaves only the IoScheduler.
   std::uint64_t transfer_bytes_per_second = 0;
+
+  DroppedCopyRetainer* dropped_copy_retainer = nullptr;  // Optional.
 
   // The silence after which a peer is probed. The probe has the rest of `standby_timeout`.
   Duration get_suspicion_timeout() const {

@@ -28,27 +28,30 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
                       identity_.name);
   }
   const TimePoint now = runtime_.now();
-  std::erase_if(avoided_until_, [&](const auto& entry) { return entry.second <= now; });
-  std::vector<ServerRecord> servers = successors_;
-  std::erase_if(servers, [&](const ServerRecord& server) TDB_REQUIRES(mutex_) {
-    return avoided_until_.contains(server.identity.name) ||
-           std::ranges::count(excluded_servers, server.identity.name) != 0;
-  });
+  std::erase_if(failure_times_,
+                [&](const auto& entry) { return entry.second + kAvoidanceDuration <= now; });
   const WallTime wall_time = runtime_.get_wall_time();
-  std::optional<std::string> peer =
-      choose_server(select_peers(identity_.zone, servers, options_.peer_count, wall_time),
-                    wall_time, runtime_.generate_random());
-  if (!peer) {
-    return make_error(ErrorCode::kResourceExhausted,
-                      "the other servers are unreachable, full or draining: server={}",
-                      identity_.name);
+  for (const Duration avoidance_duration : {kAvoidanceDuration, options_.placement_interval}) {
+    std::vector<ServerRecord> servers = successors_;
+    std::erase_if(servers, [&](const ServerRecord& server) TDB_REQUIRES(mutex_) {
+      const auto failure = failure_times_.find(server.identity.name);
+      return (failure != failure_times_.end() && now < failure->second + avoidance_duration) ||
+             std::ranges::count(excluded_servers, server.identity.name) != 0;
+    });
+    if (std::optional<std::string> peer =
+            choose_server(select_peers(identity_.zone, servers, options_.peer_count, wall_time),
+                          wall_time, runtime_.generate_random())) {
+      return std::move(*peer);
+    }
   }
-  return std::move(*peer);
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the other servers are unreachable, full or draining: server={}",
+                    identity_.name);
 }
 
 void PeerSelector::avoid_server(const std::string& server) {
   const std::lock_guard guard(mutex_);
-  avoided_until_[server] = runtime_.now() + kAvoidanceDuration;
+  failure_times_[server] = runtime_.now();
 }
 
 Result<std::vector<ServerRecord>> PeerSelector::list_peers() {

@@ -26,7 +26,8 @@ class PeerSelector {
   Result<std::string> choose_peer(const std::vector<std::string>& excluded_servers);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers();
-  // Keeps choose_peer() from returning `server` for a while.
+  // Makes choose_peer() prefer the other servers for a while. If none of them can take a copy,
+  // `server` is excluded only for ClusterOptions::placement_interval.
   void avoid_server(const std::string& server);
   // Whether a standby on `server` should be replaced by one on a peer: for a better zone, or
   // because this server replicates to too many servers (`link_count`).
@@ -43,7 +44,7 @@ class PeerSelector {
   std::vector<ServerRecord> successors_ TDB_GUARDED_BY(mutex_);
   Result<void> read_result_ TDB_GUARDED_BY(mutex_);
   TimePoint expiry_time_ TDB_GUARDED_BY(mutex_) = TimePoint::min();
-  std::map<std::string, TimePoint> avoided_until_ TDB_GUARDED_BY(mutex_);
+  std::map<std::string, TimePoint> failure_times_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

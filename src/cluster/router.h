@@ -26,8 +26,13 @@ struct Route {
   std::string server;
   Epoch epoch{};             // One in which `server` was the owner.
   std::string peer_address;  // A relayed one while this process cannot reach `server` itself.
+  // Another path, for a message that cannot wait until the first is known to be broken; or empty.
+  std::string alternative_address;
   // Set if and only if `server` is this process.
   std::shared_ptr<txn::Account> local_account;
+  // If this process made `server` the owner in `epoch` by a hand-over, the epoch in which its own
+  // ownership had begun. Otherwise 0.
+  Epoch handed_over_epoch{};
 };
 
 // Destroying it ends the subscription, and waits for a running callback.
@@ -87,6 +92,10 @@ class Router {
   // owner, and fails with kNotOwner if it is not. Never reads the directory.
   virtual Result<std::shared_ptr<txn::Account>> get_local_account(AccountId account_id,
                                                                   TimePoint deadline) = 0;
+  // nullptr unless the account is cached. Never suspends.
+  virtual std::shared_ptr<AccountRoute> find_route(AccountId account_id) = 0;
+  // Empty in a process that holds no data.
+  virtual std::string get_local_server() const = 0;
   // `fallback` finds a login's account while the directory is unavailable, and may suspend. Call
   // this before the first lookup.
   using LoginFallback = std::function<std::optional<AccountId>(const std::string& login)>;

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/latency_histogram.h"
 #include "base/time.h"
 #include "cluster/directory/records.h"
 
@@ -74,6 +75,7 @@ struct CopyStatus {
   bool serving = false;
   bool is_damaged = false;  // It has tolerated damage, which `detail` describes.
   bool lacks_history = false;
+  bool has_history_fetch_failed = false;  // No move is then delivering it, but attempts go on.
   bool supplies_history = false;  // Another copy may still need a retired copy's change logs.
   // Why an owner does not serve or lacks a standby, or why a replica is not current. Else empty.
   std::string detail;
@@ -92,6 +94,7 @@ struct MoveTotals {
   std::uint64_t completed_count = 0;
   std::uint64_t cancelled_count = 0;
   std::uint64_t failed_count = 0;
+  LatencyHistogram write_pauses;
   Duration total_write_pause{};
   Duration max_write_pause{};
 };

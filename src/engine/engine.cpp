@@ -17,6 +17,12 @@
 namespace tenantdb::engine {
 namespace {
 
+// Each round copies the commits that were staged during the previous one.
+constexpr int kUnlockedCopyRoundCount = 3;
+// Only a flush frees reserved keys, and commits that are then refused cause none.
+constexpr std::size_t kMaxReservedBytes = std::size_t{32} << 20;
+constexpr Duration kWriteLockPollInterval = 20us;
+
 class MemtableWriter final : public Writer {
  public:
   MemtableWriter(Memtable& memtable, Sequence sequence, std::uint64_t hash_seed)
@@ -94,6 +100,19 @@ class LayeredEngine final : public Engine {
     update_unflushed_bytes();
   }
 
+  void reserve_keys(std::span<const std::string_view> keys) override {
+    const std::lock_guard guard(write_lock_);
+    if (generation_->layers.get_memtable_bytes() > get_unflushed_bytes() + kMaxReservedBytes) {
+      return;
+    }
+    for (const std::string_view key : keys) {
+      generation_->layers.active->prefetch_slot(hash_key(key, resources_.hash_seed));
+    }
+    for (const std::string_view key : keys) {
+      generation_->layers.active->reserve_key(hash_key(key, resources_.hash_seed));
+    }
+  }
+
   void publish(Sequence sequence) override {
     TDB_CHECK(sequence <= staged_sequence_ && sequence >= published_sequence_,
               "sequence={} staged_sequence={} published_sequence={}", to_number(sequence),
@@ -114,7 +133,7 @@ class LayeredEngine final : public Engine {
       TDB_CHECK(pending_ == nullptr, "sequence={} pending_sequence={}", to_number(sequence),
                 to_number(pending_->get_sequence()));
       pending_ = std::move(pending);
-      pending_paths_ = files.get_paths();
+      pending_files_ = &files.get_builder();
     }
     stage(sequence, [&](Writer& writer) {
       for (const OwnedKeyRange& range : files.get_erased_ranges()) {
@@ -156,13 +175,13 @@ class LayeredEngine final : public Engine {
     if (const std::shared_ptr<PendingIngestion> pending = find_pending_ingestion(through)) {
       TDB_CHECK(through == pending->get_sequence(), "through={} pending_sequence={}",
                 to_number(through), to_number(pending->get_sequence()));
-      TDB_TRY(flush_memtable(through, metadata, pending_paths_));
+      TDB_TRY(flush_memtable(through, metadata, pending_files_));
       pending->set_outcome(generation_);
       return {};
     }
     resources_.flush_permits.acquire();
     const absl::Cleanup release_permit = [&] { resources_.flush_permits.release(); };
-    return flush_memtable(through, metadata, {});
+    return flush_memtable(through, metadata, nullptr);
   }
 
   std::size_t get_unflushed_bytes() const override {
@@ -275,7 +294,7 @@ class LayeredEngine final : public Engine {
   // Takes `write_lock_` without spinning for the length of a large stage().
   void lock_writes() TDB_ACQUIRE(write_lock_) {
     while (!write_lock_.try_lock()) {
-      resources_.runtime.sleep_for(20us);
+      resources_.runtime.sleep_for(kWriteLockPollInterval);
     }
   }
 
@@ -307,18 +326,25 @@ class LayeredEngine final : public Engine {
   }
 
   // Installs `layers` after adding the commits above `after` to their active memtable. Published
-  // commits are immutable, so most of the copying does not hold up stage().
+  // commits are immutable, so most of the copying does not hold up stage(). Blocks.
   void install_with_newer_commits(Generation::Layers layers, Sequence after) {
     const Memtable& source = *generation_->layers.active;
-    const std::uint64_t published = to_number(published_sequence_.load());
-    if (published > to_number(after)) {
-      resources_.runtime.run_blocking(
-          [&] { source.copy_writes(to_number(after), published, *layers.active); });
+    std::uint64_t copied = to_number(after);
+    // A replica that replays a backlog rarely leaves the lock free, and the copy keeps up
+    // meanwhile.
+    for (int round = 0; round < kUnlockedCopyRoundCount || !write_lock_.try_lock(); ++round) {
+      if (round >= kUnlockedCopyRoundCount) {
+        resources_.runtime.sleep_for(kWriteLockPollInterval);
+      }
+      const std::uint64_t published = to_number(published_sequence_.load());
+      source.copy_writes(std::exchange(copied, published), published, *layers.active);
+      source.visit_writes(published, Memtable::kNewest, [&](const Memtable::Version& version) {
+        layers.active->reserve_key(version.get_node().get_hashed_key());
+      });
     }
     std::shared_ptr<const Generation> previous;
-    lock_writes();
     const std::unique_lock lock(write_lock_, std::adopt_lock);
-    source.copy_writes(published, Memtable::kNewest, *layers.active);
+    source.copy_writes(copied, Memtable::kNewest, *layers.active);
     previous = replace_generation(std::move(layers));
   }
 
@@ -326,7 +352,8 @@ class LayeredEngine final : public Engine {
     Generation::Layers layers = generation_->layers;
     layers.frozen = std::exchange(layers.active, std::make_shared<Memtable>());
     layers.frozen_sequence = through;
-    install_with_newer_commits(std::move(layers), through);
+    resources_.runtime.run_blocking(
+        [&] { install_with_newer_commits(std::move(layers), through); });
   }
 
   // Merges both memtables into a new active one.
@@ -337,23 +364,23 @@ class LayeredEngine final : public Engine {
     resources_.runtime.run_blocking(
         [&] { layers.frozen->copy_writes(0, to_number(through), *layers.active); });
     layers.frozen.reset();
-    install_with_newer_commits(std::move(layers), through);
+    resources_.runtime.run_blocking(
+        [&] { install_with_newer_commits(std::move(layers), through); });
   }
 
   Result<void> flush_memtable(Sequence through, std::string_view metadata,
-                              std::span<const std::string> prepared_paths) {
+                              const SstBuilder* prepared_files) {
     TDB_TRY(ensure_writable());
     freeze_memtable(through);
     Result<void> status = resources_.runtime.run_blocking(
-        [&] { return flush_frozen_memtable(metadata, prepared_paths); });
+        [&] { return flush_frozen_memtable(metadata, prepared_files); });
     if (!status.ok()) {
       unfreeze_memtable();
     }
     return status;
   }
 
-  Result<void> flush_frozen_memtable(std::string_view metadata,
-                                     std::span<const std::string> prepared_paths) {
+  Result<void> flush_frozen_memtable(std::string_view metadata, const SstBuilder* prepared_files) {
     const Generation::Layers previous = generation_->layers;
     Generation::Layers layers = previous;
     const bool has_tombstones = layers.frozen->get_newest_tombstone() != nullptr;
@@ -361,7 +388,7 @@ class LayeredEngine final : public Engine {
     if (has_tombstones || ingestion != nullptr) {
       layers.cache_owner = resources_.row_cache.create_owner();
     }
-    TDB_ASSIGN(layers.disk, write_to_disk(layers, metadata, prepared_paths));
+    TDB_ASSIGN(layers.disk, write_to_disk(layers, metadata, prepared_files));
     layers.disk_sequence = layers.frozen_sequence;
     layers.frozen.reset();
     install_generation(std::move(layers));
@@ -407,14 +434,14 @@ class LayeredEngine final : public Engine {
     }
   }
 
-  Result<std::shared_ptr<const DiskSnapshot>> write_to_disk(
-      const Generation::Layers& layers, std::string_view metadata,
-      std::span<const std::string> prepared_paths) {
+  Result<std::shared_ptr<const DiskSnapshot>> write_to_disk(const Generation::Layers& layers,
+                                                            std::string_view metadata,
+                                                            const SstBuilder* prepared_files) {
     TDB_TRY(ensure_writable());
     SstBuilder builder(*instance_);
     builder.write_state(layers.frozen_sequence, metadata);
     write_frozen_memtable(layers, builder);
-    if (const Result<void> status = builder.ingest_files(prepared_paths); !status.ok()) {
+    if (const Result<void> status = builder.ingest_files(prepared_files); !status.ok()) {
       // The MANIFEST may hold a record whose sync failed. A new instance will rewrite it.
       TDB_PROBE("engine.flush_failed");
       instance_->retire();
@@ -455,7 +482,7 @@ class LayeredEngine final : public Engine {
   alignas(64) mutable SpinLock generation_lock_;
   std::shared_ptr<const Generation> generation_;
   std::shared_ptr<PendingIngestion> pending_ TDB_GUARDED_BY(generation_lock_);
-  std::span<const std::string> pending_paths_;  // Constant while `pending_` is set.
+  const SstBuilder* pending_files_ = nullptr;  // Constant while `pending_` is set.
   std::atomic<Sequence> staged_sequence_{};
   std::atomic<Sequence> published_sequence_{};
 

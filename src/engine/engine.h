@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -67,6 +68,9 @@ class Engine {
   // Adds the writes that `fill` makes as commit `sequence`, which must exceed all earlier ones.
   // Never suspends; neither may `fill`.
   virtual void stage(Sequence sequence, absl::FunctionRef<void(Writer&)> fill) = 0;
+  // Shortens a later stage() of `keys`, for which other commits wait. It has no effect on reads,
+  // and needs no ordering with other calls. Never suspends.
+  virtual void reserve_keys(std::span<const std::string_view> keys) = 0;
   // Publishes the staged commits through `sequence`, in constant time. Never suspends.
   virtual void publish(Sequence sequence) = 0;
   // Removes the commits that are staged and not published.

@@ -27,7 +27,7 @@ struct EnvironmentStatistics {
   std::uint64_t range_cache_bytes = 0;
   std::uint64_t flush_count = 0;
   std::uint64_t compaction_count = 0;
-  std::uint64_t disk_read_count = 0;  // Reads that left the event loop.
+  std::uint64_t disk_read_count = 0;  // Reads that missed the block cache.
 };
 
 // The caches, memory budget and background work that all engines of a server share. Thread-safe.

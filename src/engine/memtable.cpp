@@ -271,6 +271,11 @@ void Memtable::copy_index_slots() {
   }
 }
 
+void Memtable::prefetch_slot(HashedKey key) const {
+  const HashIndex& index = *index_.load(std::memory_order_acquire);
+  __builtin_prefetch(&index.slots[key.hash & (index.slots.size() - 1)]);
+}
+
 const Memtable::Node* Memtable::find_node(HashedKey key) const {
   const HashIndex& index = *index_.load(std::memory_order_acquire);
   // Loaded first: if it is null, the search below sees every copied node.
@@ -279,14 +284,19 @@ const Memtable::Node* Memtable::find_node(HashedKey key) const {
   return node != nullptr || source == nullptr ? node : source->find_node(key);
 }
 
-void Memtable::write(HashedKey key, std::uint64_t number, std::optional<std::string_view> value) {
-  const std::string_view bytes = value.value_or(std::string_view());
-  TDB_CHECK(bytes.size() < Version::kErased, "value is too large: size={}", bytes.size());
+Memtable::Node* Memtable::find_or_insert_node(HashedKey key) {
   auto* node = const_cast<Node*>(find_node(key));
   if (node == nullptr) {
     node = insert_node(key);
   }
   copy_index_slots();
+  return node;
+}
+
+void Memtable::write(HashedKey key, std::uint64_t number, std::optional<std::string_view> value) {
+  const std::string_view bytes = value.value_or(std::string_view());
+  TDB_CHECK(bytes.size() < Version::kErased, "value is too large: size={}", bytes.size());
+  Node* node = find_or_insert_node(key);
   auto* version = new (allocate(sizeof(Version) + bytes.size())) Version;
   const Version* older = node->newest_.load(std::memory_order_relaxed);
   version->number_ = number;

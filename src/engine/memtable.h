@@ -111,6 +111,8 @@ class Memtable {
   // For the writer. Numbers must not decrease.
 
   void write(HashedKey key, std::uint64_t number, std::optional<std::string_view> value);
+  // Does most of the work of a later write() of `key`, without any effect on readers.
+  void reserve_key(HashedKey key) { find_or_insert_node(key); }
   void erase_range(KeyRange range, std::uint64_t number);
   // Removes the writes numbered above `number`.
   void truncate(std::uint64_t number);
@@ -119,6 +121,8 @@ class Memtable {
 
   // For readers.
 
+  // Prefetches the part of the hash index at which a search for `key` starts.
+  void prefetch_slot(HashedKey key) const;
   const Node* find_node(HashedKey key) const;
   // The first node at or after the start of `range` in `direction`. It may lie past the range's
   // end.
@@ -157,6 +161,7 @@ class Memtable {
   std::string_view copy_bytes(std::string_view bytes);
   Node* create_node(HashedKey key, int height);
   Node* insert_node(HashedKey key);
+  Node* find_or_insert_node(HashedKey key);
   // Adds the nodes that only the hash index has so far to the skip list.
   void link_nodes() const;
   void link_batch(std::span<Node* const> nodes) const;

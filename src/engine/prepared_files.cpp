@@ -1,5 +1,7 @@
 #include "engine/prepared_files.h"
 
+#include <algorithm>
+
 #include "engine/rocksdb/instance.h"
 #include "engine/rocksdb/sst_builder.h"
 
@@ -15,11 +17,19 @@ PreparedFiles::PreparedFiles(Environment& environment, std::string directory,
 PreparedFiles::~PreparedFiles() = default;
 
 void PreparedFiles::write(std::string_view key, std::optional<std::string_view> value) {
-  if (written_ranges_.empty() ||
-      !written_ranges_.back().lower.starts_with(key.substr(0, table_prefix_size_))) {
-    written_ranges_.push_back({.lower = std::string(key)});
+  const std::string_view prefix = key.substr(0, table_prefix_size_);
+  if (current_range_ == nullptr || !current_range_->lower.starts_with(prefix)) {
+    auto range = std::ranges::lower_bound(written_ranges_, prefix, {}, &OwnedKeyRange::lower);
+    if (range == written_ranges_.end() || !range->lower.starts_with(prefix)) {
+      range = written_ranges_.insert(range, {.lower = std::string(key)});
+    } else if (key < range->lower) {
+      range->lower = key;
+    }
+    current_range_ = &*range;
   }
-  written_ranges_.back().upper.assign(key).push_back('\0');
+  if (key >= current_range_->upper) {
+    current_range_->upper.assign(key).push_back('\0');
+  }
   builder_->write(key, value);
 }
 
@@ -28,11 +38,8 @@ void PreparedFiles::erase_range(KeyRange range) {
 }
 
 Result<void> PreparedFiles::finish_files() {
+  current_range_ = nullptr;
   return builder_->finish_files();
-}
-
-const std::vector<std::string>& PreparedFiles::get_paths() const {
-  return builder_->get_paths();
 }
 
 }  // namespace tenantdb::engine

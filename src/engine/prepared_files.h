@@ -25,10 +25,11 @@ class PreparedFiles final : public Writer {
   void write(std::string_view key, std::optional<std::string_view> value) override;
   // It may also follow finish_files(). Requires: `range` contains no written key.
   void erase_range(KeyRange range) override;
-  // Syncs the files, and reports the first error of any write.
+  // Syncs the files, and reports the first error of any write. Further writes may start at any key,
+  // and override the earlier ones.
   Result<void> finish_files();
 
-  const std::vector<std::string>& get_paths() const;
+  const SstBuilder& get_builder() const { return *builder_; }
   const std::vector<OwnedKeyRange>& get_written_ranges() const { return written_ranges_; }
   const std::vector<OwnedKeyRange>& get_erased_ranges() const { return erased_ranges_; }
 
@@ -36,7 +37,8 @@ class PreparedFiles final : public Writer {
   const std::size_t table_prefix_size_;
   const std::unique_ptr<Instance> instance_;  // Never opened; it supplies the options.
   const std::unique_ptr<SstBuilder> builder_;
-  std::vector<OwnedKeyRange> written_ranges_;
+  std::vector<OwnedKeyRange> written_ranges_;  // Ascending.
+  OwnedKeyRange* current_range_ = nullptr;     // Of the previous write, if its file is unfinished.
   std::vector<OwnedKeyRange> erased_ranges_;
 };
 

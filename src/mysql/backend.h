@@ -26,6 +26,7 @@ struct SessionHeader {
   sql::SessionIdentity identity;
   // Rises with each backend that the gateway creates, so that an owner can refuse a delayed one.
   std::uint64_t backend_number = 0;
+  std::string gateway_server;  // See cluster::Router::get_local_server().
 };
 
 // The parts that sql::Session exports.
@@ -83,6 +84,8 @@ struct Request {
   // The route's, if the next request follows at once; otherwise 0. A server that became the owner
   // later refuses both: they were delayed, and another owner may have run the request meanwhile.
   Epoch pipelining_epoch{};
+  // The former owner has sent it, and so without `journal`. The owner sets this; it is not encoded.
+  bool follows_handover = false;
 };
 
 // The numeric values cross the network: append new ones at the end.
@@ -94,12 +97,13 @@ enum class Completion : std::uint8_t {
   kClosed,             // The session was killed, or the client is gone.
   kNeedsFile,          // The reply requests a file for the statement.
   kHasMoreStatements,  // As kAnswered, but statements follow after `executed_text_bytes`.
+  kSuspended,          // A CALL has written part of its reply. The same request continues it.
 };
 
 // Whether the request has run, and its reply has been written.
 inline bool has_reply(Completion completion) {
   return completion == Completion::kAnswered || completion == Completion::kNeedsFile ||
-         completion == Completion::kHasMoreStatements;
+         completion == Completion::kHasMoreStatements || completion == Completion::kSuspended;
 }
 
 // What the gateway needs to know about a session between requests.
@@ -112,6 +116,7 @@ struct SessionSummary {
   // The epoch in which the server became the owner, by a failover or a restart; 0 after a
   // hand-over.
   Epoch takeover_epoch{};
+  bool has_session_locks = false;  // See sql::Session.
 };
 
 struct Response {
@@ -149,6 +154,12 @@ class ReplyChannel {
   PacketWriter& writer_ = own_writer_;
 };
 
+// The stream on which a former owner has sent a request to its successor; see HeldRequest.
+struct Continuation {
+  std::string server;
+  std::string stream_key;
+};
+
 // One stay of a session on one server. Destroying it ends the session there.
 class Backend {
  public:
@@ -159,6 +170,8 @@ class Backend {
   // Announces the request that will follow the next one if that succeeds. Returns true if both will
   // be sent together; after kOwnerLost for the first, `request` may then have run.
   virtual bool pipeline_request(const Request& /*request*/) { return false; }
+  // After kNotOwner. If there is one, the request may run there.
+  virtual std::optional<Continuation> get_continuation() const { return std::nullopt; }
   // Brings `state` up to date with the last response. Returns the old settings if it replaces them.
   virtual std::optional<std::string> update_state(SessionState& state) = 0;
   // Makes the running request, if there is one, fail. Callable from any task; never suspends.
@@ -167,6 +180,8 @@ class Backend {
   virtual void interrupt_wait() {}
   // Whether a kCheckOwnership should precede the next request.
   virtual bool has_old_known_sequence() const { return false; }
+  // Whether its connection is silent. The next request then moves the session to another one.
+  virtual bool is_stalled() const { return false; }
   // While no request is running: kAnswered if the backend is usable, or else kNotOwner or kClosed.
   virtual Completion check_health() = 0;
 };

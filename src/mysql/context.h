@@ -10,6 +10,7 @@
 #include "mysql/gateway/handover_tracker.h"
 #include "mysql/gateway/loop_balancer.h"
 #include "mysql/owner/session_registry.h"
+#include "mysql/owner/stream_table.h"
 #include "mysql/server.h"
 
 namespace tenantdb::mysql {
@@ -35,6 +36,18 @@ class Counters {
     return total;
   }
 
+  void add_statement_duration(Duration duration) {
+    shards_[runtime_.get_current_loop_index()].statement_durations.add_sample(duration);
+  }
+
+  LatencyHistogram get_statement_durations() const {
+    LatencyHistogram total;
+    for (Shard& shard : shards_) {
+      total.add_histogram(shard.statement_durations);
+    }
+    return total;
+  }
+
  private:
   struct alignas(64) Shard : ServerStatistics {};
 
@@ -49,10 +62,12 @@ struct Context : Server::Dependencies {
   const TimePoint start_time = runtime.now();
   Counters counters{runtime};
   SessionRegistry registry{runtime};
+  StreamTable streams{runtime};
   HandoverTracker handovers{runtime, rpc, registry};
   LoopBalancer loop_balancer{runtime.get_loop_count()};
   BufferBudget buffer_budget{std::max<std::size_t>(512 << 20, 8 * sql_options.max_allowed_packet)};
-  ResourceGovernor governor{runtime.get_loop_count(), options.max_process_bytes};
+  ResourceGovernor governor{runtime.get_loop_count(), options.max_process_bytes,
+                            options.starts_governor_threads};
   std::atomic<std::size_t> connection_count = 0;
   std::atomic<std::size_t> forwarded_session_count = 0;
   BufferBudget journal_budget{64 << 20};  // See ReplayJournal.

@@ -2,6 +2,8 @@
 
 #include "base/coding.h"
 #include "mysql/forwarding.pb.h"
+#include "mysql/protocol/native_password.h"
+#include "mysql/split_messages.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -67,6 +69,7 @@ void encode_summary(const SessionSummary& session, wire::SessionSummary& fields)
   fields.set_known_sequence(to_number(session.known_sequence));
   fields.set_transaction_id(to_number(session.transaction_id));
   fields.set_takeover_epoch(to_number(session.takeover_epoch));
+  fields.set_has_session_locks(session.has_session_locks);
 }
 
 SessionSummary decode_summary(const wire::SessionSummary& fields) {
@@ -75,7 +78,8 @@ SessionSummary decode_summary(const wire::SessionSummary& fields) {
           fields.wait_timeout_seconds() * 1s,
           Sequence{fields.known_sequence()},
           TransactionId{fields.transaction_id()},
-          Epoch{fields.takeover_epoch()}};
+          Epoch{fields.takeover_epoch()},
+          fields.has_session_locks()};
 }
 
 using SessionIdField = google::protobuf::RepeatedField<std::uint64_t>;
@@ -96,8 +100,19 @@ std::vector<SessionId> decode_session_ids(const SessionIdField& field) {
 
 }  // namespace
 
-void encode_header(const SessionHeader& header, std::string& message) {
+std::string generate_stream_key() {
+  const auto characters = generate_challenge();
+  return {characters.begin(), characters.end()};
+}
+
+void encode_header(const SessionHeader& header, const TransportHeader& transport,
+                   std::string& message) {
   wire::SessionHeader fields;
+  fields.set_stream_key(transport.stream_key);
+  fields.set_transport_number(transport.number);
+  fields.set_received_count(transport.received_count);
+  fields.set_follows_handover(transport.follows_handover);
+  fields.set_gateway_server(header.gateway_server);
   fields.set_account_id(to_number(header.account_id));
   fields.set_account_name(header.account_name);
   fields.set_capabilities(header.capabilities);
@@ -112,9 +127,11 @@ void encode_header(const SessionHeader& header, std::string& message) {
   fields.SerializeToString(&message);
 }
 
-Result<SessionHeader> decode_header(std::string_view message) {
+Result<SessionHeader> decode_header(std::string_view message, TransportHeader& transport) {
   wire::SessionHeader fields;
   TDB_TRY(parse_fields(message, fields));
+  transport = {fields.stream_key(), fields.transport_number(), fields.received_count(),
+               fields.follows_handover()};
   return SessionHeader{
       .account_id = AccountId{fields.account_id()},
       .account_name = fields.account_name(),
@@ -126,7 +143,19 @@ Result<SessionHeader> decode_header(std::string_view message) {
                    .reports_found_rows = fields.reports_found_rows(),
                    .ignores_space = fields.ignores_space(),
                    .session_id = SessionId{fields.session_id()}},
-      .backend_number = fields.backend_number()};
+      .backend_number = fields.backend_number(),
+      .gateway_server = fields.gateway_server()};
+}
+
+// A split request needs credit, which the owner cannot give while it sends a split reply.
+bool can_pipeline(const Request& request) {
+  const std::size_t statement_bytes =
+      request.statement != nullptr && request.kind == RequestKind::kExecute
+          ? request.statement->text.size()
+          : 0;
+  return request.text.size() + request.data.size() + request.trace.size() + request.journal.size() +
+             statement_bytes <=
+         kMaxUnsplitMessageBytes / 2;
 }
 
 void encode_request(const ForwardedRequest& forwarded, std::string& message) {
@@ -188,6 +217,10 @@ void encode_reply(const ForwardedReply& reply, std::string& message) {
       encode_summary(*reply.response->session, *fields.mutable_session());
     }
   }
+  if (reply.continuation) {
+    fields.set_continuation_server(reply.continuation->server);
+    fields.set_continuation_key(reply.continuation->stream_key);
+  }
   fields.set_has_settings(reply.settings.has_value());
   std::string_view statement_text;
   if (reply.statement) {
@@ -208,7 +241,7 @@ Result<ForwardedReply> decode_reply(std::string_view message) {
   TDB_TRY(decode_with_payloads(message, fields,
                                {&reply.packets, &reply.trace, &reply.progress, &settings,
                                 &statement_text, &reply.database}));
-  if (fields.completion() > to_number(Completion::kHasMoreStatements)) {
+  if (fields.completion() > to_number(Completion::kSuspended)) {
     return make_malformed_error(fields);
   }
   reply.next_sequence_id = fields.next_sequence_id();
@@ -219,6 +252,9 @@ Result<ForwardedReply> decode_reply(std::string_view message) {
     if (fields.has_session()) {
       reply.response->session = decode_summary(fields.session());
     }
+  }
+  if (!fields.continuation_server().empty()) {
+    reply.continuation = {fields.continuation_server(), fields.continuation_key()};
   }
   if (fields.has_settings()) {
     reply.settings = settings;

@@ -9,11 +9,11 @@
 #include "base/result.h"
 #include "mysql/backend.h"
 
-// The messages of a forwarded session, which is one RPC stream. The gateway sends the header and
-// then requests. The owner answers each request with any number of partial replies and one final
-// reply. Requests and replies are a message of forwarding.proto followed by payloads, all
-// length-prefixed, so that large ones are not copied. Encoders replace `message`; decoded views
-// refer to it. Decoders fail with kCorruption.
+// The messages of a forwarded session, which is one ResumableStream. The gateway sends the header
+// on each transport, and then requests. The owner answers each request with any number of partial
+// replies and one final reply. Requests and replies are a message of forwarding.proto followed by
+// payloads, all length-prefixed, so that large ones are not copied. Encoders replace `message`;
+// decoded views refer to it. Decoders fail with kCorruption.
 namespace tenantdb::mysql {
 
 // The suffix changes only for an incompatible change of these messages, not for added fields.
@@ -21,8 +21,19 @@ inline constexpr std::string_view kSessionMethod = "mysql.session.v2";
 inline constexpr std::string_view kPingMethod = "mysql.ping";
 inline constexpr std::string_view kHandoverMethod = "mysql.handover.v2";
 
-void encode_header(const SessionHeader& header, std::string& message);
-Result<SessionHeader> decode_header(std::string_view message);
+// Identifies one transport of a ResumableStream.
+struct TransportHeader {
+  std::string stream_key;    // Secret, since it gives access to the session.
+  std::uint32_t number = 0;  // Transport 0 starts the session.
+  std::uint32_t received_count = 0;
+  bool follows_handover = false;  // The former owner sends transport 0; see HeldRequest.
+};
+
+std::string generate_stream_key();
+
+void encode_header(const SessionHeader& header, const TransportHeader& transport,
+                   std::string& message);
+Result<SessionHeader> decode_header(std::string_view message, TransportHeader& transport);
 
 struct ForwardedRequest {
   Request request;
@@ -30,6 +41,8 @@ struct ForwardedRequest {
   bool continues_query = false;  // The text is not sent: it is the rest of the previous request's.
 };
 
+// Whether `request` may be sent before the previous one is answered.
+bool can_pipeline(const Request& request);
 void encode_request(const ForwardedRequest& forwarded, std::string& message);
 // The result points to `statement`, which kExecute overwrites.
 Result<ForwardedRequest> decode_request(std::string_view message,
@@ -45,6 +58,7 @@ struct ForwardedReply {
   std::string_view database;                 // With `settings`.
   std::string_view progress;
   std::optional<sql::PreparedStatement> statement;  // After a successful kPrepare.
+  std::optional<Continuation> continuation;
 };
 
 void encode_reply(const ForwardedReply& reply, std::string& message);

@@ -36,6 +36,7 @@ struct ServerOptions {
 
   // For the whole process; see ResourceGovernor.
   std::uint64_t max_process_bytes = UINT64_MAX;
+  bool starts_governor_threads = true;  // A simulation has no threads.
   // Client sockets of this process, logged in or not, and sessions that others forward to it.
   std::size_t max_connections = 20000;
   // Per connection.

@@ -7,6 +7,7 @@
 #include "mysql/context.h"
 #include "mysql/forwarding.h"
 #include "mysql/gateway/client_connection.h"
+#include "mysql/owner/event_scheduler.h"
 #include "mysql/owner/forwarded_session.h"
 #include "mysql/owner/handover_report.h"
 #include "mysql/protocol/replies.h"
@@ -57,6 +58,9 @@ class Server::Implementation {
                               [this](net::Stream& socket) { serve_connection(socket); });
       addresses.push_back(listeners_.back().get_address());
     }
+    if (context_.store != nullptr) {
+      event_scheduler_.emplace(context_, *context_.store);
+    }
     return addresses;
   }
 
@@ -78,12 +82,14 @@ class Server::Implementation {
       context_.runtime.sleep_for(kDrainPollInterval);
     }
     listeners_.clear();
+    event_scheduler_.reset();
     context_.handovers.join();
   }
 
   ServerStatistics get_statistics() const {
     ServerStatistics statistics{.open_connection_count = context_.connection_count,
-                                .open_session_count = context_.registry.count_sessions()};
+                                .open_session_count = context_.registry.count_sessions(),
+                                .statement_durations = context_.counters.get_statement_durations()};
     for (const Counters::Field field : kTotals) {
       statistics.*field = context_.counters.get_total(field);
     }
@@ -133,6 +139,7 @@ class Server::Implementation {
 
   Context context_;
   std::list<net::StreamServer> listeners_;
+  std::optional<EventScheduler> event_scheduler_;
 };
 
 Server::Server(Dependencies dependencies, ServerOptions options, sql::SqlOptions sql_options)

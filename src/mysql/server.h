@@ -21,6 +21,10 @@ class Node;
 class Router;
 }  // namespace tenantdb::cluster
 
+namespace tenantdb::txn {
+class Store;
+}
+
 namespace tenantdb::mysql {
 
 class SessionRegistry;
@@ -36,7 +40,9 @@ class Server {
     net::Network& client_network;  // Plain sockets.
     net::RpcNode& rpc;
     cluster::Router& router;
-    cluster::Node* node = nullptr;  // Null in a process without storage.
+    // Both are null in a process without storage.
+    cluster::Node* node = nullptr;
+    txn::Store* store = nullptr;
   };
 
   // Registers the RPC handlers. Of `sql_options`, max_connections limits each account's sessions,

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "base/latency_histogram.h"
+
 namespace tenantdb::mysql {
 
 struct ServerStatistics {
@@ -13,6 +15,7 @@ struct ServerStatistics {
   std::uint64_t refused_connection_count = 0;  // By a connection limit.
   std::uint64_t failed_login_count = 0;
   std::uint64_t statement_count = 0;  // Run here.
+  LatencyHistogram statement_durations;
   std::uint64_t failed_statement_count = 0;
   std::uint64_t slow_query_count = 0;
   std::uint64_t forwarded_request_count = 0;  // Sent to another server.

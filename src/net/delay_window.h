@@ -8,8 +8,8 @@
 
 namespace tenantdb::net {
 
-// Limits the unacknowledged bytes of a connection so that they queue on the path for about 20 ms.
-// TCP alone fills a slow link's whole queue, and heartbeats behind that queue would time out.
+// Limits the unacknowledged bytes of a connection so that they queue on the path for about 5 ms.
+// TCP alone fills a slow link's whole queue, in which statements and heartbeats would wait.
 class DelayWindow {
  public:
   // Returns how many bytes may be written now, which may be 0.
@@ -28,6 +28,17 @@ class DelayWindow {
     TimePoint time;
   };
 
+  // Describes the writes since the window last changed.
+  struct Interval {
+    TimePoint start_time;
+    Duration min_round_trip = Duration::max();
+    bool is_window_used = false;
+  };
+
+  void resize_window();
+
+  bool is_starting_ = true;  // The window doubles with each round trip until a queue persists.
+  Interval interval_;
   std::deque<Write> writes_;  // Not yet fully acknowledged.
   std::uint64_t written_bytes_ = 0;
   std::uint64_t acknowledged_bytes_ = 0;  // The end of a write.

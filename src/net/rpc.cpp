@@ -1,10 +1,14 @@
 #include "net/rpc.h"
 
+#include <algorithm>
 #include <array>
+#include <list>
 #include <map>
 #include <tuple>
+#include <vector>
 
 #include "base/coding.h"
+#include "base/hash.h"
 #include "base/log.h"
 #include "base/sync.h"
 #include "base/task_group.h"
@@ -18,6 +22,8 @@ namespace {
 constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kIdleTimeout = 60s;
 constexpr std::size_t kBulkConnectionCount = 4;
+// This many loops send their confirmations to one loop of the peer, which then seldom sleeps.
+constexpr std::size_t kLoopsPerConfirmingLoop = 4;
 
 bool is_per_loop(Lane lane) {
   return lane == Lane::kSession || lane == Lane::kConfirmation;
@@ -85,6 +91,10 @@ class RpcNode::Implementation {
 
   Result<std::string> listen(const std::string& address) {
     TDB_ASSIGN(auto listener, network_.listen(address));
+    {
+      const std::lock_guard guard(mutex_);
+      loop_offset_ = 0;
+    }
     server_ = std::make_unique<StreamServer>(runtime_, std::move(listener), [this](Stream& peer) {
       if (const Result<void> result = serve_peer(peer); !result.ok()) {
         log_warning("refused an RPC connection: peer={}: {}", peer.get_peer_address(),
@@ -98,7 +108,7 @@ class RpcNode::Implementation {
     {
       const std::lock_guard guard(mutex_);
       is_stopped_ = true;
-      for (const auto& [key, connection] : connections_) {
+      for (const std::shared_ptr<RpcConnection>& connection : running_connections_) {
         connection->fail_connection(FailedStream::get_error());
       }
     }
@@ -112,7 +122,7 @@ class RpcNode::Implementation {
     if (is_stopped_) {
       return std::make_unique<FailedStream>();
     }
-    const Key key{address, lane, choose_connection_index(lane)};
+    const Key key{address, lane, choose_connection_index(address, lane)};
     if (const auto entry = connections_.find(key); entry != connections_.end()) {
       if (auto stream = entry->second->open_stream(method)) {
         return stream;
@@ -124,14 +134,24 @@ class RpcNode::Implementation {
     return stream;
   }
 
-  void warm_up(const std::string& address, Lane lane) {
-    const std::lock_guard guard(mutex_);
+  bool warm_up(const std::string& address, Lane lane, TimePoint deadline) {
+    std::vector<std::shared_ptr<RpcConnection>> connections;
+    std::unique_lock lock(mutex_);
     for (std::size_t index = 0; index < count_connections(lane) && !is_stopped_; ++index) {
-      if (const Key key{address, lane, index}; !connections_.contains(key)) {
+      const Key key{address, lane, index};
+      if (!connections_.contains(key) || !connections_[key]->restart_idle_timer()) {
         start_connection(
             key, std::make_shared<RpcConnection>(runtime_, lane, RpcConnection::Side::kDialer));
       }
+      connections.push_back(connections_[key]);
     }
+    lock.unlock();
+    return std::ranges::all_of(
+        connections, [&](const auto& connection) { return connection->wait_until_open(deadline); });
+  }
+
+  std::size_t get_replication_loop_index(const std::string& address) const {
+    return compute_hash64(address, first_loop_index_) % runtime_.get_loop_count();
   }
 
   void reset_connections(const std::string& address) {
@@ -147,14 +167,22 @@ class RpcNode::Implementation {
  private:
   using Key = std::tuple<std::string, Lane, std::size_t>;
 
-  std::size_t choose_connection_index(Lane lane) TDB_REQUIRES(mutex_) {
+  std::size_t choose_connection_index(const std::string& address, Lane lane) TDB_REQUIRES(mutex_) {
     if (is_per_loop(lane)) {
       return runtime_.get_current_loop_index();
     }
     if (lane == Lane::kProbe) {
       return ++probe_count_;
     }
-    return is_bulk(lane) ? ++bulk_stream_count_ % kBulkConnectionCount : 0;
+    // The first of those with the fewest streams, so that consecutive streams share one handshake.
+    // The first connection takes one more, so that the two streams of a small copy do too.
+    std::pair<std::size_t, std::size_t> best{std::numeric_limits<std::size_t>::max(), 0};
+    for (std::size_t index = 0; is_bulk(lane) && index < kBulkConnectionCount; ++index) {
+      const auto entry = connections_.find({address, lane, index});
+      const std::size_t count = entry == connections_.end() ? 0 : entry->second->get_stream_count();
+      best = std::min(best, {index == 0 ? count : count + 1, index});
+    }
+    return best.second;
   }
 
   std::size_t count_connections(Lane lane) const {
@@ -178,16 +206,22 @@ class RpcNode::Implementation {
   void start_connection(const Key& key, std::shared_ptr<RpcConnection> connection)
       TDB_REQUIRES(mutex_) {
     const Lane lane = std::get<Lane>(key);
-    const std::size_t loop_index =
-        is_per_loop(lane) ? std::get<std::size_t>(key) : next_loop_index_++;
+    std::size_t loop_index = loop_offset_ + std::get<std::size_t>(key);
+    if (lane == Lane::kReplication) {
+      loop_index = get_replication_loop_index(std::get<std::string>(key));
+    } else if (!is_per_loop(lane)) {
+      loop_index = next_loop_index_++;
+    }
     const Greeting greeting{.lane = lane, .loop_index = static_cast<std::uint16_t>(loop_index)};
     connections_[key] = connection;
+    running_connections_.push_back(connection);
     spawn_for_lane(tasks_, greeting, [this, key, greeting, connection = std::move(connection)] {
       if (const Result<void> result = dial_peer(std::get<std::string>(key), greeting, *connection);
           !result.ok()) {
         connection->fail_connection(result.error());
       }
       const std::lock_guard guard(mutex_);
+      running_connections_.remove(connection);
       if (const auto entry = connections_.find(key);
           entry != connections_.end() && entry->second == connection) {
         connections_.erase(entry);
@@ -199,6 +233,9 @@ class RpcNode::Implementation {
     const TimePoint deadline = runtime_.now() + kConnectTimeout;
     TDB_ASSIGN(const auto transport, network_.connect(address, deadline));
     TDB_TRY(require_peer_role(*transport, PeerRole::kServer, deadline));
+    if (greeting.lane == Lane::kConfirmation) {
+      greeting.loop_index = first_loop_index_ + greeting.loop_index / kLoopsPerConfirmingLoop;
+    }
     TDB_TRY(exchange_greetings(*transport, greeting, deadline));
     connection.serve_transport(*transport, greeting.lane == Lane::kProbe ? 0s : kIdleTimeout,
                                [](auto, auto) {});
@@ -249,14 +286,19 @@ class RpcNode::Implementation {
 
   Runtime& runtime_;
   Network& network_;
+  const std::size_t first_loop_index_ = runtime_.generate_random();
   std::function<bool(const std::string&)> is_relay_target_;
   std::unique_ptr<StreamServer> server_;
   ThreadMutex mutex_;
   std::map<std::pair<std::string, PeerRole>, StreamHandler> handlers_ TDB_GUARDED_BY(mutex_);
   std::map<Key, std::shared_ptr<RpcConnection>> connections_ TDB_GUARDED_BY(mutex_);
-  std::size_t bulk_stream_count_ TDB_GUARDED_BY(mutex_) = 0;
+  // It also has the stalled ones that `connections_` has replaced.
+  std::list<std::shared_ptr<RpcConnection>> running_connections_ TDB_GUARDED_BY(mutex_);
   std::size_t probe_count_ TDB_GUARDED_BY(mutex_) = 0;
-  std::size_t next_loop_index_ TDB_GUARDED_BY(mutex_) = runtime_.generate_random();
+  std::size_t next_loop_index_ TDB_GUARDED_BY(mutex_) = first_loop_index_;
+  // Keeps gateways with few loops from all loading a server's first loops. It is 0 in a server, so
+  // that a session that a move forwards arrives on the loop that its gateway will use.
+  std::size_t loop_offset_ TDB_GUARDED_BY(mutex_) = first_loop_index_ % (UINT16_MAX / 2);
   bool is_stopped_ TDB_GUARDED_BY(mutex_) = false;
   TaskGroup tasks_;
 };
@@ -319,8 +361,12 @@ void RpcNode::reset_connections(const std::string& address) {
   implementation_->reset_connections(address);
 }
 
-void RpcNode::warm_up(const std::string& address, Lane lane) {
-  implementation_->warm_up(address, lane);
+std::size_t RpcNode::get_replication_loop_index(const std::string& address) const {
+  return implementation_->get_replication_loop_index(address);
+}
+
+bool RpcNode::warm_up(const std::string& address, Lane lane, TimePoint deadline) {
+  return implementation_->warm_up(address, lane, deadline);
 }
 
 }  // namespace tenantdb::net

@@ -47,13 +47,17 @@ class RpcStream {
   // remains usable. Callable from any task.
   virtual void interrupt_receive() = 0;
   // `callback` runs when a message or the end of the stream is pending and no receive() is about
-  // to return it. It must not suspend or use any RpcStream, and does not run after
-  // close().
+  // to return it, and at intervals while is_stalled(). It must not suspend or use any RpcStream,
+  // and does not run after close().
   virtual void set_idle_callback(std::function<void()> callback) = 0;
   // Makes current and later calls fail with kCancelled. Callable from any task.
   virtual void close() = 0;
   // Whether either side has closed the stream or the connection is lost. Callable from any task.
   virtual bool is_closed() const = 0;
+  // For the opener of a stream on Lane::kSession or Lane::kControl: whether its connection has
+  // missed a heartbeat. TCP's back-off can keep that silent long after an outage, so later streams
+  // use a new one. Callable from any task.
+  virtual bool is_stalled() const { return false; }
   // The estimated rate of the stream's connection; infinite unless this side paces it.
   virtual double get_link_bytes_per_second() const {
     return std::numeric_limits<double>::infinity();
@@ -95,8 +99,12 @@ class RpcNode {
   // After kTimeout or kUnavailable, the handler may or may not run.
   Result<std::string> call(const std::string& address, Lane lane, std::string_view method,
                            std::string_view request, TimePoint deadline);
-  // Starts opening the lane's connections to `address`, so that later streams need no handshake.
-  void warm_up(const std::string& address, Lane lane);
+  // Opens the lane's connections to `address`, so that streams need no handshake during the next
+  // minute. Waits for them, and returns whether all were open by `deadline`.
+  bool warm_up(const std::string& address, Lane lane, TimePoint deadline);
+  // The loop that serves the replication lane to `address`. A stream's user that runs there too
+  // saves two wake-ups for each round trip.
+  std::size_t get_replication_loop_index(const std::string& address) const;
   // Fails the connections to `address`, except those of sessions. After an outage, TCP's back-off
   // can keep them silent for as long again.
   void reset_connections(const std::string& address);

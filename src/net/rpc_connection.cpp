@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/coding.h"
+#include "base/event_loop.h"
 #include "base/task_group.h"
 #include "base/wake_batch.h"
 
@@ -14,11 +15,16 @@ namespace {
 constexpr std::size_t kFrameHeaderBytes = 13;
 constexpr std::size_t kInputBufferBytes = 16 << 10;
 constexpr std::size_t kMaxRetainedOutputBytes = 8 << 20;
+// On a paced connection, a large message waits while this much output is queued. The streams'
+// credit alone would put megabytes ahead of each small message, which takes seconds on a slow link.
+constexpr std::size_t kMaxPacedOutputBytes = 512 << 10;
+constexpr std::size_t kLargeMessageBytes = 64 << 10;
 constexpr Duration kBufferReleaseDelay = 1s;
 // A connection with streams fails after 4 to 4.5 s of silence. That spans four of TCP's
 // retransmissions, and frees the locks of a lost gateway's sessions within 5 s.
 constexpr Duration kHeartbeatInterval = 500ms;
 constexpr int kMaxSilentIntervalCount = 8;
+constexpr Duration kStallTimeout = kHeartbeatInterval + 250ms;
 
 std::int64_t get_window_bytes(Lane lane) {
   return is_bulk(lane) || lane == Lane::kReplication ? 4 << 20 : 256 << 10;
@@ -66,7 +72,10 @@ class BufferedReader {
 RpcConnection::RpcConnection(Runtime& runtime, Lane lane, Side side)
     : runtime_(runtime),
       window_bytes_(get_window_bytes(lane)),
-      sends_receipts_(lane == (side == Side::kAcceptor ? Lane::kBulk : Lane::kDownload)) {
+      sends_receipts_(lane == (side == Side::kAcceptor ? Lane::kBulk : Lane::kDownload)),
+      is_prioritized_(lane == Lane::kReplication ||
+                      (lane == Lane::kConfirmation && side == Side::kAcceptor)),
+      can_stall_(side == Side::kDialer && (lane == Lane::kSession || lane == Lane::kControl)) {
   if (is_bulk(lane) && !sends_receipts_) {
     delay_window_.emplace();
   }
@@ -75,7 +84,7 @@ RpcConnection::RpcConnection(Runtime& runtime, Lane lane, Side side)
 std::unique_ptr<RpcStream> RpcConnection::open_stream(std::string_view method) {
   const WakeBatch batch;
   const std::lock_guard guard(mutex_);
-  if (!failure_.ok()) {
+  if (!failure_.ok() || update_silence()) {
     return nullptr;
   }
   queue_frame(FrameType::kOpen, ++last_stream_id_, method);
@@ -89,7 +98,9 @@ void RpcConnection::serve_transport(Stream& transport, Duration idle_timeout, Op
       return;
     }
     transport_ = &transport;
+    read_time_ = runtime_.now();
   }
+  opened_or_failed_.set();
   TaskGroup writer(runtime_);
   writer.spawn(
       "rpc writer", [&] { fail_connection(write_frames(transport, idle_timeout).error()); },
@@ -103,6 +114,32 @@ void RpcConnection::fail_connection(const Error& cause) {
   fail_streams(cause);
 }
 
+bool RpcConnection::restart_idle_timer() {
+  const std::lock_guard guard(mutex_);
+  restarts_idle_timer_ = true;
+  return failure_.ok();
+}
+
+std::size_t RpcConnection::get_stream_count() {
+  const std::lock_guard guard(mutex_);
+  return streams_.size();
+}
+
+bool RpcConnection::update_silence() {
+  if (!can_stall_ || transport_ == nullptr) {
+    return false;
+  }
+  if (const TimePoint read_time = read_time_.load(std::memory_order_relaxed);
+      read_time >= silence_update_time_) {
+    silence_ = {};
+    silence_update_time_ = read_time;
+  }
+  const TimePoint now = runtime_.now();
+  silence_ += streams_.empty() ? Duration::zero() : now - silence_update_time_;
+  silence_update_time_ = now;
+  return silence_ > kStallTimeout;
+}
+
 void RpcConnection::fail_streams(const Error& cause) {
   if (!failure_.ok()) {
     return;
@@ -114,6 +151,7 @@ void RpcConnection::fail_streams(const Error& cause) {
   if (transport_ != nullptr) {
     std::exchange(transport_, nullptr)->shut_down();
   }
+  opened_or_failed_.set();
   output_ready_.notify_one();
 }
 
@@ -129,6 +167,9 @@ void RpcConnection::queue_frame(FrameType type, std::uint64_t stream_id, std::st
 
 // Returns only with an error.
 Result<void> RpcConnection::write_frames(Stream& transport, Duration idle_timeout) {
+  if (is_prioritized_) {
+    EventLoop::prioritize_fiber();
+  }
   std::string batch;
   Duration idle_time = 0s;
   while (true) {
@@ -138,13 +179,18 @@ Result<void> RpcConnection::write_frames(Stream& transport, Duration idle_timeou
     const bool has_work = output_ready_.wait_until(
         lock, runtime_.now() + timeout,
         [&]() TDB_REQUIRES(mutex_) { return !output_.empty() || !failure_.ok(); });
-    idle_time = has_work ? 0s : idle_time + timeout;
+    idle_time = std::exchange(restarts_idle_timer_, false) || has_work ? 0s : idle_time + timeout;
     if (streams_.empty() && idle_time >= idle_timeout) {
       fail_streams({ErrorCode::kTimeout, "closed when idle"});
     }
     TDB_TRY(failure_);
     batch.swap(output_);
     const bool is_paced = delay_window_.has_value();
+    if (is_paced && batch.size() >= kMaxPacedOutputBytes) {
+      for (const auto& [id, stream] : streams_) {
+        stream->can_send_.notify_all();
+      }
+    }
     lock.unlock();
 
     TDB_TRY(is_paced ? write_paced(transport, batch) : transport.write_all(batch, kNoDeadline));
@@ -186,11 +232,19 @@ bool RpcConnection::send_heartbeat() {
   if (!streams_.empty() && output_.empty()) {
     queue_frame(FrameType::kHeartbeat, 0, {});
   }
+  if (update_silence()) {
+    for (const auto& [id, stream] : streams_) {
+      stream->notify_receiver();
+    }
+  }
   return !streams_.empty();
 }
 
 // Returns only with an error.
 Result<void> RpcConnection::read_frames(Stream& transport, OpenHandler on_open) {
+  if (is_prioritized_) {
+    EventLoop::prioritize_fiber();
+  }
   std::uint64_t total_bytes = 0;
   TimePoint heartbeat_time = runtime_.now() + kHeartbeatInterval;
   // Counting intervals, not time, keeps a pause of this process from looking like the peer's.
@@ -198,7 +252,11 @@ Result<void> RpcConnection::read_frames(Stream& transport, OpenHandler on_open) 
   const auto read_some = [&](std::span<char> buffer) -> Result<std::size_t> {
     while (heartbeats_since_read <= kMaxSilentIntervalCount) {
       Result<std::size_t> byte_count = transport.read_some(buffer, heartbeat_time);
-      if (const TimePoint now = runtime_.now(); now >= heartbeat_time) {
+      const TimePoint now = runtime_.now();
+      if (byte_count.ok()) {
+        read_time_.store(now, std::memory_order_relaxed);
+      }
+      if (now >= heartbeat_time) {
         heartbeat_time = now + kHeartbeatInterval;
         heartbeats_since_read = send_heartbeat() ? heartbeats_since_read + 1 : 0;
       }
@@ -296,7 +354,13 @@ Result<void> RpcConnection::MessageStream::send(std::string_view message, TimePo
     return send_credit_bytes_ + static_cast<std::int64_t>(window ? window->get_path_bytes() : 0) >
            0;
   };
-  if (!can_send_.wait_until(lock, deadline, [&] { return has_credit() || !end_reason_.ok(); })) {
+  const auto fits_in_output = [&]() TDB_NO_LOCK_ANALYSIS {
+    return !connection_->delay_window_ || message.size() < kLargeMessageBytes ||
+           connection_->output_.size() < kMaxPacedOutputBytes;
+  };
+  if (!can_send_.wait_until(lock, deadline, [&] {
+        return (has_credit() && fits_in_output()) || !end_reason_.ok();
+      })) {
     return Error{ErrorCode::kTimeout, "RPC send timed out"};
   }
   TDB_TRY(end_reason_);
@@ -369,6 +433,11 @@ bool RpcConnection::MessageStream::is_closed() const {
   return !end_reason_.ok();
 }
 
+bool RpcConnection::MessageStream::is_stalled() const {
+  const std::lock_guard guard(connection_->mutex_);
+  return connection_->update_silence();
+}
+
 void RpcConnection::MessageStream::close_with_result(const Result<void>& result) {
   const WakeBatch batch;
   const std::lock_guard guard(connection_->mutex_);
@@ -385,6 +454,9 @@ void RpcConnection::MessageStream::close_with_result(const Result<void>& result)
 
 void RpcConnection::MessageStream::end_stream(Error reason) {
   end_reason_ = std::move(reason);
+  if (connection_->streams_.size() == 1) {
+    connection_->update_silence();
+  }
   connection_->streams_.erase(id_);
   notify_receiver();
   can_send_.notify_all();

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstdint>
 #include <list>
 #include <memory>
@@ -32,13 +33,20 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
 
   RpcConnection(Runtime& runtime, Lane lane, Side side);
 
-  // Returns nullptr if the connection has failed.
+  // Returns nullptr if the connection has failed or is stalled.
   std::unique_ptr<RpcStream> open_stream(std::string_view method);
   // Exchanges frames on the caller's loop until the connection fails, or until it has had no
   // streams for `idle_timeout`. `on_open` receives the streams that the peer opens.
   void serve_transport(Stream& transport, Duration idle_timeout, OpenHandler on_open);
   // Fails all streams with kUnavailable and ends serve_transport().
   void fail_connection(const Error& cause);
+  // Returns false if the connection fails, or at `deadline`.
+  bool wait_until_open(TimePoint deadline) {
+    return opened_or_failed_.wait_until(deadline) && restart_idle_timer();
+  }
+  // Returns false if the connection has failed.
+  bool restart_idle_timer();
+  std::size_t get_stream_count();
 
  private:
   enum class FrameType : std::uint8_t {
@@ -60,17 +68,28 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
                             OpenHandler on_open);
   void queue_frame(FrameType type, std::uint64_t stream_id, std::string_view payload)
       TDB_REQUIRES(mutex_);
+  // Returns whether the connection is stalled. Call it before `streams_` becomes empty or
+  // non-empty.
+  bool update_silence() TDB_REQUIRES(mutex_);
   void fail_streams(const Error& cause) TDB_REQUIRES(mutex_);
 
   Runtime& runtime_;
   const std::int64_t window_bytes_;
   const bool sends_receipts_;
+  const bool is_prioritized_;  // Commits or a peer's reads wait for this connection's fibers.
+  const bool can_stall_;
+  std::atomic<TimePoint> read_time_ = TimePoint::min();
   ThreadMutex mutex_;  // Guards the members below and the state of all streams.
   Result<void> failure_ TDB_GUARDED_BY(mutex_);
   absl::btree_map<std::uint64_t, MessageStream*> streams_ TDB_GUARDED_BY(mutex_);
   std::uint64_t last_stream_id_ TDB_GUARDED_BY(mutex_) = 0;
+  // The time with streams between the last read and `silence_update_time_`.
+  Duration silence_ TDB_GUARDED_BY(mutex_){};
+  TimePoint silence_update_time_ TDB_GUARDED_BY(mutex_);
   std::string output_ TDB_GUARDED_BY(mutex_);
   ConditionVariable output_ready_;
+  Event opened_or_failed_;
+  bool restarts_idle_timer_ TDB_GUARDED_BY(mutex_) = false;
   // On the bulk lane, the dialer paces its writes by the acceptor's receipts.
   std::optional<DelayWindow> delay_window_ TDB_GUARDED_BY(mutex_);
   Stream* transport_ TDB_GUARDED_BY(mutex_) = nullptr;
@@ -88,6 +107,7 @@ class RpcConnection::MessageStream final : public RpcStream {
   void set_idle_callback(std::function<void()> callback) override;
   void close() override { close_with_result({}); }
   bool is_closed() const override;
+  bool is_stalled() const override;
   double get_link_bytes_per_second() const override;
   // The peer receives the error of `result`, or else kEndOfStream.
   void close_with_result(const Result<void>& result);

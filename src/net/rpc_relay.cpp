@@ -26,6 +26,14 @@ std::string make_relayed_address(const std::string& target, const std::string& r
   return fmt::format("{}{}{}", target, kAddressSeparator, relay);
 }
 
+std::string get_direct_address(const std::string& address) {
+  return address.substr(0, address.find(kAddressSeparator));
+}
+
+std::string add_caller_role(std::string_view method, PeerRole caller) {
+  return fmt::format("{}{}", caller == PeerRole::kServer ? "" : kGatewayPrefix, method);
+}
+
 StreamTarget get_first_hop(const std::string& address, std::string_view method) {
   const std::size_t separator = address.find(kAddressSeparator);
   if (separator == std::string::npos) {
@@ -42,8 +50,7 @@ std::optional<StreamTarget> find_next_hop(std::string_view method, PeerRole call
   }
   return StreamTarget{
       std::string(method.substr(kRelayPrefix.size(), separator - kRelayPrefix.size())),
-      fmt::format("{}{}", caller == PeerRole::kServer ? "" : kGatewayPrefix,
-                  method.substr(separator + 1))};
+      add_caller_role(method.substr(separator + 1), caller)};
 }
 
 PeerRole take_caller_role(std::string& method, PeerRole caller) {

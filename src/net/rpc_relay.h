@@ -12,6 +12,10 @@ namespace tenantdb::net {
 // An address for RpcNode::open_stream() and call() that leads to `target` through `relay`. The
 // target sees the role of the original caller.
 std::string make_relayed_address(const std::string& target, const std::string& relay);
+// Returns the target of a relayed address, and any other address unchanged.
+std::string get_direct_address(const std::string& address);
+// The method with which a server calls `method` on behalf of `caller`.
+std::string add_caller_role(std::string_view method, PeerRole caller);
 
 // The rest serves RpcNode.
 

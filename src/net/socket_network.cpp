@@ -23,6 +23,8 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kUnacknowledgedTimeoutMilliseconds = 30'000;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr rlim_t kMaxReservedDescriptorCount = 4096;
+// A kernel without full preemption keeps the CPU for a whole send() or recv().
+constexpr std::size_t kMaxBytesPerCall = 128 << 10;
 
 enum class DescriptorRange : std::uint8_t { kShared, kReservedForPeers, kReservedForFiles };
 
@@ -88,6 +90,7 @@ class SocketStream final : public Stream {
   }
 
   Result<std::size_t> read_some(std::span<char> buffer, TimePoint deadline) override {
+    buffer = buffer.first(std::min(buffer.size(), kMaxBytesPerCall));
     while (true) {
       if (drained_edge_count_) {
         TDB_TRY(wait_for_edge(PolledSocket::kRead, *drained_edge_count_, deadline));
@@ -114,7 +117,8 @@ class SocketStream final : public Stream {
   Result<void> write_all(std::string_view data, TimePoint deadline) override {
     while (!data.empty()) {
       const std::uint64_t edge_count = socket_.get_edge_count(PolledSocket::kWrite);
-      const ssize_t count = send(socket_.get_descriptor(), data.data(), data.size(), MSG_NOSIGNAL);
+      const ssize_t count = send(socket_.get_descriptor(), data.data(),
+                                 std::min(data.size(), kMaxBytesPerCall), MSG_NOSIGNAL);
       if (count >= 0) {
         data.remove_prefix(count);
       } else if (socket_.is_shut_down()) {

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::size_t kMinReadBytes = 4 << 10;
 constexpr std::size_t kMaxTransferBytes = 128 << 10;
+constexpr int kFirstStepTimeDivisor = 4;
 
 // Reads and clears the calling thread's OpenSSL error queue.
 std::string take_tls_error() {
@@ -42,7 +43,9 @@ class TlsStream final : public Stream {
   enum class Side { kClient, kServer };
 
   TlsStream(const TlsContext& context, Stream& transport, Side side, std::string_view received = {})
-      : transport_(transport), session_(SSL_new(context.get_handle()), SSL_free) {
+      : transport_(transport),
+        handshake_pool_(context.get_handshake_pool()),
+        session_(SSL_new(context.get_handle()), SSL_free) {
     SSL_set_bio(session_.get(), input_, output_);
     if (side == Side::kClient) {
       SSL_set_connect_state(session_.get());
@@ -102,24 +105,45 @@ class TlsStream final : public Stream {
     }
     const std::lock_guard guard(handshake_mutex_);
     while (!is_established_) {
-      ERR_clear_error();
-      const int status = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
-      if (status != SSL_ERROR_NONE && status != SSL_ERROR_WANT_READ) {
-        const Error error = make_tls_error(ErrorCode::kPermissionDenied);
-        std::ignore = send_output(deadline);  // The alert tells the peer why.
-        return error;
-      }
-      TDB_TRY(send_output(deadline));
-      if (status == SSL_ERROR_NONE) {
-        is_established_ = true;
-      } else {
+      const bool sends_first =
+          SSL_is_server(session_.get()) == 0 && SSL_in_before(session_.get()) != 0;
+      if (!sends_first && BIO_pending(input_) == 0) {
         TDB_TRY(receive_input(deadline));
       }
+      // Under overload, a server begins only as many handshakes as have the time to finish.
+      const TimePoint now = std::chrono::steady_clock::now();
+      const TimePoint start_deadline = !sends_first && SSL_in_before(session_.get()) != 0
+                                           ? now + (deadline - now) / kFirstStepTimeDivisor
+                                           : deadline;
+      Result<void> step;
+      handshake_pool_.execute([&] { step = advance_handshake(start_deadline); });
+      if (step.has_error(ErrorCode::kTimeout)) {
+        // The peer would take a closed connection for the end of this process.
+        std::ignore = receive_input(deadline);
+        return step;
+      }
+      const Result<void> sent = send_output(deadline);  // After a failure, this is the alert.
+      TDB_TRY(step);
+      TDB_TRY(sent);
+      is_established_ = SSL_is_init_finished(session_.get()) != 0;
     }
     return {};
   }
 
  private:
+  Result<void> advance_handshake(TimePoint deadline) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(ErrorCode::kTimeout, "TLS handshake timed out: peer={}",
+                        get_peer_address());
+    }
+    ERR_clear_error();
+    const int status = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
+    if (status != SSL_ERROR_NONE && status != SSL_ERROR_WANT_READ) {
+      return make_tls_error(ErrorCode::kPermissionDenied);
+    }
+    return {};
+  }
+
   Error make_tls_error(ErrorCode code) const {
     return make_error(code, "TLS failed: peer={}: {}", get_peer_address(), take_tls_error());
   }
@@ -173,6 +197,7 @@ class TlsStream final : public Stream {
 
   std::unique_ptr<Stream> owned_transport_;
   Stream& transport_;
+  BlockingPool& handshake_pool_;
   Mutex handshake_mutex_;  // Its holder is the only user of the session until it is established.
   std::atomic<bool> is_established_ = false;
   std::mutex session_mutex_;  // Guards `session_` and the two buffers that it owns.
@@ -234,14 +259,16 @@ Result<void> check_loaded(int status, const char* kind, const std::string& path)
 
 }  // namespace
 
-Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
-  auto context = std::make_shared<TlsContext>(SSL_CTX_new(TLS_method()));
+Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
+                                                     std::size_t handshake_thread_count) {
+  auto context = std::make_shared<TlsContext>(SSL_CTX_new(TLS_method()), handshake_thread_count);
   SSL_CTX* handle = context->get_handle();
   SSL_CTX_set_min_proto_version(handle, TLS1_2_VERSION);
   SSL_CTX_set_ciphersuites(
       handle, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_options(handle, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
-  SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
+  // Peers have the authority's certificate, so it is neither looked up nor sent.
+  SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(handle, 0);
   TDB_TRY(check_loaded(SSL_CTX_use_certificate_chain_file(handle, files.certificate.c_str()),
@@ -256,8 +283,8 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
     TDB_TRY(check_loaded(SSL_CTX_load_verify_file(handle, files.authority.c_str()),
                          "certificate authority", files.authority));
     SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-    // The role decides what a certificate may do. A monitor's has no client usage, to exclude it
-    // from etcd.
+    // The role decides what a certificate may do. Those of gateways and monitors have no client
+    // usage, which excludes them from etcd.
     SSL_CTX_set_purpose(handle, X509_PURPOSE_ANY);
   }
   if (!files.revocation_list.empty()) {
@@ -304,6 +331,9 @@ void TlsContext::offer_protocol(std::string_view name) {
   SSL_CTX_set_alpn_protos(context_, reinterpret_cast<const unsigned char*>(list.data()),
                           list.size());
 }
+
+TlsContext::TlsContext(ssl_ctx_st* context, std::size_t handshake_thread_count)
+    : context_(context), handshake_pool_(ThreadKind::kBulk, handshake_thread_count) {}
 
 TlsContext::~TlsContext() {
   SSL_CTX_free(context_);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/blocking_pool.h"
 #include "net/network.h"
 
 struct ssl_ctx_st;
@@ -19,10 +20,16 @@ struct TlsFiles {
   std::string revocation_list;  // Of `authority`. May be empty.
 };
 
+// For a process that serves clients.
+inline std::size_t count_handshake_threads(const Runtime& runtime) {
+  return (runtime.get_loop_count() + 1) / 2;
+}
+
 class TlsContext {
  public:
-  static Result<std::shared_ptr<TlsContext>> load(const TlsFiles& files);
-  explicit TlsContext(ssl_ctx_st* context) : context_(context) {}
+  static Result<std::shared_ptr<TlsContext>> load(const TlsFiles& files,
+                                                  std::size_t handshake_thread_count = 1);
+  TlsContext(ssl_ctx_st* context, std::size_t handshake_thread_count);
   TlsContext(const TlsContext&) = delete;
   ~TlsContext();
 
@@ -34,9 +41,13 @@ class TlsContext {
   Result<void> check_own_certificate() const;
   PeerRole get_own_role() const;
   ssl_ctx_st* get_handle() const { return context_; }
+  // A step of a handshake computes for up to several milliseconds, so it runs on these threads and
+  // never on an event loop. They have a low priority.
+  BlockingPool& get_handshake_pool() const { return handshake_pool_; }
 
  private:
   ssl_ctx_st* context_;
+  mutable BlockingPool handshake_pool_;
 };
 
 // Returns the server side of a TLS session over `transport`, which must outlive it. The handshake

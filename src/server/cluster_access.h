@@ -9,6 +9,7 @@
 #include "cluster/directory/registry.h"
 #include "cluster/etcd/directory.h"
 #include "net/network.h"
+#include "net/rpc.h"
 #include "net/tls.h"
 #include "server/settings.h"
 
@@ -16,11 +17,14 @@ namespace tenantdb::server {
 
 struct AccessOptions {
   std::vector<std::string> directory_endpoints;
+  std::vector<std::string> directory_servers;
   net::TlsFiles tls;
 };
 
 void bind_access_settings(Settings& settings, AccessOptions& options);
-Result<void> check_access_settings(const AccessOptions& options);
+Result<void> check_tls_settings(const AccessOptions& options);
+// Requires the setting through which a certificate of `role` reaches the directory.
+Result<void> check_directory_settings(const AccessOptions& options, net::PeerRole role);
 
 // What servers, gateways and the command line all need to reach a cluster.
 class ClusterAccess {
@@ -32,6 +36,7 @@ class ClusterAccess {
   net::PeerRole get_role() const { return role_; }
   net::Network& get_plain_network() { return *plain_network_; }
   net::Network& get_tls_network() { return *tls_network_; }
+  net::RpcNode& get_rpc() { return *rpc_; }
   // See cluster/etcd/access_control.h. It needs a server's or an operator's certificate.
   Result<void> enable_access_control(TimePoint deadline) {
     return store_->enable_access_control(deadline);
@@ -43,6 +48,7 @@ class ClusterAccess {
   net::PeerRole role_ = net::PeerRole::kNone;
   std::unique_ptr<net::Network> plain_network_;
   std::unique_ptr<net::Network> tls_network_;
+  std::unique_ptr<net::RpcNode> rpc_;
   std::unique_ptr<cluster::etcd::Store> store_;
   std::unique_ptr<cluster::CheckedDirectory> directory_;
 };

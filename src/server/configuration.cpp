@@ -117,8 +117,9 @@ void bind_limit_settings(Settings& settings, Configuration& configuration) {
       "of it, writes spill to disk sooner.");
   settings.add_byte_count(
       "limits.large_commit_rate", configuration.store.large_commit_rate, 0,
-      "The bytes per second of one account's commits of 16 KiB or more, while other accounts are "
-      "committing; 0 removes the limit. It rises as far as their latency allows.");
+      "The initial bytes per second of one account's commits of 16 KiB or more, while other "
+      "accounts are committing. The rate then rises and falls with their latency. 0 removes the "
+      "limit.");
 }
 
 void bind_storage_settings(Settings& settings, txn::StoreOptions& options) {
@@ -270,6 +271,9 @@ Settings bind_settings(Configuration& configuration) {
   settings.add_choice("log.format", configuration.logging.format, {"text", "json"},
                       "The format of the lines on standard error.");
   bind_limit_settings(settings, configuration);
+  settings.add_duration(
+      "storage.drop_grace_period", configuration.drop_grace_period, 0s,
+      "How long a dropped account's files stay for `account undrop`, while the disk has headroom.");
   bind_storage_settings(settings, configuration.store);
   bind_cluster_settings(settings, configuration.cluster);
   settings.add_duration("moves.latency_allowance", configuration.store.io_latency_allowance, 0s,
@@ -292,7 +296,7 @@ Result<Configuration> load_configuration(ProcessKind kind, const std::string& pa
     TDB_TRY(check_server_settings(configuration));
   }
   apply_memory_limit(configuration);
-  TDB_TRY(check_access_settings(configuration.access));
+  TDB_TRY(check_tls_settings(configuration.access));
   if (configuration.sql_socket.empty()) {
     TDB_TRY(require_setting("sql.listen", configuration.sql_endpoint.listen));
   }

@@ -32,6 +32,7 @@ struct Configuration {
   std::size_t thread_count = 0;
   bool pins_threads = true;
   Duration handover_timeout = 30s;
+  Duration drop_grace_period = std::chrono::days(7);
   std::optional<std::uint64_t> server_memory_bytes;  // By default, most of the available memory.
 
   Endpoint sql_endpoint{"127.0.0.1:3306"};

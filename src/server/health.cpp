@@ -31,7 +31,8 @@ CopySummary summarize_copies(const std::vector<cluster::CopyStatus>& copies,
     summary.candidate_count += copy.role == cluster::CopyRole::kCandidate;
     summary.retired_count += copy.role == cluster::CopyRole::kRetired;
     if (copy.role == cluster::CopyRole::kStandby && copy.lacks_history) {
-      summary.degraded_accounts.push_back({copy.record.name, kMissingHistoryProblem, copy.detail});
+      summary.degraded_accounts.push_back(
+          {copy.record.name, kMissingHistoryProblem, copy.detail, copy.has_history_fetch_failed});
     }
     if (copy.role != cluster::CopyRole::kOwner) {
       continue;
@@ -40,7 +41,8 @@ CopySummary summarize_copies(const std::vector<cluster::CopyStatus>& copies,
     summary.commits_per_second += copy.commits_per_second;
     if (const std::string_view problem = find_problem(copy, expected_copy_count);
         !problem.empty()) {
-      summary.degraded_accounts.push_back({copy.record.name, problem, copy.detail});
+      summary.degraded_accounts.push_back(
+          {copy.record.name, problem, copy.detail, copy.has_history_fetch_failed});
     }
   }
   return summary;

@@ -15,6 +15,7 @@ struct DegradedAccount {
   std::string name;
   std::string_view problem;  // docs/cli.md lists the values.
   std::string detail;
+  bool has_history_fetch_failed = false;
 };
 
 struct CopySummary {

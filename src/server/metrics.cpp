@@ -35,6 +35,19 @@ class MetricList {
     metric.gauge.value = static_cast<double>(value);
   }
 
+  void add_histogram(const char* name, const char* help, const LatencyHistogram& durations) {
+    families_.push_back({name, help, MetricType::Histogram});
+    auto& histogram = families_.back().metric.emplace_back().histogram;
+    histogram.sample_sum = to_seconds(Duration(durations.total_nanoseconds));
+    for (std::size_t index = 0; index < durations.counts.size(); ++index) {
+      histogram.sample_count += durations.counts[index];
+      if (index < LatencyHistogram::kBounds.size()) {  // The serializer adds the last bucket.
+        histogram.bucket.push_back(
+            {histogram.sample_count, to_seconds(LatencyHistogram::kBounds[index])});
+      }
+    }
+  }
+
   std::string format() const { return prometheus::TextSerializer().Serialize(families_); }
 
  private:
@@ -114,6 +127,9 @@ std::string format_sql_metrics(const mysql::ServerStatistics& statistics) {
                       statistics.failed_login_count);
   metrics.add_counter("tenantdb_statements_total", "Statements that ran here.",
                       statistics.statement_count);
+  metrics.add_histogram("tenantdb_statement_duration_seconds",
+                        "The time of statements that ran here, with their commits.",
+                        statistics.statement_durations);
   metrics.add_counter("tenantdb_statements_failed_total", "Statements that returned an error.",
                       statistics.failed_statement_count);
   metrics.add_counter("tenantdb_slow_queries_total", "Statements above the slow query threshold.",
@@ -160,6 +176,8 @@ std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
   metrics.add_counter("tenantdb_wal_syncs_total", "WAL syncs.", statistics.wal_sync_count);
   metrics.add_counter("tenantdb_wal_sync_seconds_total", "Time in WAL writes and syncs.",
                       to_seconds(statistics.wal_sync_time));
+  metrics.add_histogram("tenantdb_wal_sync_duration_seconds", "The time of one WAL write and sync.",
+                        statistics.wal_sync_durations);
   metrics.add_gauge("tenantdb_io_window_bytes", "The most background I/O that may be in flight.",
                     statistics.io_window_bytes);
   metrics.add_counter("tenantdb_io_wait_seconds_total",
@@ -203,6 +221,16 @@ std::string format_storage_metrics(const txn::StoreStatistics& statistics) {
   return metrics.format();
 }
 
+std::string format_backup_metrics(WallTime backup_time, std::uint64_t dropped_bytes) {
+  MetricList metrics;
+  metrics.add_gauge("tenantdb_backup_timestamp_seconds",
+                    "When the last complete backup of this server's accounts began; 0 without one.",
+                    to_seconds(backup_time.time_since_epoch()));
+  metrics.add_gauge("tenantdb_dropped_account_bytes",
+                    "The files of dropped accounts within their grace period.", dropped_bytes);
+  return metrics.format();
+}
+
 std::string format_cluster_metrics(const CopySummary& copies,
                                    const std::vector<cluster::MoveStatus>& moves,
                                    const cluster::NodeStatistics& statistics) {
@@ -234,6 +262,8 @@ std::string format_cluster_metrics(const CopySummary& copies,
   metrics.add_counter("tenantdb_moves_failed_total", "Failed moves.", totals.failed_count);
   metrics.add_counter("tenantdb_move_write_pause_seconds_total", "The write pauses of all moves.",
                       to_seconds(totals.total_write_pause));
+  metrics.add_histogram("tenantdb_move_write_pause_duration_seconds",
+                        "The write pause of one move.", totals.write_pauses);
   metrics.add_gauge("tenantdb_move_write_pause_max_seconds", "The longest pause since the start.",
                     to_seconds(totals.max_write_pause));
   metrics.add_counter("tenantdb_transfer_sent_bytes_total", "Bytes sent to build new copies.",

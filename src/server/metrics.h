@@ -22,6 +22,7 @@ std::string format_sql_metrics(const mysql::ServerStatistics& statistics);
 std::string format_directory_metrics(const cluster::DirectoryHealth& health, bool is_available,
                                      std::size_t unexplained_copy_count);
 std::string format_storage_metrics(const txn::StoreStatistics& statistics);
+std::string format_backup_metrics(WallTime backup_time, std::uint64_t dropped_bytes);
 std::string format_cluster_metrics(const CopySummary& copies,
                                    const std::vector<cluster::MoveStatus>& moves,
                                    const cluster::NodeStatistics& statistics);

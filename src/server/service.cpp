@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "cluster/directory/membership.h"
+#include "cluster/etcd/read_proxy.h"
 #include "server/admin/api.h"
 #include "server/metrics.h"
 #include "server/version.h"
@@ -67,8 +68,8 @@ Service::~Service() {
   if (gateway_router_) {
     gateway_router_->stop();
   }
-  if (rpc_) {
-    rpc_->stop();
+  if (access_) {
+    access_->get_rpc().stop();
   }
   if (store_) {
     if (const auto result = has_served ? store_->run_checkpoint() : Result<void>(); !result) {
@@ -82,16 +83,18 @@ Result<void> Service::open() {
   TDB_ASSIGN(access_, ClusterAccess::open(runtime_, configuration_.access, /*keep_warm=*/true));
   directory_monitor_ = std::make_unique<DirectoryMonitor>(
       runtime_, *access_, /*enables_access_control=*/kind_ == ProcessKind::kServer);
-  rpc_ = std::make_unique<net::RpcNode>(runtime_, access_->get_tls_network());
   if (kind_ == ProcessKind::kServer) {
     TDB_TRY(open_storage());
   } else {
-    gateway_router_ = cluster::make_gateway_router(runtime_, access_->get_directory(), *rpc_);
+    gateway_router_ =
+        cluster::make_gateway_router(runtime_, access_->get_directory(), access_->get_rpc());
   }
   TDB_TRY(create_mysql_server());
   TDB_ASSIGN(certificate_expiries_, read_certificate_expiries(configuration_));
   if (node_) {
-    TDB_TRY(rpc_->listen(configuration_.rpc_endpoint.listen));
+    cluster::etcd::register_read_proxy(runtime_, access_->get_rpc(),
+                                       access_->get_directory().get_store());
+    TDB_TRY(access_->get_rpc().listen(configuration_.rpc_endpoint.listen));
   }
   return open_http_ports();
 }
@@ -129,13 +132,19 @@ Result<void> Service::open_storage() {
   TDB_ASSIGN(store_, txn::Store::open(runtime_, file_system, configuration_.store));
   const std::string upload_directory = configuration_.store.directory + "/uploads";
   TDB_TRY(remove_tree(file_system, upload_directory));
-  node_ = std::make_unique<cluster::Node>(runtime_, file_system, access_->get_directory(), *rpc_,
-                                          *store_, make_identity(configuration_),
-                                          configuration_.cluster);
+  backup_time_.emplace(runtime_, file_system, configuration_.store.directory + "/last_backup");
+  dropped_snapshots_.emplace(runtime_, *store_, configuration_.store.directory + "/dropped",
+                             configuration_.drop_grace_period);
+  TDB_TRY(dropped_snapshots_->start());
+  cluster::ClusterOptions options = configuration_.cluster;
+  options.dropped_copy_retainer = &*dropped_snapshots_;
+  node_ = std::make_unique<cluster::Node>(runtime_, file_system, access_->get_directory(),
+                                          access_->get_rpc(), *store_,
+                                          make_identity(configuration_), std::move(options));
   node_->get_router().set_login_fallback(std::bind_front(
       &LocalLogins::find_account, std::make_shared<LocalLogins>(runtime_, *store_)));
-  parts_.emplace(
-      ServerParts{runtime_, file_system, *store_, *node_, configuration_.name, upload_directory});
+  parts_.emplace(ServerParts{runtime_, file_system, *store_, *node_, *dropped_snapshots_,
+                             *backup_time_, configuration_.name, upload_directory});
   return {};
 }
 
@@ -149,12 +158,14 @@ Result<void> Service::create_mysql_server() {
     options.listen_addresses.push_back("unix:" + configuration_.sql_socket);
   }
   if (!configuration_.sql_tls.certificate.empty()) {
-    TDB_ASSIGN(options.tls_context, net::TlsContext::load(configuration_.sql_tls));
+    TDB_ASSIGN(options.tls_context, net::TlsContext::load(configuration_.sql_tls,
+                                                          net::count_handshake_threads(runtime_)));
   }
   options.slow_query_hook = make_slow_query_logger(runtime_);
-  const mysql::Server::Dependencies dependencies{runtime_, access_->get_plain_network(), *rpc_,
-                                                 node_ ? node_->get_router() : *gateway_router_,
-                                                 node_.get()};
+  const mysql::Server::Dependencies dependencies{
+      runtime_,           access_->get_plain_network(),
+      access_->get_rpc(), node_ ? node_->get_router() : *gateway_router_,
+      node_.get(),        store_.get()};
   sql::SqlOptions sql_options = configuration_.sql;
   if (sql_options.max_storage_bytes == 0) {
     sql_options.max_storage_bytes = txn::CommitLimits::kUnlimited;
@@ -249,7 +260,8 @@ json::object Service::describe_status() const {
     degraded_accounts.push_back({{"name", account.name},
                                  {"server", configuration_.name},
                                  {"problem", account.problem},
-                                 {"detail", account.detail}});
+                                 {"detail", account.detail},
+                                 {"has_history_fetch_failed", account.has_history_fetch_failed}});
   }
   json::array unexplained_copies;
   for (const cluster::UnexplainedCopy& copy :
@@ -279,6 +291,7 @@ std::string Service::format_metrics() const {
       node_ ? node_->get_membership().get_inventory().list_unexplained_copies().size() : 0);
   if (node_) {
     text += format_storage_metrics(store_->get_statistics());
+    text += format_backup_metrics(backup_time_->get_time(), dropped_snapshots_->get_total_bytes());
     text += format_cluster_metrics(
         summarize_copies(node_->list_copies(), configuration_.cluster.copy_count),
         node_->list_moves(), node_->get_statistics());

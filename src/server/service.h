@@ -10,6 +10,8 @@
 #include "server/certificate_expiry.h"
 #include "server/configuration.h"
 #include "server/directory_monitor.h"
+#include "server/history/backup_time.h"
+#include "server/history/dropped_snapshots.h"
 #include "server/local_logins.h"
 
 namespace tenantdb::server {
@@ -53,10 +55,11 @@ class Service {
   CertificateExpiries certificate_expiries_;
   std::unique_ptr<ClusterAccess> access_;
   std::unique_ptr<DirectoryMonitor> directory_monitor_;
-  std::unique_ptr<txn::Store> store_;  // Null in a gateway.
-  std::unique_ptr<net::RpcNode> rpc_;
-  std::unique_ptr<cluster::Node> node_;              // Null in a gateway.
-  std::unique_ptr<cluster::Router> gateway_router_;  // Null in a server.
+  std::unique_ptr<txn::Store> store_;                  // Null in a gateway.
+  std::optional<DroppedSnapshots> dropped_snapshots_;  // Empty in a gateway.
+  std::optional<BackupTime> backup_time_;              // Empty in a gateway.
+  std::unique_ptr<cluster::Node> node_;                // Null in a gateway.
+  std::unique_ptr<cluster::Router> gateway_router_;    // Null in a server.
   std::unique_ptr<mysql::Server> mysql_server_;
   std::optional<ServerParts> parts_;  // Empty in a gateway.
   std::vector<std::unique_ptr<net::HttpServer>> http_servers_;

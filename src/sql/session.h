@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -50,6 +51,9 @@ enum class Outcome : std::uint8_t {
   kClosed,   // The session cannot continue. Send the error, if there is one, and disconnect.
   // The statement has had no effect. Run it again with the client's file that `message` names.
   kNeedsFile,
+  // A CALL has run in part, and has ended the result sets that it has sent. Make the same call
+  // again.
+  kSuspended,
 };
 
 // Valid until the session's next call.
@@ -85,6 +89,26 @@ struct PreparedStatement {
   std::uint32_t parameter_count = 0;
 };
 
+// A session's state at a commit within a CALL.
+struct CallCheckpoint {
+  std::optional<std::string> settings;  // It is absent if the request has not changed them.
+  std::string progress;
+  std::string outcome;  // For Session::set_recovered_outcome().
+};
+
+// Returns nullopt unless a CALL has stored `outcome`. `progress` is that from before the request.
+std::optional<CallCheckpoint> expand_call_checkpoint(std::string_view outcome,
+                                                     std::string_view progress);
+
+struct ProgramDefinition;
+
+struct EventTask {
+  std::shared_ptr<const ProgramDefinition> event;
+  std::string database;
+  // It writes a commit's outcome into the committing transaction, and may throw SqlError.
+  std::function<void(txn::Transaction&, std::string_view outcome)> store_outcome;
+};
+
 // The SQL state of one client connection on the server that owns its account. One task at a time
 // may use it, except for cancel(). No call throws. The destructor rolls back and releases locks.
 class Session {
@@ -112,6 +136,9 @@ class Session {
   // Requires: parameters.size() == statement.parameter_count. Text is in character_set_client.
   virtual const Reply& execute_prepared(const PreparedStatement& statement,
                                         std::span<const Value> parameters, ResultSink& sink) = 0;
+
+  // Runs an event as a CALL of its body, and discards the result sets.
+  virtual const Reply& execute_event(const EventTask& task) = 0;
 
   virtual const Reply& use_database(std::string_view name) = 0;
   // COM_RESET_CONNECTION: everything but the database returns to its initial state.
@@ -147,6 +174,11 @@ class Session {
   // only does what was left, and gives the reply that was lost.
   virtual void set_recovered_outcome(std::string outcome) = 0;
   virtual bool has_recovered_outcome() const = 0;
+  // Whether a CALL has started and not ended. After kUnknown, only the state from before the
+  // request is valid for it, because its checkpoints refer to that.
+  virtual bool has_call() const = 0;
+  // Ends a CALL that cannot continue. Returns whether it may have committed anything.
+  virtual bool abandon_call() = 0;
   // Of the open transaction, once a statement has used it; otherwise 0.
   virtual TransactionId get_transaction_id() const = 0;
   // Appends the time, random seeds, snapshot and auto-increment values of the running or last
@@ -159,10 +191,24 @@ class Session {
   virtual bool repeat_with_inputs(std::string_view inputs, bool is_replay) = 0;
   // Ends the effect of repeat_with_inputs(), also if no statement has followed it.
   virtual void discard_inputs() = 0;
-  // Whether the open transaction was lost, and repeating its statements would restore the session.
-  virtual bool needs_replay() const = 0;
-  // Call it on the state from before the transaction's first statement.
-  virtual void begin_replay() = 0;
+  // Drops any named locks, table locks and temporary tables. The next statement reports that.
+  virtual void discard_session_state() = 0;
+  // Whether it holds named locks or table locks.
+  virtual bool has_session_locks() const = 0;
+  // What the last import_state() did not find, as far as the gateway's record may restore it.
+  struct Losses {
+    bool is_empty() const { return !needs_replay && session_transaction_id == TransactionId{}; }
+
+    bool needs_replay = false;  // Of the open transaction's statements.
+    // The transaction that held the named locks, table locks and temporary tables; otherwise 0.
+    TransactionId session_transaction_id{};
+  };
+  virtual Losses get_losses() const = 0;
+  // As import_state(), but rebuilds the locks and temporary tables, or fails with kAborted. For a
+  // replay, pass the state from before the transaction's first statement. The caller must check
+  // that nobody has used the locks meanwhile. `has_committed` says so of the open transaction.
+  virtual Result<void> restore_state(std::string_view settings, std::string_view progress,
+                                     bool has_committed) = 0;
   // See txn::StatementInputs; for the last statement.
   virtual bool needs_unbroken_locks() const = 0;
   // See txn::SessionHistory for `has_lost_locks`.

@@ -174,6 +174,8 @@ class Account {
   virtual CopyKey get_key() const = 0;
   virtual Progress get_progress() const = 0;
   virtual AccountStatistics get_statistics() const = 0;
+  // Whether any database has a key in kScheduleSpace. Does not open the account.
+  virtual bool has_schedule() const = 0;
   // No call is running or follows once remove_observer() has returned.
   virtual void add_observer(ProgressObserver& observer) = 0;
   virtual void remove_observer(ProgressObserver& observer) = 0;
@@ -232,6 +234,9 @@ class Account {
   // Passes on the owner's Progress::committed; it is capped at this copy's sequenced commit. Replay
   // follows in the background. Never suspends.
   virtual void commit_through(Sequence sequence) = 0;
+  // Commits the whole log of a dropped account. Another copy's may differ, so the commits that
+  // clients still wait for report kOutcomeUnknown. Never suspends.
+  virtual void commit_after_drop() = 0;
   // Prepares for a switch to this copy: opens it, warms its caches, and imports the result of
   // TransactionManager::export_ahead(). become_owner() completes that, if it follows within 10 s.
   // Requires: all that the owner had published at the export is applied.

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -26,6 +27,8 @@ struct KeyChange {
 };
 
 using ChangeVisitor = absl::FunctionRef<Result<void>(const KeyChange&)>;
+// Visits changes in key order, so grouped by database. It may be called repeatedly.
+using ChangeSource = absl::FunctionRef<Result<void>(ChangeVisitor)>;
 using ReceiptVisitor = absl::FunctionRef<Result<void>(Sequence, std::string_view receipt)>;
 
 struct CounterValue {
@@ -40,20 +43,27 @@ struct Annotation {
 
 class Gate;
 
-// A transaction's changes after CommitPipeline::stage_changes().
+// The changes that a transaction has sent to all copies ahead of its commit, where they have no
+// effect yet. Used by one task at a time.
 class StagedChanges {
  public:
   // Abandons them unless their commit has been sequenced. That passes the gate, and may suspend.
   virtual ~StagedChanges() = default;
+
+  // Stages changes of at most `byte_count` bytes, whose before images continue the earlier batches.
+  // After an error, this object can only be destroyed. Suspends for long.
+  virtual Result<void> add_batch(ChangeSource visit_changes, std::uint64_t byte_count) = 0;
+  // For CommitPipeline::begin_staging() on the next owner. Never suspends.
+  virtual std::string export_state() const = 0;
 };
 
 // What a transaction commits. It has a change, a drop or an annotation, or it raises a counter. No
 // change, counter or dropped space lies in a dropped space or database. All spans are sorted.
 struct CommitRequest {
   TransactionId id{};
-  // Visits the changes in key order, so grouped by database; may be called repeatedly. Unless
-  // `is_spilled`, it never suspends, and the views stay valid during sequence_commit().
-  absl::FunctionRef<Result<void>(ChangeVisitor)> visit_changes;
+  // The changes that have not been staged. Unless `is_spilled`, it never suspends, and the views
+  // stay valid during sequence_commit().
+  ChangeSource visit_changes;
   // The changes do not fit in memory. The transaction keeps its locks until it is applied.
   bool is_spilled = false;
   std::uint64_t byte_count = 0;  // An upper bound of the changes' keys and images.
@@ -66,7 +76,7 @@ struct CommitRequest {
   // published. It never suspends.
   absl::FunctionRef<void(Sequence)> on_sequenced;
   std::uint64_t max_data_bytes = UINT64_MAX;  // See CommitLimits.
-  StagedChanges* staged = nullptr;            // The result of stage_changes() for this request.
+  StagedChanges* staged = nullptr;            // The result of finish_staging() for this request.
 };
 
 // What transactions need from the layer that orders, logs and applies an account's commits.
@@ -82,11 +92,15 @@ class CommitPipeline {
   // for it.
   virtual Result<void> admit_commit(std::uint64_t byte_count,
                                     std::uint64_t max_commits_per_second) = 0;
-  // Makes a large transaction's changes durable on all copies, without any effect, while other
-  // commits go on. Returns null for a transaction that needs no staging. A fence of `gate` waits
-  // only for one fragment. The request's receipt may be set afterwards.
-  virtual Result<std::unique_ptr<StagedChanges>> stage_changes(const CommitRequest& request,
-                                                               Gate& gate) = 0;
+  // A fence of `gate` waits only for one fragment of the result. A non-empty `exported_state`
+  // continues the previous owner's staging; the result is null if that is impossible.
+  virtual std::unique_ptr<StagedChanges> begin_staging(Gate& gate,
+                                                       std::string_view exported_state) = 0;
+  // Adds the request's changes to `staged`, which may be null, and makes all of them durable on all
+  // copies while other commits go on. Returns null for a transaction that needs no staging. The
+  // request's receipt may be set afterwards.
+  virtual Result<std::unique_ptr<StagedChanges>> finish_staging(
+      const CommitRequest& request, Gate& gate, std::unique_ptr<StagedChanges> staged) = 0;
   // Prepares and sequences the commit, after which locking reads see it. After an error it has not
   // been sequenced. A fence waits for this call.
   virtual Result<Sequence> sequence_commit(const CommitRequest& request) = 0;

@@ -13,6 +13,9 @@ namespace tenantdb::txn {
 
 // Holds a database's table definitions; in the system database, the list of databases.
 inline constexpr SpaceId kCatalogSpace{0};
+// In any other database: work that is due at a certain time. A copy tells whether it has some
+// without being opened; see Account::has_schedule().
+inline constexpr SpaceId kScheduleSpace{2};
 // In the system database: how far each counter's values may have been issued; see Counters.
 inline constexpr SpaceId kReservationSpace{15};
 // Lower identifiers have fixed meanings and need not be created.

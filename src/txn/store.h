@@ -10,6 +10,7 @@
 
 #include "base/file_system.h"
 #include "base/ids.h"
+#include "base/latency_histogram.h"
 #include "base/result.h"
 #include "base/runtime.h"
 #include "engine/environment.h"
@@ -38,8 +39,8 @@ struct StoreOptions {
   std::uint64_t min_staged_bytes = std::uint64_t{4} << 20;
   // The largest payload of a fragment; at most changelog::kPartBytes.
   std::size_t fragment_bytes = changelog::kPartBytes;
-  // Bytes per second of one account's large commits, while other accounts commit small ones. It
-  // rises as far as their latency allows. 0 removes the limit.
+  // The initial bytes per second of one account's large commits, while other accounts commit small
+  // ones. It then follows their latency. 0 removes the limit.
   std::uint64_t large_commit_rate = std::uint64_t{32} << 20;
   Duration idle_timeout = std::chrono::seconds(30);
   // A statement fails with kNotOwner after waiting this long for its OwnershipConfirmer.
@@ -94,6 +95,7 @@ struct StoreStatistics {
   std::uint64_t wal_sync_count = 0;
   std::uint64_t wal_written_bytes = 0;
   Duration wal_sync_time{};  // The total time of writes and syncs.
+  LatencyHistogram wal_sync_durations;
   Duration wal_write_delay{};
   std::uint64_t io_window_bytes = 0;
   Duration io_wait_time{};
@@ -145,6 +147,8 @@ class Store {
   virtual std::shared_ptr<Account> find_copy(CopyKey key) const = 0;
   // Ascending by key.
   virtual std::vector<std::shared_ptr<Account>> list_copies() const = 0;
+  // Rises after Account::has_schedule() of a copy has become true. Lock-free.
+  virtual std::uint64_t get_schedule_version() const = 0;
   // `handler` runs on a task of its own whenever a copy is quarantined, or is found to have
   // tolerated damage. Replacing it waits for running calls.
   virtual void set_damage_handler(std::function<void(CopyKey)> handler) = 0;

@@ -103,6 +103,8 @@ struct LockWaitState {
   std::atomic<bool> is_waiting = false;
   // Of a wait that moves have interrupted. It counts toward the timeout of the next wait.
   Duration interrupted_duration{};
+  // The time that the statement has spent on former owners. It counts in the queues for keys.
+  Duration statement_age{};
 };
 
 struct StatementOptions {
@@ -177,6 +179,8 @@ class Transaction {
   virtual bool has_writes() const = 0;
   // Whether it has a snapshot that later statements will read too.
   virtual bool has_lasting_snapshot() const = 0;
+  // Rises with each effect that repeating its statement would not reproduce. A move carries it.
+  virtual std::uint64_t get_change_count() const = 0;
 
   // Statements.
 
@@ -283,6 +287,17 @@ class Transaction {
   // Returns the number of acquisitions released.
   virtual Result<std::uint64_t> release_named_locks() = 0;
   virtual std::optional<std::uint64_t> get_named_lock_holder(std::string_view name) = 0;
+  // Call it after taking or inspecting a named lock or a table lock. By the end of the statement,
+  // the change log then shows which transactions had lost their locks; see SessionHistory.
+  virtual Result<void> log_lock_losses() = 0;
+
+  // Images, from which another owner rebuilds a transaction that never commits.
+
+  // Serializes the named locks and the temporary spaces. Fails with kResourceExhausted if the write
+  // set exceeds `max_bytes`. Requires: outside a statement.
+  virtual Result<std::string> export_image(std::uint64_t max_bytes) = 0;
+  // Fails with kLockTimeout if one of its locks is taken. Requires: the transaction is new.
+  virtual Result<void> import_image(std::string_view image, std::uint64_t holder_tag) = 0;
 };
 
 }  // namespace tenantdb::txn

@@ -65,7 +65,8 @@ struct AdvanceExport {
 // See TransactionManager::find_session_history().
 struct SessionHistory {
   std::optional<std::string> last_outcome;  // Of the session's last commit, if it made one.
-  // Whether another transaction may have committed after this one had lost its locks.
+  // Whether another transaction may have committed, or used a named lock or a table lock, after
+  // this one had lost its locks.
   bool has_lost_locks = false;
 };
 

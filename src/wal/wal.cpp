@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/coding.h"
+#include "base/event_loop.h"
 #include "base/log.h"
 #include "base/wake_batch.h"
 
@@ -11,12 +12,25 @@ namespace tenantdb::wal {
 namespace {
 
 constexpr std::size_t kMaxGroupBytes = std::size_t{4} << 20;
+// A batch of this size is written without a delay.
+constexpr std::size_t kMaxDelayedBytes = std::size_t{96} << 10;
 constexpr Duration kSpaceRetryInterval = 100ms;
 constexpr Duration kBufferIdleTimeout = 5s;
 // A writer behind a hung disk must get to learn that its account has failed over.
 constexpr Duration kMaxShareWait = 5s;
 
 }  // namespace
+
+void Wal::Batch::clear() {
+  entries.clear();
+  if (entries.capacity() > kMaxGroupBytes) {
+    entries.shrink_to_fit();
+  }
+  notifications.clear();
+  entry_count = 0;
+  total_backlog_time = {};
+  is_urgent = false;
+}
 
 Result<std::unique_ptr<Wal>> Wal::open(Runtime& runtime, FileSystem& file_system,
                                        WalOptions options, Lsn start, EntryVisitor visitor) {
@@ -56,12 +70,21 @@ void Wal::append(std::string_view prefix, std::string_view body, DurabilityListe
     }
     listener->batch_bytes_.store(batch_bytes, std::memory_order_relaxed);
   }
-  idle_writer_.wake_one();
+  open_batch_.total_backlog_time += EventLoop::get_backlog_time();
+  if (++open_batch_.entry_count == 1) {
+    idle_writer_.wake_one();
+  }
+  if (open_batch_.entries.size() >= kMaxDelayedBytes) {
+    expedite_batch();
+  }
 }
 
 Result<void> Wal::sync() {
   const std::lock_guard guard(lock_);
   const std::uint64_t batch_number = open_batch_number_ - (open_batch_.entries.empty() ? 1 : 0);
+  if (batch_number == open_batch_number_) {
+    expedite_batch();
+  }
   while (durable_batch_number_ < batch_number && !has_writer_ended_) {
     sync_waiters_.wait(lock_, kNoDeadline);
   }
@@ -108,13 +131,28 @@ void Wal::stop() {
   tasks_.join();
 }
 
+void Wal::expedite_batch() {
+  open_batch_.is_urgent = true;
+  idle_writer_.wake_one();
+}
+
 void Wal::run_writer() {
   std::unique_lock lock(lock_);
-  while (!is_stopping_) {
+  for (TimePoint start_time; !is_stopping_;) {
     if (open_batch_.entries.empty()) {
       wait_for_entries();
       continue;
     }
+    const TimePoint now = runtime_.now();
+    // A group costs wake-ups and interrupts, which take CPU time from the event loops. Loops with a
+    // backlog would not reply at once, so their commits wait for a larger group.
+    if (const TimePoint due_time =
+            start_time + open_batch_.total_backlog_time / open_batch_.entry_count;
+        now < due_time && !open_batch_.is_urgent) {
+      idle_writer_.wait(lock_, due_time);
+      continue;
+    }
+    start_time = now;
     std::swap(batch_, open_batch_);
     const std::uint64_t batch_number = open_batch_number_++;
     share_waiters_.wake_all();
@@ -152,11 +190,7 @@ void Wal::notify_durable(std::uint64_t batch_number) {
   for (const Notification& notification : batch_.notifications) {
     notification.listener->on_durable(notification.token);
   }
-  batch_.notifications.clear();
-  batch_.entries.clear();
-  if (batch_.entries.capacity() > kMaxGroupBytes) {
-    batch_.entries.shrink_to_fit();
-  }
+  batch_.clear();
   const std::lock_guard guard(lock_);
   durable_batch_number_ = batch_number;
   sync_waiters_.wake_all();
@@ -202,6 +236,7 @@ Result<void> Wal::write_group(std::string_view payload, bool is_continuation) {
   ++statistics_.sync_count;
   statistics_.written_bytes += group.size();
   statistics_.sync_time += elapsed;
+  statistics_.sync_durations.add_sample(elapsed);
   return {};
 }
 

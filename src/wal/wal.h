@@ -11,6 +11,7 @@
 
 #include "base/file_system.h"
 #include "base/ids.h"
+#include "base/latency_histogram.h"
 #include "base/result.h"
 #include "base/runtime.h"
 #include "base/sync.h"
@@ -45,6 +46,7 @@ struct WalStatistics {
   std::uint64_t sync_count = 0;
   std::uint64_t written_bytes = 0;
   Duration sync_time{};
+  LatencyHistogram sync_durations;
 };
 
 // A server's shared log of opaque entries, with group commit. Entries become durable in the order
@@ -86,8 +88,16 @@ class Wal {
   struct Batch {
     std::string entries;
     std::vector<Notification> notifications;
+    std::int64_t entry_count = 0;
+    Duration total_backlog_time{};  // Of the event loop of each entry.
+    bool is_urgent = false;
+
+    // Keeps the buffers, unless they are large.
+    void clear();
   };
 
+  // Has the open batch written as soon as the writer is free.
+  void expedite_batch() TDB_REQUIRES(lock_);
   void run_writer();
   void wait_for_entries() TDB_REQUIRES(lock_);
   // Also empties `batch_` for reuse.

@@ -21,9 +21,11 @@ def is_error_allowed(operation: Operation, fault: Fault) -> bool:
     if operation.server in fault.killed_servers and operation.error_number in CONNECTION_ERRORS:
         return True
     # Only an increment's replay can differ, and no statement is sent to a third owner.
-    may_roll_back = operation.role == "increment" or len(fault.killed_servers) > 1
-    may_roll_back |= any(
+    has_lost_two_owners = len(fault.killed_servers) > 1 or any(
         operation.start <= kill_time <= operation.end for kill_time in fault.repeated_kill_times)
+    if operation.error_number in CONNECTION_ERRORS:
+        return operation.is_call and has_lost_two_owners
+    may_roll_back = operation.role == "increment" or has_lost_two_owners
     return operation.error_number == ROLLED_BACK and may_roll_back
 
 

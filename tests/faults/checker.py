@@ -3,6 +3,7 @@
 import bisect
 import itertools
 from collections import Counter, defaultdict
+from dataclasses import replace
 from typing import Any, Iterator
 
 from faults.history import COUNTER_COUNT, AccountState, Operation, Outcome
@@ -18,7 +19,7 @@ def find_violations(history: list[Operation], state: AccountState) -> list[str]:
         if not operation.token and operation.outcome is Outcome.OK
     ]
     commits = index_commits(state)
-    committed = [writes[token] for token in commits if token in writes]
+    committed = [add_logged_counter(writes[token], commits) for token in commits if token in writes]
     return [
         *check_durability(writes, commits),
         *check_log_replay(state),
@@ -38,6 +39,15 @@ def index_commits(state: AccountState) -> dict[str, list[tuple[str, Any]]]:
                 if change["table"] == "events":
                     commits[change["after"]["token"]].append((database, line))
     return dict(commits)
+
+
+def add_logged_counter(operation: Operation, commits) -> Operation:
+    """A client that has lost the reply of a stored program does not know the counter's value."""
+    if operation.counters or operation.outcome is not Outcome.UNKNOWN:
+        return operation
+    rows = [change["after"] for change in commits[operation.token][0][1]["changes"]]
+    return replace(operation, counters={
+        int(row["counter"]): int(row["value"]) for row in rows if row.get("counter") is not None})
 
 
 def get_sequence(commits, operation: Operation) -> int:

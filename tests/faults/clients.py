@@ -13,6 +13,26 @@ from harness.load import PASSWORD
 from harness.sql import query_rows, query_value
 
 RETRY_DELAY_SECONDS = 0.02
+PROGRAM_SCHEMA = [
+    # It completes an event that has a counter but no value.
+    """CREATE TRIGGER shop.complete_event BEFORE INSERT ON shop.events FOR EACH ROW
+    IF NEW.counter IS NOT NULL AND NEW.value IS NULL THEN
+        SET NEW.value = (SELECT value FROM counters WHERE id = NEW.counter);
+        INSERT INTO ledger.events VALUES (NEW.token, NEW.counter, NEW.value);
+    END IF""",
+    """CREATE FUNCTION shop.increment(token VARCHAR(40), counter INT) RETURNS INT BEGIN
+        UPDATE counters SET value = value + 1 WHERE id = counter;
+        INSERT INTO events VALUES (token, counter, NULL);
+        RETURN (SELECT value FROM counters WHERE id = counter);
+    END""",
+    """CREATE PROCEDURE shop.commit_increment(token VARCHAR(40), counter INT) BEGIN
+        DECLARE new_value INT;
+        START TRANSACTION;
+        SET new_value = increment(token, counter);
+        COMMIT;
+        SELECT new_value;
+    END""",
+]
 
 
 def connect_to_server(address: str, account: str, timeout: float = 15):
@@ -35,6 +55,8 @@ def create_schema(connection, archive_bytes: int) -> None:
     query_rows(connection, "CREATE TABLE shop.counters (id INT PRIMARY KEY, value INT NOT NULL)")
     for counter in range(COUNTER_COUNT):
         query_rows(connection, "INSERT INTO shop.counters VALUES (%s, 0)", counter)
+    for statement in PROGRAM_SCHEMA:
+        query_rows(connection, statement)
     query_rows(connection, "CREATE DATABASE archive")
     query_rows(connection, "CREATE TABLE archive.files (id INT PRIMARY KEY, payload MEDIUMBLOB)")
     for index in range(archive_bytes // 100_000):
@@ -102,6 +124,17 @@ class Client:
         self._execute("COMMIT")
         return Outcome.OK
 
+    def increment_in_program(self, operation: Operation) -> Outcome:
+        operation.token = next(self._tokens)
+        operation.databases = DATABASES
+        operation.is_call = self._random.random() < 0.5
+        operation.is_committing = True
+        counter = self._random.randrange(COUNTER_COUNT)
+        prefix = "CALL shop.commit_increment" if operation.is_call else "SELECT shop.increment"
+        [(value,)] = self._execute(f"{prefix}(%s, %s)", (operation.token, counter))
+        operation.counters = {counter: value}
+        return Outcome.OK
+
     def read_counters(self, operation: Operation) -> Outcome:
         operation.counters = dict(self._execute("SELECT id, value FROM shop.counters"))
         return Outcome.OK
@@ -145,7 +178,7 @@ class Client:
 ROLES = {
     "insert": [Client.insert_token],
     "read": [Client.read_counters, Client.read_counters, Client.read_snapshot],
-    "increment": [Client.increment_counter],
+    "increment": [Client.increment_counter, Client.increment_in_program],
 }
 
 

@@ -32,6 +32,7 @@ class Operation:
     error: str = ""
     server: str = ""  # The server that the client is connected to.
     role: str = ""  # One client of each role is connected to each server.
+    is_call: bool = False
     is_committing: bool = False  # Whether a COMMIT or an autocommit write was sent.
     token: Optional[str] = None
     databases: tuple[str, ...] = ()

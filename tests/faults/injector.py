@@ -18,13 +18,13 @@ from harness.commands import make_command
 
 # With two copies, writes must resume within 2 s of the start of any of these.
 SINGLE_FAULTS = [
-    "kill_server", "restart_server", "pause_server", "isolate_server", "mute_server",
-    "deafen_server", "cut_link", "kill_etcd", "pause_etcd", "isolate_etcd", "erase_disk",
+    "kill_server", "restart_server", "pause_server", "isolate_server", "drop_outbound",
+    "drop_inbound", "cut_link", "kill_etcd", "pause_etcd", "isolate_etcd", "erase_disk",
     "restore_disk",
 ]
 MULTIPLE_FAULTS = ["kill_two_servers", "kill_everything", "kill_during_recovery", "stop_etcd"]
 ALL_FAULTS = SINGLE_FAULTS + MULTIPLE_FAULTS
-NETWORK_FAULTS = ["isolate_server", "mute_server", "deafen_server", "cut_link", "isolate_etcd"]
+NETWORK_FAULTS = ["isolate_server", "drop_outbound", "drop_inbound", "cut_link", "isolate_etcd"]
 DISK_FAULTS = ["erase_disk", "restore_disk"]
 
 
@@ -150,10 +150,10 @@ class FaultInjector:
     def isolate_server(self):
         return self._partition_member(self._choose_server(), drop_sent=True, drop_received=True)
 
-    def mute_server(self):
+    def drop_outbound(self):
         return self._partition_member(self._choose_server(), drop_sent=True, drop_received=False)
 
-    def deafen_server(self):
+    def drop_inbound(self):
         return self._partition_member(self._choose_server(), drop_sent=False, drop_received=True)
 
     def isolate_etcd(self):

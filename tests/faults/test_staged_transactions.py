@@ -1,6 +1,7 @@
 """Servers fail while a large transaction is being staged."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pymysql
 import pytest
@@ -10,6 +11,7 @@ from harness import query_rows, wait_until
 DATABASES = ("shop", "ledger")
 ROW_COUNT = 1500
 VALUE_BYTES = 10_000
+IMAGE_BYTES = 2 * len(DATABASES) * ROW_COUNT * VALUE_BYTES
 
 
 def create_tables(account):
@@ -26,9 +28,17 @@ def list_fragment_files(server):
     return {path.name for path in server.data_directory.glob("accounts/*/log/*.fragments")}
 
 
-def try_commit(connection):
+def count_staged_bytes(server, committed_files):
+    paths = server.data_directory.glob("accounts/*/log/*.fragments")
+    return sum(path.stat().st_size for path in paths if path.name not in committed_files)
+
+
+def try_transaction(connection):
     """Returns the set of versions that the client may find afterwards."""
     try:
+        query_rows(connection, "BEGIN")
+        for database in DATABASES:
+            query_rows(connection, f"UPDATE {database}.pages SET version = 1")
         query_rows(connection, "COMMIT")
     except pymysql.OperationalError as error:
         return {0} if error.args[0] < 2000 else {0, 1}
@@ -58,7 +68,9 @@ def check_outcome(account, possible_versions):
     (2, False, ["s0"]), (2, False, ["s1"]), (2, False, ["s0", "s1"]), (1, False, ["s0"]),
     (1, True, ["s0"]), (1, True, ["s1"]),
 ], ids=["owner", "standby", "both", "only_copy", "move_source", "move_destination"])
-def test_staged_transaction_is_atomic_when_servers_fail(make_cluster, copies, moves, killed_names):
+@pytest.mark.parametrize("min_bytes", [1, IMAGE_BYTES - 10**6], ids=["first_batch", "last_batch"])
+def test_staged_transaction_is_atomic_when_servers_fail(
+        make_cluster, copies, moves, killed_names, min_bytes):
     cluster = make_cluster(server_count=2, copies=copies,
                            settings={"storage.account_flush_size": "4MiB"})
     owner, replica = cluster.servers
@@ -67,15 +79,14 @@ def test_staged_transaction_is_atomic_when_servers_fail(make_cluster, copies, mo
     committed_files = list_fragment_files(owner)
 
     with account.connect() as connection, ThreadPoolExecutor(1) as executor:
-        query_rows(connection, "BEGIN")
-        for database in DATABASES:
-            query_rows(connection, f"UPDATE {database}.pages SET version = 1")
-        commit = executor.submit(try_commit, connection)
+        commit = executor.submit(try_transaction, connection)
         if moves:
             cluster.spawn("move", account.name, "--to", replica.name)
         observed = replica if copies == 2 else owner
-        while not list_fragment_files(observed) - committed_files and not commit.done():
-            pass
+        # A cutover can abandon the file.
+        with suppress(FileNotFoundError):
+            while count_staged_bytes(observed, committed_files) < min_bytes and not commit.done():
+                pass
         for name in killed_names:
             cluster.get_server(name).kill()
         cluster.start()

@@ -32,7 +32,8 @@ void decode_peer_message(std::string_view message) {
   sql::PreparedStatement statement;
   sql::Arena arena;
   std::vector<sql::Value> values;
-  static_cast<void>(decode_header(message));
+  TransportHeader transport;
+  static_cast<void>(decode_header(message, transport));
   static_cast<void>(decode_reply(message));
   if (const auto forwarded = decode_request(message, statement)) {
     static_cast<void>(decode_parameter_block(forwarded->request.data, arena, values));

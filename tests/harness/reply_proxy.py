@@ -18,6 +18,7 @@ class ReplyProxy:
         self._target = ("127.0.0.1", server.get_port(f"{endpoint}.listen"))
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._sockets: list[socket.socket] = []
+        self._stalled_sockets: set[socket.socket] = set()
         self._drops_replies = False
         server.configure({f"{endpoint}.advertise": f"127.0.0.1:{self._listener.getsockname()[1]}"})
         threading.Thread(target=self._accept_connections, daemon=True).start()
@@ -25,6 +26,10 @@ class ReplyProxy:
     def drop_replies(self) -> None:
         """Requests still reach the server."""
         self._drops_replies = True
+
+    def stall_connections(self) -> None:
+        """The open connections deliver no more bytes in either direction. New ones work."""
+        self._stalled_sockets.update(self._sockets)
 
     def reset_connections(self) -> None:
         """Ends the open connections, and relays new ones in full."""
@@ -64,7 +69,7 @@ class ReplyProxy:
     def _copy_bytes(self, source: socket.socket, target: socket.socket, is_reply: bool) -> None:
         with suppress(OSError):
             while data := source.recv(1 << 16):
-                if not (is_reply and self._drops_replies):
+                if not (is_reply and self._drops_replies) and source not in self._stalled_sockets:
                     target.sendall(data)
         shut_down_sockets(source, target)
 

@@ -13,11 +13,12 @@ else:
 def open_connection(
     port: int, user: str, password: str, database: Optional[str] = None, **options: Any
 ) -> Connection:
-    """Connects over loopback, with autocommit unless `options` turns it off."""
-    defaults: dict[str, Any] = {"autocommit": True, "charset": "utf8mb4", "read_timeout": 120}
+    """Connects over loopback and with autocommit, unless `options` says otherwise."""
+    defaults: dict[str, Any] = {
+        "host": "127.0.0.1", "autocommit": True, "charset": "utf8mb4", "read_timeout": 120,
+    }
     return pymysql.connect(
-        host="127.0.0.1", port=port, user=user, password=password, database=database,
-        **(defaults | options),
+        port=port, user=user, password=password, database=database, **(defaults | options)
     )
 
 

@@ -19,14 +19,22 @@ def list_allowed_errors(record: Record, operation: Operation) -> Iterator[int]:
     # No statement is sent to a third owner.
     loses_two_owners = sum(fault.server_fault_count for fault in faults) > 1
     may_roll_back |= loses_two_owners
-    if loses_two_owners and operation.kind == "streamed_result":
-        yield CONNECTION_LOST  # No error can follow a part of a row.
     for fault in faults:
         if operation.member in fault.killed_members:
             yield CONNECTION_LOST
-            # A server without copies cannot tell an emptied directory from that of a new cluster.
-            if fault.erases_directory and not operation.statement:
-                yield ACCESS_DENIED
+        # The error for the second owner's failure cannot follow a part of a row.
+        if loses_two_owners and operation.ends_inside_row and any(
+            operation.start < time < operation.end for time in fault.server_fault_times
+        ):
+            yield CONNECTION_LOST
+        # A CALL that has committed cannot be given error 1213 for that failure.
+        if loses_two_owners and operation.kind == "procedure_call":
+            yield CONNECTION_LOST
+        # A server without copies cannot tell an emptied directory from that of a new cluster.
+        start_time = fault.empty_server_starts.get(operation.member, math.inf)
+        is_login = not operation.statement
+        if is_login and start_time < operation.end and operation.start < fault.rebuild_time:
+            yield ACCESS_DENIED
         if operation.member in fault.affected_members and may_roll_back:
             yield ROLLED_BACK
 

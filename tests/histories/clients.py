@@ -13,6 +13,8 @@ import pymysql
 
 from harness import Account, query_rows, query_value, wait_until
 from harness.raw_client import LOCAL_FILES, RawClient, get_error_code
+from harness.sql import read_replies
+from histories.program_schema import COMPLETE_TALLY, PROGRAM_SCHEMA
 from histories.record import CONNECTION_LOST, GATEWAY, WRITE_KINDS, Operation
 
 # Each spilled transaction adds 10 MiB to the change log, which every later move copies.
@@ -20,6 +22,7 @@ PAUSE_SECONDS = {
     "spilled": float(os.environ.get("TENANTDB_HISTORY_SPILL_INTERVAL", 3)), "long_read": 0.01,
 }
 LONG_READ_SECONDS = 1.5  # Above the resume timeout of a carried transaction.
+EVENT_TIMEOUT_SECONDS = 50
 # No cursor, one iteration, no NULL, and new types: VAR_STRING and LONGLONG.
 EXECUTE_HEADER = struct.pack("<BIBBHH", 0, 1, 0, 1, 253, 8)
 
@@ -33,6 +36,7 @@ class Client:
         self._connection: Any = None
         self._variable = 0
         self._statement = ""
+        self._event_tokens: list[str] = []
         self.history: list[Operation] = []
 
     def run_until(self, stop_event: threading.Event) -> None:
@@ -222,6 +226,51 @@ class Client:
         )
         self._execute("DROP TEMPORARY TABLE scratch")
 
+    def run_procedure_call(self, operation: Operation) -> None:
+        """The row's value is the sum of the call's earlier commits."""
+        operation.value, operation.is_committing = COMPLETE_TALLY, True
+        self._statement = f"CALL record_call('{operation.token}')"
+        replies = read_replies(self._connection, self._statement)
+        operation.replies["results"] = ([((3,),), ((7,),), None], [reply[-1] for reply in replies])
+        operation.is_acknowledged = True
+
+    def run_call_in_transaction(self, operation: Operation) -> None:
+        """A replay must give each of the call's statements its own time and random numbers."""
+        self._execute("BEGIN")
+        self._statement = f"CALL record_random_value('{operation.token}')"
+        result, _ = read_replies(self._connection, self._statement)
+        ((operation.insert_id, operation.value),) = result[-1]
+        self._pause(0.1)
+        self._commit(operation)
+
+    def run_function_call(self, operation: Operation) -> None:
+        operation.value, operation.is_committing = 0, True
+        call = f"record_function_call('{operation.token}')"
+        self._execute(self._random.choice(["SELECT @id := ", "DO @id := ", "SET @id = "]) + call)
+        operation.is_acknowledged = True
+        operation.insert_id = self._query("SELECT @id")
+
+    def run_trigger_row(self, operation: Operation) -> None:
+        operation.value, operation.is_committing = 2, True
+        self._execute(f"INSERT INTO archive.inbox VALUES ('{operation.token}', 1)")
+        operation.is_acknowledged = True
+
+    def run_event(self, operation: Operation) -> None:
+        """Every event whose creation was acknowledged must make each of its commits once."""
+        self._execute(f"CREATE EVENT archive.`{operation.token}` ON SCHEDULE AT NOW()"
+                      f" DO CALL count_steps('{operation.token}')")
+        self._event_tokens.append(operation.token)
+        deadline = time.monotonic() + EVENT_TIMEOUT_SECONDS
+        while (tallies := self._read_wrong_event_tallies()) and time.monotonic() < deadline:
+            time.sleep(0.05)
+        operation.replies["tallies"] = ({}, tallies)
+
+    def _read_wrong_event_tallies(self) -> dict[str, int]:
+        tallies = dict.fromkeys(self._event_tokens, 0) | dict(query_rows(
+            self._connection, "SELECT token, total FROM archive.tallies WHERE token LIKE %s",
+            f"{self.member}-event-%"))
+        return {token: total for token, total in tallies.items() if total != COMPLETE_TALLY}
+
     def run_ddl(self, operation: Operation) -> None:
         index_name = operation.token.replace("-", "_")
         self._execute_ddl(operation, f"CREATE INDEX {index_name} ON unique_key (token, value)")
@@ -350,7 +399,7 @@ def create_clients(account: Account) -> list[Client]:
     paired_kinds = [
         *(kind for kind in WRITE_KINDS
           if kind not in ("plain", "spilled", "bulk", "new_connection")),
-        "snapshot", "temporary_table", "warning", "lock_exchange",
+        "snapshot", "temporary_table", "warning", "lock_exchange", "event",
     ]
     placements = [
         *((member, kind) for kind, server in zip(paired_kinds, itertools.cycle(servers))
@@ -381,6 +430,7 @@ def create_schema(account: Account) -> None:
         "CREATE TABLE archive.pages (id INT PRIMARY KEY, version INT, body MEDIUMBLOB)",
         *(f"INSERT INTO archive.pages VALUES ({index}, 0, REPEAT('x', 1 << 18))"
           for index in range(20)),
+        *PROGRAM_SCHEMA,
     )
 
 

@@ -57,6 +57,8 @@ class CombinedFault:
         self._killed: set[Member] = set()
         self._stopped: set[Member] = set()
         self._paused: set[Member] = set()
+        self._server_fault_times: list[float] = []
+        self._empty_server_starts: dict[str, float] = {}
 
     def inject_fault(self) -> Fault:
         """Returns once the cluster is healthy again. The caller sets the fault's end."""
@@ -81,8 +83,10 @@ class CombinedFault:
                 time.sleep(delay)
             time.sleep(1)
             self._recover_members()
-        if erases_directory := any(step[:2] == ("erase", "etcd") for step in self._steps):
+        rebuild_time = 0.0
+        if any(step[:2] == ("erase", "etcd") for step in self._steps):
             cluster.run("directory", "rebuild")
+            rebuild_time = time.monotonic()
         for move in self._moves:
             move.communicate(timeout=120)
         wait_until_healthy(cluster.directory)
@@ -99,7 +103,8 @@ class CombinedFault:
             description, start, 0, names, [member.name for member in self._killed], names,
             server_fault_count=sum(
                 role in ROLES and verb != "move" for verb, role, _ in self._steps),
-            erases_directory=erases_directory,
+            server_fault_times=self._server_fault_times,
+            empty_server_starts=self._empty_server_starts, rebuild_time=rebuild_time,
         )
 
     def _make_trigger(self) -> Callable[[], bool]:
@@ -120,6 +125,8 @@ class CombinedFault:
         return self._cluster.spawn("move", self._account.name, "--to", destination.name)
 
     def _run_action(self, verb: str, member: Member) -> None:
+        if verb != "move" and member in self._cluster.servers:
+            self._server_fault_times.append(time.monotonic())
         if verb == "move":
             self._moves.append(self._start_move(member))
         elif member in self._starts:
@@ -139,6 +146,8 @@ class CombinedFault:
 
     def _start_member(self, member: Member) -> None:
         self._stopped.remove(member)
+        if not any(member.directory.glob("data/accounts/*")):
+            self._empty_server_starts[member.name] = time.monotonic()
         self._starts[member] = self._executor.submit(member.start)
 
     def _recover_members(self) -> None:

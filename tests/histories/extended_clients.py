@@ -11,6 +11,7 @@ from harness.sql import open_connection
 from histories.clients import BinaryClient, Client, check_reply, convert_socket_errors
 from histories.record import ACCESS_DENIED, GATEWAY, Operation
 
+PACKET_HEADER_BYTES = 4
 PAGE_COUNT = 20
 OPEN_CURSOR = b"\1\1\0\0\0"  # Read-only, one iteration.
 LAST_ROW_SENT = 0x80
@@ -53,8 +54,14 @@ class ExtendedClient(Client):
 
     def run_streamed_result(self, operation: Operation) -> None:
         """The result exceeds the socket buffers, so most faults interrupt it."""
-        rows = []
-        with self._connection.cursor(pymysql.cursors.SSCursor) as cursor:
+        rows, connection = [], self._connection
+
+        def read_bytes(byte_count: int) -> bytes:
+            operation.ends_inside_row = byte_count > PACKET_HEADER_BYTES
+            return pymysql.Connection._read_bytes(connection, byte_count)
+
+        connection._read_bytes = read_bytes
+        with connection.cursor(pymysql.cursors.SSCursor) as cursor:
             cursor.execute("SELECT p.id * 3 + n.id, version, body"
                            " FROM archive.pages p, archive.numbers n WHERE n.id < 3")
             try:

@@ -11,11 +11,12 @@ WRITE_KINDS = {
     "unique_key": "UNIQUE KEY", "batch": "KEY", "plain": "KEY", "read_committed": "KEY",
     "long_data": "KEY", "spilled": "KEY", "idle_transaction": "KEY", "long_read": "KEY",
     "load_data": "KEY", "increment": "KEY", "random_value": "KEY", "bulk": "KEY",
-    "new_connection": "KEY",
+    "new_connection": "KEY", "procedure_call": "KEY", "call_in_transaction": "KEY",
+    "function_call": "KEY", "trigger_row": "KEY",
 }
 # The errors that a kind causes by itself, without any fault.
 CONFLICT_ERRORS = {"unique_key": DUPLICATE_KEY, "gap_lock": ROLLED_BACK}
-# These hold named locks, table locks or temporary tables, which a failover takes away.
+# These hold named locks, table locks or temporary tables, which a failover may take away.
 SESSION_STATE_KINDS = ["named_lock", "table_lock", "lock_exchange", "temporary_table"]
 # A replay of these fails if another client has had their locks first.
 CONTENDED_KINDS = ["increment", "idle_transaction", "read_committed", "spilled"]
@@ -35,6 +36,7 @@ class Operation:
     is_committing: bool = False
     is_acknowledged: bool = False
     error: int = 0
+    ends_inside_row: bool = False  # The connection was lost after a part of a result row.
     statement: str = ""  # The last one that was sent.
     # Maps each DDL statement that was sent to whether it was acknowledged.
     ddl: dict[str, bool] = field(default_factory=dict)
@@ -54,7 +56,10 @@ class Fault:
     killed_members: list[str]  # Only their clients may be disconnected.
     stalled_members: list[str]  # Their clients may wait until the fault ends.
     server_fault_count: int = 1
-    erases_directory: bool = False
+    server_fault_times: list[float] = field(default_factory=list)  # Only of a combined fault.
+    # Maps each server that started without a copy while etcd was erased to the time of its start.
+    empty_server_starts: dict[str, float] = field(default_factory=dict)
+    rebuild_time: float = 0  # When `directory rebuild` returned.
 
     def overlaps(self, operation: Operation) -> bool:
         return self.start < operation.end and operation.start < self.end

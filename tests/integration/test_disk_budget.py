@@ -6,12 +6,12 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import pymysql
 import pytest
 
 from harness import Account
+from harness.disk import FILE_SYSTEM_BYTES, measure_available_bytes, mount_small_file_system
 from harness.load import (
     PASSWORD, create_accounts, create_dataset, list_account_names, make_group, run_load
 )
@@ -19,7 +19,6 @@ from harness.polling import wait_until
 
 MIB = 1 << 20
 MOVE_COUNT = 50
-FILE_SYSTEM_BYTES = 1024 * MIB
 PINNED_BUDGET_BYTES = 16 * MIB
 SETTINGS = {
     "moves.pinned_budget": PINNED_BUDGET_BYTES, "moves.max_transfers": MOVE_COUNT,
@@ -28,26 +27,10 @@ SETTINGS = {
 }
 
 
-@contextmanager
-def mount_small_file_system(directory, byte_count=FILE_SYSTEM_BYTES, inode_count=1_000_000):
-    directory.mkdir(exist_ok=True)
-    options = f"size={byte_count},nr_inodes={inode_count}"
-    subprocess.run(["mount", "-t", "tmpfs", "-o", options, "small", directory], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)
-
-
 def measure_tree_bytes(directory):
     """Counts each file once. Files may vanish meanwhile, so du's exit code is ignored."""
     output = subprocess.run(["du", "-sB1", directory], capture_output=True).stdout
     return int(output.split()[0])
-
-
-def measure_available_bytes(directory):
-    status = os.statvfs(directory)
-    return status.f_bavail * status.f_frsize
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")

@@ -228,3 +228,18 @@ def test_own_dump_loads_into_another_account(account: Account, script: str) -> N
     assert read_definitions(destination) == read_definitions(source)
     query = "SELECT table_name, check_option, collation_connection FROM information_schema.views"
     assert destination.execute(query) == source.execute(query)
+
+
+@pytest.mark.parametrize("options", [[], ["--hex-blob"]], ids=["default", "hexadecimal"])
+def test_spatial_round_trip(account: Account, mariadb: MariaDb, options: list[str]) -> None:
+    origin, destination = Tenant.create_in_mariadb(mariadb), Tenant.create_in_mariadb(mariadb)
+    origin.execute(
+        "CREATE TABLE sites (location POINT NOT NULL, shape GEOMETRY, SPATIAL KEY (location))",
+        "INSERT INTO sites VALUES (POINT(-0.1, 51.5), NULL), "
+        "(POINT(0, 0), ST_GeomFromText('POLYGON((0 0,1 0,1 1,0 0))', 4326))")
+    tenant = Tenant.create_in_account(account)
+    import_dump(tenant, create_dump(origin, *options))
+    import_dump(destination, create_dump(tenant, *options))
+    assert read_rows(origin) == read_rows(tenant) == read_rows(destination)
+    assert read_definitions(origin) == read_definitions(destination)
+    account.verify()

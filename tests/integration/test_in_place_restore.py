@@ -5,33 +5,19 @@ import threading
 import time
 from datetime import datetime, timezone
 from pathlib import Path
-from typing import Any, Callable
+from typing import Callable
 
 import pymysql
 import pytest
 
 from harness import Account, Cluster, query_rows, query_value, wait_until
 from harness.background import run_in_background
+from harness.shop import SMALL_SEGMENTS, create_shop, discard_history, dump_account, get_sequence
 from harness.sql import get_error_number
 
 MakeCluster = Callable[..., Cluster]
 DEADLOCK = 1213
 MISSING_PARENT_ROW = 1452
-
-
-def create_shop(account: Account) -> Account:
-    account.execute(
-        "CREATE DATABASE shop", "CREATE DATABASE blog", "USE shop",
-        "CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, note TEXT, amount INT,"
-        " UNIQUE KEY by_amount (amount), FULLTEXT (note))",
-        "CREATE TABLE items (order_id INT, FOREIGN KEY (order_id) REFERENCES orders (id)"
-        " ON DELETE CASCADE)",
-        "CREATE VIEW item_count AS SELECT COUNT(*) FROM items",
-        "CREATE TABLE blog.posts (title LONGTEXT)",
-        "INSERT INTO orders (note, amount) VALUES ('first', 10), ('second', 20)",
-        "INSERT INTO items VALUES (1), (2), (2)", "INSERT INTO blog.posts VALUES ('hello')",
-    )
-    return account
 
 
 @pytest.fixture
@@ -42,46 +28,10 @@ def shop(account: Account) -> Account:
 @pytest.fixture
 def old_shop(make_cluster: MakeCluster) -> Account:
     """An account whose first commits are no longer retained."""
-    cluster = make_cluster(server_count=1, settings={
-        "change_log.segment_size": "4KiB", "storage.checkpoint_interval": "100ms",
-    })
+    cluster = make_cluster(server_count=1, settings=SMALL_SEGMENTS)
     shop = create_shop(cluster.create_account())
     discard_history(shop)
     return shop
-
-
-def discard_history(shop: Account) -> None:
-    position = shop.get_status()["databases"][0]["position"]
-
-    def try_discard() -> bool:
-        shop.execute("INSERT INTO blog.posts VALUES (REPEAT('x', 5000))",
-                     "DELETE FROM blog.posts WHERE title LIKE 'x%'")
-        shop.cluster.run("log", "discard", shop.name, "--accept-history-loss")
-        return shop.get_status()["databases"][0]["oldest_position"] > position + 1
-
-    wait_until(try_discard)
-
-
-def dump_account(account: Account) -> dict[Any, Any]:
-    """Returns all definitions, without AUTO_INCREMENT counters, and all rows."""
-    dump = {}
-    with account.connect() as connection:
-        for (database,) in query_rows(connection, "SHOW DATABASES"):
-            if database == "information_schema":
-                continue
-            dump[database] = query_rows(connection, f"SHOW CREATE DATABASE {database}")
-            for (table,) in query_rows(connection, f"SHOW TABLES FROM {database}"):
-                name = f"{database}.{table}"
-                words = query_rows(connection, f"SHOW CREATE TABLE {name}")[0][1].split()
-                dump[name] = (
-                    [word for word in words if not word.startswith("AUTO_INCREMENT=")],
-                    sorted(query_rows(connection, f"SELECT * FROM {name}"), key=repr),
-                )
-    return dump
-
-
-def get_sequence(account: Account) -> int:
-    return account.get_status()["sequence"]
 
 
 def restore_account(account: Account, *arguments: object) -> int:
@@ -105,6 +55,7 @@ def check_history(account: Account) -> None:
 
 
 def test_mistaken_delete_is_undone_under_an_open_connection(shop: Account) -> None:
+    shop.execute("CREATE TRIGGER blog.unchanged BEFORE INSERT ON blog.posts FOR EACH ROW DO 1")
     expected, target_time = dump_account(shop), datetime.now(timezone.utc)
     with shop.connect("shop", "s1") as connection:
         query_rows(connection, "INSERT INTO orders (note, amount) VALUES ('third', 30)")
@@ -257,26 +208,31 @@ def test_restore_is_atomic_among_concurrent_transactions(account: Account) -> No
     check_history(account)
 
 
-@pytest.mark.parametrize("copies", [1, 2])
-def test_crash_leaves_the_old_state_or_the_new(make_cluster: MakeCluster, copies: int) -> None:
+@pytest.mark.parametrize("copies,uses_backup", [(1, False), (2, False), (2, True)])
+def test_crash_leaves_the_old_state_or_the_new(
+    make_cluster: MakeCluster, tmp_path: Path, copies: int, uses_backup: bool
+) -> None:
     cluster = make_cluster(server_count=copies, copies=copies)
     shop = create_shop(cluster.create_account())
+    cluster.run("backup", "--output", tmp_path)
     shop.execute("INSERT INTO blog.posts VALUES " + ", ".join(["(REPEAT('a', 10000))"] * 500))
     sequence, earlier = get_sequence(shop), dump_account(shop)
     shop.execute("UPDATE blog.posts SET title = UPPER(title)", "DELETE FROM shop.orders")
     later = dump_account(shop)
+    cluster.run("backup", "--output", tmp_path)
+    target = ["--to-sequence", sequence, *(["--snapshot", tmp_path] if uses_backup else [])]
     start_time = time.monotonic()
-    undo_sequence = restore_account(shop, "--to-sequence", sequence)
+    undo_sequence = restore_account(shop, *target)
     duration = time.monotonic() - start_time
     for fraction in (0.5, 0.9, 1.3):
         restore_account(shop, "--to-sequence", undo_sequence)
         owner = cluster.get_server(shop.get_owner())
-        command = cluster.spawn("restore", shop.name, "--in-place", "--to-sequence", sequence)
+        command = cluster.spawn("restore", shop.name, "--in-place", *target)
         time.sleep(duration * fraction)
         owner.kill()
         owner.start()
         allowed_states = [earlier] if command.wait() == 0 else [earlier, later]
         wait_until(lambda: not cluster.run_json("status")["degraded_accounts"])
         is_allowed = dump_account(shop) in allowed_states
-        assert is_allowed
+        assert is_allowed and not cluster.run_json("status")["unexplained_copies"]
     shop.verify()

@@ -4,33 +4,35 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from pymysql.constants import COMMAND
+from pymysql.constants import COMMAND, SERVER_STATUS
 
 from harness import Account, Cluster, Connection, query_rows, wait_until
 
-# The query is short enough to stay on its loop, which pipelining then saturates.
-ROW_COUNT = 20
-PIPELINE_DEPTH = 100
-QUERY = "SELECT SUM(a.id + b.id + c.id > 0) FROM numbers a, numbers b, numbers c"
+# Pipelining saturates a loop. A query this short stays on it in any build, whereas a longer one
+# would continue on a worker thread in a slow build.
+QUERY = b"DO @query_count := @query_count + 1"
+PIPELINE_DEPTH = 2000
+REQUEST = (len(QUERY) + 1).to_bytes(4, "little") + bytes([COMMAND.COM_QUERY]) + QUERY
+OK_REPLY = bytes([7, 0, 0, 1, 0, 0, 0, SERVER_STATUS.SERVER_STATUS_AUTOCOMMIT, 0, 0, 0])
 
 
 def run_pipelined_queries(connection: Connection) -> None:
+    """Keeps two batches of queries in flight for a second."""
+    query_rows(connection, "SET @query_count = 0")
     deadline = time.monotonic() + 1
-    while time.monotonic() < deadline:
-        for _ in range(PIPELINE_DEPTH):
-            connection._execute_command(COMMAND.COM_QUERY, QUERY)
-        for _ in range(PIPELINE_DEPTH):
-            connection._next_seq_id = 1
-            connection._read_query_result()
-            assert connection._result.rows == ((ROW_COUNT**3,),)
+    connection._write_bytes(REQUEST * PIPELINE_DEPTH)
+    for batch_count in itertools.count(1):
+        is_last = time.monotonic() >= deadline
+        if not is_last:
+            connection._write_bytes(REQUEST * PIPELINE_DEPTH)
+        assert connection._read_bytes(len(OK_REPLY) * PIPELINE_DEPTH) == OK_REPLY * PIPELINE_DEPTH
+        if is_last:
+            break
+    assert query_rows(connection, "SELECT @query_count") == [(batch_count * PIPELINE_DEPTH,)]
 
 
 def test_migrated_connection_keeps_its_session(cluster: Cluster, account: Account) -> None:
-    account.execute(
-        "CREATE DATABASE shop", "CREATE TABLE shop.numbers (id INT PRIMARY KEY)",
-        "INSERT INTO shop.numbers VALUES " + ",".join(f"({n + 1})" for n in range(ROW_COUNT)),
-    )
-    connections = [account.connect("shop") for _ in range(3)]
+    connections = [account.connect() for _ in range(3)]
     for index, connection in enumerate(connections):
         query_rows(connection, f"SET @own_index = {index}, @lock = GET_LOCK('lock{index}', 0)")
     owner = cluster.get_server(account.get_owner())

@@ -43,17 +43,32 @@ def test_drain_returns_only_when_the_history_has_left_the_server(make_cluster):
     account.verify()
 
 
+def test_drain_prints_why_a_standby_has_no_replacement(make_cluster):
+    cluster = make_cluster(server_count=3, copies=2)
+    standby = cluster.create_account(server="s0").get_status()["standby"]
+    peer = cluster.get_server("s2" if standby == "s1" else "s1")
+    peer.kill()
+    drain = cluster.spawn("drain", standby)
+    warning = drain.stderr.readline()
+    assert f"the drain is waiting: remaining_copy_count=1 account=account0: {peer.name}:" in warning
+    peer.start()
+    assert drain.wait() == 0
+
+
 def test_move_reports_history_that_a_lost_source_still_holds(make_cluster):
     cluster = make_cluster(server_count=2, copies=1, settings={"moves.transfer_rate": "6MiB"})
     account = create_large_account(cluster)
     with ThreadPoolExecutor() as executor:
         move = executor.submit(account.move_to, "s1")
         wait_until(lambda: "move completed" in cluster.servers[0].read_log())
+        assert cluster.run_json("status", "--check")["degraded_accounts"]
         cluster.servers[0].kill()
     assert move.result()["state"] == "completed" and not move.result()["is_history_complete"]
     assert "has not arrived" in move.result()["detail"]
     assert account.execute("SELECT COUNT(*) FROM shop.files") == [(ROW_COUNT,)]
     assert list_problems(cluster) == ["missing_history"]
+    check = cluster.run("status", "--check", check=False)
+    assert check.returncode == 1 and "lack history" in check.stderr
     cluster.servers[0].start()
     wait_until(lambda: not list_problems(cluster))
     account.verify()

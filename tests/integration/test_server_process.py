@@ -54,6 +54,24 @@ def test_metrics_name_no_account_and_cover_the_alerts(cluster: Cluster, account:
     assert set(re.findall(r"\b(?:tenantdb|process)_\w+", alerts)) <= names
 
 
+def test_latency_histograms(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=2)
+    account = cluster.create_account(server="s0")
+    account.execute("CREATE DATABASE d", "SELECT SLEEP(0.3)")
+    account.move_to("s1")
+    metrics = cluster.servers[0].read_metrics()
+    for name, counter in [
+        ("statement", "statements"), ("wal_sync", "wal_syncs"),
+        ("move_write_pause", "moves_completed"),
+    ]:
+        prefix = f"tenantdb_{name}_duration_seconds"
+        counts = [count for key, count in metrics.items() if key.startswith(prefix + "_bucket")]
+        assert len(counts) == 17 and counts == sorted(counts) and metrics[prefix + "_sum"] > 0
+        assert counts[-1] == metrics[prefix + "_count"] == metrics[f"tenantdb_{counter}_total"]
+    fast_count = metrics['tenantdb_statement_duration_seconds_bucket{le="0.25"}']
+    assert 0 < fast_count < metrics["tenantdb_statements_total"]
+
+
 @pytest.mark.parametrize("setting", ["tls.authority", "tls.certificate"])
 def test_certificate_expiry_metric(cluster: Cluster, setting: str) -> None:
     server = cluster.servers[0]

@@ -44,7 +44,7 @@ SCENARIOS = {
     "process": ["terminate_owner", *CUTOVER_FAULTS, "cancel_move", "drain_owner", "damage_log"],
     "storage": ["pause_server", "erase_disk", "restore_disk", "kill_etcd", "pause_etcd",
                 "stop_etcd", "kill_everything"],
-    "network": ["isolate_server", "mute_server", "deafen_server", "isolate_destination",
+    "network": ["isolate_server", "drop_outbound", "drop_inbound", "isolate_destination",
                 "cut_link", "isolate_etcd"],
     "single_copy": [*CUTOVER_FAULTS, "cancel_move", "drain_owner"],
     "handover": HANDOVER_FAULTS,

@@ -12,6 +12,9 @@ from harness.reply_proxy import ReplyProxy
 from harness.sql import get_error_number, read_replies
 
 ROLLED_BACK = 1213
+# These exceed what a gateway keeps of a transaction, and of a session's temporary tables.
+UNREPLAYABLE_STATEMENT = f"DO '{'x' * (5 << 20)}'"
+UNRESTORABLE_TABLE = "CREATE TEMPORARY TABLE large SELECT REPEAT('x', 100000) AS body"
 
 
 def create_shop(cluster):
@@ -68,7 +71,7 @@ COMMITTING_COMMANDS = [
     (["BEGIN", "UPDATE t SET n = n + 1"], "BEGIN"),
     (["SET autocommit = 0", "UPDATE t SET n = n + 1"], "SET autocommit = 1"),
     (["BEGIN", "UPDATE t SET n = n + 1"], "CREATE TABLE u (a INT)"),
-    (["DO GET_LOCK('{}', 0)", "BEGIN", "UPDATE t SET n = n + 1"], "COMMIT"),
+    ([UNRESTORABLE_TABLE, "BEGIN", "UPDATE t SET n = n + 1"], "COMMIT"),
     ([], "CREATE TABLE u SELECT * FROM t"),
     ([], "ALTER TABLE t MODIFY n BIGINT, ADD m INT"),
     ([], "CREATE INDEX by_n ON t (n)"),
@@ -102,12 +105,12 @@ def test_commit_whose_reply_is_lost_takes_effect_once(make_cluster, fault):
                 account, f"CREATE DATABASE {database}", f"USE {database}",
                 "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, n INT)",
                 "INSERT INTO t (n) VALUES (1), (2)",
-                *(statement.format(database) for statement in statements),
+                *statements,
             )
 
-        def run_case(connection, command, has_lost_lock=False):
+        def run_case(connection, command, has_lost_table=False):
             replies = read_replies(connection, command)
-            if has_lost_lock:
+            if has_lost_table:
                 assert get_error_number(connection, "DO 0") == ROLLED_BACK
                 return replies
             return replies + read_replies(
@@ -128,7 +131,7 @@ def test_commit_whose_reply_is_lost_takes_effect_once(make_cluster, fault):
         proxy.drop_replies()
         futures = [
             pool.submit(run_case, connections[index], command.format(f"case{index}"),
-                        "GET_LOCK" in str(statements))
+                        UNRESTORABLE_TABLE in statements)
             for index, (statements, command) in enumerate(COMMITTING_COMMANDS)
         ]
         wait_until(lambda: not read_positions(account) & first_positions, "each has committed")
@@ -258,11 +261,12 @@ def test_second_server_fails_during_the_replay(shop):
     assert query_value(connection, "SELECT SUM(amount) FROM stock") == 1
 
 
-def test_statement_is_not_sent_to_a_third_owner(shop):
+@pytest.mark.parametrize("first_statement", ["DO 0", "DO GET_LOCK('job', 0)"])
+def test_statement_is_not_sent_to_a_third_owner(shop, first_statement):
     def is_running():
         return any("SLEEP(100)" in str(row) for row in shop.execute("SHOW PROCESSLIST"))
 
-    connection = open_session(shop)
+    connection = open_session(shop, first_statement)
     with ThreadPoolExecutor() as pool:
         error_number = pool.submit(
             get_error_number, connection, "INSERT INTO orders (note) VALUES (SLEEP(100))")
@@ -271,6 +275,7 @@ def test_statement_is_not_sent_to_a_third_owner(shop):
             wait_until(is_running, "the statement runs")
             kill_owner(shop).start()
         assert error_number.result() == ROLLED_BACK
+    assert query_value(connection, "SELECT IS_FREE_LOCK('job')") == 1
     assert query_rows(connection, "SELECT * FROM orders") == []
 
 
@@ -315,10 +320,10 @@ def test_lost_transaction_stays_open_until_the_client_is_told(shop):
 def test_rollback_hides_no_lost_lock_or_temporary_table(shop):
     connections = [
         open_session(shop, statement) for statement in
-        ["DO GET_LOCK('job', 0)", "LOCK TABLES orders READ", "CREATE TEMPORARY TABLE m (a INT)"]
+        ["DO GET_LOCK('job', 0)", "LOCK TABLES orders READ", UNRESTORABLE_TABLE]
     ]
-    shadowing = open_session(shop, "CREATE TEMPORARY TABLE stock (a INT)")
-    kill_owner(shop)
+    shadowing = open_session(shop, "CREATE TEMPORARY TABLE stock (a INT)", UNRESTORABLE_TABLE)
+    fail_over_behind_gateway(shop, "INSERT INTO orders VALUES ()")
     for connection in [*connections, shadowing]:
         connection.rollback()
         connection.ping(reconnect=False)
@@ -329,9 +334,161 @@ def test_rollback_hides_no_lost_lock_or_temporary_table(shop):
         assert query_value(connection, "SELECT COUNT(*) FROM stock") == 20
 
 
+@pytest.mark.parametrize("member", ["g0", "s1"])
+def test_locks_and_temporary_tables_are_restored(shop, member):
+    named = open_session(
+        shop, "DO GET_LOCK('a', 0), GET_LOCK('a', 0), GET_LOCK('b', 0), RELEASE_LOCK('b')", "BEGIN",
+        "UPDATE stock SET amount = GET_LOCK('c', 0) WHERE id = 1", member=member)
+    table = open_session(shop, "LOCK TABLES orders WRITE", member=member)
+    temporary = open_session(
+        shop, "CREATE TEMPORARY TABLE dropped SELECT 1 AS n", "CREATE TEMPORARY TABLE bag (n INT)",
+        "CREATE TEMPORARY TABLE m (id INT AUTO_INCREMENT PRIMARY KEY, note CHAR(36) UNIQUE)",
+        "DROP TABLE dropped", "INSERT INTO bag VALUES (1)",
+        "INSERT INTO m (note) VALUES (UUID()), ('x'), ('y')", "DELETE FROM m WHERE id = 3",
+        member=member)
+    committed_rows = query_rows(temporary, "SELECT * FROM m ORDER BY id")
+    read_replies(temporary, "BEGIN; INSERT INTO m (note) VALUES (UUID()); DELETE FROM m LIMIT 1")
+    rows = query_rows(temporary, "SELECT * FROM m ORDER BY id")
+    kill_owner(shop)
+
+    assert query_rows(temporary, "SELECT * FROM m ORDER BY id") == rows
+    temporary.rollback()
+    assert query_rows(temporary, "SELECT * FROM m ORDER BY id") == committed_rows
+    query_rows(temporary, "INSERT INTO m (note) VALUES ('y')")
+    assert temporary.insert_id() == 5
+    assert get_error_number(temporary, "INSERT INTO m (note) VALUES ('x')") == 1062
+    read_replies(temporary, "INSERT INTO bag VALUES (2); CREATE TEMPORARY TABLE later (n INT)")
+    assert query_rows(temporary, "SELECT n FROM bag UNION ALL SELECT n FROM later") == [(1,), (2,)]
+    assert get_error_number(table, "SELECT * FROM stock") == 1100
+    named.commit()
+    with shop.connect("shop") as other:
+        assert get_error_number(other, "LOCK TABLES orders READ NOWAIT") == 1205
+        assert query_rows(
+            other, "SELECT IS_USED_LOCK('a'), IS_USED_LOCK('b'), GET_LOCK('c', 0)"
+        ) == [(named.thread_id(), None, 0)]
+    assert query_value(named, "SELECT RELEASE_ALL_LOCKS()") == 3
+
+
+def test_named_lock_survives_consecutive_failovers(shop):
+    holder = open_session(shop, "DO GET_LOCK('job', 0)")
+    for _ in range(3):
+        kill_owner(shop).start()
+        query_rows(holder, "DO 0")
+        assert shop.execute("SELECT GET_LOCK('job', 0), GET_LOCK('other', 1)") == [(0, 1)]
+        wait_for_standby(shop)
+    shop.verify()
+
+
+def test_idle_session_with_a_lock_renews_its_known_sequence(shop):
+    """Otherwise a failover would lose the lock after 50,000 commits of other sessions."""
+    def count_requests():
+        return shop.cluster.gateways[0].read_metrics()["tenantdb_requests_forwarded_total"]
+
+    holder = open_session(shop, "DO GET_LOCK('job', 0)")
+    request_count = count_requests()
+    wait_until(lambda: count_requests() > request_count, "the gateway has renewed the sequence")
+    kill_owner(shop)
+    assert query_value(holder, "SELECT RELEASE_LOCK('job')") == 1
+
+
+@pytest.mark.parametrize("statement", [
+    "DO GET_LOCK('job', 0), RELEASE_LOCK('job')", "DO IS_FREE_LOCK('job')",
+    "LOCK TABLES orders WRITE",
+])
+def test_lock_is_not_restored_after_another_session_has_used_one(shop, statement):
+    holders = [
+        open_session(shop, "DO GET_LOCK('job', 0)"), open_session(shop, "LOCK TABLES orders READ")]
+    gateway = shop.cluster.gateways[0]
+    gateway.pause()
+    kill_owner(shop).start()
+    shop.execute(statement, database="shop")
+    # Only the change log can tell the next owner.
+    wait_for_standby(shop)
+    kill_owner(shop)
+    gateway.resume()
+    assert [get_error_number(holder, "DO 0") for holder in holders] == [ROLLED_BACK] * 2
+
+
+def test_session_state_is_restored_around_a_commit_whose_reply_is_lost(make_cluster):
+    cluster = make_cluster(start=False, server_count=2, gateway_count=1)
+    with closing(ReplyProxy(cluster.servers[0])) as proxy, ThreadPoolExecutor() as pool:
+        cluster.start()
+        account = create_shop(cluster)
+        copy_rows = "INSERT INTO orders (note) SELECT n FROM m"
+        cases = [
+            (["INSERT INTO m VALUES (1)"], copy_rows),
+            (["BEGIN", "INSERT INTO m VALUES (1)", copy_rows], "COMMIT"),
+            ([], "INSERT INTO orders (note) VALUES (RELEASE_ALL_LOCKS())"),
+        ]
+        connections = [
+            open_session(account, f"DO GET_LOCK('job{index}', 0)",
+                         "CREATE TEMPORARY TABLE m (n INT)", *statements)
+            for index, (statements, _) in enumerate(cases)
+        ]
+        proxy.drop_replies()
+        error_numbers = pool.map(get_error_number, connections, [case[1] for case in cases])
+        wait_until(lambda: account.execute("SELECT COUNT(*) FROM shop.orders") == [(3,)])
+        kill_owner(account)
+        assert list(error_numbers) == [None] * 3
+        for connection in connections[:2]:
+            assert query_rows(connection, "SELECT n, RELEASE_ALL_LOCKS() FROM m") == [(1, 1)]
+        # The gateway's image predates the release.
+        assert get_error_number(connections[2], "DO 0") == ROLLED_BACK
+        assert account.execute("SELECT COUNT(*), IS_FREE_LOCK('job2') FROM shop.orders") == [(3, 1)]
+
+
+def test_sessions_leave_stalled_connections_without_a_replay(make_cluster):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    with closing(ReplyProxy(cluster.servers[0])) as proxy:
+        cluster.start()
+        account = create_shop(cluster)
+        busy, idle = [
+            open_session(account, "BEGIN", "INSERT INTO orders VALUES ()", UNREPLAYABLE_STATEMENT)
+            for _ in range(2)
+        ]
+        cursor = busy.cursor(pymysql.cursors.SSCursor)
+        cursor.execute("SELECT a.id, b.id, REPEAT('x', 100000) FROM stock a, stock b")
+        stalled_connections = list(proxy.connection_threads)
+        proxy.stall_connections()
+        assert len({row[:2] for row in cursor.fetchall() if row[2] == "x" * 100000}) == 400
+        stalled_connections = [thread for thread in stalled_connections if thread.is_alive()]
+        wait_until(lambda: not all(thread.is_alive() for thread in stalled_connections))
+        busy.commit()
+        idle.commit()
+        assert account.execute("SELECT COUNT(*) FROM shop.orders") == [(2,)]
+        assert cluster.servers[0].read_metrics()["tenantdb_sessions_resumed_total"] == 0
+
+
+def test_transaction_that_expires_before_its_forwarded_statement_is_replayed(make_cluster):
+    cluster = make_cluster(start=False, server_count=2, gateway_count=1)
+    gateway, destination = cluster.gateways[0], cluster.servers[1]
+
+    def wait_for_expiry():
+        wait_until(lambda: "no session resumed" in destination.read_log(), "it has expired")
+
+    with closing(ReplyProxy(destination)) as proxy, ThreadPoolExecutor() as pool:
+        cluster.start()
+        account = create_shop(cluster)
+        holder = open_session(account, "DO GET_LOCK('job', 0)", member="s1")
+        connection = open_session(account, "BEGIN", "INSERT INTO orders (note) VALUES ('first')")
+        error_number = pool.submit(
+            get_error_number, connection, "INSERT INTO orders (note) VALUES (GET_LOCK('job', 60))")
+        wait_until(lambda: "GET_LOCK" in str(query_rows(holder, "SHOW PROCESSLIST")))
+        gateway.pause()
+        # The source forwards the statement on a new connection.
+        proxy.request_callbacks += [wait_for_expiry] * 8
+        account.move_to(destination.name)
+        wait_for_expiry()
+        gateway.resume()
+        holder.close()
+        assert error_number.result() is None
+        connection.commit()
+        assert account.execute("SELECT note FROM shop.orders ORDER BY id") == [("first",), ("1",)]
+
+
 def test_transaction_beyond_the_journal_limit_is_rolled_back(shop):
     connection = open_session(
-        shop, "BEGIN", "INSERT INTO orders VALUES ()", f"DO '{'x' * (5 << 20)}'", "DO 0")
+        shop, "BEGIN", "INSERT INTO orders VALUES ()", UNREPLAYABLE_STATEMENT, "DO 0")
     kill_owner(shop)
     assert get_error_number(connection, "COMMIT") == ROLLED_BACK
     assert query_rows(connection, "SELECT * FROM orders") == []

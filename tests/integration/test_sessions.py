@@ -57,7 +57,7 @@ def test_failover_reports_lost_locks_once(make_cluster: Callable[..., Cluster]) 
     wait_until(lambda: account.get_status()["standby"] == "s1", "the standby has joined")
     with account.connect("d", "g0") as locker, account.connect("d", "g0") as former_locker:
         query_rows(locker, "SET @a = GET_LOCK('name', 0)")
-        query_rows(locker, "CREATE TEMPORARY TABLE m (a INT)")
+        query_rows(locker, "CREATE TEMPORARY TABLE m SELECT REPEAT('x', 100000) AS unrestorable")
         query_rows(former_locker, "DO GET_LOCK('other', 0), RELEASE_LOCK('other')")
         cluster.get_server("s0").kill()
         wait_until(lambda: account.get_owner() == "s1", "s1 has taken over")

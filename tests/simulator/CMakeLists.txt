@@ -13,8 +13,15 @@ file(GLOB test_sources CONFIGURE_DEPENDS tests/*.cpp)
 add_executable(simulator_test ${test_sources} rocksdb_overrides.cpp)
 set_target_properties(simulator_test PROPERTIES ENABLE_EXPORTS ON)
 target_compile_options(simulator_test PRIVATE -O0)
-target_link_libraries(simulator_test PRIVATE tenantdb_simulation GTest::gmock_main)
-add_test(NAME simulator_parts COMMAND simulator_test)
+target_link_libraries(simulator_test PRIVATE tenantdb_simulation tenantdb_mysql GTest::gmock_main)
+add_test(NAME simulator_parts COMMAND simulator_test --gtest_filter=-*StagingFaultTest*:*Session*)
+add_test(NAME simulator_sessions COMMAND simulator_test --gtest_filter=*Session*)
+# Each killed server leaks its stacks, and one process cannot map those of all these cases.
+foreach(index RANGE 2)
+  add_test(NAME simulator_staging_${index} COMMAND simulator_test --gtest_filter=*StagingFaultTest*)
+  set_tests_properties(simulator_staging_${index} PROPERTIES TIMEOUT 900
+    ENVIRONMENT "GTEST_TOTAL_SHARDS=3;GTEST_SHARD_INDEX=${index}")
+endforeach()
 
 add_test(NAME simulator_seeds COMMAND tenantdb-simulator --count 200 --jobs 2 --log-lines 30)
 # Separate processes, so that addresses and hash seeds differ between the two runs.
@@ -22,4 +29,5 @@ add_test(NAME simulator_determinism
   COMMAND sh -c "first=$(\"$0\" --count 20) && test \"$first\" = \"$(\"$0\" --count 20)\""
     $<TARGET_FILE:tenantdb-simulator>)
 add_test(NAME simulator_defects_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_defects.py --check)
-set_tests_properties(simulator_parts simulator_seeds simulator_determinism PROPERTIES TIMEOUT 900)
+set_tests_properties(simulator_parts simulator_sessions simulator_seeds simulator_determinism
+  PROPERTIES TIMEOUT 900)

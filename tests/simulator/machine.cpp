@@ -71,6 +71,9 @@ Result<void> Machine::open_server(Server& server) {
   server.node = std::make_unique<cluster::Node>(server.process, *server.file_system,
                                                 *server.checked_directory, *server.rpc,
                                                 *server.store, identity, scenario_.cluster);
+  if (scenario_.start_service) {
+    server.service = scenario_.start_service(server);
+  }
   TDB_TRY(server.rpc->listen(identity.peer_address));
   is_listening_ = true;
   return server.node->start(kNoDeadline);
@@ -99,12 +102,16 @@ void Machine::stop(bool hands_over_accounts) {
     is_stopper = true;
     is_listening_ = false;
     log_info("stopping");
+    if (server.service) {
+      server.service->stop();
+    }
     server.node->stop();
     server.rpc->stop();
     server.store->stop();
     while (call_count_ > 1) {
       server.process.sleep_for(10ms);
     }
+    server.service.reset();
     server.node.reset();
     server.rpc.reset();
     server.store.reset();

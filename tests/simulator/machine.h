@@ -15,7 +15,7 @@
 
 namespace tenantdb::simulator {
 
-// The production components of one server process, without SQL.
+// The production components of one server process.
 struct Server {
   Process& process;
   std::unique_ptr<FileSystem> file_system;
@@ -25,6 +25,7 @@ struct Server {
   std::unique_ptr<txn::Store> store;
   std::unique_ptr<net::RpcNode> rpc;
   std::unique_ptr<cluster::Node> node;
+  std::unique_ptr<Service> service;
 };
 
 // What a server does that a fault can be timed by.

@@ -79,6 +79,9 @@ DEFECTS = [
         "hand_over_before_sync", EXECUTOR_CUTOVER,
         "wait_until_durable(get_account().get_progress().sequenced.sequence,",
         "wait_until_durable({},"),
+    Defect(
+        "repeat_forwarded_statement", "src/mysql/gateway/remote_backend.h",
+        "return reply_.continuation;", "return std::nullopt;"),
     Defect("accept_handover_without_log", MACHINE_CUTOVER, " || !has_whole_log", ""),
     Defect("accept_voided_handover", MACHINE_CUTOVER, "!is_newer(record, record_)", "false"),
     Defect(
@@ -141,7 +144,7 @@ DEFECTS = [
         "if (!adds_standby && !retires_copy) {", "if (true) {"),
     Defect(
         "ignore_recovered_outcome", "src/mysql/owner/session_recovery.cpp",
-        "if (history->last_outcome) {", "if (false) {", HISTORY_TEST),
+        "outcome_ = std::move(history->last_outcome);", "", HISTORY_TEST),
     Defect(
         "recover_outcome_of_earlier_commit", "src/mysql/owner/session_recovery.cpp",
         "(session_id_, {}, request_.known_sequence)", "(session_id_, {}, {})", HISTORY_TEST),
@@ -161,6 +164,13 @@ DEFECTS = [
     Defect(
         "replay_snapshot_after_lost_locks", "src/mysql/owner/session_recovery.cpp",
         "if (is_interrupted && needs_unbroken_locks) {", "if (false) {", RECOVERY_TEST),
+    Defect(
+        "resume_transaction_with_lost_statement", "src/sql/session/transaction_control.cpp",
+        "get_change_count() != change_count", "get_change_count() < change_count",
+        "tests/faults/test_broken_links.py"),
+    Defect(
+        "restore_locks_that_others_have_had", "src/mysql/owner/session_recovery.cpp",
+        "if (session_.has_session_locks()) {", "if (false) {", RECOVERY_TEST),
 ]
 
 

@@ -141,7 +141,7 @@ std::string Scenario::describe() const {
   for (const Fault fault : faults) {
     description.append(kFaultNames.at(to_number(fault))).append(fault == faults.back() ? "" : ",");
   }
-  return description + (has_isolated_faults ? " isolated" : "") +
+  return description + (faults.empty() ? "none" : "") + (has_isolated_faults ? " isolated" : "") +
          (has_retention ? " retention" : "") + (has_clock_steps ? " clock_steps" : "");
 }
 

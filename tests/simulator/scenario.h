@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -33,6 +35,16 @@ enum class Fault : std::uint8_t {
   kEmptyStart,     // Servers run on empty disks for a while, and then get their own back.
 };
 
+struct Server;
+
+// A further component of each server process. It stops before the node, and is destroyed after the
+// RPC handlers have ended.
+class Service {
+ public:
+  virtual ~Service() = default;
+  virtual void stop() = 0;
+};
+
 // Everything about a simulation that its seed decides in advance. Sizes and intervals are far below
 // the production defaults, so that a few seconds reach the rare paths.
 struct Scenario {
@@ -62,6 +74,7 @@ struct Scenario {
   NetworkOptions network;
   txn::StoreOptions store;
   cluster::ClusterOptions cluster;
+  std::function<std::unique_ptr<Service>(Server&)> start_service;  // Optional.
 };
 
 }  // namespace tenantdb::simulator

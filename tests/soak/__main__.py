@@ -26,7 +26,7 @@ KINDS = [kind for kind in ALL_FAULTS if kind not in ("kill_two_servers", "kill_e
 SETTINGS = {
     "storage.block_cache": "16MiB", "storage.row_cache": "2MiB", "storage.checkpoint_size": "32MiB",
     "storage.wal_segment_size": "4MiB", "change_log.retention_size": "16MiB",
-    "change_log.segment_size": "1MiB",
+    "change_log.segment_size": "1MiB", "storage.drop_grace_period": "10s",
 }
 MINIMUM_ROUND_COUNT = 3
 

@@ -20,6 +20,10 @@ struct AccountUsage {
   std::atomic<std::uint64_t> read_bytes = 0;
   std::atomic<std::uint64_t> written_bytes = 0;
 
+  // The threads that RequestWorkers has reserved.
+  std::atomic<std::size_t> worker_count = 0;
+  std::atomic<bool> has_first_worker = false;
+
   // Guarded by the lock of RequestWorkers.
   std::size_t running_worker_count = 0;
   std::uint64_t last_grant_number = 0;

@@ -10,9 +10,11 @@ namespace tenantdb {
 // The thread that advances `preemption_tick`. It sleeps while no request runs. Thread-safe.
 class PreemptionTicker {
  public:
-  PreemptionTicker() : thread_([this] { run_thread(); }) {}
   ~PreemptionTicker();
 
+  void start() {
+    thread_ = std::thread([this] { run_thread(); });
+  }
   // Ensures that the tick advances after this call. Usually writes no shared memory.
   void request_ticks() {
     if (!is_requested_.load(std::memory_order_relaxed) && !is_requested_.exchange(true)) {

@@ -11,12 +11,21 @@ constexpr Duration kInterruptCheckInterval = 100ms;
 
 }  // namespace
 
-BlockingPool* RequestWorkers::try_reserve_thread() {
+BlockingPool* RequestWorkers::try_reserve_thread(AccountUsage& account) {
   if (++thread_count_ > kMaxThreadCount) {
-    release_thread();
+    --thread_count_;
     return nullptr;
   }
-  return &pool_;
+  ++account.worker_count;
+  return account.has_first_worker.exchange(true) ? &extra_pool_ : &first_pool_;
+}
+
+void RequestWorkers::release_thread(AccountUsage& account, const BlockingPool& pool) {
+  if (&pool == &first_pool_) {
+    account.has_first_worker = false;
+  }
+  --account.worker_count;
+  --thread_count_;
 }
 
 bool RequestWorkers::acquire_slot(AccountUsage& account, absl::FunctionRef<bool()> is_interrupted) {

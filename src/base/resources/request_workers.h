@@ -20,8 +20,10 @@ class RequestWorkers {
   explicit RequestWorkers(std::size_t slot_count) : slot_count_(slot_count) {}
 
   // Returns nullptr if all threads are reserved. Otherwise, one job on the pool starts at once.
-  BlockingPool* try_reserve_thread();
-  void release_thread() { --thread_count_; }
+  // All but an account's first have the lowest priority, so that it gains little CPU time from
+  // event loops by running many.
+  BlockingPool* try_reserve_thread(AccountUsage& account);
+  void release_thread(AccountUsage& account, const BlockingPool& pool);
   std::size_t get_thread_count() const { return thread_count_; }
 
   // An account that has no slot gets one at once, even beyond `slot_count`, so it never waits for
@@ -42,7 +44,8 @@ class RequestWorkers {
 
   const std::size_t slot_count_;
   std::atomic<std::size_t> thread_count_ = 0;
-  BlockingPool pool_{ThreadKind::kLongRequest, kMaxThreadCount};
+  BlockingPool first_pool_{ThreadKind::kLongRequest, kMaxThreadCount};
+  BlockingPool extra_pool_{ThreadKind::kExtraRequest, kMaxThreadCount};
 
   SpinLock lock_;
   std::vector<Waiter*> waiters_ TDB_GUARDED_BY(lock_);

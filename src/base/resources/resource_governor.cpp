@@ -23,16 +23,23 @@ constexpr Duration kUnusedAccountLifetime = 30s;
 
 }  // namespace
 
-ResourceGovernor::ResourceGovernor(std::size_t cpu_count, std::uint64_t max_process_bytes)
+ResourceGovernor::ResourceGovernor(std::size_t cpu_count, std::uint64_t max_process_bytes,
+                                   bool starts_threads)
     : max_process_bytes_(
           static_cast<std::int64_t>(std::min<std::uint64_t>(max_process_bytes, INT64_MAX))),
       memory_budget_(max_process_bytes_ / 2),
-      workers_(cpu_count),
-      monitor_([this] { run_monitor(); }) {}
+      workers_(cpu_count) {
+  if (starts_threads) {
+    ticker_.start();
+    monitor_ = std::thread([this] { run_monitor(); });
+  }
+}
 
 ResourceGovernor::~ResourceGovernor() {
   is_stopping_.set();
-  monitor_.join();
+  if (monitor_.joinable()) {
+    monitor_.join();
+  }
 }
 
 UsageReport ResourceGovernor::get_usage(const std::string& account_name) const {
@@ -107,7 +114,11 @@ void ResourceGovernor::update_memory_budget() {
     memory_budget_ = std::min(memory_budget_ + max_process_bytes_ / 64, max_process_bytes_ / 2);
     return;
   }
-  HeapTrimmer::release_free_pages();
+  // The event loops keep their free pages if possible, since each would have to fault again.
+  HeapTrimmer::release_free_request_pages();
+  if (read_resident_bytes() > target_bytes) {
+    HeapTrimmer::release_free_pages();
+  }
   const std::int64_t other_bytes = read_resident_bytes() - MemoryCharge::get_process_bytes();
   memory_budget_ =
       std::clamp(target_bytes - other_bytes, max_process_bytes_ / 8, max_process_bytes_ / 2);

@@ -40,7 +40,9 @@ struct ResourceStatistics {
 class ResourceGovernor {
  public:
   // Sessions get half of `max_process_bytes`, and less while the rest of the process needs more.
-  ResourceGovernor(std::size_t cpu_count, std::uint64_t max_process_bytes);
+  // Without its threads, which follow the real clock, it neither preempts nor evicts.
+  ResourceGovernor(std::size_t cpu_count, std::uint64_t max_process_bytes,
+                   bool starts_threads = true);
   // Requires: no SessionMeter refers to it.
   ~ResourceGovernor();
 

@@ -69,12 +69,12 @@ void SessionMeter::end_request() {
   limits_ = nullptr;
   state_.store(State::kIdle, std::memory_order_relaxed);
   restart_timer();
-  if (is_on_worker_) [[unlikely]] {
+  if (is_on_worker()) [[unlikely]] {
     release_slot();
     report_usage();
-    is_on_worker_ = false;
+    const BlockingPool& pool = *std::exchange(worker_pool_, nullptr);
     EventLoop::return_to_loop();
-    governor_.get_workers().release_thread();
+    governor_.get_workers().release_thread(*account_, pool);
   } else if (timer_start_ >= report_time_) {
     report_usage();
   }
@@ -97,7 +97,7 @@ Result<void> SessionMeter::admit_work(std::size_t input_bytes) {
   const auto byte_count = static_cast<std::int64_t>(input_bytes);
   while (true) {
     // The slot comes first: only its few holders can pass the check for the same free memory.
-    if (is_on_worker_) {
+    if (is_on_worker()) {
       renew_slot();
     }
     yield_if_due();
@@ -124,11 +124,21 @@ void SessionMeter::continue_on_worker() {
   if (EventLoop::get_current() == nullptr) {
     return;
   }
-  if (BlockingPool* pool = governor_.get_workers().try_reserve_thread()) {
+  if (BlockingPool* pool = governor_.get_workers().try_reserve_thread(*account_)) {
+    left_loop_ = EventLoop::get_current();
     EventLoop::continue_on_thread(*pool);
-    is_on_worker_ = true;
+    worker_pool_ = pool;
     worker_cpu_time_ = read_thread_cpu_time();
   }
+}
+
+void SessionMeter::run_on_loop(absl::FunctionRef<void()> function) {
+  Event finished;
+  left_loop_->spawn_fiber([&] {
+    function();
+    finished.set();
+  });
+  finished.wait();
 }
 
 void SessionMeter::renew_slot() {
@@ -150,7 +160,7 @@ void SessionMeter::release_slot() {
 // On a loop, elapsed time stands for CPU time, whose clock costs a system call.
 void SessionMeter::restart_timer() {
   const TimePoint now = read_clock();
-  if (is_on_worker_) {
+  if (is_on_worker()) {
     const Duration cpu_time = read_thread_cpu_time();
     count_cpu_time(cpu_time - std::exchange(worker_cpu_time_, cpu_time));
   } else if (EventLoop::get_current() != nullptr) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -15,6 +17,8 @@
 
 namespace tenantdb {
 
+class BlockingPool;
+class EventLoop;
 class ResourceGovernor;
 class SessionMeter;
 
@@ -85,6 +89,9 @@ class SessionMeter {
   Result<void> admit_work(std::size_t input_bytes = 0);
   // Leaves the event loop, unless the request has done so or no worker is free.
   void continue_on_worker();
+  bool is_on_worker() const { return worker_pool_ != nullptr; }
+  // See run_on_request_loop(). Requires: is_on_worker().
+  void run_on_loop(absl::FunctionRef<void()> function);
   // As admit_work(), before a request of `byte_count` bytes is buffered. It needs no limits to
   // fail.
   Result<void> admit_request(std::size_t byte_count);
@@ -153,9 +160,23 @@ class SessionMeter {
   const StatementLimits* limits_ = nullptr;
   Duration request_cpu_time_{};  // Excludes `unreported_`.
   std::uint32_t preemption_point_count_ = 0;
-  bool is_on_worker_ = false;
+  EventLoop* left_loop_ = nullptr;          // Valid while it is on a worker.
+  BlockingPool* worker_pool_ = nullptr;     // Set while it is on a worker.
   std::optional<TimePoint> slot_deadline_;  // Set while it has a slot.
 };
+
+// Returns function(), which must not throw. A request on a worker has its event loop call it. Use
+// it for work under a lock that loops need, since a preempted worker may not run again for long.
+template <typename Function>
+auto run_on_request_loop(Function function) {
+  SessionMeter* const meter = SessionMeter::get_current();
+  if (meter == nullptr || !meter->is_on_worker()) [[likely]] {
+    return function();
+  }
+  std::optional<decltype(function())> result;
+  meter->run_on_loop([&] { result.emplace(function()); });
+  return std::move(*result);
+}
 
 // These do nothing outside a request.
 

@@ -1,270 +1,182 @@
-#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <filesystem>
+#include <map>
+#include <set>
 
+#include "cli/account_jobs.h"
+#include "cli/backup/account_backup.h"
+#include "cli/backup/index.h"
 #include "cli/commands/commands.h"
-#include "cli/snapshot_file.h"
 #include "server/units.h"
 
 namespace tenantdb::cli {
 namespace {
 
-struct SnapshotOptions {
-  std::string account_name;
-  std::string output_path;
+// Long enough for a failover or a restart.
+constexpr Duration kRetryTimeout = 10s;
+constexpr Duration kRetryInterval = 100ms;
+
+struct BackupOptions {
+  std::string output_directory;
+  std::string server;
+  std::optional<std::string> retention;
+  std::uint64_t job_count = 32;
 };
 
-struct RestoreOptions {
-  std::string name;
-  std::string snapshot_path;
-  std::string source_name;
-  std::optional<std::uint64_t> sequence;
-  std::optional<std::string> time;
-  std::optional<std::string> password;
-  bool no_replay = false;
-  bool is_in_place = false;
-  std::optional<std::string> database_name;
-};
+using Records = std::vector<cluster::AccountRecord>;
 
-void print_contents(const Context& context, const json::object& result, std::string_view action) {
-  print_result(context, result,
-               fmt::format("{} at sequence {}, committed at {}.", action,
-                           get_number(result, "sequence"), get_text(result, "time")));
-  if (!context.prints_json) {
-    print_table({{"DATABASE", "name"},
-                 {"POSITION", "position", CellFormat::kNumber},
-                 {"CHECKSUM", "checksum"}},
-                result.at("databases").as_array());
+// Each server's accounts are backed up one after the other, so that no server sends many at once.
+class FleetBackup {
+ public:
+  FleetBackup(const ClusterClient& cluster, std::string root, std::optional<Duration> retention,
+              AccountJobs& jobs)
+      : cluster_(cluster), root_(std::move(root)), retention_(retention), jobs_(jobs) {}
+
+  const BackupTotals& get_totals() const { return totals_; }
+
+  void back_up_server(const std::string& server, const Records& records) {
+    ServerConnections connections(cluster_);
+    bool is_complete = true;
+    Result<void> result;
+    for (const cluster::AccountRecord& record : records) {
+      // While a server is down, only the first of its accounts waits for it.
+      result = back_up_with_retries(connections, record, result ? kRetryTimeout : Duration::zero());
+      is_complete &= result.ok();
+      jobs_.record_result(record.name, result);
+    }
+    if (is_complete) {
+      // A server that misses this reports an older backup than it has.
+      const auto age_ms = static_cast<std::uint64_t>((runtime_.now() - start_time_) / 1ms);
+      std::ignore = connections.call_server(server, {"backup/record", {{"age_ms", age_ms}}});
+    }
   }
+
+  // So that `restore --all` does not bring them back.
+  Result<void> mark_dropped_accounts(const Records& records) const {
+    std::set<std::string_view> existing_names;
+    for (const cluster::AccountRecord& record : records) {
+      existing_names.insert(record.name);
+    }
+    TDB_ASSIGN(const auto names, list_backed_up_accounts(root_));
+    for (const std::string& name : names) {
+      TDB_TRY(existing_names.contains(name) ? Result<void>() : mark_if_dropped(root_ + "/" + name));
+    }
+    return {};
+  }
+
+ private:
+  Result<void> back_up_with_retries(ServerConnections& connections, cluster::AccountRecord record,
+                                    Duration timeout) {
+    for (std::optional<TimePoint> deadline;;) {
+      Result<void> result =
+          back_up_account(connections, record, root_ + "/" + record.name, retention_, totals_);
+      if (result) {
+        return result;
+      }
+      Result<cluster::AccountRecord> current = cluster_.get_account(record.name);
+      if (current.has_error(ErrorCode::kNotFound)) {
+        return {};  // It has been dropped meanwhile.
+      }
+      deadline = deadline.value_or(runtime_.now() + timeout);
+      if (current && current->owner != record.owner) {
+        record = std::move(*current);
+      } else if (is_transient(result.error()) && runtime_.now() < *deadline) {
+        runtime_.sleep_for(kRetryInterval);
+      } else {
+        return result;
+      }
+    }
+  }
+
+  Result<void> mark_if_dropped(const std::string& directory) const {
+    TDB_ASSIGN(const auto lock, lock_backup_directory(directory));
+    TDB_ASSIGN(BackupIndex index, read_backup_index(directory));
+    if (index.is_dropped) {
+      return {};
+    }
+    TDB_ASSIGN(index.is_dropped, cluster_.get_registry().has_tombstone(
+                                     index.chains.back().account_id, cluster_.make_deadline()));
+    return index.is_dropped ? write_backup_index(directory, index) : Result<void>();
+  }
+
+  const ClusterClient& cluster_;
+  Runtime& runtime_ = cluster_.get_runtime();
+  const TimePoint start_time_ = runtime_.now();
+  const std::string root_;
+  const std::optional<Duration> retention_;
+  AccountJobs& jobs_;
+  BackupTotals totals_;
+};
+
+Result<Records> list_owned_accounts(const ClusterClient& cluster, const std::string& server) {
+  TDB_ASSIGN(Records records, cluster.list_accounts(server));
+  std::erase_if(records, [&](const auto& record) {
+    return !server.empty() && record.owner.server != server;
+  });
+  return records;
 }
 
-Result<void> download_snapshot(const ClusterClient& cluster, const std::string& account_name,
-                               const std::string& path) {
-  TDB_ASSIGN(const auto file, get_posix_file_system().open_file(path, {OpenMode::kTruncate}));
-  TDB_ASSIGN(const OwnerResponse account, cluster.call_owner(account_name, {"account/show"}));
-  const std::uint64_t estimated_bytes = get_number(account.body, "disk_bytes");
-  ProgressBar progress;
-  std::uint64_t offset = 0;
-  TDB_TRY(cluster.call_owner(
-      account_name, {.operation = "snapshot/create",
-                     .on_start = [&] { offset = 0; },
-                     .on_output =
-                         [&](std::string_view part) {
-                           progress.update(offset, estimated_bytes,
-                                           server::format_byte_count(offset));
-                           return file->write_at(std::exchange(offset, offset + part.size()), part);
-                         }}));
-  TDB_TRY(file->truncate(offset));
-  return file->sync();
-}
-
-// The file appears under its name only once it is complete, checked and durable.
-Result<void> run_snapshot(Context& context, const SnapshotOptions& options) {
-  FileSystem& file_system = get_posix_file_system();
-  const std::string path = std::filesystem::absolute(options.output_path);
-  if (file_system.get_status(path)) {
-    return make_error(ErrorCode::kAlreadyExists, "--output names an existing path={}", path);
+Result<void> run_backup(Context& context, const BackupOptions& options) {
+  std::optional<Duration> retention;
+  if (options.retention) {
+    TDB_ASSIGN(retention, server::parse_duration(*options.retention));
   }
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
+  TDB_ASSIGN(const Records records, list_owned_accounts(*cluster, options.server));
+  std::map<std::string, Records> records_by_owner;
+  for (const cluster::AccountRecord& record : records) {
+    records_by_owner[record.owner.server].push_back(record);
+  }
   umask(S_IRWXG | S_IRWXO);
-  const std::string partial_path = fmt::format("{}.partial-{}", path, getpid());
-  const absl::Cleanup remove_partial_file = [&] { (void)file_system.remove_path(partial_path); };
-  TDB_TRY(download_snapshot(*cluster, options.account_name, partial_path));
-  TDB_ASSIGN(const SnapshotFile snapshot, open_snapshot_file(partial_path));
-  TDB_TRY(file_system.rename_path(partial_path, path));
-  TDB_TRY(file_system.sync_directory(get_parent_path(path)));
+  const std::string root = std::filesystem::absolute(options.output_directory);
+  TDB_TRY(create_directories(get_posix_file_system(), root));
 
-  const server::SnapshotManifest& manifest = snapshot.manifest;
-  print_contents(context,
-                 {{"account", manifest.account_name},
-                  {"path", path},
-                  {"bytes", manifest.get_total_bytes()},
-                  {"sequence", to_number(manifest.head.sequence)},
-                  {"time", server::format_time(manifest.time)},
-                  {"databases", manifest.databases}},
-                 "Wrote " + path);
-  return {};
-}
+  AccountJobs jobs(records.size());
+  FleetBackup backup(*cluster, root, retention, jobs);
+  const BackupTotals& totals = backup.get_totals();
+  jobs.run_jobs(
+      context.get_runtime(), records_by_owner.size(), options.job_count,
+      [&](std::size_t index) {
+        const auto entry = std::next(records_by_owner.begin(), static_cast<std::ptrdiff_t>(index));
+        backup.back_up_server(entry->first, entry->second);
+      },
+      [&] { return server::format_byte_count(totals.byte_count); });
+  const Result<void> marked =
+      options.server.empty() ? backup.mark_dropped_accounts(records) : Result<void>();
 
-// Returns the account that continues the snapshot, or nullopt if there is none. It supplies the
-// change logs and the current passwords.
-Result<std::optional<cluster::AccountRecord>> find_source(const ClusterClient& cluster,
-                                                          const RestoreOptions& options,
-                                                          const SnapshotFile& snapshot) {
-  if (!snapshot.file) {
-    TDB_ASSIGN(cluster::AccountRecord record, cluster.get_account(options.source_name));
-    return record;
-  }
-  const server::SnapshotManifest& manifest = snapshot.manifest;
-  const Result<cluster::AccountRecord> record = cluster.get_account(manifest.account_name);
-  if (!record.has_error(ErrorCode::kNotFound)) {
-    TDB_TRY(record);
-    Result<bool> is_source = continues_snapshot(cluster, *record, manifest);
-    if (options.no_replay && is_source && !cluster.call_owner(record->name, {"account/show"})) {
-      is_source = false;  // A snapshot alone must be restorable while its account is down.
-    }
-    if (is_source && *is_source) {
-      return *record;
-    }
-    if (!is_source && !options.no_replay) {
-      return make_error(is_source.error().code, "{}; --no-replay restores the snapshot alone",
-                        is_source.error().message);
-    }
-  }
-  print_diagnostic(fmt::format(
-      "Account {} {}, so no change log is replayed, and passwords are those of the snapshot.",
-      manifest.account_name,
-      record ? "does not serve the snapshot's history" : "is not in this cluster"));
-  return std::nullopt;
-}
-
-// Runs where the source's change logs are. An attempt that follows a successful one is refused.
-Result<json::object> send_restore(const ClusterClient& cluster,
-                                  const std::optional<cluster::AccountRecord>& source,
-                                  const AdminRequest& request) {
-  if (source) {
-    TDB_ASSIGN(OwnerResponse response, cluster.call_owner(source->name, request));
-    return std::move(response.body);
-  }
-  TDB_ASSIGN(const std::string server, cluster.choose_server(""));
-  return cluster.call_server(server, request);
-}
-
-Result<json::value> encode_target_time(Context& context, const RestoreOptions& options) {
-  if (!options.time) {
-    return json::value();
-  }
-  TDB_ASSIGN(const WallTime time, server::parse_time_or_time_of_day(
-                                      *options.time, context.get_runtime().get_wall_time()));
-  return json::value(server::format_time(time));
-}
-
-// The request is sent once: repeating a restore that has committed would discard later commits.
-Result<void> restore_in_place(Context& context, const RestoreOptions& options,
-                              const json::value& time, File* snapshot_file) {
-  if (snapshot_file == nullptr && !options.sequence && !options.time) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--in-place requires --to-sequence, --to-time or --snapshot");
-  }
-  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  TDB_ASSIGN(const OwnerResponse account, cluster->call_owner(options.name, {"account/show"}));
-  const json::object parameters = {{"account", options.name},
-                                   {"database", encode_optional(options.database_name)},
-                                   {"has_snapshot", snapshot_file != nullptr},
-                                   {"to_sequence", encode_optional(options.sequence)},
-                                   {"to_time", time}};
-  Result<json::object> result = cluster->call_server(
-      account.record.owner.server, {"account/restore_in_place", parameters, snapshot_file});
-  if (result.has_error(ErrorCode::kNotOwner)) {
-    return make_error(
-        ErrorCode::kNotOwner,
-        "account={} has changed its owner, and nothing has been restored; repeat the command",
-        options.name);
-  }
-  if (!result && is_transient(result.error())) {
-    return make_error(
-        ErrorCode::kOutcomeUnknown,
-        "{}; the restore has committed completely or not at all, and `log show` tells which",
-        result.error().message);
-  }
-  TDB_TRY(result);
-  (*result)["name"] = options.name;
-  print_result(
-      context, *result,
-      fmt::format(
-          "Restored {}{} to sequence {}. To undo that, restore it in place with --to-sequence {}.",
-          options.name, options.database_name ? "/" + *options.database_name : "",
-          get_number(*result, "sequence"), get_number(*result, "undo_sequence")));
-  return {};
-}
-
-Result<void> run_restore(Context& context, const RestoreOptions& options) {
-  TDB_TRY(cluster::validate_name("account", options.name));
-  TDB_ASSIGN(const json::value time, encode_target_time(context, options));
-  SnapshotFile snapshot;
-  if (!options.snapshot_path.empty()) {
-    TDB_ASSIGN(snapshot, open_snapshot_file(options.snapshot_path));
-  }
-  if (options.is_in_place) {
-    return restore_in_place(context, options, time, snapshot.file.get());
-  }
-  if (options.database_name) {
-    return make_error(ErrorCode::kInvalidArgument, "--database requires --in-place");
-  }
-  if (!snapshot.file && options.source_name.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--in-place, --snapshot or --from-account is required");
-  }
-  TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  if (cluster->get_account(options.name)) {
-    return make_error(ErrorCode::kAlreadyExists, "account exists: name={}", options.name);
-  }
-  TDB_ASSIGN(const auto source, find_source(*cluster, options, snapshot));
-  const json::object parameters = {
-      {"account", options.name},
-      {"source", snapshot.file ? snapshot.manifest.account_name : options.source_name},
-      {"has_snapshot", snapshot.file != nullptr},
-      {"has_source", source.has_value()},
-      {"replays", !options.no_replay},
-      {"to_sequence", encode_optional(options.sequence)},
-      {"to_time", time},
-      {"password", encode_optional(options.password)}};
-  TDB_ASSIGN(json::object result,
-             send_restore(*cluster, source, {"account/restore", parameters, snapshot.file.get()}));
-  result["name"] = options.name;
-  print_contents(context, result,
-                 fmt::format("Restored {} on {}", options.name, get_text(result, "server")));
-  if (const json::array& logins = result.at("logins").as_array();
-      !context.prints_json && !logins.empty()) {
-    print_table({{"LOGIN", "name"}, {"STATE", "state"}}, logins);
-  }
-  return {};
+  const std::size_t account_count = records.size() - jobs.list_failures().size();
+  print_job_results(
+      context,
+      {{"path", root},
+       {"account_count", account_count},
+       {"snapshot_count", totals.snapshot_count.load()},
+       {"changed_count", totals.changed_count.load()},
+       {"unchanged_count", totals.unchanged_count.load()},
+       {"bytes", totals.byte_count.load()},
+       {"bytes_from_owners", totals.owner_byte_count.load()}},
+      fmt::format("Backed up {} accounts to {}: {} snapshots, {} with changes, {} "
+                  "unchanged; {} read.",
+                  account_count, root, totals.snapshot_count.load(), totals.changed_count.load(),
+                  totals.unchanged_count.load(), server::format_byte_count(totals.byte_count)),
+      jobs.list_failures());
+  TDB_TRY(jobs.check_success("backed up"));
+  return marked;
 }
 
 }  // namespace
 
-void add_backup_commands(Command root) {
-  Command create = root.add_subcommand("snapshot", "Back up accounts")
-                       .add_subcommand("create", "Write a consistent snapshot to a file");
-  SnapshotOptions& snapshot_options = create.set_action(run_snapshot);
-  create.add_parameter("ACCOUNT", snapshot_options.account_name, "The account").set_required();
-  create.add_parameter("--output", snapshot_options.output_path, "A new file on this machine")
+void add_backup_command(Command root) {
+  Command command =
+      root.add_subcommand("backup", "Back up every account; a repeat adds only what is new");
+  BackupOptions& options = command.set_action(run_backup);
+  command.add_parameter("--output", options.output_directory, "A directory on this machine")
       .set_required();
-
-  Command restore = root.add_subcommand(
-      "restore", "Restore an account's earlier state, in place or as a new account");
-  RestoreOptions& options = restore.set_action(run_restore);
-  restore
-      .add_parameter("ACCOUNT", options.name, "A new account, or with --in-place an existing one")
-      .set_required();
-  restore.add_parameter("--snapshot", options.snapshot_path, "A file from `snapshot create`");
-  restore
-      .add_parameter("--from-account", options.source_name,
-                     "Use no snapshot: replay this account's history, if all of it is retained")
-      .exclude_option("--snapshot");
-  restore.add_parameter(
-      "--to-sequence", options.sequence,
-      "The last commit; by default the newest, or with --in-place the snapshot's");
-  restore
-      .add_parameter(
-          "--to-time", options.time,
-          "Include the commits up to this time, such as '14:02 UTC' or 2031-05-04T14:02:00Z")
-      .exclude_option("--to-sequence");
-  restore.add_flag("--no-replay", options.no_replay, "Restore only the snapshot")
-      .exclude_option("--from-account")
-      .exclude_option("--to-time");
-  restore.add_parameter("--password", options.password,
-                        "By default the current one of the original main login");
-  restore
-      .add_flag("--in-place", options.is_in_place,
-                "Change the live account, in one commit that can be undone")
-      .exclude_option("--from-account")
-      .exclude_option("--no-replay")
-      .exclude_option("--password");
-  restore.add_parameter("--database", options.database_name,
-                        "With --in-place: restore only this database");
+  command.add_parameter("--server", options.server, "Only the accounts that this server owns");
+  command.add_parameter("--keep", options.retention,
+                        "Remove files that only older times need, such as 30d; by default none");
+  command.add_parameter("--jobs", options.job_count, "The most servers at a time")
+      .set_range(1, 1000);
 }
 
 }  // namespace tenantdb::cli

@@ -14,13 +14,17 @@ void add_status_commands(Command root);
 void add_top_command(Command root);
 void add_account_commands(Command root);
 void add_access_commands(Command group);
+void add_drop_commands(Command group);
 void add_limits_command(Command group);
 void add_move_commands(Command root);
+void add_import_command(Command root);
 void add_drain_commands(Command root);
 void add_directory_commands(Command root);
 void add_rebalance_command(Command root);
 void add_log_commands(Command root);
-void add_backup_commands(Command root);
+void add_snapshot_command(Command root);
+void add_backup_command(Command root);
+void add_restore_command(Command root);
 void add_verify_command(Command root);
 
 // Prints `result` with --json, and otherwise `text`.
@@ -33,6 +37,16 @@ inline void print_result(const Context& context, const json::object& result,
 inline void print_rows(const Context& context, std::string_view key,
                        const std::vector<Column>& columns, const json::array& rows) {
   context.prints_json ? print_json(json::object{{key, rows}}) : print_table(columns, rows);
+}
+
+// As print_result(), with the result of AccountJobs::list_failures().
+inline void print_job_results(const Context& context, json::object result, std::string_view text,
+                              const json::array& failures) {
+  result["failures"] = failures;
+  print_result(context, result, text);
+  if (!context.prints_json && !failures.empty()) {
+    print_table({{"ACCOUNT", "account"}, {"ERROR", "error"}}, failures);
+  }
 }
 
 }  // namespace tenantdb::cli

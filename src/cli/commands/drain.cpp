@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kDrainPollInterval = 100ms;
 constexpr Duration kSilenceTimeout = 60s;
+// While no copy leaves the server, the cause is printed at intervals that double from this one.
+constexpr Duration kMinWarningInterval = 5s;
 
 struct ServerOptions {
   std::string name;
@@ -29,6 +31,7 @@ Result<void> check_other_server_accepts(const ClusterClient& cluster, const std:
 
 struct DrainProgress {
   std::uint64_t remaining_count = 0;
+  std::string first_account;
   std::string detail;
 };
 
@@ -40,7 +43,9 @@ Result<DrainProgress> read_drain_progress(AdminClient& client) {
     if (copy.at("role") == "retired" && !get_flag(copy, "supplies_history")) {
       continue;
     }
-    ++progress.remaining_count;
+    if (++progress.remaining_count == 1) {
+      progress.first_account = get_text(copy, "account");
+    }
     if (progress.detail.empty() && copy.at("detail") != "") {
       progress.detail =
           fmt::format("; {}: {}", get_text(copy, "account"), get_text(copy, "detail"));
@@ -49,12 +54,28 @@ Result<DrainProgress> read_drain_progress(AdminClient& client) {
   return progress;
 }
 
+// Only an account's owner knows why the standby has no replacement yet. May be empty.
+Result<std::string> read_owner_detail(const ClusterClient& cluster, const std::string& account) {
+  TDB_ASSIGN(const cluster::AccountRecord record, cluster.get_account(account));
+  TDB_ASSIGN(const json::object response,
+             cluster.call_server(record.owner.server, {"copies/list"}));
+  for (const json::value& copy : response.at("copies").as_array()) {
+    if (get_text(copy.as_object(), "account") == account) {
+      return get_text(copy.as_object(), "detail");
+    }
+  }
+  return std::string();
+}
+
 // The server drains by itself, so this only watches. Returns the most copies that it saw.
 Result<std::uint64_t> wait_until_drained(const ClusterClient& cluster, const std::string& name) {
   Runtime& runtime = cluster.get_runtime();
   TDB_ASSIGN(AdminClient client, cluster.make_client(name));
   ProgressBar progress_bar;
   std::uint64_t total_count = 0;
+  std::uint64_t remaining_count = 0;
+  TimePoint progress_time = runtime.now();
+  Duration warning_delay = kMinWarningInterval;
   for (TimePoint report_time = runtime.now();; runtime.sleep_for(kDrainPollInterval)) {
     const Result<DrainProgress> progress = read_drain_progress(client);
     if (!progress) {
@@ -68,6 +89,19 @@ Result<std::uint64_t> wait_until_drained(const ClusterClient& cluster, const std
     total_count = std::max(total_count, progress->remaining_count);
     if (progress->remaining_count == 0) {
       return total_count;
+    }
+    if (std::exchange(remaining_count, progress->remaining_count) != progress->remaining_count) {
+      progress_time = report_time;
+      warning_delay = kMinWarningInterval;
+    } else if (report_time > progress_time + warning_delay) {
+      warning_delay *= 2;
+      if (const Result<std::string> detail = read_owner_detail(cluster, progress->first_account);
+          detail && !detail->empty()) {
+        progress_bar.clear();
+        print_diagnostic(fmt::format(
+            "tenantdb: warning: the drain is waiting: remaining_copy_count={} account={}: {}",
+            remaining_count, progress->first_account, *detail));
+      }
     }
     progress_bar.update(
         total_count - progress->remaining_count, total_count,

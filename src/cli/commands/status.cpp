@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "cli/commands/commands.h"
 
@@ -109,6 +110,7 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   json::array rows;
   json::array unexplained_copies;
   DegradedAccounts accounts;
+  std::set<std::string> accounts_without_history;
   for (std::size_t index = 0; index < servers.size(); ++index) {
     const Result<json::object>& response = responses[index];
     rows.push_back(describe_server(servers[index], response));
@@ -126,6 +128,9 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
       }
     }
     for (const json::value& account : response->at("degraded_accounts").as_array()) {
+      if (get_flag(account.as_object(), "has_history_fetch_failed")) {
+        accounts_without_history.insert(get_text(account.as_object(), "name"));
+      }
       if (servers.size() > 1 || account.at("problem") != "no_standby") {
         accounts[get_text(account.as_object(), "name")] = account.as_object();
       }
@@ -151,6 +156,11 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   if (options.checks_accounts && failed_count > 0) {
     return make_error(ErrorCode::kUnavailable, "accounts do not serve: count={}", failed_count);
   }
+  if (options.checks_accounts && !accounts_without_history.empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "accounts lack history that no move is delivering: count={} first_account={}",
+                      accounts_without_history.size(), *accounts_without_history.begin());
+  }
   return {};
 }
 
@@ -160,7 +170,7 @@ void add_status_commands(Command root) {
   Command status =
       root.add_subcommand("status", "Show every server, and the accounts that lack a copy");
   status.add_flag("--check", status.set_action(run_status).checks_accounts,
-                  "Exit with status 1 if an account does not serve");
+                  "Exit with status 1 if an account does not serve or cannot fetch its history");
 }
 
 }  // namespace tenantdb::cli

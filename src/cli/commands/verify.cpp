@@ -87,7 +87,7 @@ Result<Report> verify_copies(const ClusterClient& cluster, const std::string& ac
                              const SnapshotFile& snapshot) {
   TDB_ASSIGN(const cluster::AccountRecord record, cluster.get_account(account_name));
   TDB_ASSIGN(const bool is_same_history,
-             snapshot.file ? continues_snapshot(cluster, record, snapshot.manifest) : true);
+             snapshot.is_present() ? continues_snapshot(cluster, record, snapshot.manifest) : true);
   if (!is_same_history) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the snapshot is of another account than the current account={}: "
@@ -101,8 +101,8 @@ Result<Report> verify_copies(const ClusterClient& cluster, const std::string& ac
   }
   CopyResults results = cluster.call_servers(
       servers, {"account/verify",
-                {{"account", account_name}, {"has_snapshot", snapshot.file != nullptr}},
-                snapshot.file.get()});
+                {{"account", account_name}, {"has_snapshot", snapshot.is_present()}},
+                snapshot.attachment});
   if (results.size() == 2 && results[0] && results[1]) {
     if (const auto result = compare_histories(cluster, account_name, servers, results); !result) {
       results[1] = result.error();

@@ -51,6 +51,9 @@ class Layout {
 
   Result<void> apply_request(const LayoutRequest& request, bool exists);
   Result<void> write_files(const std::vector<std::string>& assignments);
+  Result<void> migrate_gateway(const Member& member,
+                               const std::string& certificate_directory) const;
+  std::string make_directory_servers_assignment() const;
   Result<void> write_configuration(const Member& member,
                                    const std::vector<std::string>& assignments) const;
   std::vector<std::string> make_initial_assignments(const Member& member) const;

@@ -17,13 +17,14 @@ constexpr Duration kListTimeout = 10s;
 
 CopyInventory::CopyInventory(Runtime& runtime, Directory& directory, DirectoryWriter& writer,
                              Registration& registration, LocalRecords& local_records,
-                             txn::Store& store, std::string server)
+                             txn::Store& store, DroppedCopyRetainer* retainer, std::string server)
     : runtime_(runtime),
       registry_(directory),
       writer_(writer),
       registration_(registration),
       local_records_(local_records),
       store_(store),
+      retainer_(retainer),
       server_(std::move(server)) {}
 
 Result<std::vector<CopyInventory::Assignment>> CopyInventory::match_copies(UsageTest is_in_use) {
@@ -109,6 +110,9 @@ Result<bool> CopyInventory::remove_if_dropped(const StoredAccount& account, bool
   if (!is_in_use) {
     log_info("deleting the copy of a dropped account: account={}", account.label.account_name);
     for (const auto& copy : account.copies) {
+      if (retainer_ != nullptr && !account.label.is_unclaimed()) {
+        TDB_TRY(retainer_->retain_copy(*copy));
+      }
       TDB_TRY(store_.delete_copy(copy->get_key()));
     }
   }

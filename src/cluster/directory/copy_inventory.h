@@ -11,6 +11,7 @@
 #include "cluster/directory/local_records.h"
 #include "cluster/directory/registration.h"
 #include "cluster/directory/registry.h"
+#include "cluster/dropped_copy_retainer.h"
 #include "cluster/status.h"
 
 namespace tenantdb::cluster {
@@ -28,7 +29,7 @@ class CopyInventory {
 
   CopyInventory(Runtime& runtime, Directory& directory, DirectoryWriter& writer,
                 Registration& registration, LocalRecords& local_records, txn::Store& store,
-                std::string server);
+                DroppedCopyRetainer* retainer, std::string server);
 
   // Returns the records that name this server or explain one of its copies. Deletes the unused
   // copies of accounts that were dropped or never created.
@@ -66,6 +67,7 @@ class CopyInventory {
   Registration& registration_;
   LocalRecords& local_records_;
   txn::Store& store_;
+  DroppedCopyRetainer* const retainer_;  // May be null.
   const std::string server_;
   mutable ThreadMutex mutex_;
   std::map<AccountId, UnexplainedCopy> unexplained_copies_ TDB_GUARDED_BY(mutex_);

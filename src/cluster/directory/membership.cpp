@@ -21,8 +21,8 @@ Membership::Membership(Runtime& runtime, FileSystem& file_system, CheckedDirecto
       local_records_(runtime, file_system, store, identity.data_directory),
       writer_(runtime, directory, identity.name, options.directory_timeout, &local_records_),
       registration_(runtime, file_system, directory, writer_, rpc, store, identity),
-      inventory_(runtime, directory, writer_, registration_, local_records_, store, identity.name) {
-}
+      inventory_(runtime, directory, writer_, registration_, local_records_, store,
+                 options.dropped_copy_retainer, identity.name) {}
 
 Result<void> Membership::load_local_records() {
   if (!has_local_records_) {

@@ -76,6 +76,10 @@ std::string make_copy_index_prefix(std::string_view server) {
   return fmt::format("{}{}/", kCopyIndexPrefix, server);
 }
 
+std::string make_last_drop_key(std::string_view name) {
+  return fmt::format("{}{}", kLastDropPrefix, name);
+}
+
 std::string make_tombstone_key(AccountId id) {
   return fmt::format("{}{:016x}", kTombstonePrefix, to_number(id));
 }
@@ -253,6 +257,7 @@ std::vector<DirectoryTransaction::Write> make_account_writes(const AccountRecord
   } else {
     writes.push_back({make_account_key(before->name), std::nullopt});
     writes.push_back({make_tombstone_key(before->id), std::string()});
+    writes.push_back({make_last_drop_key(before->name), encode_record(*before)});
   }
   std::set<std::string> obsolete_keys = get_index_keys(before);
   for (const std::string& key : get_index_keys(after)) {

@@ -22,6 +22,7 @@ inline constexpr std::string_view kServerPrefix = "servers/";
 inline constexpr std::string_view kLoginPrefix = "logins/";
 inline constexpr std::string_view kCopyIndexPrefix = "copies/";
 inline constexpr std::string_view kTombstonePrefix = "dropped/";
+inline constexpr std::string_view kLastDropPrefix = "last_drops/";
 inline constexpr std::string_view kRebuildRequestPrefix = "rebuild_requests/";
 
 std::string make_account_key(std::string_view name);
@@ -37,6 +38,8 @@ std::string make_creation_key(std::string_view name);
 std::string make_copy_index_prefix(std::string_view server);
 // Has an empty value. It is the proof of a drop, which a missing record is not.
 std::string make_tombstone_key(AccountId id);
+// Holds the last AccountRecord of the account that was dropped last under `name`.
+std::string make_last_drop_key(std::string_view name);
 // Holds the ServerRecord of a server that waits for a rebuild.
 std::string make_rebuild_request_key(std::string_view server, std::uint64_t store_id);
 // The first key after all those with `prefix`, which ends in '/'.

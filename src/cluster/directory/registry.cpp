@@ -67,6 +67,13 @@ Result<AccountRecord> Registry::get_account(const std::string& name, TimePoint d
   return decode_account(entry);
 }
 
+Result<AccountRecord> Registry::get_dropped_account(const std::string& name,
+                                                    TimePoint deadline) const {
+  TDB_ASSIGN(const auto entry, read_existing_entry(directory_, make_last_drop_key(name),
+                                                   "dropped account", name, deadline));
+  return decode_account(entry);
+}
+
 Result<LoginRecord> Registry::get_login(const std::string& login, TimePoint deadline) const {
   TDB_ASSIGN(const auto entry,
              read_existing_entry(directory_, make_login_key(login), "login", login, deadline));

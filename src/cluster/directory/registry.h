@@ -28,6 +28,8 @@ class Registry {
 
   // These fail with kNotFound if there is no such record.
   Result<AccountRecord> get_account(const std::string& name, TimePoint deadline) const;
+  // As it was when it was dropped. A rebuild of the directory forgets these.
+  Result<AccountRecord> get_dropped_account(const std::string& name, TimePoint deadline) const;
   Result<LoginRecord> get_login(const std::string& login, TimePoint deadline) const;
   Result<ServerRecord> get_server(const std::string& name, TimePoint deadline) const;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 
 #include "base/ids.h"
@@ -31,9 +32,14 @@ class WriteThrottle {
 
  private:
   void adjust_limit(const Sample& start, const Sample& end);
+  // The `sequenced_bytes` at `sequence`, from the samples around it.
+  double estimate_bytes(Sequence sequence) const;
 
+  std::deque<Sample>
+      history_;  // The windows' ends, back to the replica's position. They ascend strictly.
   std::optional<Sample> window_start_;
   double rate_limit_ = 0;
+  TimePoint outrun_time_ = kNoDeadline;  // Since when the writer has outrun the replica.
   std::optional<Duration> catch_up_time_;
 };
 
@@ -48,7 +54,7 @@ class FenceTimer {
   TimePoint get_next_probe_time() const { return next_probe_time_; }
 
  private:
-  std::optional<TimePoint> first_probe_time_;
+  bool has_probed_ = false;
   Duration best_latency_ = Duration::max();
   Duration last_latency_{};
   TimePoint improvement_time_;

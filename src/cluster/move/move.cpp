@@ -27,7 +27,8 @@ Move::Move(const ClusterOptions& options, const AccountRecord& record, TimePoint
       progress_time_(now),
       backoff_(kInitialBackoff) {}
 
-Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool is_published) {
+Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool is_published,
+                             bool are_gateways_connecting) {
   wake_time_ = kNoDeadline;
   if (!failure_) {
     failure_ = find_failure(now, destination);
@@ -39,7 +40,7 @@ Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool
   } else if (has_converged_ && !is_published && now < progress_time_ + options_.probe_timeout) {
     // No fence can follow a probe yet, so rare ones only keep the destination prepared.
     wake_time_ = progress_time_ + options_.probe_timeout;
-  } else {
+  } else if (!are_gateways_connecting) {
     step = choose_probe_step(now, *destination.following_feed, destination.feed);
     wake_time_ = probed_feed_ == destination.following_feed ? kNoDeadline : next_probe_time_;
   }

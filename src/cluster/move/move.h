@@ -33,7 +33,8 @@ class Move {
   TimePoint get_wake_time() const { return wake_time_; }
 
   // `is_published`: the destination is the standby.
-  Step choose_step(TimePoint now, const ReplicaView& destination, bool is_published);
+  Step choose_step(TimePoint now, const ReplicaView& destination, bool is_published,
+                   bool are_gateways_connecting);
   // Call it after each probe, with whether open transactions remain to be sent ahead.
   void record_probe(bool has_unexported_transactions);
   // Counts a fence. Returns whether it may interrupt large transactions that have delayed earlier

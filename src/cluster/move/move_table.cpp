@@ -27,6 +27,7 @@ void MoveTable::update_move(MoveStatus status) {
     totals_.completed_count += phase == MovePhase::kCompleted ? 1 : 0;
     totals_.cancelled_count += phase == MovePhase::kCancelled ? 1 : 0;
     totals_.failed_count += phase == MovePhase::kFailed ? 1 : 0;
+    totals_.write_pauses.add_sample(entry.status.write_pause);
     totals_.total_write_pause += entry.status.write_pause;
     totals_.max_write_pause = std::max(totals_.max_write_pause, entry.status.write_pause);
     ended_.notify_all();

@@ -26,13 +26,12 @@ constexpr Duration kInstallTimeout = 2h;
 // Warming a destination's caches adds at most this fraction to the transfer.
 constexpr int kWarmUpTimeDivisor = 10;
 
-// The caller runs on the loop of a replication link, and the snapshot's flush computes for long.
-Result<std::unique_ptr<txn::FileSnapshot>> create_snapshot(Runtime& runtime, txn::Account& account,
-                                                           txn::SnapshotScope scope) {
-  Result<std::unique_ptr<txn::FileSnapshot>> snapshot = std::unique_ptr<txn::FileSnapshot>();
+// The caller runs on the loop of a replication link, for which every commit waits.
+Result<void> run_on_bulk_loop(Runtime& runtime, absl::FunctionRef<Result<void>()> function) {
+  Result<void> result;
   TaskGroup(runtime).spawn(
-      "snapshot", [&] { snapshot = account.create_snapshot(scope); }, Placement::kBulkLoop);
-  return snapshot;
+      "copy", [&] { result = function(); }, Placement::kBulkLoop);
+  return result;
 }
 
 }  // namespace
@@ -55,14 +54,14 @@ Result<std::unique_ptr<txn::CommitStream>> CatchUp::run(AttachAction action, Seq
     progress_.snapshot_bytes.set_size(0);
   }
   if (action == AttachAction::kCreateCopy) {
-    TDB_TRY(create_copy());
+    TDB_TRY(run_on_bulk_loop(context_.runtime, [this] { return create_copy(); }));
   } else {
     TDB_TRY(start_records(start));
   }
   if (action == AttachAction::kResumeSnapshot) {
     TDB_PROBE("cluster.snapshot_resumed");
     TDB_ASSIGN(const auto slot, admit_transfer(progress_.transfer->get_missing_bytes()));
-    TDB_TRY(finish_transfer());
+    TDB_TRY(run_on_bulk_loop(context_.runtime, [this] { return finish_transfer(); }));
   } else if (action == AttachAction::kDiscardAfterBase ||
              action == AttachAction::kDiscardAfterCommitted) {
     TDB_PROBE("cluster.tail_discarded");
@@ -94,7 +93,7 @@ Result<void> CatchUp::create_copy() {
   progress_.total_bytes = size_estimate;
   Result<TransferScheduler::Slot> slot = admit_transfer(size_estimate);
   Result<std::unique_ptr<txn::FileSnapshot>> snapshot =
-      slot.ok() ? create_snapshot(context_.runtime, account_, scope) : slot.error();
+      slot.ok() ? account_.create_snapshot(scope) : slot.error();
   if (!snapshot.ok()) {
     progress_.snapshot_bytes.set_size(0);
     return snapshot.error();
@@ -144,6 +143,8 @@ Result<TransferScheduler::Slot> CatchUp::admit_transfer(std::uint64_t byte_count
       wire::CatchUpRequest request;
       request.set_reserve_bytes(byte_count);
       request.set_is_repair(purpose == TransferPurpose::kRepair);
+      // The request may wait behind other transfers, which is no reason to give up on the replica.
+      observer_.report_phase(FeedPhase::kQueued, "reserving disk space on the destination");
       TDB_TRY(call_replica(request, kRequestTimeout));
       observer_.report_phase(FeedPhase::kCopying, "");
       admission_time_ = context_.runtime.now();
@@ -174,10 +175,13 @@ Result<void> CatchUp::finish_transfer() {
   Result<bool> tail_result = false;
   Event files_done;
   TaskGroup tasks(context_.runtime);
-  tasks.spawn("snapshot sender", [&] {
-    file_result = transfer.send_files(streams_, progress_.copied_bytes);
-    files_done.set();
-  });
+  tasks.spawn(
+      "snapshot sender",
+      [&] {
+        file_result = transfer.send_files(streams_, progress_.copied_bytes);
+        files_done.set();
+      },
+      Placement::kCurrentLoop);
   while (tail_result.ok() &&
          !files_done.wait_until(context_.runtime.now() +
                                 (*tail_result ? kTailInterval : Duration::zero()))) {

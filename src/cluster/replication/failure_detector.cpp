@@ -22,6 +22,9 @@ constexpr Duration kMeanHandshakeInterval = 250ms;
 constexpr int kMaxHandshakeBurst = 20;
 // Probes end this long after the last query.
 constexpr Duration kQueryTimeout = 300ms;
+constexpr int kExtensionPerDelay = 5;
+constexpr Duration kMaxExtension = 500ms;
+constexpr Duration kExtensionLifetime = 10s;
 
 }  // namespace
 
@@ -58,6 +61,31 @@ void FailureDetector::record_contact(const std::string& server) {
     peer.first_contact_time = now;
   }
   peer.verdict = Verdict::kUnknown;
+}
+
+void FailureDetector::record_heartbeat_gap(const std::string& server, Duration gap) {
+  if (gap < context_.options.get_suspicion_timeout()) {
+    return;
+  }
+  const Duration extension =
+      std::min(kMaxExtension, kExtensionPerDelay * (gap - context_.options.heartbeat_interval));
+  const TimePoint now = context_.runtime.now();
+  const std::lock_guard guard(lock_);
+  Peer& peer = get_peer(server);
+  if (now >= peer.extension_end_time) {
+    peer.first_gap_time = now;
+    peer.extension = {};
+  } else if (now - gap > peer.first_gap_time) {
+    peer.extension = std::max(extension, peer.extension);
+  }
+  peer.extension_end_time = now + kExtensionLifetime;
+}
+
+Duration FailureDetector::get_timeout_extension(const std::string& server) {
+  const TimePoint now = context_.runtime.now();
+  const std::lock_guard guard(lock_);
+  const Peer& peer = get_peer(server);
+  return now < peer.extension_end_time ? peer.extension : Duration::zero();
 }
 
 void FailureDetector::record_disconnection(const std::string& server) {
@@ -161,41 +189,78 @@ net::Lane FailureDetector::choose_probe_lane() {
   return net::Lane::kProbe;
 }
 
+// The peer has been silent for over two heartbeat intervals by now. An answer within the last
+// interval therefore shows that this server's network has outlasted it.
+bool FailureDetector::can_reach_directory() {
+  Runtime& runtime = context_.runtime;
+  if (runtime.now() < directory_check_time_.load()) {
+    return true;
+  }
+  if (!context_.directory.read_entry(make_server_key(context_.identity.name)).ok()) {
+    listener_.on_isolation();
+    return false;
+  }
+  directory_check_time_ = runtime.now() + context_.options.heartbeat_interval;
+  return true;
+}
+
 FailureDetector::Verdict FailureDetector::probe_peer(const std::string& server,
                                                      TimePoint contact_time, bool is_requested) {
   Runtime& runtime = context_.runtime;
   const ClusterOptions& options = context_.options;
-  if (!context_.directory.read_entry(make_server_key(context_.identity.name)).ok()) {
-    listener_.on_isolation();
-    return Verdict::kUnknown;
-  }
   const auto address =
       context_.addresses.resolve_address(server, context_.directory.make_deadline());
   if (!address.ok()) {
-    return Verdict::kRefused;
+    const auto registration = context_.directory.read_entry(make_server_key(server));
+    return registration.ok() && registration->revision == kAbsent ? Verdict::kRefused
+                                                                  : Verdict::kUnknown;
   }
-  std::vector<std::unique_ptr<net::RpcStream>> streams;
+  std::vector<std::pair<net::Lane, std::unique_ptr<net::RpcStream>>> streams;
+  bool has_lost_shared_connection = false;
+  bool has_checked_directory = false;
   TimePoint connection_time = runtime.now();
   // The timeout is counted in short waits, so that a pause of this process uses up only one.
   const Duration silence = std::min(runtime.now() - contact_time, options.get_suspicion_timeout());
-  for (Duration remaining = options.standby_timeout - silence; remaining > Duration::zero();) {
+  for (Duration remaining = options.standby_timeout + get_timeout_extension(server) - silence;
+       remaining > Duration::zero();) {
+    // Until then, the last heartbeat shows that this server's network works.
+    if (const TimePoint check_time = runtime.now();
+        check_time - contact_time >= options.get_suspicion_timeout() &&
+        !std::exchange(has_checked_directory, true)) {
+      if (!can_reach_directory()) {
+        return Verdict::kUnknown;
+      }
+      // The read is slow if its etcd member has failed together with the peer.
+      remaining -= std::min(runtime.now() - check_time, remaining / 2);
+    }
     const TimePoint wait_time = runtime.now();
     if (has_contact_since(server, contact_time) && !is_requested) {
       return Verdict::kUnknown;
     }
     if (streams.size() < kMaxProbeConnectionCount && wait_time >= connection_time) {
       connection_time = wait_time + kProbeConnectionInterval;
-      streams.push_back(context_.rpc.open_stream(*address, choose_probe_lane(), kProbeMethod));
-      std::ignore = streams.back()->send(server);  // The same error ends receive().
+      const net::Lane lane = choose_probe_lane();
+      streams.emplace_back(lane, context_.rpc.open_stream(*address, lane, kProbeMethod));
+      std::ignore = streams.back().second->send(server);  // The same error ends receive().
     }
-    for (const auto& stream : streams) {
+    for (const auto& [lane, stream] : streams) {
       const Result<std::string> reply = stream->receive(wait_time + kPollInterval);
       if (stopped_.is_set()) {
         return Verdict::kUnknown;
       }
-      if (!reply.has_error(ErrorCode::kTimeout)) {
-        return reply.ok() ? Verdict::kAnswered : Verdict::kRefused;
+      if (reply.ok()) {
+        return Verdict::kAnswered;
       }
+      if (reply.has_error(ErrorCode::kTimeout)) {
+        continue;
+      }
+      // This server may itself have reset the shared connection. Only its successor can be refused.
+      if (lane == net::Lane::kProbe || std::exchange(has_lost_shared_connection, true)) {
+        return Verdict::kRefused;
+      }
+      streams.clear();
+      connection_time = wait_time;
+      break;
     }
     remaining -= std::min(runtime.now() - wait_time, 2 * kPollInterval);
   }
@@ -211,7 +276,10 @@ HeartbeatMonitor::HeartbeatMonitor(ReplicationContext& context, FailureDetector&
       check_time_(context.runtime.now()) {}
 
 void HeartbeatMonitor::record_heartbeat() {
-  check_time_ = context_.runtime.now();
+  const TimePoint previous_check_time = std::exchange(check_time_, context_.runtime.now());
+  if (has_heartbeat_) {
+    detector_.record_heartbeat_gap(server_, silence_ + (check_time_ - previous_check_time));
+  }
   silence_ = {};
   has_heartbeat_ = true;
   detector_.record_contact(server_);
@@ -227,7 +295,8 @@ Result<TimePoint> HeartbeatMonitor::check_silence() {
   }
   // Without a verdict the link ends all the same, so that new connections replace its own.
   if (silence_ >=
-          2 * (role_ == CopyRole::kOwner ? options.lease_duration : options.standby_timeout) ||
+          2 * (role_ == CopyRole::kOwner ? options.lease_duration : options.standby_timeout) +
+              detector_.get_timeout_extension(server_) ||
       (has_heartbeat_ && detector_.is_peer_lost(server_, role_))) {
     return make_error(ErrorCode::kTimeout, "no heartbeat: server={} silence_ms={:.0f}", server_,
                       to_milliseconds(silence_));

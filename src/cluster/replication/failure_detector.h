@@ -33,6 +33,10 @@ class FailureDetector {
   void stop();
 
   void record_contact(const std::string& server);
+  // Repeated gaps suggest an overloaded machine, whose load a failover would only increase. The
+  // peer's timeouts are then extended for a while.
+  void record_heartbeat_gap(const std::string& server, Duration gap);
+  Duration get_timeout_extension(const std::string& server);
   // A closed link may mean that the process has ended, so the next probe does not wait for silence.
   void record_disconnection(const std::string& server);
 
@@ -50,6 +54,9 @@ class FailureDetector {
     TimePoint contact_time;
     TimePoint first_contact_time;  // Since then, no gap between contacts has reached a timeout.
     TimePoint query_time;
+    TimePoint first_gap_time;  // A single gap may instead announce a failure.
+    Duration extension{};
+    TimePoint extension_end_time;
     bool is_probing = false;
     bool is_probe_requested = false;
     Verdict verdict = Verdict::kUnknown;  // Unless the peer is lost.
@@ -58,6 +65,8 @@ class FailureDetector {
 
   Peer& get_peer(const std::string& server) TDB_REQUIRES(lock_);
   void run_probes(const std::string& server, Peer& peer);
+  // The probes of all peers share its reads.
+  bool can_reach_directory();
   // A heartbeat ends the probe, unless record_disconnection() has requested it.
   Verdict probe_peer(const std::string& server, TimePoint contact_time, bool is_requested);
   bool has_contact_since(const std::string& server, TimePoint time);
@@ -67,6 +76,7 @@ class FailureDetector {
   ReplicationContext& context_;
   const Listener listener_;
   std::atomic<bool> is_running_ = false;
+  std::atomic<TimePoint> directory_check_time_ = TimePoint::min();  // When the next read is due.
   Event stopped_;
   SpinLock lock_;
   ConditionVariable probe_requested_;

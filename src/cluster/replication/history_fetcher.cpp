@@ -55,9 +55,9 @@ Result<HistoryStatus> HistoryFetcher::wait_for_history(txn::Account& copy, TimeP
   return HistoryStatus{.is_complete = sources.empty()};
 }
 
-bool HistoryFetcher::is_fetching(txn::CopyKey key) {
+HistoryStatus HistoryFetcher::get_status(txn::CopyKey key) {
   const std::shared_ptr<HistoryFetch> fetch = find_fetch(key);
-  return fetch && !fetch->get_status().is_complete;
+  return fetch ? fetch->get_status() : HistoryStatus{.is_complete = true};
 }
 
 std::shared_ptr<HistoryFetch> HistoryFetcher::find_fetch(txn::CopyKey key) {

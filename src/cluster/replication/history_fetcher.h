@@ -23,7 +23,7 @@ class HistoryFetcher {
 
   // Returns at `deadline`, or earlier if the history is complete or cannot be fetched now.
   Result<HistoryStatus> wait_for_history(txn::Account& copy, TimePoint deadline);
-  bool is_fetching(txn::CopyKey key);
+  HistoryStatus get_status(txn::CopyKey key);
 
  private:
   std::shared_ptr<HistoryFetch> find_fetch(txn::CopyKey key);

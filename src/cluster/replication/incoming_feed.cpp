@@ -238,12 +238,9 @@ Result<void> IncomingFeed::run_probe(Sequence sequence, std::string_view transac
     return account->prepare_ownership(transactions_ahead);
   }
   // The new owner needs connections to the source and an open account.
-  if (const auto address = context_.addresses.find_address(link_->get_owner())) {
-    context_.rpc.warm_up(*address, net::Lane::kConfirmation);
-  }
   if (const auto host = host_.lock()) {
-    TDB_TRY(host->open_link(link_->get_owner())
-                ->check_round_trip(context_.runtime.now() + context_.options.probe_timeout));
+    const TimePoint deadline = context_.runtime.now() + context_.options.probe_timeout;
+    TDB_TRY(host->open_link(link_->get_owner())->check_round_trip(deadline));
   }
   TDB_TRY(account->wait_until_applied(sequence,
                                       context_.runtime.now() + context_.options.probe_timeout));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/event_loop.h"
 #include "base/task_group.h"
 #include "cluster/peer_protocol.h"
 
@@ -105,6 +106,7 @@ void Link::fail(Error error) {
 }
 
 Result<void> Link::send_batches(net::RpcStream& stream) {
+  EventLoop::prioritize_fiber();
   std::vector<wire::FeedMessage> messages;
   std::vector<FeedId> fill_requests;
   wire::FeedBatch batch;
@@ -159,6 +161,7 @@ Result<void> Link::send_batches(net::RpcStream& stream) {
 
 Result<void> Link::receive_batches(net::RpcStream& stream,
                                    absl::FunctionRef<void(wire::FeedMessage&)> open_endpoint) {
+  EventLoop::prioritize_fiber();
   for (;;) {
     wire::FeedBatch batch;
     TDB_TRY(receive_message(stream, batch));

@@ -8,6 +8,9 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr Duration kIdleTimeout = 10s;
+// A loop opens its own connection after this many requests on the shared one.
+constexpr std::uint64_t kSharedRequestCount = 64;
+constexpr Duration kConnectTimeout = 1s;
 
 }  // namespace
 
@@ -18,11 +21,13 @@ OutgoingLink::OutgoingLink(ReplicationContext& context, std::string server)
       channels_(context.runtime.get_loop_count()) {}
 
 std::optional<Duration> OutgoingLink::confirm_feed(FeedId id, TimePoint deadline) {
-  Channel& channel = channels_[context_.runtime.get_current_loop_index()];
+  LoopChannels& channels = channels_[context_.runtime.get_current_loop_index()];
+  const bool is_dedicated = channels.dedicated.is_open();
+  Channel& channel = is_dedicated ? channels.dedicated : channels.shared;
   std::unique_lock lock(channel.lock);
   if (!channel.stream) {
     lock.unlock();
-    open_stream(channel);
+    open_stream(channel, is_dedicated ? net::Lane::kConfirmation : net::Lane::kControl);
     lock.lock();
   }
   const std::shared_ptr<net::RpcStream> stream = channel.stream;
@@ -34,6 +39,12 @@ std::optional<Duration> OutgoingLink::confirm_feed(FeedId id, TimePoint deadline
   message.set_request_id(++channel.request_count);
   message.set_feed_id(to_number(id));
   channel.requests.emplace(message.request_id(), &request);
+  if (!is_dedicated && channel.request_count % kSharedRequestCount == 0 && !has_failed()) {
+    context_.tasks.spawn(
+        "confirmation connection",
+        [self = shared_from_this(), &channels] { self->open_dedicated_stream(channels.dedicated); },
+        Placement::kCurrentLoop);
+  }
   lock.unlock();
   if (!cluster::send_message(*stream, message, deadline).ok() ||
       !request.answered.wait_until(deadline)) {
@@ -43,13 +54,19 @@ std::optional<Duration> OutgoingLink::confirm_feed(FeedId id, TimePoint deadline
   return request.lease;
 }
 
-void OutgoingLink::open_stream(Channel& channel) {
+void OutgoingLink::open_dedicated_stream(Channel& channel) {
+  if (context_.rpc.warm_up(context_.addresses.find_address(server_).value(),
+                           net::Lane::kConfirmation, context_.runtime.now() + kConnectTimeout)) {
+    open_stream(channel, net::Lane::kConfirmation);
+  }
+}
+
+void OutgoingLink::open_stream(Channel& channel, net::Lane lane) {
   if (has_failed()) {
     return;
   }
-  const std::shared_ptr<net::RpcStream> stream =
-      context_.rpc.open_stream(context_.addresses.find_address(server_).value(),
-                               net::Lane::kConfirmation, kConfirmationMethod);
+  const std::shared_ptr<net::RpcStream> stream = context_.rpc.open_stream(
+      context_.addresses.find_address(server_).value(), lane, kConfirmationMethod);
   wire::FeedAddress address;
   address.set_server(context_.identity.name);
   address.set_link_id(to_number(get_id()));
@@ -88,12 +105,14 @@ void OutgoingLink::receive_answers(Channel& channel, net::RpcStream& stream) {
 }
 
 void OutgoingLink::close_confirmation_streams() {
-  for (Channel& channel : channels_) {
-    std::unique_lock lock(channel.lock);
-    const std::shared_ptr<net::RpcStream> stream = channel.stream;
-    lock.unlock();
-    if (stream) {
-      stream->close();
+  for (LoopChannels& channels : channels_) {
+    for (Channel* channel : {&channels.shared, &channels.dedicated}) {
+      std::unique_lock lock(channel->lock);
+      const std::shared_ptr<net::RpcStream> stream = channel->stream;
+      lock.unlock();
+      if (stream) {
+        stream->close();
+      }
     }
   }
 }

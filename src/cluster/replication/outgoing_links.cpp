@@ -7,7 +7,6 @@
 namespace tenantdb::cluster {
 namespace {
 
-constexpr Duration kIdleTimeout = 10s;
 // The first heartbeats may overtake the message that opens the link.
 constexpr Duration kOpenPollInterval = 2ms;
 // A failed link stands in for its successor for this long, which bounds the rate of connection
@@ -99,7 +98,9 @@ Result<void> OutgoingLinks::run_link(const std::string& server, Link& link) {
   // A server that can send but not receive would otherwise keep attaching feeds, and each time
   // postpone the failover.
   answered.wait();
-  link.serve_stream(*stream, [](wire::FeedMessage&) {});
+  tasks.spawn_on_loop(context_.rpc.get_replication_loop_index(address), "link",
+                      [&] { link.serve_stream(*stream, [](wire::FeedMessage&) {}); });
+  tasks.join();
   return {};
 }
 
@@ -108,7 +109,9 @@ bool OutgoingLinks::check_idle(const std::string& server, bool has_feeds) {
   const std::lock_guard guard(mutex_);
   TimePoint& use_time = links_.at(server).use_time;
   use_time = has_feeds ? now : use_time;
-  return now - use_time > kIdleTimeout;
+  // Probes keep a destination's link to the source open. Other links without feeds end soon, since
+  // each move leaves up to three behind, with their heartbeats. Their connections stay open.
+  return now - use_time > 2 * context_.options.probe_timeout;
 }
 
 Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,

@@ -1,5 +1,6 @@
 #include "cluster/replication/replica_service.h"
 
+#include "base/event_loop.h"
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
@@ -116,6 +117,7 @@ Result<void> ReplicaService::answer_heartbeat(net::RpcStream& stream,
 }
 
 Result<void> ReplicaService::serve_confirmations(net::RpcStream& stream) {
+  EventLoop::prioritize_fiber();
   wire::FeedAddress address;
   TDB_TRY(receive_message(stream, address, context_.runtime.now() + kReceiveTimeout));
   const auto link = find_link(address.server(), LinkId{address.link_id()});
@@ -127,6 +129,7 @@ Result<void> ReplicaService::serve_confirmations(net::RpcStream& stream) {
       static_cast<IncomingFeed&>(*feed).record_read();
     }
     TDB_TRY(send_message(stream, message));
+    EventLoop::expect_event();
   }
 }
 

@@ -37,8 +37,13 @@ std::vector<std::shared_ptr<txn::Account>> RetiredCopies::take_copies() {
   return std::exchange(copies_, {});
 }
 
-Result<void> RetiredCopies::delete_copies() {
+Result<void> RetiredCopies::drop_copies() {
   check_.reset();
+  for (const auto& copy : copies_) {
+    if (DroppedCopyRetainer* retainer = context_.options.dropped_copy_retainer) {
+      TDB_TRY(retainer->retain_copy(*copy));
+    }
+  }
   return delete_copies_if([](const txn::Account&) { return true; });
 }
 

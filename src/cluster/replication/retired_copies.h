@@ -24,8 +24,8 @@ class RetiredCopies {
   std::shared_ptr<txn::Account> take_copy(CopyId id);
   // Leaves the copies on the disk.
   std::vector<std::shared_ptr<txn::Account>> take_copies();
-  // Deletes the copies unconditionally.
-  Result<void> delete_copies();
+  // Deletes a dropped account's copies, once the DroppedCopyRetainer has received them.
+  Result<void> drop_copies();
 
   // Deletes the copies that are no longer needed. Returns when to call it again, unless only a
   // newer record can change that.

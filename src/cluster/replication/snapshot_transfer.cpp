@@ -15,7 +15,7 @@ constexpr std::uint64_t kRangeBytes = std::uint64_t{16} << 20;
 // It does so at kRangeBytes, at this many ranges, or after this time.
 constexpr std::size_t kMaxUnsyncedRanges = 32;
 constexpr Duration kSyncInterval = 1s;
-constexpr std::size_t kMaxStreamCount = 8;
+constexpr std::size_t kMaxStreamCount = 4;
 constexpr std::uint64_t kBytesPerStream = std::uint64_t{4} << 20;
 constexpr Duration kChunkTimeout = 60s;
 

@@ -81,8 +81,8 @@ TimePoint LocalCopies::delete_retired_copies(Actor& actor, const AccountRecord& 
     return now + context_.options.retry_interval;
   }
   if (is_dropped) {
-    return retired_copies_.delete_copies().ok() ? kNoDeadline
-                                                : now + context_.options.placement_interval;
+    return retired_copies_.drop_copies().ok() ? kNoDeadline
+                                              : now + context_.options.placement_interval;
   }
   return retired_copies_.step(actor, record);
 }

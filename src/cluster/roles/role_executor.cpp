@@ -70,7 +70,8 @@ void RoleExecutor::observe() {
                           .random_number = context_.replication.runtime.generate_random(),
                           .is_disk_hung = !context_.replication.check_disk().ok(),
                           .is_standby_degraded = is_standby_degraded(),
-                          .departure = find_departure()};
+                          .departure = find_departure(),
+                          .are_gateways_connecting = running_announcement_count_ > 0};
   if (feed_) {
     const std::optional<Sequence> sequence = feed_->get_current_sequence();
     observation.is_attached = !feed_->is_closed();

@@ -77,7 +77,9 @@ class RoleExecutor {
   void perform(const action::Unfence& action);
   void perform(const action::SendHandover& action);
   void perform(const action::ReportMoveEnd& action);
+  void announce_move();
   Result<bool> send_probe(bool is_first);
+  void wait_for_synced_log();
   Result<void> fence_account(bool may_roll_back);
   void acknowledge_handover();
   void report_cutover_end(TimePoint import_time);
@@ -95,6 +97,8 @@ class RoleExecutor {
   std::optional<Result<void>> command_result_;
 
   // These pass data from one action of a cutover to the next.
+  TimePoint announcement_time_;
+  int running_announcement_count_ = 0;
   std::weak_ptr<txn::TransactionManager> probed_transactions_;
   std::shared_ptr<txn::TransactionManager> fenced_transactions_;
   std::string exported_transactions_;

@@ -10,6 +10,9 @@ namespace {
 
 // A later first write is not logged, since the account was idle.
 constexpr Duration kFirstWriteTimeout = 250ms;
+// Below the time after which idle connections close.
+constexpr Duration kAnnouncementInterval = 30s;
+constexpr Duration kMaxFenceDelay = 10ms;
 
 }  // namespace
 
@@ -17,10 +20,19 @@ void RoleExecutor::perform(const action::SendProbe& action) {
   machine_.handle_probe_result(send_probe(action.is_first));
 }
 
+void RoleExecutor::announce_move() {
+  announcement_time_ = context_.now();
+  ++running_announcement_count_;
+  start_request([this, record = machine_.get_record()]() -> Event {
+    context_.route_publisher.announce_move(record);
+    return [this](RoleMachine& /*machine*/) { --running_announcement_count_; };
+  });
+}
+
 Result<bool> RoleExecutor::send_probe(bool is_first) {
   const AccountRecord& record = machine_.get_record();
-  if (is_first) {
-    context_.route_publisher.announce_move(record);
+  if (is_first || context_.now() >= announcement_time_ + kAnnouncementInterval) {
+    announce_move();
   }
   TDB_ASSIGN(const auto transactions, get_account().get_transactions());
   probed_transactions_ = transactions;
@@ -30,10 +42,22 @@ Result<bool> RoleExecutor::send_probe(bool is_first) {
 }
 
 void RoleExecutor::perform(const action::Fence& action) {
+  wait_for_synced_log();
+  machine_.handle_fence_start(context_.now());
   fence_wall_time_ = context_.replication.runtime.get_wall_time();
   const Result<void> result = fence_account(action.may_roll_back);
   observe();
   machine_.handle_fence_result(result);
+}
+
+// Writes go on meanwhile. A fence at a moment without unsynced commits waits for no sync.
+void RoleExecutor::wait_for_synced_log() {
+  const TimePoint deadline = context_.now() + kMaxFenceDelay;
+  for (txn::Progress progress = get_account().get_progress();
+       progress.durable < progress.sequenced.sequence && context_.now() < deadline &&
+       get_account().wait_until_durable(progress.sequenced.sequence, deadline).ok();) {
+    progress = get_account().get_progress();
+  }
 }
 
 Result<void> RoleExecutor::fence_account(bool may_roll_back) {
@@ -78,12 +102,12 @@ void RoleExecutor::perform(const action::ReportMoveEnd& action) {
     transactions->end_export();
   }
   const MoveStatus& status = action.status;
-  context_.moves.update_move(status);
   log_info(
       "move {}: account={} destination={} write_pause_ms={:.2f} fence_count={} fence_time_us={} {}",
       get_phase_name(status.phase), status.account_name, status.destination,
       to_milliseconds(status.write_pause), status.fence_count,
       std::exchange(fence_wall_time_, {}).time_since_epoch().count(), status.detail);
+  context_.moves.update_move(status);
 }
 
 void RoleExecutor::receive_handover(const IncomingFeed& feed, const AccountRecord& record,
@@ -114,21 +138,17 @@ void RoleExecutor::acknowledge_handover() {
 void RoleExecutor::report_cutover_end(TimePoint import_time) {
   const Duration sync_duration = import_time - received_handover_->arrival_time;
   const Duration import_duration = context_.now() - import_time;
+  const WallTime switch_time = context_.replication.runtime.get_wall_time();
   received_handover_.reset();
   replicas_->report_cutover_end(sync_duration + import_duration);
-  // Reads will wait for the former standby as soon as its promotion begins.
-  for (const CopyLocation& candidate : machine_.get_record().candidates) {
-    if (const auto address = context_.replication.addresses.find_address(candidate.server)) {
-      context_.replication.rpc.warm_up(*address, net::Lane::kConfirmation);
-    }
-  }
   context_.replication.tasks.spawn(
       "first write",
       [&runtime = context_.replication.runtime, account = copies_.get_named_copy(),
        name = machine_.get_record().name, sequence = get_successor(replicas_->get_base().sequence),
-       sync_duration, import_duration] {
-        log_info("switched: account={} sync_ms={:.2f} import_ms={:.2f}", name,
-                 to_milliseconds(sync_duration), to_milliseconds(import_duration));
+       sync_duration, import_duration, switch_time] {
+        log_info("switched: account={} sync_ms={:.2f} import_ms={:.2f} time_us={}", name,
+                 to_milliseconds(sync_duration), to_milliseconds(import_duration),
+                 switch_time.time_since_epoch().count());
         if (account->wait_until_applied(sequence, runtime.now() + kFirstWriteTimeout).ok()) {
           log_info("first write after a switch: account={} time_us={}", name,
                    runtime.get_wall_time().time_since_epoch().count());

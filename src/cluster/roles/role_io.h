@@ -37,7 +37,8 @@ struct Observation {
   // The latest feed has made every record that its owner had committed durable here.
   bool has_caught_up = false;
 
-  std::vector<ReplicaView> replicas;  // Of an owner.
+  std::vector<ReplicaView> replicas;     // Of an owner.
+  bool are_gateways_connecting = false;  // To a move's destination.
 };
 
 // An operator's request; see Node.
@@ -108,7 +109,8 @@ struct PublishOwner {};
 struct SendProbe {  // handle_probe_result()
   bool is_first = false;
 };
-// Stops all statements, exports the open transactions and syncs the log. handle_fence_result()
+// Stops all statements, exports the open transactions and syncs the log. handle_fence_start(),
+// then handle_fence_result()
 struct Fence {
   bool may_roll_back = false;  // Applies to transactions that are too large to carry.
 };

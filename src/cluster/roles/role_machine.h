@@ -85,6 +85,7 @@ class RoleMachine {
   void handle_serving_result(const Result<void>& result);
   // The value is whether open transactions remain to be sent ahead.
   void handle_probe_result(const Result<bool>& result);
+  void handle_fence_start(TimePoint time);
   void handle_fence_result(const Result<void>& result);
 
  private:

@@ -21,7 +21,8 @@ void RoleMachine::advance_move() {
     return;
   }
   const Move::Step step =
-      move_->choose_step(input_.now, *destination, /*is_published=*/allows_handover(record_));
+      move_->choose_step(input_.now, *destination, /*is_published=*/allows_handover(record_),
+                         input_.are_gateways_connecting);
   wake_time_ = std::min(wake_time_, move_->get_wake_time());
   if (move_->get_failure()) {
     write_record(cancel_move(record_));
@@ -40,6 +41,10 @@ void RoleMachine::handle_probe_result(const Result<bool>& result) {
   } else {
     move_->back_off(input_.now, result.error().message);
   }
+}
+
+void RoleMachine::handle_fence_start(TimePoint time) {
+  cutover_->fence_time = time;
 }
 
 void RoleMachine::handle_fence_result(const Result<void>& result) {

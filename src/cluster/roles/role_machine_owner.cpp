@@ -157,7 +157,9 @@ void RoleMachine::apply_decision(const OwnerDecision& decision) {
       return renew_candidate(server);
     case OwnerAction::kRetireCandidate:
       emit(action::AvoidServer{server});
-      return write_record(retire_candidate(record_, server));
+      return write_record(retire_candidate(record_, server), RecordChange::kOther,
+                          fmt::format("removed a candidate: account={} server={}: {}", record_.name,
+                                      server, find_replica(server)->delay_reason));
     case OwnerAction::kBeginPromotion:
       // With the directory down, commits would depend on a candidate that cannot be removed.
       if (verify_directory()) {
@@ -275,11 +277,17 @@ std::string RoleMachine::describe_delay() const {
     return fmt::format("waiting to compare logs with the standby{}{}", reason.empty() ? "" : ": ",
                        reason);
   }
-  if (!ownership_ || (is_serving() && (record_.standby || options_.copy_count == 1))) {
+  if (!ownership_) {
     return "";
   }
   const ReplicaView* candidate =
       record_.candidates.empty() ? nullptr : find_replica(record_.candidates.back().server);
+  const ReplicaView* standby = find_standby();
+  const bool needs_new_copy = standby != nullptr ? standby->feed.is_peer_draining
+                                                 : input_.departure == Departure::kToAnyServer;
+  if (is_serving() && (record_.standby || options_.copy_count == 1) && !needs_new_copy) {
+    return "";
+  }
   return candidate != nullptr && !candidate->delay_reason.empty() ? candidate->delay_reason
                                                                   : ownership_->last_error;
 }

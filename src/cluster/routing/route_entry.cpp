@@ -6,6 +6,7 @@
 #include "base/wake_batch.h"
 #include "cluster/routing/route_watcher.h"
 #include "net/rpc_relay.h"
+#include "txn/account.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -56,6 +57,7 @@ class RouteEntry::Subscription final : public RouteSubscription {
   ~Subscription() override {
     const std::lock_guard guard(entry_->callbacks_mutex_);
     entry_->callbacks_.erase(position_);
+    entry_->unsubscription_time_ = entry_->context_.runtime.now();
   }
 
  private:
@@ -75,12 +77,20 @@ Result<std::shared_ptr<const Route>> RouteEntry::get_route(TimePoint deadline) {
   while (!route_) {
     TDB_TRY(wait_for_local_service(lock, deadline));
     Route route{.version = version_, .server = get_owner(), .epoch = record_.epoch};
+    if (record_.epoch == handover_.epoch && !record_.is_stored) {
+      route.handed_over_epoch = handover_.first_owner_epoch;
+    }
     if (route.server == context_.local_server) {
       route.local_account = local_.account;
     }
     const std::string relay = relay_;
     lock.unlock();
     TDB_ASSIGN(route.peer_address, context_.resolve_address(route.server, relay, deadline));
+    for (const std::string& server : list_possible_relays()) {
+      if (const auto address = context_.addresses.find_address(server); address && relay.empty()) {
+        route.alternative_address = net::make_relayed_address(route.peer_address, *address);
+      }
+    }
     auto shared_route = std::make_shared<const Route>(std::move(route));
     lock.lock();
     if (shared_route->version == version_) {
@@ -196,6 +206,10 @@ void RouteEntry::set_local_service(const AccountRecord& record, LocalService ser
   const std::vector<std::string> servers = list_possible_owners(record);
   Lock lock(lock_);
   const bool has_new_servers = std::exchange(published_servers_, servers) != servers;
+  if (local_.account && !record.is_stored &&
+      record.standby.value().server == context_.local_server) {
+    handover_ = {local_.account->get_first_owner_epoch(), record.epoch};
+  }
   std::swap(local_, service);
   if (apply_record(record) || local_.account != service.account ||
       local_.error.has_value() != service.error.has_value()) {
@@ -255,6 +269,11 @@ void RouteEntry::close(Error error) {
 bool RouteEntry::is_closed() const {
   const Lock lock(lock_);
   return close_reason_.has_value();
+}
+
+bool RouteEntry::is_in_use() {
+  const std::lock_guard guard(callbacks_mutex_);
+  return !callbacks_.empty() || context_.runtime.now() < unsubscription_time_ + kRouteIdleTimeout;
 }
 
 void RouteEntry::raise_version(Lock& lock) {

@@ -76,6 +76,8 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   // Makes waiting and later calls fail with `error`.
   void close(Error error);
   bool is_closed() const;
+  // Whether a client of this process has a session, or has recently had one.
+  bool is_in_use();
 
   AccountRecord get_record() const;
   bool is_owned_by(const std::string& server) const;
@@ -93,6 +95,10 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
 
  private:
   class Subscription;
+  struct Handover {
+    Epoch first_owner_epoch{};  // Of the ownership that it ended.
+    Epoch epoch{};
+  };
   using Lock = std::unique_lock<SpinLock>;
 
   const std::string& get_owner() const TDB_REQUIRES(lock_) { return record_.owner.server; }
@@ -117,6 +123,7 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   mutable SpinLock lock_;
   ConditionVariable changed_;
   AccountRecord record_ TDB_GUARDED_BY(lock_);
+  Handover handover_ TDB_GUARDED_BY(lock_);  // The last one that this process sent.
   std::string former_owner_ TDB_GUARDED_BY(lock_);
   bool is_owner_unreachable_ TDB_GUARDED_BY(lock_) = false;
   std::string relay_ TDB_GUARDED_BY(lock_);
@@ -132,6 +139,7 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
 
   std::mutex callbacks_mutex_;  // Held while the callbacks run.
   std::list<std::function<void()>> callbacks_;
+  TimePoint unsubscription_time_ = TimePoint::min();
 };
 
 }  // namespace tenantdb::cluster

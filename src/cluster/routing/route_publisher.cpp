@@ -1,5 +1,8 @@
 #include "cluster/routing/route_publisher.h"
 
+#include <algorithm>
+
+#include "base/task_group.h"
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
@@ -25,14 +28,24 @@ RoutePublisher::RoutePublisher(Runtime& runtime, net::RpcNode& rpc, RouteTable& 
 }
 
 void RoutePublisher::announce_move(const AccountRecord& record) {
-  if (const auto address = routes_.get_addresses().find_address(record.move->destination)) {
-    rpc_.warm_up(*address, net::Lane::kSession);
+  const TimePoint deadline = runtime_.now() + kAnnouncementTimeout;
+  const std::uint64_t announcement_id = ++announcement_count_;
+  broadcast_event(record, announcement_id);
+  const std::shared_ptr<RouteEntry> entry = routes_.find_entry(record.id);
+  if (const auto address = routes_.get_addresses().find_address(record.move->destination);
+      address && entry && entry->is_in_use()) {
+    rpc_.warm_up(*address, net::Lane::kSession, deadline);
   }
-  broadcast_event(record, /*is_announcement=*/true);
+  std::unique_lock lock(lock_);
+  answered_.wait_until(lock, deadline, [&]() TDB_REQUIRES(lock_) {
+    return std::ranges::none_of(watchers_, [&](const Watcher& watcher) {
+      return watcher.unanswered_announcements.contains(announcement_id);
+    });
+  });
 }
 
 void RoutePublisher::publish_owner(const AccountRecord& record) {
-  broadcast_event(record, /*is_announcement=*/false);
+  broadcast_event(record, /*announcement_id=*/0);
 }
 
 void RoutePublisher::report_isolation() {
@@ -69,14 +82,17 @@ Result<void> RoutePublisher::answer_query(net::RpcStream& stream) const {
   return send_message(stream, answer, deadline);
 }
 
-void RoutePublisher::broadcast_event(const AccountRecord& record, bool is_announcement) {
+void RoutePublisher::broadcast_event(const AccountRecord& record, std::uint64_t announcement_id) {
   wire::RouteEvent event = make_event(record);
-  event.set_is_announcement(is_announcement);
+  event.set_announcement_id(announcement_id);
   const std::string bytes = event.SerializeAsString();
   {
     const std::lock_guard guard(lock_);
-    for (std::vector<std::string>& queue : queues_) {
-      queue.push_back(bytes);
+    for (Watcher& watcher : watchers_) {
+      watcher.unsent_events.push_back(bytes);
+      if (announcement_id != 0) {
+        watcher.unanswered_announcements.insert(announcement_id);
+      }
     }
   }
   changed_.notify_all();
@@ -84,28 +100,47 @@ void RoutePublisher::broadcast_event(const AccountRecord& record, bool is_announ
 
 Result<void> RoutePublisher::serve_watcher(net::RpcStream& stream) {
   std::unique_lock lock(lock_);
-  const auto queue = queues_.emplace(queues_.end());
-  Result<void> result;
-  while (!is_stopped_ || !queue->empty()) {
-    std::vector<std::string> events = std::exchange(*queue, {});
+  const auto watcher = watchers_.emplace(watchers_.end());
+  lock.unlock();
+  TaskGroup receiver(runtime_);
+  receiver.spawn(
+      "announcement replies", [&] { receive_replies(stream, *watcher); }, Placement::kCurrentLoop);
+  Result<void> result = send_events(stream, *watcher);
+  stream.interrupt_receive();
+  receiver.join();
+  lock.lock();
+  watchers_.erase(watcher);
+  answered_.notify_all();
+  return result;
+}
+
+Result<void> RoutePublisher::send_events(net::RpcStream& stream, Watcher& watcher) {
+  std::unique_lock lock(lock_);
+  while (!is_stopped_ || !watcher.unsent_events.empty()) {
+    std::vector<std::string> events = std::exchange(watcher.unsent_events, {});
     wire::RouteEvent heartbeat;
     heartbeat.set_is_isolated(runtime_.now() < isolated_until_);
     lock.unlock();
     if (events.empty()) {
       events.push_back(heartbeat.SerializeAsString());
     }
-    for (std::size_t index = 0; result.ok() && index < events.size(); ++index) {
-      result = stream.send(events[index], runtime_.now() + kSendTimeout);
+    for (const std::string& event : events) {
+      TDB_TRY(stream.send(event, runtime_.now() + kSendTimeout));
     }
     lock.lock();
-    if (!result.ok()) {
-      break;
-    }
-    changed_.wait_until(lock, runtime_.now() + kRouteHeartbeatInterval,
-                        [&]() TDB_REQUIRES(lock_) { return is_stopped_ || !queue->empty(); });
+    changed_.wait_until(lock, runtime_.now() + kRouteHeartbeatInterval, [&]() TDB_REQUIRES(lock_) {
+      return is_stopped_ || !watcher.unsent_events.empty();
+    });
   }
-  queues_.erase(queue);
-  return result;
+  return {};
+}
+
+void RoutePublisher::receive_replies(net::RpcStream& stream, Watcher& watcher) {
+  for (wire::AnnouncementReply reply; receive_message(stream, reply).ok();) {
+    const std::lock_guard guard(lock_);
+    watcher.unanswered_announcements.erase(reply.announcement_id());
+    answered_.notify_all();
+  }
 }
 
 void RoutePublisher::stop() {

@@ -28,6 +28,10 @@ class RouteTable final : public Router {
                                                       TimePoint deadline) override;
   Result<std::shared_ptr<txn::Account>> get_local_account(AccountId account_id,
                                                           TimePoint deadline) override;
+  std::shared_ptr<AccountRoute> find_route(AccountId account_id) override {
+    return find_entry(account_id);
+  }
+  std::string get_local_server() const override { return context_.local_server; }
   void set_login_fallback(LoginFallback fallback) override {
     login_fallback_ = std::move(fallback);
   }

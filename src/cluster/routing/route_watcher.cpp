@@ -13,6 +13,8 @@ constexpr Duration kSilenceTimeout = 3 * kRouteHeartbeatInterval;
 constexpr Duration kEarlyOutageDuration = 3s;
 constexpr Duration kEarlyLookupInterval = 200ms;
 constexpr Duration kLateLookupInterval = 1s;
+// Each move leaves a watch of its source behind, which costs heartbeats until then.
+constexpr Duration kCleanupInterval = 3s;
 
 }  // namespace
 
@@ -50,10 +52,10 @@ void RouteWatcher::stop() {
 
 void RouteWatcher::run_watch(const std::string& server) {
   Runtime& runtime = context_.runtime;
-  std::unique_ptr<net::RpcStream> stream;
+  std::shared_ptr<net::RpcStream> stream;
   TimePoint healthy_time = runtime.now();
   TimePoint directory_time = runtime.now();
-  TimePoint cleanup_time = runtime.now() + kRouteIdleTimeout;
+  TimePoint cleanup_time = runtime.now() + kCleanupInterval;
   for (Duration timeout = kFirstEventTimeout; !stopped_.is_set();) {
     const Contact contact = receive_event(server, stream, timeout);
     const TimePoint now = runtime.now();
@@ -75,13 +77,13 @@ void RouteWatcher::run_watch(const std::string& server) {
       if (!remove_unused_entries(server)) {
         return;
       }
-      cleanup_time = now + kRouteIdleTimeout;
+      cleanup_time = now + kCleanupInterval;
     }
   }
 }
 
 RouteWatcher::Contact RouteWatcher::receive_event(const std::string& server,
-                                                  std::unique_ptr<net::RpcStream>& stream,
+                                                  std::shared_ptr<net::RpcStream>& stream,
                                                   Duration timeout) {
   if (!stream) {
     const auto address = context_.addresses.resolve_address(server, context_.get_read_deadline());
@@ -99,15 +101,19 @@ RouteWatcher::Contact RouteWatcher::receive_event(const std::string& server,
     return Contact::kSilent;
   }
   if (event.has_record()) {
-    apply_event(server, event);
+    const std::optional<AccountRecord> record = apply_event(server, event);
+    if (event.announcement_id() != 0) {
+      answer_announcement(stream, event.announcement_id(), record);
+    }
   }
   return event.is_isolated() ? Contact::kIsolated : Contact::kHealthy;
 }
 
-void RouteWatcher::apply_event(const std::string& server, const wire::RouteEvent& event) {
+std::optional<AccountRecord> RouteWatcher::apply_event(const std::string& server,
+                                                       const wire::RouteEvent& event) {
   const Result<AccountRecord> record = from_wire(event.record());
   if (!record.ok()) {
-    return;
+    return std::nullopt;
   }
   std::unique_lock lock(mutex_);
   const auto& entries = watches_.at(server).entries;
@@ -116,16 +122,32 @@ void RouteWatcher::apply_event(const std::string& server, const wire::RouteEvent
       position == entries.end() ? nullptr : position->second.lock();
   lock.unlock();
   if (!entry) {
-    return;
+    return std::nullopt;
   }
   remember_addresses(context_, event);
-  if (event.is_announcement() && record->move &&
-      record->move->destination != context_.local_server) {
-    if (const auto address = context_.addresses.find_address(record->move->destination)) {
-      rpc_.warm_up(*address, net::Lane::kSession);
-    }
-  }
   entry->observe_record(*record);
+  return *record;
+}
+
+void RouteWatcher::answer_announcement(std::shared_ptr<net::RpcStream> stream,
+                                       std::uint64_t announcement_id,
+                                       const std::optional<AccountRecord>& record) {
+  std::optional<std::string> address;
+  if (record && record->move && record->move->destination != context_.local_server) {
+    address = context_.addresses.find_address(record->move->destination);
+  }
+  tasks_.spawn(
+      "announcement",
+      [this, stream = std::move(stream), announcement_id, address] {
+        const TimePoint deadline = context_.runtime.now() + kAnnouncementTimeout;
+        if (address) {
+          rpc_.warm_up(*address, net::Lane::kSession, deadline);
+        }
+        wire::AnnouncementReply reply;
+        reply.set_announcement_id(announcement_id);
+        std::ignore = send_message(*stream, reply, deadline);  // The watch sees the same error.
+      },
+      Placement::kCurrentLoop);
 }
 
 void RouteWatcher::handle_contact(const std::string& server, Contact contact,

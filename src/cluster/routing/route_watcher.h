@@ -39,9 +39,13 @@ class RouteWatcher {
   };
 
   void run_watch(const std::string& server);
-  Contact receive_event(const std::string& server, std::unique_ptr<net::RpcStream>& stream,
+  Contact receive_event(const std::string& server, std::shared_ptr<net::RpcStream>& stream,
                         Duration timeout);
-  void apply_event(const std::string& server, const wire::RouteEvent& event);
+  // Returns the event's record if this router uses that account.
+  std::optional<AccountRecord> apply_event(const std::string& server,
+                                           const wire::RouteEvent& event);
+  void answer_announcement(std::shared_ptr<net::RpcStream> stream, std::uint64_t announcement_id,
+                           const std::optional<AccountRecord>& record);
   // Requests the lookups that make up for the events which `server` cannot have delivered.
   void handle_contact(const std::string& server, Contact contact, bool reads_directory);
   std::vector<std::shared_ptr<RouteEntry>> list_entries(const std::string& server);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/event_loop.h"
 #include "base/resources/session_meter.h"
 #include "engine/rocksdb/instance.h"
 #include "engine/rocksdb/large_values.h"
@@ -14,6 +15,10 @@ namespace {
 constexpr std::size_t kMaxPageBytesOnEventLoop = std::size_t{64} << 10;
 // A read searches each of these files, also when all of its blocks are cached.
 constexpr std::size_t kMaxLevel0FilesOnEventLoop = 32;
+// Handing a read to a thread costs two wake-ups, which take more CPU time than the read itself. So
+// a read first waits on its loop for as long as a local SSD needs, and then tries again.
+constexpr int kMaxAttemptsOnEventLoop = 3;
+constexpr Duration kPendingReadDelay = 120us;
 
 // The caller checks the iterator's status. Returns nullptr at a value above `max_value_bytes`.
 std::shared_ptr<const Page> fill_page(rocksdb::Iterator& iterator, const PageRequest& request,
@@ -69,6 +74,30 @@ Result<std::shared_ptr<const Page>> scan_page(Instance& instance, rocksdb::ReadO
   return page;
 }
 
+// Returns whether `read` has succeeded, and found all its blocks in the block cache or the kernel's
+// page cache. It must not suspend.
+bool try_read_without_blocking(SharedResources& resources, absl::FunctionRef<bool()> read) {
+  for (int attempt = 1;; ++attempt) {
+    {
+      const NonBlockingReadScope scope;
+      const bool has_succeeded = read();
+      if (has_succeeded && !scope.has_refused_read()) {
+        if (scope.has_completed_read()) {
+          resources.disk_read_count.fetch_add(1, std::memory_order_relaxed);
+        }
+        return true;
+      }
+      if (!scope.has_pending_read()) {
+        return false;
+      }
+    }
+    if (attempt == kMaxAttemptsOnEventLoop || EventLoop::get_current() == nullptr) {
+      return false;
+    }
+    resources.runtime.sleep_for(attempt * kPendingReadDelay);
+  }
+}
+
 template <typename Function>
 auto read_from_disk(SharedResources& resources, Function function) {
   resources.disk_read_count.fetch_add(1, std::memory_order_relaxed);
@@ -89,17 +118,22 @@ DiskSnapshot::~DiskSnapshot() {
 Result<bool> DiskSnapshot::get(std::string_view key, std::string& value) const {
   rocksdb::ReadOptions options;
   options.snapshot = snapshot_;
-  if (instance_->get_level0_file_count() <= kMaxLevel0FilesOnEventLoop) {
-    const NonBlockingReadScope scope;
+  bool exists = false;
+  const auto read_value = [&] {
     const UnchargedScope uncharged;
     rocksdb::DB& db = instance_->get_db();
     rocksdb::PinnableSlice pinned_value;
     const rocksdb::Status status = db.Get(options, db.DefaultColumnFamily(), key, &pinned_value);
-    if (!scope.has_refused_read() && (status.ok() || status.IsNotFound()) &&
-        pinned_value.size() <= kMaxSharedValueBytes) {
-      value.assign(pinned_value.ToStringView());
-      return status.ok();
+    if (pinned_value.size() > kMaxSharedValueBytes) {
+      return false;
     }
+    value.assign(pinned_value.ToStringView());
+    exists = status.ok();
+    return exists || status.IsNotFound();
+  };
+  if (instance_->get_level0_file_count() <= kMaxLevel0FilesOnEventLoop &&
+      try_read_without_blocking(instance_->get_resources(), read_value)) {
+    return exists;
   }
   return read_from_disk(instance_->get_resources(),
                         [&] { return instance_->read_value(options, key, value); });
@@ -131,11 +165,15 @@ Result<std::shared_ptr<const Page>> DiskSnapshot::read_page(PageRequest request,
 }
 
 std::shared_ptr<const Page> DiskSnapshot::read_page_from_cache(const PageRequest& request) const {
-  std::unique_ptr<CachedIterator> cached = instance_->acquire_iterator(this, snapshot_);
-  cached->lower_bound = request.range.lower;
-  cached->upper_bound = request.range.upper;
-  std::shared_ptr<const Page> page = fill_page(*cached->iterator, request, kMaxSharedValueBytes);
-  if (!cached->iterator->status().ok()) {
+  std::unique_ptr<CachedIterator> cached;
+  std::shared_ptr<const Page> page;
+  if (!try_read_without_blocking(instance_->get_resources(), [&] {
+        cached = instance_->acquire_iterator(this, snapshot_);
+        cached->lower_bound = request.range.lower;
+        cached->upper_bound = request.range.upper;
+        page = fill_page(*cached->iterator, request, kMaxSharedValueBytes);
+        return page != nullptr && cached->iterator->status().ok();
+      })) {
     return nullptr;
   }
   instance_->release_iterator(std::move(cached));

@@ -48,7 +48,7 @@ class DiskSnapshot {
   RangeCache::Index& get_pages() const { return pages_; }
 
  private:
-  // Returns null if a block is not cached.
+  // Returns null if a block is in neither the block cache nor the page cache.
   std::shared_ptr<const Page> read_page_from_cache(const PageRequest& request) const;
   // Blocks.
   Result<std::shared_ptr<const Page>> read_page_from_disk(const PageRequest& request,

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/page_cache_reader.h"
+#include "engine/rocksdb/manifest_tail.h"
 #include "engine/rocksdb/sst_tail.h"
 
 namespace tenantdb::engine {
@@ -21,11 +22,12 @@ using rocksdb::Slice;
 // times.
 constexpr std::size_t kMaxNonBlockingReadBytes = std::size_t{16} << 10;
 
-enum class ReadMode : std::uint8_t { kBlocking, kNonBlocking, kRefused };
+enum class ReadMode : std::uint8_t { kBlocking, kNonBlocking, kPending, kRefused };
 thread_local constinit ReadMode read_mode = ReadMode::kBlocking;
+thread_local constinit bool has_read_page_cache = false;
 
-IOStatus refuse_read() {
-  read_mode = ReadMode::kRefused;
+IOStatus refuse_read(ReadMode next_mode = ReadMode::kRefused) {
+  read_mode = next_mode;
   return IOStatus::IOError();
 }
 
@@ -91,6 +93,25 @@ class SequentialFile final : public rocksdb::FSSequentialFile {
   std::uint64_t offset_ = 0;
 };
 
+class ManifestFile final : public rocksdb::FSSequentialFile {
+ public:
+  explicit ManifestFile(std::string contents) : contents_(std::move(contents)) {}
+
+  IOStatus Read(size_t size, const IOOptions&, Slice* slice, char* scratch,
+                IODebugContext*) override {
+    *slice = Slice(scratch, unread_.copy(scratch, size));
+    return Skip(size);
+  }
+  IOStatus Skip(uint64_t byte_count) override {
+    unread_.remove_prefix(std::min(byte_count, unread_.size()));
+    return IOStatus::OK();
+  }
+
+ private:
+  const std::string contents_;
+  std::string_view unread_ = remove_torn_tail(contents_);
+};
+
 class RandomAccessFile : public rocksdb::FSRandomAccessFile {
  public:
   explicit RandomAccessFile(OpenFile file)
@@ -101,11 +122,19 @@ class RandomAccessFile : public rocksdb::FSRandomAccessFile {
     if (read_mode == ReadMode::kBlocking) {
       return file_.read(offset, {scratch, size}, slice);
     }
-    const bool is_read = read_mode == ReadMode::kNonBlocking && page_cache_ != nullptr &&
-                         size <= kMaxNonBlockingReadBytes &&
-                         page_cache_->try_read_at(offset, {scratch, size});
-    *slice = Slice(scratch, is_read ? size : 0);
-    return is_read ? IOStatus::OK() : refuse_read();
+    *slice = Slice();
+    if (read_mode != ReadMode::kNonBlocking) {
+      return IOStatus::IOError();
+    }
+    if (page_cache_ == nullptr || size > kMaxNonBlockingReadBytes) {
+      return refuse_read();
+    }
+    if (!page_cache_->try_read_at(offset, {scratch, size})) {
+      return refuse_read(ReadMode::kPending);
+    }
+    has_read_page_cache = true;
+    *slice = Slice(scratch, size);
+    return IOStatus::OK();
   }
 
  protected:
@@ -245,7 +274,15 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
   IOStatus NewSequentialFile(const std::string& path, const FileOptions&,
                              std::unique_ptr<rocksdb::FSSequentialFile>* file,
                              IODebugContext*) override {
-    return open_file<SequentialFile>(path, OpenMode::kRead, *file);
+    if (!std::string_view(path).substr(path.rfind('/') + 1).starts_with("MANIFEST-")) {
+      return open_file<SequentialFile>(path, OpenMode::kRead, *file);
+    }
+    Result<std::string> contents = read_file(file_system_, path);
+    if (contents.ok()) {
+      *file = std::make_unique<ManifestFile>(std::move(*contents));
+    }
+    return contents.has_error(ErrorCode::kIoError) ? record_outcome(contents, state_)
+                                                   : to_status(contents);
   }
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
@@ -399,6 +436,7 @@ std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(Runtime& runtime,
 
 NonBlockingReadScope::NonBlockingReadScope() {
   read_mode = ReadMode::kNonBlocking;
+  has_read_page_cache = false;
 }
 
 NonBlockingReadScope::~NonBlockingReadScope() {
@@ -406,7 +444,15 @@ NonBlockingReadScope::~NonBlockingReadScope() {
 }
 
 bool NonBlockingReadScope::has_refused_read() const {
-  return read_mode == ReadMode::kRefused;
+  return read_mode != ReadMode::kNonBlocking;
+}
+
+bool NonBlockingReadScope::has_completed_read() const {
+  return has_read_page_cache;
+}
+
+bool NonBlockingReadScope::has_pending_read() const {
+  return read_mode == ReadMode::kPending;
 }
 
 Result<void> to_result(const rocksdb::Status& status, std::string_view directory) {

@@ -39,6 +39,9 @@ class NonBlockingReadScope {
 
   // If so, discard the operation's result, because RocksDB hides some read errors.
   bool has_refused_read() const;
+  // Whether the refused read can succeed once the disk has filled the page cache.
+  bool has_pending_read() const;
+  bool has_completed_read() const;
 };
 
 Result<void> to_result(const rocksdb::Status& status, std::string_view directory);

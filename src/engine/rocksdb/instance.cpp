@@ -103,6 +103,8 @@ rocksdb::Options make_options(const SharedResources& resources) {
   options.max_manifest_file_size = std::uint64_t{1} << 20;
   options.max_background_jobs = 2;  // One compaction at a time.
   options.compaction_readahead_size = std::size_t{256} << 10;
+  // A key has about one version in each file, so a seek in all files never beats skipping them.
+  options.max_sequential_skip_in_iterations = kMaxSkippedKeys;
   options.arena_block_size = 4096;  // The memtable stays empty.
   options.write_buffer_size = std::size_t{16} << 20;
   options.compression = rocksdb::kLZ4Compression;
@@ -480,7 +482,6 @@ std::unique_ptr<CachedIterator> Instance::acquire_iterator(const void* reader,
   auto created = std::make_unique<CachedIterator>();
   rocksdb::ReadOptions options;
   options.snapshot = snapshot;
-  options.read_tier = rocksdb::kBlockCacheTier;
   options.ignore_range_deletions = true;  // See ScanKind::kInteractive.
   options.max_skippable_internal_keys = kMaxSkippedKeys;
   options.iterate_lower_bound = &created->lower_bound;

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -26,8 +27,7 @@ struct FlushedState {
 };
 inline constexpr std::string_view kStateKey = "";
 
-// An iterator that fails with Status::Incomplete where it would read from disk. Its bounds may
-// change before each seek.
+// An iterator for use inside a NonBlockingReadScope. Its bounds may change before each seek.
 struct CachedIterator {
   rocksdb::Slice lower_bound;
   rocksdb::Slice upper_bound;
@@ -67,6 +67,10 @@ class Instance {
   // Returns whether the key exists. Blocks.
   Result<bool> read_value(const rocksdb::ReadOptions& options, std::string_view key,
                           std::string& value);
+  // Whether the last ingestion added a large value. Only flushes call it, one at a time.
+  bool exchange_has_new_large_value(bool value) {
+    return std::exchange(has_new_large_value_, value);
+  }
   // Blocks.
   Result<FlushedState> read_state();
   // Blocks. Requires: no concurrent ingestion.
@@ -115,6 +119,7 @@ class Instance {
 
   SharedResources& resources_;
   const std::string directory_;
+  bool has_new_large_value_ = false;
   bool is_retired_;
   FileAccessState files_;
   std::mutex layout_mutex_;  // Orders the updates of the atomic members below.

@@ -8,7 +8,6 @@
 namespace tenantdb::engine {
 namespace {
 
-constexpr std::size_t kLargeValueBytes = std::size_t{1} << 20;
 // Part of the stored format.
 constexpr const char* kFirstKeyProperty = "tenantdb.first";
 constexpr const char* kLastKeyProperty = "tenantdb.last";

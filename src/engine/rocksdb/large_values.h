@@ -11,6 +11,8 @@
 // keys away from the blocks of large values.
 namespace tenantdb::engine {
 
+inline constexpr std::size_t kLargeValueBytes = std::size_t{1} << 20;
+
 // Gives each large value a block of its own.
 std::shared_ptr<rocksdb::FlushBlockPolicyFactory> make_large_value_block_policy();
 // Stores the first and the last key of a file that has a large value in the file's properties.

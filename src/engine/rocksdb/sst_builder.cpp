@@ -7,6 +7,7 @@
 #include "base/coding.h"
 #include "base/thread_setup.h"
 #include "engine/rocksdb/instance.h"
+#include "engine/rocksdb/large_values.h"
 
 namespace tenantdb::engine {
 namespace {
@@ -43,6 +44,7 @@ void SstBuilder::write(std::string_view key, std::optional<std::string_view> val
     return;
   }
   yield_thread_periodically();
+  has_large_value_ |= value && value->size() >= kLargeValueBytes;
   append_length_prefixed(buffer_, key);
   append_fixed(buffer_, value.has_value());
   append_length_prefixed(buffer_, value.value_or(std::string_view()));
@@ -64,9 +66,9 @@ Result<void> SstBuilder::finish_files() {
   });
 }
 
-Result<void> SstBuilder::ingest_files(std::span<const std::string> newer_paths) {
+Result<void> SstBuilder::ingest_files(const SstBuilder* newer_files) {
   return instance_.get_resources().runtime.run_blocking(
-      [&] { return link_and_ingest(newer_paths); });
+      [&] { return link_and_ingest(newer_files); });
 }
 
 void SstBuilder::yield_thread_periodically() {
@@ -122,12 +124,20 @@ Result<void> SstBuilder::write_tombstone_file() {
   return finish_file();
 }
 
-Result<void> SstBuilder::link_and_ingest(std::span<const std::string> newer_paths) {
+Result<void> SstBuilder::link_and_ingest(const SstBuilder* newer_files) {
   TDB_TRY(finish_files());
   if (!erased_ranges_.empty()) {
     TDB_TRY(write_tombstone_file());
   }
-  for (const std::string& path : newer_paths) {
+  auto linked_paths = newer_files != nullptr ? newer_files->paths_ : std::vector<std::string>();
+  // To choose a file's level, RocksDB reads a block of the newest file that it overlaps, under a
+  // mutex that event loops also take. It skips that, and chooses level 0, if two ingested files
+  // overlap.
+  const bool adds_large_value = newer_files != nullptr && newer_files->has_large_value_;
+  if (instance_.exchange_has_new_large_value(adds_large_value) || adds_large_value) {
+    linked_paths.insert(linked_paths.begin(), paths_.back());
+  }
+  for (const std::string& path : linked_paths) {
     TDB_TRY(instance_.get_resources().file_system.link_file(path, add_path()));
   }
   TDB_TRY(instance_.ingest_files(paths_));

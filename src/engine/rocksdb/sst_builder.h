@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,10 +33,9 @@ class SstBuilder final : public Writer {
   void write_state(Sequence sequence, std::string_view metadata);
   // Completes and syncs the files.
   Result<void> finish_files();
-  const std::vector<std::string>& get_paths() const { return paths_; }
-  // Ingests the files together with links to `newer_paths`, whose keys override theirs. After an
-  // error, the instance may or may not contain the change.
-  Result<void> ingest_files(std::span<const std::string> newer_paths);
+  // Ingests the files together with links to `newer_files`, if not null, whose keys override
+  // theirs. After an error, the instance may or may not contain the change.
+  Result<void> ingest_files(const SstBuilder* newer_files);
 
  private:
   const std::string& add_path();
@@ -48,10 +46,11 @@ class SstBuilder final : public Writer {
   Result<void> finish_file();
   Result<void> write_buffer();
   Result<void> write_tombstone_file();
-  Result<void> link_and_ingest(std::span<const std::string> newer_paths);
+  Result<void> link_and_ingest(const SstBuilder* newer_files);
 
   Instance& instance_;
   std::size_t step_count_ = 0;
+  bool has_large_value_ = false;
   std::string buffer_;
   std::vector<OwnedKeyRange> erased_ranges_;
   std::unique_ptr<rocksdb::SstFileWriter> file_;

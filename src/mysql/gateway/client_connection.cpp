@@ -59,7 +59,8 @@ class ClientConnection {
 
   bool serve_command() {
     // COM_CHANGE_USER may have changed the account.
-    if (!meter_ || meter_->get_account()->name != session_->get_account_name()) {
+    if (std::exchange(metered_account_id_, session_->get_account_id()) !=
+        session_->get_account_id()) {
       meter_.emplace(
           context_.governor, session_->get_account_name(),
           [this, account = session_->get_account_id(), id = session_->get_connection_id()] {
@@ -89,9 +90,13 @@ class ClientConnection {
     yield_if_due();  // A client that pipelines commands never makes this fiber wait.
     const TimePoint idle_start = context_.runtime.now();
     while (const std::optional<TimePoint> follow_time = session_->follow_owner(channel_)) {
-      const bool is_draining = context_.is_stopping && !session_->get_status().is_in_transaction;
+      const bool is_in_transaction = session_->get_status().is_in_transaction;
+      const bool is_draining = context_.is_stopping && !is_in_transaction;
       const TimePoint idle_deadline =
           idle_start + (is_draining ? kDrainIdleTime : session_->get_wait_timeout());
+      // An open transaction holds locks and has its state in the CPU's caches, so it goes first.
+      const EventLoop::AdmissionScope admission(
+          is_in_transaction ? std::nullopt : std::optional(to_number(session_->get_account_id())));
       const Result<void> result = channel_.wait_for_packet(std::min(idle_deadline, *follow_time));
       const bool is_follow_time =
           result.has_error(ErrorCode::kTimeout) && *follow_time < idle_deadline;
@@ -311,6 +316,7 @@ class ClientConnection {
   Authenticator authenticator_;
   LoopAffinity affinity_{context_};
   std::optional<SessionMeter> meter_;
+  std::optional<AccountId> metered_account_id_;
   std::unique_ptr<RoutedSession> session_;
   std::optional<StatementTable> statements_;
   std::optional<ResultSpool::Resources> cursor_resources_;

@@ -128,16 +128,22 @@ Result<HandoverReply> HandoverTracker::send_report(cluster::AccountRoute& route,
   TDB_ASSIGN(const auto owner, route.get_route(runtime_.now() + kReportTimeout));
   const cluster::Route& server = *owner;
   route_version = server.version;
-  const auto call_owner = [&]() -> Result<HandoverReply> {
-    TDB_ASSIGN(const std::string message,
-               rpc_.call(server.peer_address, net::Lane::kControl, kHandoverMethod,
-                         encode_handover_report(report), runtime_.now() + kReportTimeout));
+  const auto call_owner = [&](const std::string& address) -> Result<HandoverReply> {
+    const TimePoint deadline = runtime_.now() + kReportTimeout;
+    const auto stream = rpc_.open_stream(address, net::Lane::kControl, kHandoverMethod);
+    TDB_TRY(stream->send(encode_handover_report(report), deadline));
+    // Sessions wait for the reply of a server that has taken over from this one.
+    const auto subscription = route.subscribe([&stream] { stream->interrupt_receive(); });
+    TDB_ASSIGN(const std::string message, stream->receive(deadline));
     return decode_handover_reply(message);
   };
   Result<HandoverReply> reply =
       server.local_account != nullptr
           ? apply_handover_report(*server.local_account, registry_, report)
-          : call_owner();
+          : call_owner(server.peer_address);
+  if (reply.has_error(ErrorCode::kTimeout) && !server.alternative_address.empty()) {
+    reply = call_owner(server.alternative_address);
+  }
   if (!reply) {
     // The account may have moved again before this process began to watch that server.
     std::ignore = route.get_next_route(server, runtime_.now() + kReportInterval);

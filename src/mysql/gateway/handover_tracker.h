@@ -1,12 +1,13 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -41,9 +42,9 @@ class HandoverTracker {
     std::atomic<std::uint64_t> route_version = 0;
     // The newest version of the route that is known to result from a takeover.
     std::atomic<std::uint64_t> takeover_version = 0;
-    std::atomic<bool> has_transaction = false;
-    std::atomic<bool> is_tracked = false;  // Changes under the tracker's lock.
-    bool is_woken = false;                 // Guarded by the tracker's lock.
+    std::atomic<bool> has_transaction = false;  // Named locks and table locks count as one.
+    std::atomic<bool> is_tracked = false;       // Changes under the tracker's lock.
+    bool is_woken = false;                      // Guarded by the tracker's lock.
 
    protected:
     ~Session() = default;
@@ -60,8 +61,14 @@ class HandoverTracker {
   void join() { tasks_.join(); }
 
  private:
+  // Addresses only break ties, so that a simulation is reproducible.
+  struct SessionOrder {
+    bool operator()(const Session* left, const Session* right) const {
+      return std::pair(left->id, left) < std::pair(right->id, right);
+    }
+  };
   struct Account {
-    absl::flat_hash_set<Session*> sessions;
+    absl::btree_set<Session*, SessionOrder> sessions;
     std::vector<SessionId> ended_sessions;
     TimePoint report_time = kNoDeadline;
     bool is_first_report = true;  // Since the last change of the route.

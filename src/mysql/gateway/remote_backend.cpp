@@ -2,6 +2,7 @@
 
 #include "base/coding.h"
 #include "mysql/split_messages.h"
+#include "net/rpc_relay.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -11,22 +12,45 @@ constexpr Duration kCheckInterval = 50ms;
 // A lost request's outcome is searched from the session's known sequence on. A session that has
 // been idle for longer than this renews that first.
 constexpr Duration kMaxKnownSequenceAge = 2s;
-constexpr Duration kPathRecoveryTimeout = 600ms;
+
+// Stands for the transport on which the former owner has sent the same messages.
+class SentTransport final : public net::RpcStream {
+ public:
+  Result<void> send(std::string_view, TimePoint) override { return {}; }
+  Result<std::string> receive(TimePoint) override {
+    return Error{ErrorCode::kUnavailable, "the transport belongs to the former owner"};
+  }
+  void interrupt_receive() override {}
+  void set_idle_callback(std::function<void()>) override {}
+  void close() override {}
+  bool is_closed() const override { return true; }
+};
 
 }  // namespace
 
 RemoteBackend::RemoteBackend(Dependencies dependencies, std::shared_ptr<const cluster::Route> route,
-                             const SessionHeader& header, std::function<void()> on_stream_end)
+                             const SessionHeader& header, std::function<void()> on_stream_end,
+                             const std::optional<Continuation>& continuation)
     : context_(dependencies.context),
       account_(dependencies.account),
       client_(dependencies.client),
       handover_(dependencies.handover),
       route_(std::move(route)),
-      stream_(context_.rpc.open_stream(route_->peer_address, net::Lane::kSession, kSessionMethod)) {
-  stream_->set_idle_callback(std::move(on_stream_end));
-  encode_header(header, message_);
-  // A new stream has room for it, and the first request reports a broken one.
-  static_cast<void>(stream_->send(message_));
+      header_(header),
+      transport_header_{
+          .stream_key = continuation ? continuation->stream_key : generate_stream_key(),
+          .follows_handover = continuation.has_value()},
+      stream_(continuation ? std::make_shared<SentTransport>() : open_transport()) {
+  stream_.set_idle_callback(std::move(on_stream_end));
+}
+
+ResumableStream::Transport RemoteBackend::open_transport() {
+  auto transport = context_.rpc.open_stream(address_, net::Lane::kSession, kSessionMethod);
+  std::string message;
+  encode_header(header_, transport_header_, message);
+  // A new stream has room for it, and the next use reports a broken one.
+  static_cast<void>(transport->send(message));
+  return transport;
 }
 
 template <typename Operation>
@@ -34,10 +58,13 @@ auto RemoteBackend::wait_for_owner(TimePoint deadline, Operation operation) {
   while (true) {
     const TimePoint now = context_.runtime.now();
     auto result = operation(now + kCheckInterval);
-    if (!result.has_error(ErrorCode::kTimeout) && !result.has_error(ErrorCode::kCancelled)) {
+    if (result.has_error(ErrorCode::kUnavailable) && has_earlier_transport()) [[unlikely]] {
+      context_.runtime.sleep_until(now + kCheckInterval);
+      change_path(address_);
+    } else if (!result.has_error(ErrorCode::kTimeout) && !result.has_error(ErrorCode::kCancelled)) {
       return result;
     }
-    if (stream_->is_closed() || now >= deadline || client_.is_closed() || is_owner_lost()) {
+    if (now >= deadline || client_.is_closed() || !maintain_path()) {
       return operation(now);  // It may have become possible during the checks.
     }
   }
@@ -55,6 +82,9 @@ Response RemoteBackend::execute(const Request& request, ReplyChannel& channel) {
   if (const Request* const next_request = std::exchange(pipelined_request_, nullptr)) {
     is_next_request_sent_ = send_request(*next_request, channel, deadline).ok();
   }
+  if (transport_header_.follows_handover && transport_header_.number == 0) [[unlikely]] {
+    change_path(address_);
+  }
   return receive_response(request, channel, deadline);
 }
 
@@ -66,9 +96,9 @@ void RemoteBackend::cancel_statement() {
 Result<std::string> RemoteBackend::poll_owner(TimePoint deadline) {
   if (needs_cancellation_) [[unlikely]] {
     encode_request({{RequestKind::kCancel}}, message_);
-    needs_cancellation_ = !stream_->send(message_, deadline);
+    needs_cancellation_ = !stream_.send(message_, deadline);
   }
-  return stream_->receive(deadline);
+  return stream_.receive(deadline);
 }
 
 bool RemoteBackend::has_old_known_sequence() const {
@@ -76,12 +106,7 @@ bool RemoteBackend::has_old_known_sequence() const {
 }
 
 bool RemoteBackend::pipeline_request(const Request& request) {
-  // A split request needs credit, which the owner cannot give while it sends a split reply.
-  const std::size_t statement_bytes =
-      request.statement != nullptr ? request.statement->text.size() : 0;
-  if (request.text.size() + request.data.size() + request.trace.size() + request.journal.size() +
-          statement_bytes >
-      kMaxUnsplitMessageBytes / 2) {
+  if (!can_pipeline(request)) {
     return false;
   }
   pipelined_request_ = &request;
@@ -95,7 +120,7 @@ Result<void> RemoteBackend::send_request(const Request& request, ReplyChannel& c
   remaining_text_ = {};
   encode_request({request, channel.get_writer().get_sequence_id(), continues_query}, message_);
   Result<void> sent = send_split_message(message_, [&](std::string_view part) {
-    return wait_for_owner(deadline, [&](TimePoint until) { return stream_->send(part, until); });
+    return wait_for_owner(deadline, [&](TimePoint until) { return stream_.send(part, until); });
   });
   clear_buffer(message_);
   if (sent) {
@@ -114,53 +139,77 @@ std::optional<std::string> RemoteBackend::update_state(SessionState& state) {
 }
 
 Completion RemoteBackend::check_health() {
-  if (!stream_->is_closed()) {
+  if (!stream_.is_closed()) {
     return Completion::kAnswered;
   }
-  const auto message = stream_->receive();
+  const auto message = stream_.receive(kNoDeadline);
   return message ? Completion::kNotOwner : classify_failure(message.error(), Completion::kNotOwner);
 }
 
-// After a move, a former owner that still answers is left to finish: it may be running a long read.
-bool RemoteBackend::is_owner_lost() {
-  if (account_.get_version() == route_->version) {
-    return false;
-  }
-  const TimePoint now = context_.runtime.now();
-  if (const auto route = account_.get_route(now); route && (*route)->server == route_->server) {
-    if ((*route)->peer_address == route_->peer_address) {
-      return false;
-    }
-    // The owner is now reached on another path. Leaving costs a session its locks and temporary
-    // tables, so an established one first gives its own path time to recover.
-    if (reply_time_ == kNoDeadline) {
-      return true;
-    }
-    path_change_time_ = std::min(path_change_time_, now);
-    if (now - path_change_time_ < kPathRecoveryTimeout) {
-      return false;
-    }
-  } else if (handover_.takeover_version > route_->version) {
-    return true;
-  }
-  return has_ping_failed(now);
+void RemoteBackend::change_path(const std::string& address) {
+  address_ = address;
+  ++transport_header_.number;
+  transport_header_.received_count = stream_.get_received_count();
+  earlier_transports_.push_back(stream_.replace_transport(open_transport()));
 }
 
-// It does not wait for the answer, since a reply or the report of a takeover may come first.
-bool RemoteBackend::has_ping_failed(TimePoint now) {
-  if (!ping_stream_) {
-    ping_stream_ = context_.rpc.open_stream(route_->peer_address, net::Lane::kControl, kPingMethod);
+bool RemoteBackend::has_earlier_transport() {
+  std::erase_if(earlier_transports_, [](const auto& transport) { return transport->is_closed(); });
+  return !earlier_transports_.empty();
+}
+
+bool RemoteBackend::maintain_path() {
+  if (account_.get_version() != route_->version) {
+    const auto route = account_.get_route(context_.runtime.now());
+    if (route && (*route)->server == route_->server) {
+      if ((*route)->peer_address != address_) {
+        change_path((*route)->peer_address);
+      }
+    } else if (handover_.takeover_version > route_->version ||
+               !maintain_path_to_former_owner(route ? route->get() : nullptr)) {
+      return false;
+    }
+  }
+  if (stream_.is_stalled()) {
+    change_path(address_);
+  }
+  return true;
+}
+
+// After a move, a former owner that still answers is left to finish: it may be running a long read,
+// or have the reply to a statement that the carried transaction includes. This does not wait for a
+// ping's answer, since that reply or the report of a takeover may come first.
+bool RemoteBackend::maintain_path_to_former_owner(const cluster::Route* owner) {
+  const TimePoint now = context_.runtime.now();
+  if (pings_.empty()) {
     ping_deadline_ = now + context_.options.owner_ping_timeout;
-    std::string request;
-    append_fixed(request, account_.get_account_id());
-    static_cast<void>(ping_stream_->send(request));
+    start_ping(address_);
+    return true;
   }
-  const Result<std::string> answer = ping_stream_->receive(now);
-  if (answer.has_error(ErrorCode::kTimeout) && now < ping_deadline_) {
-    return false;
+  for (const Ping& ping : pings_) {
+    if (ping.stream->receive(now)) {
+      if (ping.address != address_) {
+        change_path(ping.address);
+      }
+      pings_.clear();
+      return true;
+    }
   }
-  ping_stream_.reset();
-  return !answer;
+  if (pings_.size() == 1) {
+    if (const std::string address = net::get_direct_address(address_); address != address_) {
+      start_ping(address);
+    } else if (owner != nullptr && owner->local_account == nullptr) {
+      start_ping(net::make_relayed_address(address, net::get_direct_address(owner->peer_address)));
+    }
+  }
+  return now < ping_deadline_;
+}
+
+void RemoteBackend::start_ping(const std::string& address) {
+  std::string request;
+  append_fixed(request, account_.get_account_id());
+  pings_.push_back({address, context_.rpc.open_stream(address, net::Lane::kControl, kPingMethod)});
+  static_cast<void>(pings_.back().stream->send(request));
 }
 
 Response RemoteBackend::receive_response(const Request& request, ReplyChannel& channel,
@@ -182,8 +231,8 @@ Response RemoteBackend::receive_response(const Request& request, ReplyChannel& c
               .trace = partial_trace_};
     }
     reply_ = std::move(*reply);
-    path_change_time_ = kNoDeadline;
-    ping_stream_.reset();
+    earlier_transports_.clear();
+    pings_.clear();
     channel.get_writer().append_packets(reply_.packets, reply_.next_sequence_id);
     if (reply_.response) {
       Response response = *reply_.response;

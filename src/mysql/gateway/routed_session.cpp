@@ -16,6 +16,7 @@ constexpr Duration kIdleResumeRetryDelay = 500ms;
 // Bounds each wait for a route, so that a closed client is noticed.
 constexpr Duration kRouteWaitInterval = 250ms;
 constexpr Duration kRouteErrorDelay = 10ms;
+constexpr Duration kLockCheckInterval = 1s;
 // A statement may be what makes its owners fail, so it is not sent to more of them than this.
 constexpr int kMaxFailedOwnerCount = 2;
 
@@ -56,13 +57,16 @@ Response RoutedSession::execute(Request request, ReplyChannel& channel) {
     activity_.set_statement(request.get_statement_text(), context_.runtime.now());
     Response response = execute_statement(request, channel);
     activity_.set_statement({}, context_.runtime.now());
-    if (response.completion != Completion::kHasMoreStatements) {
+    if (response.completion == Completion::kHasMoreStatements) {
+      request.text.remove_prefix(std::min(request.text.size(), response.executed_text_bytes));
+      request.data = {};
+      request.has_file = false;
+    } else if (response.completion != Completion::kSuspended) {
       response.executed_text_bytes = text_bytes - request.text.size();
       return response;
+    } else if (client_.is_closed() || !channel.flush()) {
+      return kClosedResponse;
     }
-    request.text.remove_prefix(std::min(request.text.size(), response.executed_text_bytes));
-    request.data = {};
-    request.has_file = false;
     if (channel.get_writer().get_bytes().size() >= kFlushThresholdBytes && !channel.flush()) {
       return kClosedResponse;
     }
@@ -89,6 +93,9 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
     if (response.has_sent_rows) {
       request.trace = trace = response.trace;
       request.is_outcome_only |= trace.empty();
+    }
+    if (backend_ != nullptr) {
+      continuation_ = backend_->get_continuation();
     }
     replace_backend(nullptr);
     // A statement whose commit of the open transaction was found runs despite `is_outcome_only`.
@@ -127,8 +134,10 @@ Response RoutedSession::attempt_request(Request& request, int& failed_owner_coun
 }
 
 std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
-  if (!is_backend_check_due_ && backend_ != nullptr) [[likely]] {
-    return follow_time_ = kNoDeadline;
+  if (!is_backend_check_due_ && backend_ != nullptr &&
+      !(summary_.has_session_locks && backend_->has_old_known_sequence())) [[likely]] {
+    follow_time_ = kNoDeadline;
+    return get_lock_check_time();
   }
   if (follow_time_ == kNoDeadline) {
     follow_time_ = add_jitter(kIdleResumeDelay);
@@ -146,7 +155,13 @@ std::optional<TimePoint> RoutedSession::follow_owner(ReplyChannel& channel) {
     }
   }
   follow_time_ = backend_ != nullptr ? kNoDeadline : add_jitter(kIdleResumeRetryDelay);
-  return needs_replay() ? context_.runtime.now() + kRouteErrorDelay : follow_time_;
+  return needs_replay() ? context_.runtime.now() + kRouteErrorDelay
+                        : std::min(follow_time_, get_lock_check_time());
+}
+
+// Locks are restored only after a search of the commits since the session's known sequence.
+TimePoint RoutedSession::get_lock_check_time() const {
+  return summary_.has_session_locks ? context_.runtime.now() + kLockCheckInterval : kNoDeadline;
 }
 
 bool RoutedSession::needs_replay() {
@@ -189,7 +204,8 @@ bool RoutedSession::check_backend(ReplyChannel& channel) {
   Completion health = backend_->check_health();
   const std::uint64_t version = account_->get_version();
   if (health == Completion::kAnswered &&
-      (version != route_->version || backend_->has_old_known_sequence())) {
+      (version != route_->version || backend_->has_old_known_sequence() ||
+       backend_->is_stalled())) {
     const auto route = account_->get_route(context_.runtime.now() + kRouteWaitInterval);
     if (route && (*route)->server != route_->server) {
       health = Completion::kNotOwner;
@@ -210,18 +226,24 @@ bool RoutedSession::check_backend(ReplyChannel& channel) {
 
 Response RoutedSession::attach_backend(Request first_request, ReplyChannel& channel,
                                        TimePoint deadline, const Request* next_request) {
+  const std::string_view journal = first_request.journal;
   for (TimePoint now = context_.runtime.now(); now < deadline; now = context_.runtime.now()) {
     const TimePoint until = std::min(deadline, now + kRouteWaitInterval);
     auto route = route_ ? account_->get_next_route(*route_, until) : account_->get_route(until);
     if (route.has_error(ErrorCode::kNotFound)) {
       return reply_with_error(channel, kAccessDenied, "Access denied: the account was dropped");
     }
+    const std::optional<Continuation> continuation = std::exchange(continuation_, std::nullopt);
+    if (continuation && (!route || (*route)->server != continuation->server)) {
+      return {.completion = Completion::kOwnerLost};
+    }
+    first_request.journal = continuation ? std::string_view() : journal;
     if (route) {
       // A server that has just become the owner is as likely to answer as any. On a retry, a
       // request that was sent along would needlessly get an unknown outcome.
       const bool is_new_owner = route_ != nullptr && route_->server != (*route)->server;
       route_ = std::move(*route);
-      create_backend();
+      create_backend(continuation);
       const bool has_next_request = next_request != nullptr && is_new_owner;
       const bool is_pipelined = has_next_request && backend_->pipeline_request(*next_request);
       first_request.pipelining_epoch = has_next_request ? route_->epoch : Epoch{};
@@ -246,15 +268,16 @@ Response RoutedSession::attach_backend(Request first_request, ReplyChannel& chan
   return {.completion = Completion::kNotOwner};
 }
 
-void RoutedSession::create_backend() {
+void RoutedSession::create_backend(const std::optional<Continuation>& continuation) {
   header_.backend_number = ++context_.last_backend_number;
   if (route_->local_account != nullptr) {
     replace_backend(
         std::make_unique<HostedSession>(context_, header_, [this] { client_.shut_down(); }));
   } else {
+    header_.gateway_server = context_.router.get_local_server();
     replace_backend(std::make_unique<RemoteBackend>(
         RemoteBackend::Dependencies{context_, *account_, client_, *this}, route_, header_,
-        [this] { request_backend_check(); }));
+        [this] { request_backend_check(); }, continuation));
   }
 }
 
@@ -279,7 +302,8 @@ Response RoutedSession::run_on_backend(const Request& request, ReplyChannel& cha
   const Response response = backend_->execute(request, channel);
   if (response.session) {
     summary_ = *response.session;
-    has_transaction.store(summary_.transaction_id != TransactionId{}, std::memory_order_relaxed);
+    has_transaction.store(summary_.transaction_id != TransactionId{} || summary_.has_session_locks,
+                          std::memory_order_relaxed);
     journal_.record_request(request, response, state_.progress);
     if (std::optional<std::string> old_settings = backend_->update_state(state_)) {
       activity_.set_database(state_.database);

@@ -45,6 +45,7 @@ class RoutedSession final : private HandoverTracker::Session {
   void kill_session(bool is_query_only) override;
   // Whether the open transaction has lost its owner, and so its locks.
   bool needs_replay();
+  TimePoint get_lock_check_time() const;
   // Drops a backend that is no longer on the owner. Returns false if the session was killed.
   bool check_backend(ReplyChannel& channel);
   // Creates backends until one answers `first_request`; keeps it if the answer is no error. Returns
@@ -52,7 +53,7 @@ class RoutedSession final : private HandoverTracker::Session {
   // have run.
   Response attach_backend(Request first_request, ReplyChannel& channel, TimePoint deadline,
                           const Request* next_request = nullptr);
-  void create_backend();
+  void create_backend(const std::optional<Continuation>& continuation);
   void replace_backend(std::unique_ptr<Backend> backend);
   Response resume_session(ReplyChannel& channel, TimePoint deadline,
                           const Request* next_request = nullptr);
@@ -74,8 +75,9 @@ class RoutedSession final : private HandoverTracker::Session {
   std::shared_ptr<const cluster::Route> route_;  // Of the current or last backend.
   SessionState state_;                           // As of the last response.
   ReplayJournal journal_{context_.journal_budget, header_.account_id};
-  bool is_outcome_unknown_ = false;      // Of the running request; the next resumption settles it.
-  TimePoint follow_time_ = kNoDeadline;  // When an idle session acts on a change.
+  bool is_outcome_unknown_ = false;  // Of the running request; the next resumption settles it.
+  std::optional<Continuation> continuation_;  // Of the running request.
+  TimePoint follow_time_ = kNoDeadline;       // When an idle session acts on a change.
   SpinLock backend_lock_;  // Guards changes of `backend_`, and its use by other tasks.
   std::unique_ptr<Backend> backend_;
   SessionActivity activity_{context_.runtime.now()};

@@ -1,7 +1,6 @@
 #include "mysql/owner/hosted_session.h"
 
 #include "base/log.h"
-#include "cluster/node.h"
 #include "cluster/router.h"
 #include "mysql/owner/reply_trace.h"
 #include "mysql/owner/resume_token.h"
@@ -19,7 +18,6 @@ namespace {
 
 // How long a session waits for this server to complete a cutover, before its gateway routes again.
 constexpr Duration kOwnershipTimeout = 500ms;
-constexpr Duration kDirectoryTimeout = 10s;
 
 Response report_account_error(const Error& error, ReplyChannel& channel) {
   switch (error.code) {
@@ -38,6 +36,9 @@ Response report_account_error(const Error& error, ReplyChannel& channel) {
 
 HostedSession::~HostedSession() {
   if (session_ != nullptr) {
+    if (session_->has_session_locks()) {
+      session_->reset();  // A successor restores the locks as soon as this session is removed.
+    }
     context_.registry.remove_session(header_.account_id, to_number(header_.identity.session_id),
                                      *this);
   }
@@ -45,12 +46,13 @@ HostedSession::~HostedSession() {
 
 Response HostedSession::execute(const Request& request, ReplyChannel& channel) {
   Response response = dispatch_request(request, channel);
-  if (runner_) {
+  if (runner_ && (response.completion != Completion::kOutcomeUnknown || !session_->has_call())) {
     if (has_reply(response.completion)) {
       known_sequence_ = transactions_->get_visible_sequence();
     }
-    response.session = {session_->get_status(), session_->get_wait_timeout(), known_sequence_,
-                        session_->get_transaction_id(), takeover_epoch_};
+    response.session = {session_->get_status(), session_->get_wait_timeout(),
+                        known_sequence_,        session_->get_transaction_id(),
+                        takeover_epoch_,        session_->has_session_locks()};
   }
   return response;
 }
@@ -68,6 +70,13 @@ std::optional<std::string> HostedSession::update_state(SessionState& state) {
   state.database = session_->get_database();
   activity_.set_database(state.database);
   return old_settings;
+}
+
+SessionState HostedSession::export_state() const {
+  SessionState state{.settings = resume_token_};
+  session_->export_settings(state.settings);
+  session_->export_progress(state.progress);
+  return state;
 }
 
 void HostedSession::cancel_statement() {
@@ -88,11 +97,8 @@ Response HostedSession::dispatch_request(const Request& request, ReplyChannel& c
       return log_in(request, channel);
     case RequestKind::kResume:
       return resume_session(request, channel);
-    case RequestKind::kCheckOwnership: {
-      const auto current = find_transactions();
-      return {.completion = current && *current == transactions_ ? Completion::kAnswered
-                                                                 : Completion::kNotOwner};
-    }
+    case RequestKind::kCheckOwnership:
+      return {.completion = is_still_owner() ? Completion::kAnswered : Completion::kNotOwner};
     default:
       return run_traced_request(request, channel);
   }
@@ -215,6 +221,10 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
   }
   resume_token_ = std::move(*token);
   Result<void> result = create_session({.excludes_delayed_backends = request.is_outcome_unknown});
+  // After a hand-over, the backend that this one has replaced may have forwarded the request.
+  if (result && request.is_outcome_unknown && !is_still_owner()) {
+    result = Error{ErrorCode::kNotOwner, "the account has left this server"};
+  }
   if (result) {
     if (const Result<bool> is_suspended = sql::is_account_suspended(*transactions_);
         !is_suspended.ok() || *is_suspended) {
@@ -258,6 +268,7 @@ Response HostedSession::run_statement(const Request& request, ReplyChannel& chan
   activity_.set_statement({}, end_time);
 
   context_.counters.increment(&ServerStatistics::statement_count);
+  context_.counters.add_statement_duration(end_time - start_time);
   if (response.error_code != 0) {
     context_.counters.increment(&ServerStatistics::failed_statement_count);
   }
@@ -272,6 +283,9 @@ Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transaction
   TDB_ASSIGN(const auto account,
              context_.router.get_local_account(header_.account_id,
                                                context_.runtime.now() + kOwnershipTimeout));
+  if (transactions_ == nullptr) {
+    first_owner_epoch_ = account->get_first_owner_epoch();
+  }
   TDB_ASSIGN(auto transactions, account->get_transactions());
   if (pipelining_epoch != Epoch{} && pipelining_epoch < account->get_first_owner_epoch()) {
     log_info("refused a request that was sent to an earlier owner: account={} epoch={}",
@@ -284,6 +298,11 @@ Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transaction
   return transactions;
 }
 
+bool HostedSession::is_still_owner() {
+  const auto current = find_transactions();
+  return current && *current == transactions_;
+}
+
 Result<std::string> HostedSession::compute_required_token() const {
   if (!requires_resume_token_) {
     return std::string();
@@ -293,7 +312,7 @@ Result<std::string> HostedSession::compute_required_token() const {
 
 Result<void> HostedSession::create_session(const SessionRegistry::Admission& admission) {
   auto session = sql::Session::create(
-      {context_.runtime, context_.sql_options, *this, transactions_}, header_.identity);
+      {context_.runtime, context_.sql_options, host_, transactions_}, header_.identity);
   {
     const std::lock_guard guard(lock_);
     session_ = std::move(session);
@@ -316,24 +335,6 @@ void HostedSession::report_slow_query(std::string_view statement, Duration durat
 
 sql::ProcessInfo HostedSession::get_process_info() const {
   return activity_.get_process_info(header_.identity, context_.runtime.now());
-}
-
-Result<void> HostedSession::claim_login_name(std::string_view name) {
-  return context_.node->claim_login(header_.account_id, std::string(name),
-                                    context_.runtime.now() + kDirectoryTimeout);
-}
-
-Result<void> HostedSession::release_login_name(std::string_view name) {
-  return context_.node->release_login(header_.account_id, std::string(name),
-                                      context_.runtime.now() + kDirectoryTimeout);
-}
-
-std::vector<sql::ProcessInfo> HostedSession::list_processes() {
-  return context_.registry.list_processes(header_.account_id);
-}
-
-bool HostedSession::kill_connection(std::uint64_t connection_id, bool is_query_only) {
-  return context_.registry.kill_connection(header_.account_id, connection_id, is_query_only);
 }
 
 }  // namespace tenantdb::mysql

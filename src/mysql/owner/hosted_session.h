@@ -9,6 +9,7 @@
 #include "base/sync.h"
 #include "mysql/backend.h"
 #include "mysql/context.h"
+#include "mysql/owner/account_host.h"
 #include "mysql/owner/request_runner.h"
 #include "mysql/owner/session_registry.h"
 #include "mysql/session_activity.h"
@@ -17,7 +18,7 @@
 namespace tenantdb::mysql {
 
 // A session that runs on this server, for a local client or for a remote gateway.
-class HostedSession final : public Backend, private RegisteredSession, private sql::SessionHost {
+class HostedSession final : public Backend, private RegisteredSession {
  public:
   // `header` must outlive the session. KILL calls `close_connection` from another task.
   HostedSession(Context& context, const SessionHeader& header,
@@ -30,6 +31,10 @@ class HostedSession final : public Backend, private RegisteredSession, private s
 
   Response execute(const Request& request, ReplyChannel& channel) override;
   std::optional<std::string> update_state(SessionState& state) override;
+  // Unlike update_state(), it exports the settings even if they have not changed.
+  SessionState export_state() const;
+  // The epoch in which the ownership began under which the session runs.
+  Epoch get_first_owner_epoch() const { return first_owner_epoch_; }
   Completion check_health() override { return Completion::kAnswered; }
 
   // See resume_token.h. Empty unless it is required and the session has been created.
@@ -39,6 +44,7 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   void cancel_statement() override;
 
  private:
+  bool is_still_owner();
   Response dispatch_request(const Request& request, ReplyChannel& channel);
   Response run_traced_request(const Request& request, ReplyChannel& channel);
   Response log_in(const Request& request, ReplyChannel& channel);
@@ -57,13 +63,9 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   std::uint64_t get_backend_number() const override { return backend_number_; }
   void close_connection() override { close_connection_(); }
 
-  Result<void> claim_login_name(std::string_view name) override;
-  Result<void> release_login_name(std::string_view name) override;
-  std::vector<sql::ProcessInfo> list_processes() override;
-  bool kill_connection(std::uint64_t connection_id, bool is_query_only) override;
-
   Context& context_;
   const SessionHeader& header_;
+  AccountHost host_{context_, header_.account_id};
   const std::uint64_t backend_number_ = header_.backend_number;
   const std::function<void()> close_connection_;
   const bool requires_resume_token_;
@@ -71,6 +73,7 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   std::shared_ptr<txn::TransactionManager> transactions_;
   // See SessionSummary for both.
   Sequence known_sequence_{};
+  Epoch first_owner_epoch_{};
   Epoch takeover_epoch_{};
   std::vector<std::string> traces_;
   std::optional<std::uint64_t> exported_settings_version_;

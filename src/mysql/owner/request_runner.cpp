@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "base/log.h"
 #include "mysql/owner/reply_trace.h"
 #include "mysql/protocol/parameters.h"
 
@@ -20,6 +21,8 @@ Response report_failure(const sql::Reply& reply, ReplyChannel& channel) {
     case sql::Outcome::kClosed:
       if (reply.error_code != 0) {
         write_error(channel.get_writer(), {reply.error_code, reply.sql_state}, reply.message);
+      } else if (!reply.message.empty()) {
+        log_info("closed a connection within a CALL: {}", reply.message);
       }
       return {.completion = Completion::kClosed, .error_code = reply.error_code};
     default:
@@ -196,10 +199,20 @@ Response RequestRunner::abort_transaction(const Request& request, ReplyChannel& 
       ReplyTrace::decode(request.trace, inputs).value_or(ReplyTrace()).ends_inside_packet) {
     return {.completion = Completion::kClosed};  // No error can follow half a packet.
   }
+  if (session_.abandon_call()) {
+    log_info("closed a connection within a CALL: its request cannot be repeated");
+    return {.completion = Completion::kClosed};  // A retry would repeat the call's commits.
+  }
   ColumnCollector sink(capabilities_);
   const sql::Reply& reply = session_.execute("ROLLBACK", false, sink);
   if (reply.outcome == sql::Outcome::kNotOwner) {
     return report_failure(reply, channel);
+  }
+  // The statement may have released a lock that has since been restored.
+  session_.discard_session_state();
+  if (const sql::Reply& loss = session_.execute("DO 0", false, sink);
+      loss.outcome != sql::Outcome::kSucceeded) {
+    return report_failure(loss, channel);
   }
   return reply_with_error(channel, kTransactionLost,
                           "The server that ran the statement was lost; try restarting transaction");
@@ -212,6 +225,9 @@ Response RequestRunner::reply_with_ok(ReplyChannel& channel) {
 
 Response RequestRunner::finish_statement(const sql::Reply& reply, StreamingSink& sink,
                                          ReplyChannel& channel) {
+  if (reply.outcome == sql::Outcome::kSuspended) [[unlikely]] {
+    return {.completion = Completion::kSuspended};
+  }
   if (reply.outcome == sql::Outcome::kNeedsFile) {
     return request_file(reply.message, capabilities_, channel);
   }

@@ -8,7 +8,8 @@
 namespace tenantdb::mysql {
 
 // Carries out a kResume request: imports the session's state, learns the outcome of a request that
-// was lost with the former owner, and replays a transaction that no move has carried here.
+// was lost with the former owner, and rebuilds the transaction, locks and temporary tables that no
+// move has carried here.
 class SessionRecovery {
  public:
   struct Dependencies {
@@ -35,8 +36,13 @@ class SessionRecovery {
   Result<void> recover_session();
 
  private:
-  Result<void> import_state(std::string_view settings, std::string_view progress);
-  Result<void> recover_outcome();
+  std::string_view remove_resume_token(std::string_view settings) const;
+  Result<void> import_state();
+  Result<void> find_outcome();
+  // Each import of the session's state discards the outcome.
+  void apply_outcome();
+  // Fails with kAborted, leaving the session in any state, unless the result is exact.
+  Result<void> restore_session(const sql::Session::Losses& losses);
   // Fails with kAborted, leaving the session in any state, unless each reply is the same as before.
   Result<void> replay_transaction();
   Result<bool> has_lost_locks(TransactionId transaction_id);
@@ -49,6 +55,11 @@ class SessionRecovery {
   const SessionId session_id_;
   const Request& request_;
   const std::size_t resume_token_bytes_;
+  std::optional<std::string> outcome_;  // Of the lost request, if that has committed.
+  // The state from which the session continues: the gateway's, or else that of `checkpoint_`.
+  std::string_view settings_ = remove_resume_token(request_.text);
+  std::string_view progress_ = request_.data;
+  std::optional<sql::CallCheckpoint> checkpoint_;
 };
 
 }  // namespace tenantdb::mysql

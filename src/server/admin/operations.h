@@ -11,10 +11,16 @@ using OperationResult = Result<json::object>;
 inline constexpr Duration kOperationTimeout = 10s;
 
 OperationResult create_account(const ServerParts& server, Request& request);
-OperationResult drop_account(const ServerParts& server, Request& request);
 OperationResult show_account(const ServerParts& server, Request& request);
 OperationResult update_account_limits(const ServerParts& server, Request& request);
 OperationResult recover_account(const ServerParts& server, Request& request);
+OperationResult exchange_import_record(const ServerParts& server, Request& request);
+// Whether an import has yet to hand the account to its customer.
+Result<bool> is_being_imported(const engine::Snapshot& snapshot);
+
+OperationResult drop_account(const ServerParts& server, Request& request);
+OperationResult list_dropped_accounts(const ServerParts& server, Request& request);
+OperationResult purge_dropped_account(const ServerParts& server, Request& request);
 
 OperationResult suspend_account(const ServerParts& server, Request& request);
 OperationResult resume_account(const ServerParts& server, Request& request);

@@ -18,12 +18,17 @@ class SessionRegistry;
 
 namespace tenantdb::server {
 
+class BackupTime;
+class DroppedSnapshots;
+
 // The parts of a running server that admin operations use.
 struct ServerParts {
   Runtime& runtime;
   FileSystem& file_system;
   txn::Store& store;
   cluster::Node& node;
+  DroppedSnapshots& dropped_snapshots;
+  BackupTime& backup_time;
   std::string name;
   std::string upload_directory;
   // Both are set before the first request.

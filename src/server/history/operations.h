@@ -15,7 +15,14 @@ OperationResult export_change_log(const ServerParts& server, Request& request);
 OperationResult discard_change_logs(const ServerParts& server, Request& request);
 // Streams a snapshot archive.
 OperationResult export_snapshot(const ServerParts& server, Request& request);
-// Creates an account from an attached snapshot archive, a local account's change logs, or both.
+// Streams the change records between two sequences.
+OperationResult export_commits(const ServerParts& server, Request& request);
+// Returns the owner's last commit and its current time, without opening the account.
+OperationResult get_backup_point(const ServerParts& server, Request& request);
+// Notes that all accounts of this server have been backed up.
+OperationResult record_backup(const ServerParts& server, Request& request);
+// Creates an account from a snapshot, which is attached or that of a dropped account, and from
+// change records, which are attached or those of a local account.
 OperationResult restore_account(const ServerParts& server, Request& request);
 // Commits the changes that take an account's databases back to an earlier commit.
 OperationResult restore_in_place(const ServerParts& server, Request& request);

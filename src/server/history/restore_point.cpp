@@ -34,6 +34,14 @@ Result<void> RestorePointSearch::add_commit(Commit commit, bool is_restore) {
   return {};
 }
 
+Result<void> RestorePointSearch::add_record(const changelog::Record& record) {
+  if (!record.header.ends_commit()) {
+    return {};
+  }
+  TDB_ASSIGN(const bool is_restore, sql::is_restore_record(record));
+  return add_commit({record.header.sequence, record.header.time}, is_restore);
+}
+
 Result<Sequence> RestorePointSearch::finish_search(WallTime now) const {
   if (latest_included_.time - last_included_.time > kMaxClockSkew) {
     return make_clock_error(latest_included_, last_included_);
@@ -79,11 +87,7 @@ Result<Sequence> find_sequence_at(Runtime& runtime, const Request& request, txn:
   TDB_ASSIGN(CommitFeed feed, CommitFeed::open(*account, start.sequence));
   TDB_TRY(feed.feed_commits(end.sequence, [&](std::string_view records) -> Result<void> {
     while (!records.empty()) {
-      const changelog::Record record = changelog::take_record(records);
-      if (record.header.ends_commit()) {
-        TDB_ASSIGN(const bool is_restore, sql::is_restore_record(record));
-        TDB_TRY(search.add_commit({record.header.sequence, record.header.time}, is_restore));
-      }
+      TDB_TRY(search.add_record(changelog::take_record(records)));
     }
     return request.check_connected();
   }));

@@ -24,6 +24,8 @@ class RestorePointSearch {
   // Call it for each later commit, in order, to the end of the history. `is_restore` marks the
   // first commit of a restored account: the original may have had others before that time.
   Result<void> add_commit(Commit commit, bool is_restore);
+  // Calls add_commit() if `record` ends a commit.
+  Result<void> add_record(const changelog::Record& record);
   Result<Sequence> finish_search(WallTime now) const;
 
  private:

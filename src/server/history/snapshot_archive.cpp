@@ -8,6 +8,9 @@
 #include <stdexcept>
 
 #include "base/coding.h"
+#include "changelog/record_splitter.h"
+#include "server/admin/operations.h"
+#include "server/json_file.h"
 #include "server/units.h"
 
 namespace tenantdb::server {
@@ -45,64 +48,69 @@ Error make_damage_error(std::string_view reason) {
   return make_error(ErrorCode::kCorruption, "invalid snapshot file: {}", reason);
 }
 
-std::string encode_manifest(const SnapshotManifest& manifest) {
+}  // namespace
+
+Result<SnapshotManifest> make_manifest(txn::Account& account, std::string account_name,
+                                       const txn::FileSnapshot& snapshot) {
+  const txn::AccountContents& contents = snapshot.get_contents();
+  TDB_ASSIGN(const engine::Snapshot names, account.get_snapshot());
+  TDB_ASSIGN(json::array databases, describe_databases(contents, names));
+  return SnapshotManifest{std::move(account_name), account.get_key().account, contents.head,
+                          contents.time,           std::move(databases),      snapshot.get_files()};
+}
+
+json::object encode_manifest(const SnapshotManifest& manifest) {
   json::array files;
   for (const txn::SnapshotFile& file : manifest.files) {
     files.push_back({{"name", file.name}, {"size", file.size}});
   }
-  return json::serialize(json::object{{"account", manifest.account_name},
-                                      {"account_id", to_number(manifest.account_id)},
-                                      {"sequence", to_number(manifest.head.sequence)},
-                                      {"hash", manifest.head.hash},
-                                      {"time", format_time(manifest.time)},
-                                      {"databases", manifest.databases},
-                                      {"files", std::move(files)}});
+  return {{"account", manifest.account_name},
+          {"account_id", to_number(manifest.account_id)},
+          {"sequence", to_number(manifest.head.sequence)},
+          {"hash", manifest.head.hash},
+          {"time", format_time(manifest.time)},
+          {"databases", manifest.databases},
+          {"files", std::move(files)}};
 }
 
-Result<SnapshotManifest> decode_manifest(std::string_view text) {
-  try {
-    const Result<json::object> object = parse_object(text);
-    const Result<WallTime> time = object ? parse_time(get_text(*object, "time")) : object.error();
-    if (!time) {
-      return make_damage_error(time.error().message);
+Result<SnapshotManifest> decode_manifest(const json::object& object) {
+  TDB_ASSIGN(const WallTime time, parse_time(get_text(object, "time")));
+  SnapshotManifest manifest{get_text(object, "account"),
+                            AccountId{get_number(object, "account_id")},
+                            {Sequence{get_number(object, "sequence")}, get_number(object, "hash")},
+                            time,
+                            object.at("databases").as_array()};
+  for (const json::value& file : object.at("files").as_array()) {
+    const std::string name = get_text(file.as_object(), "name");
+    if (name.empty() || name.starts_with('/') || name.find("..") != std::string::npos) {
+      return make_error(ErrorCode::kCorruption, "file name=\"{}\" is not allowed", name);
     }
-    SnapshotManifest manifest{
-        get_text(*object, "account"),
-        AccountId{get_number(*object, "account_id")},
-        {Sequence{get_number(*object, "sequence")}, get_number(*object, "hash")},
-        *time,
-        object->at("databases").as_array()};
-    for (const json::value& file : object->at("files").as_array()) {
-      const std::string name = get_text(file.as_object(), "name");
-      if (name.empty() || name.starts_with('/') || name.find("..") != std::string::npos) {
-        return make_damage_error(fmt::format("file name=\"{}\" is not allowed", name));
-      }
-      manifest.files.push_back({name, get_number(file.as_object(), "size")});
-    }
-    return manifest;
-  } catch (const std::logic_error& error) {
-    return make_damage_error(error.what());
+    manifest.files.push_back({name, get_number(file.as_object(), "size")});
   }
+  return manifest;
 }
 
-Result<void> copy_file_prefix(Runtime& runtime, FileSystem& file_system, const std::string& path,
-                              std::uint64_t size, const ByteSink& sink) {
-  TDB_ASSIGN(const auto file, file_system.open_file(path, {}));
+Result<void> read_snapshot_file(Runtime& runtime, FileSystem& file_system,
+                                const std::string& directory, const txn::SnapshotFile& entry,
+                                const ByteSink& sink) {
+  const std::string path = directory + "/" + entry.name;
+  TDB_ASSIGN(const auto file, runtime.run_blocking([&] {
+    return file_system.open_file(path, {.reads_ahead = false});
+  }));
   std::string part;
-  for (std::uint64_t offset = 0; offset < size; offset += part.size()) {
-    part.resize(std::min(kPartBytes, size - offset));
-    TDB_ASSIGN(const std::size_t byte_count,
-               runtime.run_blocking([&] { return file->read_at(offset, part); }));
+  for (std::uint64_t offset = 0; offset < entry.size; offset += part.size()) {
+    part.resize(std::min(kPartBytes, entry.size - offset));
+    TDB_ASSIGN(const std::size_t byte_count, runtime.run_blocking([&] {
+      return file_system.read_in_background(*file, offset, part);
+    }));
     if (byte_count != part.size()) {
-      return make_error(ErrorCode::kCorruption, "file is shorter than size={}: path={}", size,
+      return make_error(ErrorCode::kCorruption, "file is shorter than size={}: path={}", entry.size,
                         path);
     }
     TDB_TRY(sink(part));
   }
   return {};
 }
-
-}  // namespace
 
 std::uint64_t SnapshotManifest::get_total_bytes() const {
   std::uint64_t total_bytes = 0;
@@ -120,11 +128,10 @@ Result<void> write_snapshot_archive(Runtime& runtime, FileSystem& file_system,
     hash.add_bytes(part);
     return sink(part);
   };
-  TDB_TRY(hashing_sink(
-      fmt::format("{}{}\n{}\n", kFormatName, kFormatVersion, encode_manifest(manifest))));
+  TDB_TRY(hashing_sink(fmt::format("{}{}\n{}\n", kFormatName, kFormatVersion,
+                                   json::serialize(encode_manifest(manifest)))));
   for (const txn::SnapshotFile& file : manifest.files) {
-    TDB_TRY(copy_file_prefix(runtime, file_system, directory + "/" + file.name, file.size,
-                             hashing_sink));
+    TDB_TRY(read_snapshot_file(runtime, file_system, directory, file, hashing_sink));
   }
   return sink(hash.encode_digest());
 }
@@ -146,8 +153,12 @@ Result<SnapshotManifest> SnapshotArchiveReader::read_manifest() {
         fmt::format("unknown format: version={} max_version={}", version, kFormatVersion));
   }
   TDB_ASSIGN(const std::string manifest_line, read_line(kMaxManifestBytes));
-  TDB_ASSIGN(manifest_, decode_manifest(manifest_line));
-  return manifest_;
+  Result<SnapshotManifest> manifest = decode_json(manifest_line, decode_manifest);
+  if (!manifest) {
+    return make_damage_error(manifest.error().message);
+  }
+  manifest_ = *manifest;
+  return manifest;
 }
 
 Result<void> SnapshotArchiveReader::extract_files(Runtime& runtime, const FileOpener& open_file) {
@@ -170,6 +181,27 @@ Result<void> SnapshotArchiveReader::extract_files(Runtime& runtime, const FileOp
 Result<void> SnapshotArchiveReader::skip_files() {
   TDB_TRY(read_bytes(manifest_.get_total_bytes(), [](auto /*part*/) { return Result<void>(); }));
   return check_hash();
+}
+
+Result<void> SnapshotArchiveReader::read_records(Sequence last, const ByteSink& sink) {
+  changelog::RecordSplitter splitter;
+  std::string batch;
+  for (Sequence sequence = manifest_.head.sequence; sequence < last;) {
+    TDB_ASSIGN(const std::string_view part, peek_bytes());
+    buffer_offset_ += part.size();
+    TDB_TRY(splitter.add_bytes(part, [&](const changelog::Record& record) {
+      if (record.header.sequence <= last) {
+        batch += record.bytes;
+        sequence = record.header.is_last_part() ? record.header.sequence : sequence;
+      }
+      return Result<void>();
+    }));
+    if (batch.size() >= changelog::kPartBytes || sequence == last) {
+      TDB_TRY(sink(batch));
+      batch.clear();
+    }
+  }
+  return {};
 }
 
 Result<std::string_view> SnapshotArchiveReader::peek_bytes() {

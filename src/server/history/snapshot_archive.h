@@ -25,10 +25,19 @@ struct SnapshotManifest {
   std::uint64_t get_total_bytes() const;
 };
 
+Result<SnapshotManifest> make_manifest(txn::Account& account, std::string account_name,
+                                       const txn::FileSnapshot& snapshot);
+json::object encode_manifest(const SnapshotManifest& manifest);
+// Throws as the accessors of JSON values do.
+Result<SnapshotManifest> decode_manifest(const json::object& object);
+
 using ByteSink = std::function<Result<void>(std::string_view part)>;
 // Returns "" at the end.
 using ByteSource = std::function<Result<std::string>()>;
 
+Result<void> read_snapshot_file(Runtime& runtime, FileSystem& file_system,
+                                const std::string& directory, const txn::SnapshotFile& entry,
+                                const ByteSink& sink);
 // The manifest's files are in `directory`.
 Result<void> write_snapshot_archive(Runtime& runtime, FileSystem& file_system,
                                     const SnapshotManifest& manifest, const std::string& directory,
@@ -49,6 +58,9 @@ class SnapshotArchiveReader {
   // Each of these two reads the rest of the archive and checks its hash.
   Result<void> extract_files(Runtime& runtime, const FileOpener& open_file);  // Syncs them.
   Result<void> skip_files();
+  // Then reads the change records that follow the archive in a restore from a backup, through
+  // `last`. Each part for `sink` consists of whole records.
+  Result<void> read_records(Sequence last, const ByteSink& sink);
 
  private:
   Result<std::string_view> peek_bytes();

@@ -15,12 +15,20 @@ class UploadedSnapshot {
   UploadedSnapshot(const UploadedSnapshot&) = delete;
   ~UploadedSnapshot();
 
+  // If change records follow the archive, the files and the result's head and time include them.
   Result<SnapshotManifest> receive_files(Request& request);
-  const std::string& get_directory() const { return directory_; }
+  const std::string& get_directory() const {
+    return replayed_files_ ? replayed_files_->get_directory() : directory_;
+  }
 
  private:
+  Result<void> replay_records(SnapshotArchiveReader& archive, SnapshotManifest& manifest,
+                              Sequence last);
+
   const ServerParts& server_;
   const std::string directory_;
+  std::shared_ptr<txn::Account> scratch_copy_;
+  std::unique_ptr<txn::FileSnapshot> replayed_files_;
 };
 
 }  // namespace tenantdb::server

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <array>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 
 // Aggregates and window functions.
 namespace tenantdb::sql {
@@ -59,23 +59,24 @@ bool allows_aggregates(const Scope& scope) {
 
 }  // namespace
 
-AggregatePtr StatementBinder::make_aggregate_call(const ast::Call& call, Scope& scope) {
+AggregatePtr AggregateBinder::make_aggregate_call(const ast::Call& call, Scope& scope) {
   AggregateCall bound{.name = call.name,
-                      .arguments = bind_list(call.arguments, scope),
+                      .arguments = binders_.expressions.bind_list(call.arguments, scope),
                       .is_distinct = call.is_distinct};
   for (const ast::OrderItem& item : call.order_by) {
     ExpressionPtr key;
     const auto* literal = item.expression->try_as<ast::Literal>();
     if (literal != nullptr && literal->type == ast::LiteralType::kInteger) {
-      key = bound.arguments[parse_position(*literal, bound.arguments.size(), Clause::kOrderBy)];
+      key = bound.arguments[SelectBinder::parse_position(*literal, bound.arguments.size(),
+                                                         Clause::kOrderBy)];
     } else {
-      key = bind(*item.expression, scope);
+      key = binders_.expressions.bind(*item.expression, scope);
     }
     bound.order_by.push_back({std::move(key), item.is_descending});
   }
   const auto get_row_count = [&](const ast::Expression& syntax) {
-    const ScopedValue pins_literals(pins_literals_, true);
-    const std::optional<Value> count = bind(syntax, scope)->inspect_constant();
+    const ScopedValue pins_literals(state_.pins_literals, true);
+    const std::optional<Value> count = binders_.expressions.bind(syntax, scope)->inspect_constant();
     if (count && count->is_null()) return std::uint64_t{0};  // A parameter, while preparing.
     if (!count || !count->is_integral() || count->as_wide_integer() < 0) {
       throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to LIMIT: {}", syntax.text);
@@ -84,11 +85,12 @@ AggregatePtr StatementBinder::make_aggregate_call(const ast::Call& call, Scope& 
   };
   if (call.limit.offset != nullptr) bound.offset = get_row_count(*call.limit.offset);
   if (call.limit.row_count != nullptr) bound.row_limit = get_row_count(*call.limit.row_count);
-  if (call.separator) bound.separator = convert_client_text(*call.separator, context_, arena_);
+  if (call.separator)
+    bound.separator = convert_client_text(*call.separator, context_, state_.arena);
   return make_aggregate(factory_, std::move(bound));
 }
 
-ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scope) {
+ExpressionPtr AggregateBinder::bind_aggregate(const ast::Call& call, Scope& scope) {
   if (scope.is_in_aggregate) throw_invalid_aggregate();
   AggregatePtr aggregate;
   {
@@ -99,7 +101,7 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
   // An aggregate belongs to the innermost query whose columns it reads.
   std::vector<const QueryBlock*> owners;
   for (const ExpressionPtr& argument : aggregate->arguments()) {
-    visit_slots(*argument, [&](Slot slot) { owners.push_back(slot_owners_[slot]); });
+    visit_slots(*argument, [&](Slot slot) { owners.push_back(state_.slot_owners[slot]); });
   }
   Scope* owner = &scope;
   while (owner != nullptr && std::ranges::count(owners, owner->block) == 0) owner = owner->parent;
@@ -107,7 +109,7 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
   if (!allows_aggregates(*owner)) throw_invalid_aggregate();
 
   if (owner->current_item != nullptr) owner->current_item->has_aggregate = true;
-  const Slot slot = allocate_slots(1, owner->block);
+  const Slot slot = state_.allocate_slots(1, owner->block);
   owner->block->is_grouped = true;
   owner->block->aggregates.push_back({aggregate, slot});
   Type type = aggregate->type();
@@ -115,7 +117,7 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
   return make_result_node(call, slot, type);
 }
 
-ExpressionPtr StatementBinder::bind_window_call(const ast::Call& call, Scope& scope) {
+ExpressionPtr AggregateBinder::bind_window_call(const ast::Call& call, Scope& scope) {
   if (!allows_aggregates(scope) || scope.clause == Clause::kHaving || scope.is_in_window) {
     throw_error(ErrorNumber::kWindowFunctionMisplaced,
                 "Window function is allowed only in SELECT list and ORDER BY clause");
@@ -125,12 +127,12 @@ ExpressionPtr StatementBinder::bind_window_call(const ast::Call& call, Scope& sc
   const Type type = bind_window_arguments(call, scope, function);
   bind_window(*call.window, scope, function);
   if (scope.current_item != nullptr) scope.current_item->has_window = true;
-  function.slot = allocate_slots(1, scope.block);
+  function.slot = state_.allocate_slots(1, scope.block);
   const Slot slot = scope.block->windows.emplace_back(std::move(function)).slot;
   return factory_.make_result(make_result_node(call, slot, type));
 }
 
-Type StatementBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
+Type AggregateBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
                                             WindowFunction& function) {
   if (is_aggregate_name(call.name)) {
     if (call.is_distinct || call.name == "group_concat") {
@@ -149,7 +151,7 @@ Type StatementBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
                 "Incorrect parameter count in the call to native function '{}'", call.name);
   }
   function.kind = signature->kind;
-  function.arguments = bind_list(call.arguments, scope);
+  function.arguments = binders_.expressions.bind_list(call.arguments, scope);
   if (function.kind == WindowKind::kPercentRank ||
       function.kind == WindowKind::kCumulativeDistribution) {
     Type type = make_floating_type();
@@ -170,9 +172,9 @@ Type StatementBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
   return arguments[0]->type().with_nullable(true);
 }
 
-void StatementBinder::bind_window(const ast::Window& window, Scope& scope,
+void AggregateBinder::bind_window(const ast::Window& window, Scope& scope,
                                   WindowFunction& function) {
-  const auto depth = descend(1);
+  const auto depth = state_.descend(1);
   if (!window.base_name.empty()) {
     const auto base =
         std::ranges::find_if(scope.syntax->windows, [&](const ast::NamedWindow& named) {
@@ -185,11 +187,12 @@ void StatementBinder::bind_window(const ast::Window& window, Scope& scope,
     bind_window(*base->window, scope, function);
   }
   for (const ast::Expression* key : window.partition_by) {
-    function.partition_by.push_back(factory_.make_result(bind(*key, scope)));
+    function.partition_by.push_back(factory_.make_result(binders_.expressions.bind(*key, scope)));
   }
   for (const ast::OrderItem& item : window.order_by) {
     function.order_by.push_back(
-        {factory_.make_result(bind(*item.expression, scope)), item.is_descending});
+        {factory_.make_result(binders_.expressions.bind(*item.expression, scope)),
+         item.is_descending});
   }
   if (window.frame_unit == ast::Window::FrameUnit::kNone) return;
 
@@ -201,7 +204,7 @@ void StatementBinder::bind_window(const ast::Window& window, Scope& scope,
       throw_not_supported("a RANGE frame with a distance, unless it is ordered by one number");
     }
     Scope empty_scope;
-    return {bound.type, bind(*bound.distance, empty_scope)};
+    return {bound.type, binders_.expressions.bind(*bound.distance, empty_scope)};
   };
   function.frame_start = bind_bound(window.frame_start);
   function.frame_end = bind_bound(window.frame_end);

@@ -1,8 +1,7 @@
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 #include "sql/expression/call.h"
 #include "sql/types/ascii.h"
 
-// Literals, parameters, variables and the types of casts.
 namespace tenantdb::sql {
 namespace {
 
@@ -91,10 +90,10 @@ Type make_literal_string_type(std::string_view text, const Collation& collation)
 
 }  // namespace
 
-ExpressionPtr StatementBinder::bind_literal(const ast::Literal& literal) {
-  if (input_.literals && !text_.is_stored && literal.literal_index != ast::kNoLiteralIndex) {
+ExpressionPtr ConstantBinder::bind_literal(const ast::Literal& literal) {
+  if (input_.literals && !state_.text.is_stored && literal.literal_index != ast::kNoLiteralIndex) {
     const std::size_t index = plan_.marker_count + literal.literal_index;
-    if (!pins_literals_) return bind_parameter(index);
+    if (!state_.pins_literals) return bind_parameter(index);
     plan_.parameters[index].is_pinned = true;
   }
   switch (literal.type) {
@@ -106,7 +105,7 @@ ExpressionPtr StatementBinder::bind_literal(const ast::Literal& literal) {
     case ast::LiteralType::kInteger:
     case ast::LiteralType::kDecimal:
     case ast::LiteralType::kFloat:
-      return factory_.make_literal(parse_numeric_literal(literal.value, arena_));
+      return factory_.make_literal(parse_numeric_literal(literal.value, state_.arena));
     case ast::LiteralType::kDate:
       return factory_.make_temporal_literal(TypeId::kDate, literal.value);
     case ast::LiteralType::kTime:
@@ -118,7 +117,7 @@ ExpressionPtr StatementBinder::bind_literal(const ast::Literal& literal) {
   }
 }
 
-ExpressionPtr StatementBinder::bind_string_literal(const ast::Literal& literal) {
+ExpressionPtr ConstantBinder::bind_string_literal(const ast::Literal& literal) {
   std::string_view text = literal.value;
   const Collation* collation = &get_bin_collation(Charset::kBinary);
   if (!literal.character_set.empty()) {
@@ -127,16 +126,16 @@ ExpressionPtr StatementBinder::bind_string_literal(const ast::Literal& literal) 
       throw_error(ErrorNumber::kInvalidCharacterString, "Invalid {} character string",
                   get_charset_name(collation->charset));
     }
-  } else if (text_.is_stored && literal.type != ast::LiteralType::kHexNumber &&
+  } else if (state_.text.is_stored && literal.type != ast::LiteralType::kHexNumber &&
              literal.type != ast::LiteralType::kHexString &&
              literal.type != ast::LiteralType::kBit) {
     // Stored text must mean the same in every session.
-    collation = text_.literal_collation;
-    text = convert_charset(text, Charset::kUtf8mb4, collation->charset, arena_).text;
+    collation = state_.text.literal_collation;
+    text = convert_charset(text, Charset::kUtf8mb4, collation->charset, state_.arena).text;
   } else if (literal.type == ast::LiteralType::kString ||
              literal.type == ast::LiteralType::kKeyword) {
     collation = context_.typing.connection_collation;
-    text = convert_client_text(text, context_, arena_);
+    text = convert_client_text(text, context_, state_.arena);
   }
   Type type = make_literal_string_type(text, *collation);
   type.is_hex_literal =
@@ -145,11 +144,11 @@ ExpressionPtr StatementBinder::bind_string_literal(const ast::Literal& literal) 
   return factory_.make_literal(Value::from_string(text), std::move(type));
 }
 
-ExpressionPtr StatementBinder::bind_parameter(std::size_t index) {
+ExpressionPtr ConstantBinder::bind_parameter(std::size_t index) {
   if (index >= plan_.parameters.size()) return factory_.make_literal(Value());
   ParameterRule& rule = plan_.parameters[index];
   const Value value = input_.parameters[index];
-  if (pins_literals_ || !plan_.is_cacheable) {
+  if (state_.pins_literals || !plan_.is_cacheable) {
     rule.is_pinned = true;
     return factory_.make_literal(value, get_parameter_type(value));
   }
@@ -158,12 +157,12 @@ ExpressionPtr StatementBinder::bind_parameter(std::size_t index) {
                                          make_general_type(value), rule);
 }
 
-Type StatementBinder::get_parameter_type(Value value) const {
+Type ConstantBinder::get_parameter_type(Value value) const {
   return get_literal_type(value, value.is_blob() ? get_bin_collation(Charset::kBinary)
                                                  : *context_.typing.connection_collation);
 }
 
-Type StatementBinder::make_general_type(Value value) const {
+Type ConstantBinder::make_general_type(Value value) const {
   const Type exact = get_parameter_type(value);
   Type type = exact;
   if (value.is_integral()) {
@@ -178,21 +177,21 @@ Type StatementBinder::make_general_type(Value value) const {
   return type;
 }
 
-ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& variable, Scope& scope) {
+ExpressionPtr ConstantBinder::bind_user_variable(const ast::UserVariable& variable, Scope& scope) {
   plan_.is_cacheable = false;  // The variable's present type is part of the plan.
   if (variable.assigned_value != nullptr) {
-    const ExpressionPtr value = bind(*variable.assigned_value, scope);
+    const ExpressionPtr value = binders_.expressions.bind(*variable.assigned_value, scope);
     if (value->type().id != TypeId::kNull) {
       assigned_collations_[ascii::to_lower(variable.name)] =
           value->type().is_uuid() ? nullptr : value->type().collation;
     }
     return std::make_shared<UserVariableAssignmentNode>(variable.name, value);
   }
-  if (file_ != nullptr &&
-      std::ranges::any_of(file_->fields, [&](const InsertPlan::File::Field& field) {
+  if (state_.file != nullptr &&
+      std::ranges::any_of(state_.file->fields, [&](const InsertPlan::File::Field& field) {
         return are_names_equal(field.variable, variable.name);
       })) {
-    return std::make_shared<UserVariableNode>(variable.name, file_->field_type,
+    return std::make_shared<UserVariableNode>(variable.name, state_.file->field_type,
                                               Volatility::kPerCall);
   }
   const TypedValue current = context_.host.get_user_variable(variable.name);
@@ -211,12 +210,13 @@ ExpressionPtr StatementBinder::bind_user_variable(const ast::UserVariable& varia
       variable.name, result, may_change ? Volatility::kPerCall : Volatility::kPerStatement);
 }
 
-ExpressionPtr StatementBinder::bind_system_variable(const ast::SystemVariable& variable) {
+ExpressionPtr ConstantBinder::bind_system_variable(const ast::SystemVariable& variable) {
   return std::make_shared<SystemVariableNode>(
-      variable, context_.host.get_system_variable(variable.name, variable.scope, arena_).type);
+      variable,
+      context_.host.get_system_variable(variable.name, variable.scope, state_.arena).type);
 }
 
-Type StatementBinder::make_cast_type(const ast::DataType& type) const {
+Type ConstantBinder::make_cast_type(const ast::DataType& type) const {
   constexpr std::uint32_t kDefaultPrecision = 10;
   constexpr std::uint32_t kMaxDigitCount = 255;
   const auto get_digits = [&](std::optional<std::uint32_t> count, std::uint32_t default_count) {
@@ -273,9 +273,9 @@ Type StatementBinder::make_cast_type(const ast::DataType& type) const {
   }
 }
 
-std::string StatementBinder::convert_to_utf8(std::string_view client_text) {
-  const Charset charset = text_.is_stored ? Charset::kUtf8mb4 : context_.client_charset;
-  return std::string(convert_charset(client_text, charset, Charset::kUtf8mb3, arena_).text);
+std::string ConstantBinder::convert_to_utf8(std::string_view client_text) {
+  const Charset charset = state_.text.is_stored ? Charset::kUtf8mb4 : context_.client_charset;
+  return std::string(convert_charset(client_text, charset, Charset::kUtf8mb3, state_.arena).text);
 }
 
 std::string_view convert_client_text(std::string_view text, const StatementContext& context,

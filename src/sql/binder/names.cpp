@@ -1,8 +1,7 @@
 #include <algorithm>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 
-// Resolves column names as MySQL does, which differs by clause.
 namespace tenantdb::sql {
 namespace {
 
@@ -29,7 +28,7 @@ bool is_column_named(const NamedColumn& column, const ast::Column& name) {
 
 }  // namespace
 
-bool StatementBinder::is_table_named(const NamedTable& table, const ast::TableName& name) {
+bool NameResolver::is_table_named(const NamedTable& table, const ast::TableName& name) {
   if (table.alias != name.name) return false;
   if (name.database.empty() || !table.database || *table.database == name.database) return true;
   if (!table.database->empty()) return false;
@@ -37,8 +36,8 @@ bool StatementBinder::is_table_named(const NamedTable& table, const ast::TableNa
   return input_.tables.get_default_database() == name.database;
 }
 
-const NamedColumn* StatementBinder::find_column(const ast::Column& column, const Relation& relation,
-                                                Clause clause) {
+const NamedColumn* NameResolver::find_column(const ast::Column& column, const Relation& relation,
+                                             Clause clause) {
   const NamedColumn* found = nullptr;
   const auto consider = [&](const NamedColumn& candidate) {
     if (!are_names_equal(candidate.description.name, column.name)) return;
@@ -55,15 +54,15 @@ const NamedColumn* StatementBinder::find_column(const ast::Column& column, const
   return found;
 }
 
-const NamedColumn& StatementBinder::get_column(const ast::Column& column, const Relation& relation,
-                                               Clause clause) {
+const NamedColumn& NameResolver::get_column(const ast::Column& column, const Relation& relation,
+                                            Clause clause) {
   const NamedColumn* found = find_column(column, relation, clause);
   if (found == nullptr) throw_unknown_column(column, clause);
   return *found;
 }
 
 // Prefers an item with that name to an item that is a column with that name under an alias.
-SelectItem* StatementBinder::find_item(const ast::Column& column, Scope& scope) {
+SelectItem* NameResolver::find_item(const ast::Column& column, Scope& scope) {
   for (const bool is_by_column : {false, true}) {
     SelectItem* found = nullptr;
     for (SelectItem& item : scope.items) {
@@ -83,14 +82,14 @@ SelectItem* StatementBinder::find_item(const ast::Column& column, Scope& scope) 
   return nullptr;
 }
 
-ExpressionPtr StatementBinder::bind_column(const ast::Column& column, Scope& scope) {
+ExpressionPtr NameResolver::bind_column(const ast::Column& column, Scope& scope) {
   for (Scope* current = &scope; current != nullptr; current = current->parent) {
     if (ExpressionPtr expression = resolve_in_scope(column, *current)) return expression;
   }
   throw_unknown_column(column, scope.clause);
 }
 
-ExpressionPtr StatementBinder::resolve_in_scope(const ast::Column& column, Scope& scope) {
+ExpressionPtr NameResolver::resolve_in_scope(const ast::Column& column, Scope& scope) {
   if (scope.clause == Clause::kHaving && !scope.is_in_aggregate && !scope.is_in_subquery) {
     return resolve_in_having(column, scope);
   }
@@ -108,7 +107,7 @@ ExpressionPtr StatementBinder::resolve_in_scope(const ast::Column& column, Scope
 }
 
 // HAVING sees the keys of GROUP BY and the select list, in that order, but no other column.
-ExpressionPtr StatementBinder::resolve_in_having(const ast::Column& column, Scope& scope) {
+ExpressionPtr NameResolver::resolve_in_having(const ast::Column& column, Scope& scope) {
   const NamedColumn* found = nullptr;
   for (const GroupKey& key : scope.group_keys) {
     if (key.column == nullptr || !is_column_named(*key.column, column)) continue;
@@ -120,8 +119,8 @@ ExpressionPtr StatementBinder::resolve_in_having(const ast::Column& column, Scop
   return item != nullptr ? use_item(*item, scope) : nullptr;
 }
 
-ExpressionPtr StatementBinder::use_column(const NamedColumn& column, Scope& scope) {
-  count_nodes(count_tree_nodes(*column.expression));
+ExpressionPtr NameResolver::use_column(const NamedColumn& column, Scope& scope) {
+  state_.count_nodes(count_tree_nodes(*column.expression));
   if (!scope.is_after_grouping()) return column.expression;
   for (const GroupKey& key : scope.group_keys) {
     if (key.rollup_value && key.column == &column) return key.rollup_value;
@@ -132,12 +131,12 @@ ExpressionPtr StatementBinder::use_column(const NamedColumn& column, Scope& scop
   // A merged derived table's expression must be NULL too when there is no row.
   const ExpressionPtr stored =
       slot ? column.expression
-           : compute_into_slot(column.expression, scope.block->computed_before_grouping,
-                               scope.block);
+           : state_.compute_into_slot(column.expression, scope.block->computed_before_grouping,
+                                      scope.block);
   return std::make_shared<SlotNode>(*get_slot(*stored), stored->type().with_nullable(true));
 }
 
-ExpressionPtr StatementBinder::use_item(SelectItem& item, Scope& scope) {
+ExpressionPtr NameResolver::use_item(SelectItem& item, Scope& scope) {
   const std::string& name = item.output.description.name;
   ExpressionPtr& expression = item.output.expression;
   if (!expression) {
@@ -165,12 +164,12 @@ ExpressionPtr StatementBinder::use_item(SelectItem& item, Scope& scope) {
     auto& stage = !scope.is_after_grouping() ? block.computed_before_grouping
                   : item.has_window          ? block.computed_before_distinct
                                              : block.computed_before_having;
-    expression = compute_into_slot(expression, stage, &block);
+    expression = state_.compute_into_slot(expression, stage, &block);
     item.is_computed_after_grouping = scope.is_after_grouping();
   } else if (item.is_computed_after_grouping && !scope.is_after_grouping()) {
     throw_not_supported("an aggregate of an alias that HAVING or ORDER BY also reads directly");
   }
-  count_nodes(count_tree_nodes(*expression));
+  state_.count_nodes(count_tree_nodes(*expression));
   return expression;
 }
 

@@ -118,6 +118,8 @@ std::string format_column_name(const ast::Column& column);
 // Whether `predicate` holds for any node of the tree, not counting those within subqueries.
 bool contains_node(const ast::Expression& expression, bool (*predicate)(const ast::Expression&));
 bool is_aggregate_call(const ast::Expression& expression);
+// Whether the name is not that of a built-in function, which would hide a stored one.
+bool is_stored_call(const ast::Call& call);
 // Whether an assigned value may read a column, which needs the SELECT privilege.
 bool reads_any_column(ast::List<ast::Assignment> assignments);
 // Whether both are written alike, apart from spacing, quoting of names and their letter case.

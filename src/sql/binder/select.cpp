@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 #include "sql/planner/analyzer.h"
 #include "sql/types/ascii.h"
 
@@ -26,17 +26,17 @@ bool is_group_key(const Scope& scope, const NamedColumn* column) {
 
 }  // namespace
 
-std::shared_ptr<QueryBlock> StatementBinder::create_block(std::string_view role) {
+std::shared_ptr<QueryBlock> SelectBinder::create_block(std::string_view role) {
   auto block = std::make_shared<QueryBlock>();
   block->role = role;
-  block->join.state = allocate_state();
+  block->join.state = state_.allocate_state();
   plan_.blocks.push_back(block);
   return block;
 }
 
-std::shared_ptr<QueryBlock> StatementBinder::bind_select(const ast::Select& select, Scope* outer,
-                                                         std::string_view role,
-                                                         BlockHook before_analysis) {
+std::shared_ptr<QueryBlock> SelectBinder::bind_select(const ast::Select& select, Scope* outer,
+                                                      std::string_view role,
+                                                      BlockHook before_analysis) {
   const auto block = create_block(role);
   block->is_distinct = select.is_distinct;
   block->calculates_found_rows = select.calculates_found_rows;
@@ -46,7 +46,8 @@ std::shared_ptr<QueryBlock> StatementBinder::bind_select(const ast::Select& sele
               .syntax = &select,
               .has_implicit_grouping = select.group_by.empty() && has_aggregate(select)};
   Relation relation;
-  if (select.from != nullptr) relation = bind_from(*select.from, make_join_context(select, scope));
+  if (select.from != nullptr)
+    relation = binders_.tables.bind_from(*select.from, make_join_context(select, scope));
   scope.relation = &relation;
 
   list_items(select.items, scope);
@@ -56,8 +57,9 @@ std::shared_ptr<QueryBlock> StatementBinder::bind_select(const ast::Select& sele
   bind_where(select.where, scope, block->join.nest);
   if (!select.has_rollup) bind_group_by(select, scope);
   if (select.having != nullptr) {
-    const ScopedValue pins_literals(pins_literals_, pins_literals_ || select.has_rollup);
-    block->having = bind_clause(*select.having, scope, Clause::kHaving);
+    const ScopedValue pins_literals(state_.pins_literals,
+                                    state_.pins_literals || select.has_rollup);
+    block->having = binders_.expressions.bind_clause(*select.having, scope, Clause::kHaving);
   }
   bind_order_by(select.order_by, scope);
   bind_limit(select.limit, *block);
@@ -70,9 +72,8 @@ std::shared_ptr<QueryBlock> StatementBinder::bind_select(const ast::Select& sele
   return block;
 }
 
-StatementBinder::JoinContext StatementBinder::make_join_context(const ast::Select& select,
-                                                                Scope& scope) const {
-  JoinContext join{.scope = scope, .nest = scope.block->join.nest, .lock = default_lock_};
+JoinContext SelectBinder::make_join_context(const ast::Select& select, Scope& scope) const {
+  JoinContext join{.scope = scope, .nest = scope.block->join.nest, .lock = state_.default_lock};
   const ast::LockClause& clause = select.lock;
   if (clause.mode == ast::RowLock::kNone) return join;
   if (clause.timeout_seconds.value_or(0) != 0) plan_.lock_timeout_seconds = clause.timeout_seconds;
@@ -84,14 +85,14 @@ StatementBinder::JoinContext StatementBinder::make_join_context(const ast::Selec
 }
 
 // Names the items and expands stars, without binding any expression.
-void StatementBinder::list_items(ast::List<ast::SelectItem> items, Scope& scope) {
+void SelectBinder::list_items(ast::List<ast::SelectItem> items, Scope& scope) {
   for (const ast::SelectItem& syntax : items) {
     if (const auto* star = syntax.expression->try_as<ast::Star>()) {
       expand_star(*star, scope);
     } else {
       SelectItem& item = scope.items.emplace_back(SelectItem{.syntax = syntax.expression});
       if (const auto* name = syntax.expression->try_as<ast::Column>()) {
-        item.column = find_column(*name, *scope.relation, Clause::kSelect);
+        item.column = binders_.names.find_column(*name, *scope.relation, Clause::kSelect);
       }
       if (item.column != nullptr) {
         item.output.description = item.column->description;
@@ -106,7 +107,7 @@ void StatementBinder::list_items(ast::List<ast::SelectItem> items, Scope& scope)
   }
 }
 
-void StatementBinder::expand_star(const ast::Star& star, Scope& scope) {
+void SelectBinder::expand_star(const ast::Star& star, Scope& scope) {
   const auto add = [&](const NamedColumn& column) {
     if (column.is_invisible) return;
     scope.items.push_back(
@@ -119,7 +120,7 @@ void StatementBinder::expand_star(const ast::Star& star, Scope& scope) {
     return;
   }
   const auto table = std::ranges::find_if(relation.tables, [&](const NamedTable* candidate) {
-    return is_table_named(*candidate, star.table);
+    return binders_.names.is_table_named(*candidate, star.table);
   });
   if (table == relation.tables.end()) {
     throw_error(ErrorNumber::kUnknownTable, "Unknown table '{}'", star.table.name);
@@ -127,7 +128,7 @@ void StatementBinder::expand_star(const ast::Star& star, Scope& scope) {
   std::ranges::for_each((*table)->columns, add);
 }
 
-std::string StatementBinder::make_item_name(const ast::Expression& expression) {
+std::string SelectBinder::make_item_name(const ast::Expression& expression) {
   if (const auto* column = expression.try_as<ast::Column>()) return std::string(column->name);
   std::string_view text = expression.text;
   const std::string_view qualifier = input_.tables.get_qualifier();
@@ -138,24 +139,25 @@ std::string StatementBinder::make_item_name(const ast::Expression& expression) {
       return literal->value == "1" ? "TRUE" : "FALSE";
     if (literal->type <= ast::LiteralType::kString) text = ascii::skip_spaces(literal->value);
   }
-  const std::string name = convert_to_utf8(text.substr(0, 4 * kMaxItemNameLength));
+  const std::string name =
+      binders_.constants.convert_to_utf8(text.substr(0, 4 * kMaxItemNameLength));
   return std::string(get_prefix(name, kMaxItemNameLength, Charset::kUtf8mb3));
 }
 
-void StatementBinder::bind_items(Scope& scope) {
-  const ScopedValue pins_literals(pins_literals_, true);
+void SelectBinder::bind_items(Scope& scope) {
+  const ScopedValue pins_literals(state_.pins_literals, true);
   const ScopedValue clause(scope.clause, Clause::kSelect);
   for (SelectItem& item : scope.items) {
     const ScopedValue current_item(scope.current_item, &item);
-    item.exact_value =
-        item.column != nullptr ? use_column(*item.column, scope) : bind(*item.syntax, scope);
+    item.exact_value = item.column != nullptr ? binders_.names.use_column(*item.column, scope)
+                                              : binders_.expressions.bind(*item.syntax, scope);
     item.output.expression = factory_.make_result(item.exact_value);
     item.output.description.type = item.output.expression->type();
   }
 }
 
-std::size_t StatementBinder::parse_position(const ast::Literal& literal, std::size_t count,
-                                            Clause clause) {
+std::size_t SelectBinder::parse_position(const ast::Literal& literal, std::size_t count,
+                                         Clause clause) {
   std::size_t position = 0;
   std::from_chars(literal.value.data(), literal.value.data() + literal.value.size(), position);
   if (position == 0 || position > count) {
@@ -166,20 +168,20 @@ std::size_t StatementBinder::parse_position(const ast::Literal& literal, std::si
 }
 
 // The select item that a key of GROUP BY or ORDER BY stands for, if any.
-SelectItem* StatementBinder::find_key_item(const ast::Expression& key, Scope& scope) {
+SelectItem* SelectBinder::find_key_item(const ast::Expression& key, Scope& scope) {
   const auto* literal = key.try_as<ast::Literal>();
   if (literal != nullptr && literal->type == ast::LiteralType::kInteger) {
     return &scope.items[parse_position(*literal, scope.items.size(), scope.clause)];
   }
   if (const auto* name = key.try_as<ast::Column>()) {
     if (!name->table.name.empty()) return nullptr;
-    SelectItem* item = find_item(*name, scope);
+    SelectItem* item = binders_.names.find_item(*name, scope);
     const bool is_alias =
         item != nullptr &&
         (item->column == nullptr || !are_names_equal(item->column->description.name, name->name));
     // GROUP BY prefers a column of FROM to an alias; ORDER BY does not.
     if (is_alias && scope.clause == Clause::kGroupBy &&
-        find_column(*name, *scope.relation, scope.clause) != nullptr) {
+        binders_.names.find_column(*name, *scope.relation, scope.clause) != nullptr) {
       return nullptr;
     }
     return item;
@@ -191,8 +193,8 @@ SelectItem* StatementBinder::find_key_item(const ast::Expression& key, Scope& sc
   return item == scope.items.end() ? nullptr : &*item;
 }
 
-void StatementBinder::bind_group_by(const ast::Select& select, Scope& scope) {
-  const ScopedValue pins_literals(pins_literals_, true);
+void SelectBinder::bind_group_by(const ast::Select& select, Scope& scope) {
+  const ScopedValue pins_literals(state_.pins_literals, true);
   const ScopedValue clause(scope.clause, Clause::kGroupBy);
   QueryBlock& block = *scope.block;
   for (const ast::OrderItem& syntax : select.group_by) {
@@ -201,14 +203,15 @@ void StatementBinder::bind_group_by(const ast::Select& select, Scope& scope) {
     if (item != nullptr) {
       key = {item->syntax, item->column};
     } else if (const auto* name = syntax.expression->try_as<ast::Column>()) {
-      key.column = find_column(*name, *scope.relation, Clause::kGroupBy);
+      key.column = binders_.names.find_column(*name, *scope.relation, Clause::kGroupBy);
     }
-    ExpressionPtr value = item != nullptr && !select.has_rollup ? use_item(*item, scope)
-                          : key.column != nullptr               ? use_column(*key.column, scope)
-                                                                : bind(*key.syntax, scope);
+    ExpressionPtr value = item != nullptr && !select.has_rollup
+                              ? binders_.names.use_item(*item, scope)
+                          : key.column != nullptr ? binders_.names.use_column(*key.column, scope)
+                                                  : binders_.expressions.bind(*key.syntax, scope);
     value = factory_.make_result(std::move(value));
     if (select.has_rollup) {
-      block.rollup_slots.push_back(allocate_slots(1, &block));
+      block.rollup_slots.push_back(state_.allocate_slots(1, &block));
       key.rollup_value =
           std::make_shared<SlotNode>(block.rollup_slots.back(), value->type().with_nullable(true));
     }
@@ -218,7 +221,7 @@ void StatementBinder::bind_group_by(const ast::Select& select, Scope& scope) {
   }
 }
 
-void StatementBinder::check_full_grouping(const Scope& scope) const {
+void SelectBinder::check_full_grouping(const Scope& scope) const {
   for (const SelectItem& item : scope.items) {
     if (item.syntax != nullptr && std::ranges::any_of(scope.group_keys, [&](const GroupKey& key) {
           return key.column == nullptr && is_same_syntax(*key.syntax, *item.syntax);
@@ -239,30 +242,32 @@ void StatementBinder::check_full_grouping(const Scope& scope) const {
   }
 }
 
-void StatementBinder::bind_where(const ast::Expression* condition, Scope& scope, JoinNest& nest) {
-  if (condition != nullptr) add_conditions(nest, bind_clause(*condition, scope, Clause::kWhere));
+void SelectBinder::bind_where(const ast::Expression* condition, Scope& scope, JoinNest& nest) {
+  if (condition != nullptr)
+    add_conditions(nest, binders_.expressions.bind_clause(*condition, scope, Clause::kWhere));
 }
 
-void StatementBinder::bind_order_by(ast::List<ast::OrderItem> order_by, Scope& scope) {
-  const ScopedValue pins_literals(pins_literals_, true);
+void SelectBinder::bind_order_by(ast::List<ast::OrderItem> order_by, Scope& scope) {
+  const ScopedValue pins_literals(state_.pins_literals, true);
   const ScopedValue clause(scope.clause, Clause::kOrderBy);
   for (const ast::OrderItem& syntax : order_by) {
     SelectItem* item = find_key_item(*syntax.expression, scope);
-    const ExpressionPtr key =
-        item != nullptr ? use_item(*item, scope) : bind(*syntax.expression, scope);
+    const ExpressionPtr key = item != nullptr
+                                  ? binders_.names.use_item(*item, scope)
+                                  : binders_.expressions.bind(*syntax.expression, scope);
     if (!key->is_statement_constant()) {
       scope.block->order_by.push_back({factory_.make_result(key), syntax.is_descending});
     }
   }
 }
 
-void StatementBinder::bind_limit(const ast::Limit& limit, QueryBlock& block) {
+void SelectBinder::bind_limit(const ast::Limit& limit, QueryBlock& block) {
   Scope scope;
-  if (limit.row_count != nullptr) block.limit = bind(*limit.row_count, scope);
-  if (limit.offset != nullptr) block.offset = bind(*limit.offset, scope);
+  if (limit.row_count != nullptr) block.limit = binders_.expressions.bind(*limit.row_count, scope);
+  if (limit.offset != nullptr) block.offset = binders_.expressions.bind(*limit.offset, scope);
 }
 
-void StatementBinder::use_exact_outputs(Query& query) {
+void SelectBinder::use_exact_outputs(Query& query) {
   if (query.kind != Query::Kind::kBlock) return;
   auto& block = static_cast<QueryBlock&>(query);
   // MariaDB passes the rows of other blocks through a temporary table, which rounds them.
@@ -271,12 +276,12 @@ void StatementBinder::use_exact_outputs(Query& query) {
   }
 }
 
-void StatementBinder::set_outputs(Scope& scope) {
+void SelectBinder::set_outputs(Scope& scope) {
   QueryBlock& block = *scope.block;
   for (SelectItem& item : scope.items) {
     ExpressionPtr output = item.output.expression;
     if (block.is_distinct && !get_slot(*output)) {
-      output = compute_into_slot(std::move(output), block.computed_before_distinct, &block);
+      output = state_.compute_into_slot(std::move(output), block.computed_before_distinct, &block);
     }
     block.exact_outputs.push_back(get_slot(*output) ? output : item.exact_value);
     block.outputs.push_back(std::move(output));

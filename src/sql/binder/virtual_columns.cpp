@@ -1,8 +1,8 @@
 // A VIRTUAL column is stored with its row, as the writing session computed it. One that depends on
 // the time zone, the clock or the session is computed again for each reader.
 
+#include "sql/binder/binders.h"
 #include "sql/binder/column_dependencies.h"
-#include "sql/binder/statement_binder.h"
 #include "sql/expression/call.h"
 #include "sql/parser/parser.h"
 
@@ -20,19 +20,19 @@ Value convert_to_column(const Arguments& arguments) {
 
 }  // namespace
 
-void StatementBinder::recompute_virtual_columns(NamedTable& table, const Source& source,
-                                                bool is_nullable) {
+void FromBinder::recompute_virtual_columns(NamedTable& table, const Source& source,
+                                           bool is_nullable) {
   for (const std::uint32_t index : list_session_dependent_columns(*source.definition)) {
     const ColumnDefinition& definition = source.definition->columns[index];
     if (!definition.is_generated() || definition.is_declared_stored ||
         definition.is_index_expression()) {
       continue;
     }
-    const ScopedValue stored_text(text_, {.is_stored = true});
+    const ScopedValue stored_text(state_.text, {.is_stored = true});
     const Relation relation = make_relation(table);
     Scope scope{.relation = &relation, .clause = Clause::kAssignment};
-    const ast::Expression& syntax = parse_expression(definition.generated_expression, arena_);
-    ExpressionList arguments = {bind(syntax, scope)};
+    const ast::Expression& syntax = parse_expression(definition.generated_expression, state_.arena);
+    ExpressionList arguments = {binders_.expressions.bind(syntax, scope)};
     // The key of a row that an outer join has added is NULL, which makes the function NULL.
     if (is_nullable) {
       arguments.insert(arguments.begin(),

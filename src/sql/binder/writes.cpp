@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "sql/binder/statement_binder.h"
+#include "sql/binder/binders.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/planner/analyzer.h"
@@ -34,7 +34,7 @@ bool is_single_table(const ast::TableReference& tables) {
 
 }  // namespace
 
-WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot first_slot) {
+WriteTarget WriteBinder::bind_write_target(std::uint32_t reference, Slot first_slot) {
   const TableDefinitionPtr definition = plan_.tables[reference].definition;
   WriteTarget target{.table = reference,
                      .first_slot = first_slot,
@@ -45,10 +45,11 @@ WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot fir
   std::optional<Relation> relation;
   const auto bind_text = [&](const std::string& text) -> ExpressionPtr {
     if (text.empty()) return nullptr;
-    if (!relation) relation = make_relation(name_table_columns(reference, first_slot, true));
-    const ScopedValue stored_text(text_, {.is_stored = true});
+    if (!relation)
+      relation = make_relation(binders_.tables.name_table_columns(reference, first_slot, true));
+    const ScopedValue stored_text(state_.text, {.is_stored = true});
     Scope scope{.relation = &*relation, .clause = Clause::kAssignment};
-    return bind(parse_expression(text, arena_), scope);
+    return binders_.expressions.bind(parse_expression(text, state_.arena), scope);
   };
   for (const ColumnDefinition& column : definition->columns) {
     const bool has_default_expression = column.default_kind == DefaultKind::kExpression;
@@ -67,11 +68,12 @@ WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot fir
   return target;
 }
 
-ExpressionPtr StatementBinder::bind_default(const ast::Default& syntax, Scope& scope) {
+ExpressionPtr WriteBinder::bind_default(const ast::Default& syntax, Scope& scope) {
   if (syntax.column == nullptr || scope.relation == nullptr) {
     throw_error(ErrorNumber::kSyntaxError, "DEFAULT is not allowed here");
   }
-  const NamedColumn& named = get_column(*syntax.column, *scope.relation, scope.clause);
+  const NamedColumn& named =
+      binders_.names.get_column(*syntax.column, *scope.relation, scope.clause);
   if (!named.origin) throw_not_supported("DEFAULT() of a computed column");
   const TableDefinition& definition = *plan_.tables[named.origin->table].definition;
   const ColumnDefinition& column = definition.columns[named.origin->column];
@@ -93,18 +95,17 @@ ExpressionPtr StatementBinder::bind_default(const ast::Default& syntax, Scope& s
 }
 
 // Returns null for DEFAULT.
-ExpressionPtr StatementBinder::bind_assigned_value(const ast::Expression& value, Scope& scope) {
+ExpressionPtr WriteBinder::bind_assigned_value(const ast::Expression& value, Scope& scope) {
   const auto* keyword = value.try_as<ast::Default>();
   if (keyword != nullptr && keyword->column == nullptr) return nullptr;
   const ScopedValue clause(scope.clause, Clause::kAssignment);
-  return bind(value, scope);
+  return binders_.expressions.bind(value, scope);
 }
 
-Returning StatementBinder::bind_returning(ast::List<ast::SelectItem> items,
-                                          const Relation& relation) {
+Returning WriteBinder::bind_returning(ast::List<ast::SelectItem> items, const Relation& relation) {
   Scope scope{.relation = &relation};
-  list_items(items, scope);
-  bind_items(scope);
+  binders_.selects.list_items(items, scope);
+  binders_.selects.bind_items(scope);
   Returning returning;
   for (const SelectItem& item : scope.items) {
     returning.columns.push_back(item.output.description);
@@ -114,33 +115,34 @@ Returning StatementBinder::bind_returning(ast::List<ast::SelectItem> items,
 }
 
 // Marks the base table `reference` as written, and `table` if that is a view of it.
-void StatementBinder::claim_target(const NamedTable& table, std::uint32_t reference,
-                                   std::uint8_t access) {
+void WriteBinder::claim_target(const NamedTable& table, std::uint32_t reference,
+                               std::uint8_t access) {
   plan_.tables[table.reference].access |= access;
   plan_.tables[reference].access |= access;
   plan_.tables[reference].lock = ReadLock::kExclusive;
 }
 
 // Compares names only, since a plan does not know which database is the session's.
-bool StatementBinder::is_read_elsewhere(std::uint32_t reference) const {
+bool WriteBinder::is_read_elsewhere(std::uint32_t reference) const {
   return std::ranges::count(plan_.tables, plan_.tables[reference].name, &TableReference::name) > 1;
 }
 
-ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
+ModifyPlan WriteBinder::bind_update(const ast::UpdateStatement& statement) {
   plan_.is_ignore = statement.is_ignore;
-  ModifyPlan modify{.block = create_block("PRIMARY")};
+  ModifyPlan modify{.block = binders_.selects.create_block("PRIMARY")};
   Scope scope{.block = modify.block.get()};
   const bool reads_columns = statement.where != nullptr || !is_single_table(*statement.tables) ||
                              reads_any_column(statement.assignments);
-  const Relation relation =
-      bind_from(*statement.tables, {.scope = scope,
-                                    .nest = modify.block->join.nest,
-                                    .lock = default_lock_,
-                                    .access = reads_columns ? kAccessSelect : kAccessUpdate});
+  const Relation relation = binders_.tables.bind_from(
+      *statement.tables, {.scope = scope,
+                          .nest = modify.block->join.nest,
+                          .lock = state_.default_lock,
+                          .access = reads_columns ? kAccessSelect : kAccessUpdate});
   scope.relation = &relation;
 
   for (const ast::Assignment& assignment : statement.assignments) {
-    const NamedColumn& column = get_column(*assignment.column, relation, Clause::kAssignment);
+    const NamedColumn& column =
+        binders_.names.get_column(*assignment.column, relation, Clause::kAssignment);
     const NamedTable& table = find_owner(relation, column);
     check_updatable(table, "UPDATE");
     if (!column.origin) {
@@ -161,30 +163,30 @@ ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
     }
     target->assignments.push_back({origin.column, bind_assigned_value(*assignment.value, scope)});
   }
-  bind_where(statement.where, scope, modify.block->join.nest);
-  bind_order_by(statement.order_by, scope);
-  bind_limit(statement.limit, *modify.block);
+  binders_.selects.bind_where(statement.where, scope, modify.block->join.nest);
+  binders_.selects.bind_order_by(statement.order_by, scope);
+  binders_.selects.bind_limit(statement.limit, *modify.block);
   finish_modify(modify, scope);
   return modify;
 }
 
-ModifyPlan StatementBinder::bind_delete(const ast::DeleteStatement& statement) {
+ModifyPlan WriteBinder::bind_delete(const ast::DeleteStatement& statement) {
   plan_.is_ignore = statement.is_ignore;
-  ModifyPlan modify{.is_delete = true, .block = create_block("PRIMARY")};
+  ModifyPlan modify{.is_delete = true, .block = binders_.selects.create_block("PRIMARY")};
   Scope scope{.block = modify.block.get()};
   const bool reads_columns =
       statement.where != nullptr || !statement.targets.empty() || !statement.returning.empty();
-  const Relation relation =
-      bind_from(*statement.tables, {.scope = scope,
-                                    .nest = modify.block->join.nest,
-                                    .lock = default_lock_,
-                                    .access = reads_columns ? kAccessSelect : kAccessDelete});
+  const Relation relation = binders_.tables.bind_from(
+      *statement.tables, {.scope = scope,
+                          .nest = modify.block->join.nest,
+                          .lock = state_.default_lock,
+                          .access = reads_columns ? kAccessSelect : kAccessDelete});
   scope.relation = &relation;
 
   std::vector<const NamedTable*> tables;
   for (const ast::TableName& name : statement.targets) {
     const auto table = std::ranges::find_if(relation.tables, [&](const NamedTable* candidate) {
-      return is_table_named(*candidate, name);
+      return binders_.names.is_table_named(*candidate, name);
     });
     if (table == relation.tables.end()) {
       throw_error(ErrorNumber::kUnknownTableInClause, "Unknown table '{}' in MULTI DELETE",
@@ -205,15 +207,15 @@ ModifyPlan StatementBinder::bind_delete(const ast::DeleteStatement& statement) {
     claim_target(*table, source.table, kAccessDelete);
     modify.targets.push_back({bind_write_target(source.table, source.first_slot)});
   }
-  bind_where(statement.where, scope, modify.block->join.nest);
-  bind_order_by(statement.order_by, scope);
-  bind_limit(statement.limit, *modify.block);
+  binders_.selects.bind_where(statement.where, scope, modify.block->join.nest);
+  binders_.selects.bind_order_by(statement.order_by, scope);
+  binders_.selects.bind_limit(statement.limit, *modify.block);
   modify.returning = bind_returning(statement.returning, relation);
   finish_modify(modify, scope);
   return modify;
 }
 
-void StatementBinder::finish_modify(ModifyPlan& modify, Scope& scope) {
+void WriteBinder::finish_modify(ModifyPlan& modify, Scope& scope) {
   QueryBlock& block = *scope.block;
   modify.is_buffered =
       block.join.sources.size() > 1 || is_read_elsewhere(modify.targets.front().target.table);

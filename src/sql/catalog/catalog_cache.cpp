@@ -47,14 +47,7 @@ const Table* CatalogCache::find_table(std::string_view database, std::string_vie
       }));
 }
 
-const void* CatalogCache::find_untyped_entry(std::string_view scope, std::string_view name,
-                                             absl::FunctionRef<Entry(txn::Transaction&)> load) {
-  {
-    const std::lock_guard lock(mutex_);
-    const auto found = entries_.find(Key(scope, name));
-    if (found != entries_.end()) return found->second.entry.get();
-  }
-
+CatalogCache::Entry CatalogCache::load_entry(absl::FunctionRef<Entry(txn::Transaction&)> load) {
   // The statement that uses an entry confirms the ownership, as it must for a cached one.
   const auto transaction =
       transactions_.begin({.is_single_statement = true, .confirms_reads = false});
@@ -63,9 +56,20 @@ const void* CatalogCache::find_untyped_entry(std::string_view scope, std::string
   get_or_throw(transaction->rollback());
   if (!entry) {
     get_or_throw(transactions_.check_ownership());
-    return nullptr;
+  }
+  return entry;
+}
+
+const void* CatalogCache::find_untyped_entry(std::string_view scope, std::string_view name,
+                                             absl::FunctionRef<Entry(txn::Transaction&)> load) {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto found = entries_.find(Key(scope, name));
+    if (found != entries_.end()) return found->second.entry.get();
   }
 
+  Entry entry = load_entry(load);
+  if (!entry) return nullptr;
   auto key_bytes = std::make_unique<const std::string>(std::string(scope).append(name));
   const std::string_view bytes = *key_bytes;
   const Key key(bytes.substr(0, scope.size()), bytes.substr(scope.size()));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/ddl/foreign_keys.h"
+#include "sql/executor/execution.h"
 #include "sql/scoped_value.h"
 #include "sql/storage_error.h"
 
@@ -246,6 +247,7 @@ void SchemaChange::put_table(Table table) {
 
 void SchemaChange::erase_table(const Table& table) {
   if (table.is_temporary()) {
+    require_table_unused(table, context_.get_frame().invoker);
     std::erase(temporary_tables_, find_temporary_table(get_qualified_name(table)));
     changes_session_ = true;
     return;
@@ -280,7 +282,7 @@ void SchemaChange::transfer_table_locks(const Table& old_table, const Table* new
 
 void SchemaChange::commit(const ExecutionResult& result) {
   if (!annotations_.empty()) {
-    const Charset charset = context_.get_variables().client_charset;
+    const Charset charset = context_.get_client_charset();
     const std::string_view text =
         convert_charset(statement_text_, is_code_page(charset) ? charset : Charset::kBinary,
                         Charset::kUtf8mb4, context_.get_arena())
@@ -294,6 +296,7 @@ void SchemaChange::commit(const ExecutionResult& result) {
   const ScopedValue describe_result(context_.get_commit_description().result, &result);
   context_.get_transactions().finish_statement();
   if (changes_session_) {
+    context_.save_nested_settings();
     SessionSettings& settings = context_.change_settings();
     settings.temporary_tables = std::move(temporary_tables_);
     settings.table_locks = std::move(table_locks_);

@@ -112,7 +112,7 @@ class KeyMap {
       is_new = true;
       construct(memory_.arena().copy(key), Mapped());
     });
-    memory_.update_charge(entries_.capacity() * (sizeof(*entry) + 1));
+    update_charge();
     return {entry->first, entry->second, is_new};
   }
 
@@ -123,6 +123,9 @@ class KeyMap {
 
   // For what the mapped values refer to.
   OperatorMemory& memory() { return memory_; }
+  void update_charge() {
+    memory_.update_charge(entries_.capacity() * (sizeof(*entries_.begin()) + 1));
+  }
 
  private:
   struct Hash {

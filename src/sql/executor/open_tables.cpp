@@ -4,6 +4,7 @@
 
 #include "sql/catalog/catalog_store.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/program_host.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -51,7 +52,12 @@ bool resolve_tables(const Plan& plan, const StatementContext& context, TableReso
     if (table == nullptr || table->definition != reference.definition) return false;
     tables.push_back(table);
   }
-  return true;
+  return std::ranges::all_of(plan.functions, [&](const FunctionReference& function) {
+    return function.signature ==
+           context.programs->get_signature(resolver.get_cache(),
+                                           resolver.resolve_database(function.database),
+                                           function.name, function.scope);
+  });
 }
 
 bool lock_tables(const Plan& plan, const TableList& tables, const StatementContext& context,
@@ -73,7 +79,9 @@ bool lock_tables(const Plan& plan, const TableList& tables, const StatementConte
                                          may_wait ? txn::LockWait::kWait : txn::LockWait::kNoWait));
     needs_snapshot |= reads_snapshot(index);
   }
-  if (transaction == nullptr && std::ranges::any_of(tables, is_view_entry)) {
+  // A program has confirmed the ownership when it started.
+  const bool finds_functions = !plan.functions.empty() && !context.is_in_program;
+  if (transaction == nullptr && (finds_functions || std::ranges::any_of(tables, is_view_entry))) {
     context.host.confirm_ownership();
   }
   if (!resolver.is_current()) return false;

@@ -10,8 +10,8 @@ namespace tenantdb::sql {
 // One entry for each of Plan::tables.
 using TableList = absl::InlinedVector<const Table*, 8>;
 
-// Looks up the plan's tables and checks the session's access to them. Returns false if one is
-// missing or has another definition than the plan was bound to.
+// Looks up the plan's tables and functions, and checks the session's access to them. Returns false
+// if one is missing or has another definition than the plan was bound to.
 bool resolve_tables(const Plan& plan, const StatementContext& context, TableResolver& resolver,
                     TableList& tables);
 

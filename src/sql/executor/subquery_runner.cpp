@@ -21,6 +21,22 @@ void require_first_row(bool& has_row) {
   }
 }
 
+std::vector<const Collation*> list_collations(const ExpressionList& expressions) {
+  std::vector<const Collation*> collations;
+  for (const ExpressionPtr& expression : expressions) {
+    collations.push_back(expression->type().collation);
+  }
+  return collations;
+}
+
+RowSet::Row evaluate_row(const ExpressionList& expressions, Execution& execution, Arena& arena) {
+  const std::span<Value> row = arena.create_array<Value>(expressions.size());
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    row[column] = expressions[column]->evaluate(execution).copy_to(arena);
+  }
+  return row.data();
+}
+
 }  // namespace
 
 Value SubqueryRunner::evaluate() {
@@ -91,16 +107,20 @@ bool SubqueryRunner::should_probe() {
 void SubqueryRunner::materialize() {
   if (has_run_) return;
   const ExpressionList& result_keys = subquery_.result_keys;
+  Arena& arena = keys_.memory().arena();
+  if (result_keys.size() > 1) key_rows_.emplace(arena, list_collations(result_keys));
   run_query(*subquery_.query, execution_, [&](std::span<const Value> row) {
     load_result(row);
     key_.clear();
     const bool is_comparable = append_keys(key_, result_keys, execution_);
     if (!result_keys.empty() && !keys_.insert(key_).is_new) return true;
     has_null_ |= !is_comparable;
-    if (result_keys.size() != 1) {
+    if (result_keys.empty()) {
       rows_.append(row);
+    } else if (key_rows_) {
+      key_rows_->add_row(evaluate_row(result_keys, execution_, arena));
     } else if (is_comparable) {
-      values_.push_back(result_keys.front()->evaluate(execution_).copy_to(keys_.memory().arena()));
+      values_.push_back(result_keys.front()->evaluate(execution_).copy_to(arena));
     }
     return true;
   });
@@ -119,8 +139,15 @@ Value SubqueryRunner::test_membership() {
   if (is_comparable && keys_.find(key_) != nullptr) return Value::from_boolean(true);
   if ((is_comparable && !has_null_) || subquery_.is_null_false) return Value::from_boolean(false);
   // With a NULL among several columns, the others decide between NULL and FALSE.
-  if (subquery_.operand_keys.size() > 1) return compare_with_each_row();
+  if (key_rows_) return test_row_with_nulls();
   return values_.empty() && !has_null_ ? Value::from_boolean(false) : Value();
+}
+
+Value SubqueryRunner::test_row_with_nulls() {
+  const Value result = key_rows_->test_membership(
+      evaluate_row(subquery_.operand_keys, execution_, *execution_.arena));
+  keys_.update_charge();  // The search may have built an index in its arena.
+  return result;
 }
 
 bool SubqueryRunner::visit_rows(RowConsumer consume) {

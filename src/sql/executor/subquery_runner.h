@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/executor/buffers.h"
+#include "sql/expression/row_set.h"
 
 namespace tenantdb::sql {
 
@@ -31,6 +32,7 @@ class SubqueryRunner {
   Value compare_with_row();
   Value compare_with_each_row();
   Value test_membership();
+  Value test_row_with_nulls();
   bool should_probe();
   bool visit_rows(RowConsumer consume);
   void load_result(std::span<const Value> row);
@@ -39,10 +41,12 @@ class SubqueryRunner {
   Execution& execution_;
   bool has_run_ = false;
   OwnedValue scalar_;
-  // Of a materialized query. IN with one column keeps `values_` instead of `rows_`.
+  // Of a materialized query. IN keeps `values_` instead of `rows_`, or `key_rows_` if it has
+  // several columns.
   RowBuffer rows_;
   KeySet keys_;
   std::vector<Value> values_;
+  std::optional<RowSet> key_rows_;
   // Of a correlated scalar or EXISTS, by the values that it reads from outside.
   KeyMap<Value> scalars_;
   std::size_t hit_count_ = 0;

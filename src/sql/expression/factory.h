@@ -17,6 +17,11 @@ struct TypingOptions {
   bool has_time_zone_transitions = false;  // TimeZone::has_transitions of @@time_zone.
 };
 
+// Whether the lower-case `name` is an operator or a built-in scalar function, supported or not.
+bool is_builtin_function(std::string_view name);
+// Also covers whole families of names, which a stored function may use all the same.
+bool is_unsupported_function(const std::string& name);
+
 // Builds expression nodes: derives each result type as MariaDB does and inserts the implicit
 // conversions. Nothing is evaluated while building, so a tree is valid for any parameter values
 // of the same types, except those read through Expression::inspect_constant.

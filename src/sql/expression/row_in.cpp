@@ -5,7 +5,7 @@
 
 #include "sql/expression/comparison_domain.h"
 #include "sql/expression/expression_states.h"
-#include "sql/types/comparison.h"
+#include "sql/expression/row_set.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -54,86 +54,21 @@ Value RowInExpression::evaluate(EvaluationContext& context) const {
   for (std::size_t column = 0; column < operand.size(); ++column) {
     operand[column] = arguments()[column]->evaluate(context);
   }
-  if (std::ranges::none_of(operand, &Value::is_null) &&
-      std::ranges::binary_search(get_sorted_rows(0, context), Row{operand.data()},
-                                 [this](Row left, Row right) { return is_less(left, right, 0); })) {
-    return Value::from_boolean(true);
-  }
-  return type().is_nullable && has_partial_match(operand.data(), context)
-             ? Value()
-             : Value::from_boolean(false);
+  return get_rows(context).test_membership(operand.data());
 }
 
-std::span<const RowInExpression::Row> RowInExpression::get_sorted_rows(
-    std::size_t first_column, EvaluationContext& context) const {
-  struct State {
-    std::span<Value> values;
-    std::span<std::span<Row>> orders;  // By first column.
-  };
+RowSet& RowInExpression::get_rows(EvaluationContext& context) const {
+  RowSet*& state = get_state<RowSet*>(*this, context);
+  if (state != nullptr) return *state;
   Arena& arena = *context.statement_arena;
   const std::size_t column_count = get_column_count();
-  State& state = get_state<State>(*this, context);
-  if (state.values.empty()) {
-    const std::span<Value> values = arena.create_array<Value>(arguments().size() - column_count);
-    for (std::size_t index = 0; index < values.size(); ++index) {
-      values[index] = arguments()[column_count + index]->evaluate(context).copy_to(arena);
-    }
-    state = {values, arena.create_array<std::span<Row>>(column_count)};
+  auto* const rows = arena.create<RowSet>(arena, collations_);
+  const std::span<Value> values = arena.create_array<Value>(arguments().size() - column_count);
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    values[index] = arguments()[column_count + index]->evaluate(context).copy_to(arena);
+    if (index % column_count == 0) rows->add_row(&values[index]);
   }
-  std::span<Row>& rows = state.orders[first_column];
-  if (rows.empty()) {
-    rows = arena.create_array<Row>(state.values.size() / column_count);
-    for (std::size_t index = 0; index < rows.size(); ++index)
-      rows[index] = &state.values[index * column_count];
-    std::ranges::stable_sort(
-        rows, [&](Row left, Row right) { return is_less(left, right, first_column); });
-  }
-  return rows;
-}
-
-bool RowInExpression::is_less(Row left, Row right, std::size_t first_column) const {
-  for (std::size_t column = first_column; column < get_column_count(); ++column) {
-    const int order = compare_values(left[column], right[column], collations_[column]);
-    if (order != 0) return order < 0;
-  }
-  return false;
-}
-
-bool RowInExpression::has_partial_match(Row operand, EvaluationContext& context) const {
-  // Only the rows that have the operand's value or NULL in the most selective column are tested.
-  std::span<const Row> equal_rows = get_sorted_rows(0, context);
-  std::span<const Row> null_rows;
-  bool has_null = false;
-  for (std::size_t column = 0; column < get_column_count(); ++column) {
-    has_null |= operand[column].is_null();
-    if (operand[column].is_null()) continue;
-    const auto find_rows = [&](Value value) -> std::span<const Row> {
-      const std::span<const Row> rows = get_sorted_rows(column, context);
-      const auto compare = [&](Row row) {
-        return compare_values(row[column], value, collations_[column]);
-      };
-      return {std::ranges::lower_bound(rows, 0, {}, compare),
-              std::ranges::upper_bound(rows, 0, {}, compare)};
-    };
-    const std::span<const Row> equal = find_rows(operand[column]);
-    const std::span<const Row> nulls = find_rows(Value());
-    has_null |= !nulls.empty();
-    if (equal.size() + nulls.size() < equal_rows.size() + null_rows.size()) {
-      equal_rows = equal;
-      null_rows = nulls;
-    }
-  }
-  const auto matches = [&](Row row) {
-    for (std::size_t column = 0; column < get_column_count(); ++column) {
-      if (!row[column].is_null() && !operand[column].is_null() &&
-          compare_values(row[column], operand[column], collations_[column]) != 0) {
-        return false;
-      }
-    }
-    return true;
-  };
-  return has_null &&
-         (std::ranges::any_of(equal_rows, matches) || std::ranges::any_of(null_rows, matches));
+  return *(state = rows);
 }
 
 ExpressionPtr ExpressionFactory::make_row_in(const ExpressionList& left,

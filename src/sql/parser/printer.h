@@ -25,6 +25,8 @@ struct PrintOptions {
   std::function<std::string(const ast::Column&)> map_column;
   // If set, is called with each call and each subquery.
   std::function<void(const ast::Expression&)> inspect;
+  // Tells which calls are of stored functions, whose names are qualified as those of tables are.
+  bool (*is_stored_call)(const ast::Call&) = nullptr;
   // If set, returns the columns to write for a star in a query's own select lists.
   std::function<std::vector<ast::Column>(const ast::Select&, const ast::Star&)> expand_star;
 };

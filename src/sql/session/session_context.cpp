@@ -57,10 +57,12 @@ Type widen_variable_type(Value value, const Type& type) {
 
 }  // namespace
 
-SessionContext::SessionContext(Session::Dependencies dependencies, SessionIdentity identity)
+SessionContext::SessionContext(Session::Dependencies dependencies, SessionIdentity identity,
+                               const SessionServices& services)
     : runtime_(dependencies.runtime),
       options_(dependencies.options),
       host_(dependencies.host),
+      services_(services),
       identity_(std::move(identity)),
       transactions_(std::move(dependencies.transactions), identity_.session_id,
                     settings_.variables) {
@@ -86,6 +88,18 @@ void SessionContext::clear_state() {
   progress_ = {};
 }
 
+void SessionContext::discard_session_state() {
+  transactions_.add_named_locks(-transactions_.get_named_lock_count());
+  transactions_.release_session_transaction();
+  SessionSettings& settings = change_settings();
+  for (const TablePtr& table : std::exchange(settings.temporary_tables, {})) {
+    progress_.recovery.lost_tables.push_back({table->database_name, table->definition->name});
+  }
+  settings.table_locks.clear();
+  settings.session_image.reset();
+  progress_.recovery.has_lost_session_state = true;
+}
+
 void SessionContext::reset() {
   std::string database = std::move(settings_.database);
   clear_state();
@@ -97,14 +111,20 @@ void SessionContext::reset() {
 }
 
 void SessionContext::start_statement() {
-  is_cancelled_.store(false, std::memory_order_relaxed);
-  diagnostics_.clear();
-  has_used_table_ = false;
+  if (is_in_call()) [[unlikely]] {
+    replaced_user_variables_.clear();  // They were assigned between two statements.
+  } else {
+    is_cancelled_.store(false, std::memory_order_relaxed);
+    inputs_.start_request();
+  }
+  frame_->diagnostics.clear();
+  frame_->has_used_table = false;
   initial_counts_ = progress_.counts;
+  stack_base_ = static_cast<const char*>(__builtin_frame_address(0));
   deadline_ = kNoDeadline;
   commit_description_ = {};
   first_start_time_ = account_limit_start_time_ = runtime_.now();
-  lock_wait_.interrupted_duration = {};
+  lock_wait_.interrupted_duration = lock_wait_.statement_age = {};
   transactions_.start_statement(inputs_.get_transaction_inputs());
   if (auto& interrupted = progress_.recovery.interrupted_statement) [[unlikely]] {
     restart_statement(*std::exchange(interrupted, std::nullopt));
@@ -114,7 +134,7 @@ void SessionContext::start_statement() {
   if (catalog_ == nullptr || !catalog_->is_current()) [[unlikely]] {
     load_catalog();
   }
-  arena_.set_limit(get_memory_limit());
+  frame_->arena.set_limit(get_memory_limit());
   apply_limits();
   if (SessionMeter* meter = SessionMeter::get_current()) {
     meter->set_limits(this);
@@ -128,6 +148,7 @@ void SessionContext::restart_statement(const InterruptedStatement& statement) {
   first_start_time_ -= statement.elapsed;
   account_limit_start_time_ -= statement.account_limit_elapsed;
   lock_wait_.interrupted_duration = statement.lock_wait_elapsed;
+  lock_wait_.statement_age = statement.elapsed;
   if (statement.is_cancelled) {
     cancel();
   }
@@ -162,7 +183,8 @@ void SessionContext::apply_limits() {
   const SystemVariables& variables = get_variables();
   start_time_ = variables.fixed_time != Duration::zero() ? variables.fixed_time / 1us
                                                          : inputs_.get_start_time();
-  session_deadline_ = compute_deadline(first_start_time_, variables.max_statement_time);
+  session_deadline_ =
+      compute_deadline(std::min(first_start_time_, call_start_time_), variables.max_statement_time);
   apply_account_time_limit();
   set_lock_timeout(variables.row_lock_timeout_seconds);
 }
@@ -175,11 +197,14 @@ void SessionContext::restart_account_time_limit() {
 void SessionContext::apply_account_time_limit() {
   deadline_ =
       std::min(session_deadline_,
-               compute_deadline(account_limit_start_time_,
+               compute_deadline(std::min(account_limit_start_time_, call_start_time_),
                                 limits_->max_statement_time.value_or(options_.max_statement_time)));
 }
 
 void SessionContext::lift_account_time_limit() {
+  if (transactions_.is_nested()) {
+    return;
+  }
   deadline_ = session_deadline_;
   set_lock_timeout(get_variables().row_lock_timeout_seconds);
 }
@@ -200,8 +225,8 @@ Duration SessionContext::limit_to_deadline(Duration timeout) const {
 }
 
 void SessionContext::adopt_environment(const PreparedStatement& statement) {
-  database_override_ = statement.database;
-  sql_mode_override_ = SqlMode{statement.sql_mode};
+  frame_->database_override = statement.database;
+  frame_->sql_mode_override = SqlMode{statement.sql_mode};
 }
 
 void SessionContext::abandon_statement() {
@@ -211,9 +236,13 @@ void SessionContext::abandon_statement() {
       .account_limit_elapsed = now - account_limit_start_time_,
       .lock_wait_elapsed = lock_wait_.interrupted_duration,
       .is_cancelled = is_cancelled_};
-  inputs_.export_inputs(progress_.recovery.interrupted_statement->inputs);
+  inputs_.export_statement_inputs(progress_.recovery.interrupted_statement->inputs);
   transactions_.abandon_statement();
   progress_.counts = initial_counts_;
+  if (saved_settings_) {
+    restore_temporary_tables();
+    settings_.variables = saved_settings_->variables;
+  }
   for (auto& [name, variable] : replaced_user_variables_) {
     if (variable) {
       settings_.user_variables[name] = std::move(*variable);
@@ -221,37 +250,55 @@ void SessionContext::abandon_statement() {
       settings_.user_variables.erase(name);
     }
   }
-  diagnostics_.clear();
-  has_used_table_ = false;
+  frame_->diagnostics.clear();
+  frame_->has_used_table = false;
+}
+
+void SessionContext::publish_conditions() {
+  if (frame_->diagnostics.count() != 0 ||
+      (frame_->has_used_table && progress_.diagnostics.count() != 0)) {
+    progress_.diagnostics = frame_->diagnostics;
+  }
+}
+
+void SessionContext::record_counts(const ExecutionResult& result) {
+  RowCounts& counts = progress_.counts;
+  counts.affected_rows =
+      result.has_result_set ? -1 : static_cast<std::int64_t>(result.affected_rows);
+  counts.call_affected_rows += result.affected_rows;
+  counts.found_rows = result.found_rows.value_or(counts.found_rows);
+  if (result.generated_id != 0) {
+    counts.last_insert_id = result.generated_id;
+  }
 }
 
 void SessionContext::end_statement() {
   cutover_deferral_.reset();
-  if (diagnostics_.count() != 0 || (has_used_table_ && progress_.diagnostics.count() != 0)) {
-    progress_.diagnostics = diagnostics_;
-  }
+  publish_conditions();
   // An abandoned statement may have been granted a lock that the move has carried. Its session
   // transaction stays, so that the repeated statement keeps that lock.
   if (transactions_.has_session_transaction() && !transactions_.is_statement_abandoned() &&
       settings_.temporary_tables.empty() && settings_.table_locks.empty()) {
     transactions_.release_session_transaction();
   }
+  if (transactions_.has_used_session() && !transactions_.is_statement_abandoned()) [[unlikely]] {
+    if (auto image = transactions_.export_session_image(); image != settings_.session_image) {
+      change_settings().session_image = std::move(image);
+    }
+  }
   if (settings_charge_ != 0 &&
       std::exchange(charged_version_, settings_version_) != settings_version_) {
     set_settings_charge(count_settings_bytes());
   }
-  arena_.reset();
-  database_override_.reset();
-  sql_mode_override_.reset();
-  statement_table_ = {};
+  frame_->reset();
   local_file_.reset();
-  table_observer_ = nullptr;
+  saved_settings_.reset();
   replaced_user_variables_.clear();
 }
 
 void SessionContext::add_note(ErrorNumber number, std::string message) {
   if (get_variables().records_notes) {
-    diagnostics_.add(Severity::kNote, number, std::move(message));
+    frame_->diagnostics.add(Severity::kNote, number, std::move(message));
   }
 }
 
@@ -260,16 +307,6 @@ void SessionContext::report_failure(bool is_tolerated, ErrorNumber number, std::
     throw SqlError(number, std::move(message));
   }
   add_note(number, std::move(message));
-}
-
-Dialect SessionContext::get_dialect() const {
-  const SqlMode mode = get_sql_mode();
-  return {.ansi_quotes = mode.has(SqlMode::kAnsiQuotes),
-          .no_backslash_escapes = mode.has(SqlMode::kNoBackslashEscapes),
-          .pipes_as_concat = mode.has(SqlMode::kPipesAsConcat),
-          .high_not_precedence = mode.has(SqlMode::kHighNotPrecedence),
-          .real_as_float = mode.has(SqlMode::kRealAsFloat),
-          .charset = get_variables().client_charset};
 }
 
 MemoryLimit SessionContext::get_memory_limit() const {
@@ -294,44 +331,59 @@ std::uint64_t SessionContext::get_max_account_bytes() const {
          2 * options_.max_transaction_memory_bytes;
 }
 
-StatementContext SessionContext::make_statement_context() {
+StatementContext SessionContext::make_statement_context(Diagnostics& diagnostics) {
   const SystemVariables& variables = get_variables();
   const IsolationLevel isolation = transactions_.get_isolation();
   return {
       .transactions = transactions_.get_manager(),
       .host = *this,
       .session = *this,
-      .diagnostics = diagnostics_,
+      .diagnostics = diagnostics,
       .time_zone = &variables.time_zone,
       .database = get_default_database(),
-      .typing = {variables.connection_collation, get_sql_mode(),
+      .typing = {&get_connection_collation(), get_sql_mode(),
                  static_cast<int>(variables.division_scale_increment),
                  variables.time_zone.has_transitions()},
       .dialect = get_dialect(),
-      .client_charset = variables.client_charset,
+      .client_charset = get_client_charset(),
       .result_collation = variables.result_collation,
       .start_time = start_time_,
       .isolation = isolation >= IsolationLevel::kRepeatableRead ? txn::Isolation::kRepeatableRead
                                                                 : txn::Isolation::kReadCommitted,
       .locks_plain_reads =
-          isolation == IsolationLevel::kSerializable && transactions_.is_multi_statement(),
+          (isolation == IsolationLevel::kSerializable && transactions_.is_multi_statement()) ||
+          (isolation >= IsolationLevel::kRepeatableRead && frame_->is_part_of_write),
       .reports_found_rows = identity_.reports_found_rows,
       .checks_foreign_keys = variables.checks_foreign_keys,
+      .runs_triggers = variables.runs_triggers,
       .auto_increment_increment = variables.auto_increment_increment,
       .auto_increment_offset = variables.auto_increment_offset,
-      .select_limit = variables.select_limit,
+      .select_limit = frame_->program ? UINT64_MAX : variables.select_limit,
       .memory_limit = get_memory_limit(),
+      .programs = programs_,
+      .program_variables = frame_->program ? frame_->program->variables : ProgramVariables(),
+      .invoker = frame_->invoker,
+      .is_in_program = frame_->program != nullptr,
   };
 }
 
+SessionStatus SessionContext::get_status() const {
+  const SystemVariables& variables = get_variables();
+  return {transactions_.is_in_transaction(),
+          transactions_.is_in_transaction() && transactions_.is_read_only(),
+          variables.is_autocommit, variables.sql_mode.has(SqlMode::kNoBackslashEscapes),
+          variables.sql_mode.has(SqlMode::kAnsiQuotes)};
+}
+
 ConversionContext SessionContext::make_conversion_context() {
-  return {&arena_, &diagnostics_, &get_variables().time_zone, get_sql_mode(), false, start_time_};
+  return {&frame_->arena, &frame_->diagnostics, &get_variables().time_zone, get_sql_mode(),
+          false,          start_time_};
 }
 
 TypedValue SessionContext::evaluate(const ast::Expression& expression,
                                     std::span<const Value> parameters) {
-  TypedValue result = executor_.evaluate(expression, parameters, make_statement_context());
-  result.value = result.value.copy_to(arena_);
+  TypedValue result = frame_->executor.evaluate(expression, parameters, make_statement_context());
+  result.value = result.value.copy_to(frame_->arena);
   return result;
 }
 
@@ -383,8 +435,7 @@ void SessionContext::set_user_variable(std::string_view name, Value value, const
   if (!value.is_null() && (type.is_temporal() || type.has_members())) {
     variable.value.assign(Value::from_string(to_text(value, type, make_conversion_context())));
     variable.type = make_string_type(
-        TypeId::kLongText,
-        type.has_members() ? *type.collation : *get_variables().connection_collation);
+        TypeId::kLongText, type.has_members() ? *type.collation : get_connection_collation());
   }
   auto& variables = change_settings().user_variables;
   std::string key = fold_name(name);
@@ -424,7 +475,8 @@ std::string SessionContext::get_user() const {
 }
 
 std::string SessionContext::get_current_user() const {
-  return login_ != nullptr ? login_->get_qualified_name() : get_user();
+  return login_ != nullptr || !get_definer().empty() ? get_login().get_qualified_name()
+                                                     : get_user();
 }
 
 bool SessionContext::is_interrupted() const {
@@ -453,18 +505,25 @@ bool SessionContext::acquire_named_lock(std::string_view name, double timeout_se
   }
   transactions_.note_session_change();
   Result<void> result = transactions_.get_session_transaction().acquire_named_lock(
-      name, identity_.connection_id, limit_to_deadline(to_duration(timeout_seconds)));
+      name, identity_.connection_id,
+      is_replaying_ ? Duration::zero() : limit_to_deadline(to_duration(timeout_seconds)));
   if (result.has_error(ErrorCode::kLockTimeout)) {
+    // A replay could take the lock before its holder has restored it.
+    transactions_.note_external_effect();
     check_interrupt();
     return false;
   }
   get_or_throw(std::move(result));
   transactions_.add_named_locks(1);
+  if (!is_replaying_) {
+    get_or_throw(transactions_.get_session_transaction().log_lock_losses());
+  }
   return true;
 }
 
 std::optional<bool> SessionContext::release_named_lock(std::string_view name) {
   transactions_.note_session_change();
+  transactions_.note_external_effect();
   if (get_or_throw(transactions_.get_session_transaction().release_named_lock(name))) {
     transactions_.add_named_locks(-1);
     return true;
@@ -474,6 +533,7 @@ std::optional<bool> SessionContext::release_named_lock(std::string_view name) {
 
 std::uint64_t SessionContext::release_all_named_locks() {
   transactions_.note_session_change();
+  transactions_.note_external_effect();
   const std::uint64_t count =
       get_or_throw(transactions_.get_session_transaction().release_named_locks());
   transactions_.add_named_locks(-static_cast<std::int64_t>(count));
@@ -486,7 +546,11 @@ void SessionContext::confirm_ownership() {
 
 std::optional<std::uint64_t> SessionContext::find_named_lock_holder(std::string_view name) {
   confirm_ownership();
-  return transactions_.get_session_transaction().get_named_lock_holder(name);
+  transactions_.note_external_effect();
+  txn::Transaction& transaction = transactions_.get_session_transaction();
+  const std::optional<std::uint64_t> holder = transaction.get_named_lock_holder(name);
+  get_or_throw(transaction.log_lock_losses());
+  return holder;
 }
 
 }  // namespace tenantdb::sql

@@ -16,38 +16,55 @@
 #include "sql/expression/context.h"
 #include "sql/session.h"
 #include "sql/session/session_state.h"
+#include "sql/session/statement_frame.h"
 #include "sql/session/statement_inputs.h"
 #include "sql/session/transaction_control.h"
-#include "sql/show/result_table.h"
 #include "txn/cutover_guard.h"
 
 namespace tenantdb::sql {
 
-// The name under which SessionContext::StatementTable is found. No identifier can contain NUL.
-inline constexpr std::string_view kStatementTableName("\0", 1);
-
 // Error 1099 if the table is locked for reading, and otherwise 1100.
 [[noreturn]] void throw_table_lock_error(std::string_view name, bool is_locked_for_reading);
+
+// What a session needs from the modules that are built on it.
+struct SessionServices {
+  // See show/information_schema.h.
+  const Table& (*get_information_table)(std::string_view name);
+  void (*scan_information_table)(SessionContext& context, const Table& table,
+                                 std::span<const VirtualTableFilter> filters,
+                                 absl::FunctionRef<void(std::span<const Cell>)> consume);
+};
 
 // A session's state, and the services that statements use. Methods throw SqlError.
 class SessionContext final : public StatementHost, public SessionAccess, private StatementLimits {
  public:
-  // A table that exists only for the running statement.
-  struct StatementTable {
-    const Table* table = nullptr;
-    // The rows of a virtual table.
-    std::span<const std::vector<Cell>> rows;
-  };
   // What the running statement does after its own commit; see statement_outcome.h.
   struct CommitDescription {
     const ExecutionResult* result = nullptr;  // Null for an OK without counts.
     bool drops_default_database = false;
-    bool is_repeatable = false;  // Running it again does no harm, so it needs no outcome.
+    bool is_repeatable = false;     // Running it again does no harm, so it needs no outcome.
+    bool changes_settings = false;  // It changes some that an outcome cannot hold.
+    const SystemVariables* saved_variables = nullptr;  // SET STATEMENT will restore them.
   };
-  using TableObserver =
-      std::function<void(std::string_view database, std::string_view name, bool is_temporary)>;
 
-  SessionContext(Session::Dependencies dependencies, SessionIdentity identity);
+  // Runs the statements of a function or a trigger in `frame` during its lifetime. They have row
+  // counts and conditions of their own.
+  class NestedScope {
+   public:
+    NestedScope(SessionContext& context, StatementFrame& frame);
+    NestedScope(const NestedScope&) = delete;
+    ~NestedScope();
+
+    // Adds the program's remaining warnings to those of the invoking statement.
+    void pass_warnings() const;
+
+   private:
+    SessionContext& context_;
+    const RowCounts outer_counts_;
+    Diagnostics outer_diagnostics_;
+  };
+  SessionContext(Session::Dependencies dependencies, SessionIdentity identity,
+                 const SessionServices& services);
   ~SessionContext() override { set_settings_charge(0); }
 
   // State.
@@ -67,11 +84,16 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   const SessionProgress& get_progress() const { return progress_; }
   TransactionControl& get_transactions() { return transactions_; }
   const TransactionControl& get_transactions() const { return transactions_; }
-  Executor& get_executor() { return executor_; }
+  SessionStatus get_status() const;
+  StatementFrame& get_frame() { return *frame_; }
+  void set_program_host(ProgramHost& programs) { programs_ = &programs; }
+  Executor& get_executor() { return frame_->executor; }
   StatementInputs& get_inputs() { return inputs_; }
   const StatementInputs& get_inputs() const { return inputs_; }
   // Returns to the state after the constructor.
   void clear_state();
+  // Drops the named locks, table locks and temporary tables. A later statement reports their loss.
+  void discard_session_state();
   // COM_RESET_CONNECTION.
   void reset();
 
@@ -89,6 +111,10 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   void adopt_environment(const PreparedStatement& statement);
   // Restores what the statement has changed in the session, so that it can run again elsewhere.
   void abandon_statement();
+  // Makes the statement's conditions those that SHOW WARNINGS lists, if it replaces the last ones.
+  void publish_conditions();
+  // Sets ROW_COUNT(), FOUND_ROWS() and LAST_INSERT_ID().
+  void record_counts(const ExecutionResult& result);
   // Publishes the statement's conditions and releases its memory.
   void end_statement();
   // From here on, the statement may have committed, so lack of memory no longer fails it.
@@ -96,7 +122,27 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   // The most bytes of one result row.
   std::uint64_t get_max_row_bytes() const;
   void cancel() { is_cancelled_.store(true, std::memory_order_relaxed); }
+  bool is_cancelled() const { return is_cancelled_.load(std::memory_order_relaxed); }
   bool has_timed_out() const { return deadline_ != kNoDeadline && runtime_.now() >= deadline_; }
+
+  // The life of a CALL. Its statements share one time limit, and KILL QUERY ends them all.
+
+  bool has_call() const { return is_in_call() || !progress_.call_encodings.empty(); }
+  bool is_in_call() const { return call_start_time_ != kNoDeadline; }
+  void begin_call(Duration elapsed);
+  // Applies the limits to the work between two statements.
+  void continue_call();
+  void end_call();
+  Duration get_call_duration() const { return runtime_.now() - call_start_time_; }
+  // Requires: no statement is running.
+  void load_catalog();
+
+  // Call it before a function or a trigger changes system variables or temporary tables.
+  void save_nested_settings();
+  bool has_changed_nested_settings() const;
+  // Removes the temporary tables that they have created in a statement that is undone, and restores
+  // those that they have dropped.
+  void restore_temporary_tables();
 
   // Services for the running statement.
 
@@ -108,24 +154,39 @@ class SessionContext final : public StatementHost, public SessionAccess, private
       absl::FunctionRef<void(const std::string&, const UserVariable&)> visitor) const;
   // Makes SLEEP() return at once, in statements that are replayed.
   void set_replaying(bool is_replaying) { is_replaying_ = is_replaying; }
-  Arena& get_arena() { return arena_; }
-  Diagnostics& get_diagnostics() { return diagnostics_; }
+  Arena& get_arena() { return frame_->arena; }
+  Diagnostics& get_diagnostics() { return frame_->diagnostics; }
   // Makes this statement's conditions replace the last ones, even if it raises none.
-  void note_table_use() { has_used_table_ = true; }
+  void note_table_use() { frame_->has_used_table = true; }
   void add_note(ErrorNumber number, std::string message);
   // Throws the error, or with `is_tolerated`, as for IF EXISTS, makes it a note.
   void report_failure(bool is_tolerated, ErrorNumber number, std::string message);
   // In microseconds since 1970.
   std::int64_t get_start_time() const { return start_time_; }
-  SqlMode get_sql_mode() const { return sql_mode_override_.value_or(get_variables().sql_mode); }
-  Dialect get_dialect() const;
-  StatementContext make_statement_context();
+  MemoryLimit get_memory_limit() const;
+  SqlMode get_sql_mode() const {
+    return frame_->sql_mode_override.value_or(frame_->program ? frame_->program->sql_mode
+                                                              : get_variables().sql_mode);
+  }
+  Charset get_client_charset() const {
+    return frame_->program ? frame_->program->definition->client_charset
+                           : get_variables().client_charset;
+  }
+  const Collation& get_connection_collation() const {
+    return frame_->program ? *frame_->program->definition->connection_collation
+                           : *get_variables().connection_collation;
+  }
+  Dialect get_dialect() const { return make_dialect(get_sql_mode(), get_client_charset()); }
+  StatementContext make_statement_context() { return make_statement_context(frame_->diagnostics); }
+  // For binding the expressions of a program that is not running.
+  StatementContext make_statement_context(ProgramEnvironment& program);
   ConversionContext make_conversion_context();
   TypedValue evaluate(const ast::Expression& expression, std::span<const Value> parameters = {});
 
   // Empty if none is selected.
   std::string_view get_default_database() const {
-    return database_override_.value_or(settings_.database);
+    return frame_->database_override.value_or(
+        frame_->program ? frame_->program->database : std::string_view(settings_.database));
   }
   // Returns `name`, or the default database for an empty one; error 1046 if there is none.
   std::string_view resolve_database(std::string_view name) const;
@@ -139,17 +200,22 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   // Makes this statement's lock waits use a timeout other than innodb_lock_wait_timeout.
   void set_lock_timeout(std::uint64_t seconds) override;
   // Each setting holds until the statement ends or it is replaced.
-  void set_statement_table(StatementTable table) { statement_table_ = table; }
+  void set_statement_table(StatementTable table) { frame_->table = table; }
   void set_local_file(std::string_view contents) { local_file_ = contents; }
   bool has_local_file() const { return local_file_.has_value(); }
-  void set_table_observer(TableObserver observer) { table_observer_ = std::move(observer); }
+  void set_table_observer(TableObserver observer) { frame_->table_observer = std::move(observer); }
 
   // Throws unless user variables and named statements have room for `byte_count` more bytes.
   void require_settings_space(std::size_t byte_count);
 
   // Access control. After the login has been dropped, each check fails with error 1045.
 
-  const Login& get_login();
+  // Returns the definer whose privileges apply, or an empty name for the session's own.
+  std::string_view get_definer() const {
+    return frame_->program ? frame_->program->definer : std::string_view();
+  }
+  const Login& get_login() const { return get_login(get_definer()); }
+  const Login& get_login(std::string_view definer) const;
   const AccountLimits& get_limits() const { return *limits_; }
   bool has_account_privilege(Privilege privilege);
   bool can_see_database(std::string_view database);
@@ -157,6 +223,9 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   void require_database_privilege(std::string_view database, Privilege privilege);
   void require_table_privileges(std::string_view database, std::string_view name,
                                 Privileges privileges);
+  static void require_table_privileges(const Login& login, std::string_view database,
+                                       std::string_view name, Privileges privileges,
+                                       std::string_view client_host = {});
   [[noreturn]] void throw_database_access_denied(std::string_view database);
 
   // StatementHost.
@@ -217,12 +286,12 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   bool is_interrupted() const override;
 
   void apply_handshake_options();
-  void load_catalog();
+  StatementContext make_statement_context(Diagnostics& diagnostics);
   void require_definer_privileges(const ViewScope& scope, std::string_view database,
                                   Privileges privileges);
   void check_table_lock(std::string_view database, std::string_view name, std::string_view alias,
                         std::uint8_t access) const;
-  MemoryLimit get_memory_limit() const;
+
   std::size_t count_settings_bytes() const;
   void set_settings_charge(std::size_t byte_count);
   void restart_statement(const InterruptedStatement& statement);
@@ -232,6 +301,8 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   Runtime& runtime_;
   const SqlOptions& options_;
   SessionHost& host_;
+  const SessionServices& services_;
+  ProgramHost* programs_ = nullptr;
   const SessionIdentity identity_;
   SessionSettings settings_;
   std::uint64_t settings_version_ = 0;
@@ -240,7 +311,6 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   std::uint64_t charged_version_ = 0;
   SessionProgress progress_;
   TransactionControl transactions_;
-  Executor executor_;
 
   // `login_` and `limits_` belong to `catalog_`, which changes only between statements.
   std::shared_ptr<CatalogCache> catalog_;
@@ -248,8 +318,8 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   const AccountLimits* limits_ = nullptr;
 
   // The running statement.
-  Arena arena_;
-  Diagnostics diagnostics_;
+  StatementFrame outermost_frame_;
+  StatementFrame* frame_ = &outermost_frame_;  // The innermost one.
   StatementInputs inputs_{runtime_};
   CommitDescription commit_description_;
   bool is_replaying_ = false;
@@ -258,17 +328,16 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   // Both lie before this server's attempt if a move has restarted the statement.
   TimePoint first_start_time_;
   TimePoint account_limit_start_time_;
+  TimePoint call_start_time_ = kNoDeadline;
+  const char* stack_base_ = nullptr;
   txn::LockWaitState lock_wait_;
   std::optional<txn::CutoverGuard::Deferral> cutover_deferral_;
   TimePoint deadline_ = kNoDeadline;
   TimePoint session_deadline_ = kNoDeadline;
-  std::optional<std::string_view> database_override_;
-  std::optional<SqlMode> sql_mode_override_;
-  StatementTable statement_table_;
   std::optional<std::string_view> local_file_;
-  TableObserver table_observer_;
-  bool has_used_table_ = false;
   RowCounts initial_counts_;
+  // The variables and temporary tables from before a function or a trigger first changed them.
+  std::unique_ptr<SessionSettings> saved_settings_;
   // The user variables that it has assigned, with their earlier values.
   std::map<std::string, std::optional<UserVariable>> replaced_user_variables_;
 };

@@ -56,6 +56,9 @@ void encode_settings(const SessionSettings& settings, exported::Settings& output
     table_lock.set_alias(lock.alias);
     table_lock.set_is_write(lock.is_write);
   }
+  if (settings.session_image) {
+    output.set_session_image(*settings.session_image);
+  }
 }
 
 void decode_settings(const exported::Settings& input, SessionSettings& settings) {
@@ -80,6 +83,9 @@ void decode_settings(const exported::Settings& input, SessionSettings& settings)
     settings.table_locks.push_back(
         {{lock.database(), lock.table()}, lock.alias(), lock.is_write()});
   }
+  if (input.has_session_image()) {
+    settings.session_image = input.session_image();
+  }
 }
 
 void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& output) {
@@ -88,6 +94,8 @@ void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& o
     exported_condition.set_severity(static_cast<std::uint32_t>(condition.severity));
     exported_condition.set_number(static_cast<std::uint32_t>(condition.number));
     exported_condition.set_message(condition.message);
+    exported_condition.mutable_signal_items()->Assign(condition.signal_items.begin(),
+                                                      condition.signal_items.end());
   }
   output.set_count(diagnostics.count());
 }
@@ -95,8 +103,10 @@ void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& o
 Diagnostics decode_diagnostics(const exported::Diagnostics& input) {
   Diagnostics diagnostics;
   for (const auto& condition : input.conditions()) {
-    diagnostics.add(static_cast<Severity>(condition.severity()),
-                    static_cast<ErrorNumber>(condition.number()), condition.message());
+    diagnostics.add({static_cast<Severity>(condition.severity()),
+                     static_cast<ErrorNumber>(condition.number()),
+                     condition.message(),
+                     {condition.signal_items().begin(), condition.signal_items().end()}});
   }
   diagnostics.set_count(std::max(input.count(), diagnostics.count()));
   return diagnostics;
@@ -140,6 +150,7 @@ SessionProgress decode_progress(const exported::Progress& input) {
   for (const auto& table : input.lost_tables()) {
     progress.recovery.lost_tables.push_back({table.database(), table.name()});
   }
+  progress.call_encodings.assign(input.call_encodings().begin(), input.call_encodings().end());
   if (input.has_recovered_outcome()) {
     progress.recovery.recovered_outcome = input.recovered_outcome();
   }

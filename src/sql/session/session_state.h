@@ -46,12 +46,16 @@ struct SessionSettings {
   std::map<std::string, PreparedStatement, std::less<>> prepared_statements;
   std::vector<TablePtr> temporary_tables;
   std::vector<TableLock> table_locks;
+  // Of the session transaction after its last statement; unset if there is none or it is too large.
+  std::optional<std::string> session_image;
 };
 
 struct RowCounts {
   std::uint64_t last_insert_id = 0;
   std::uint64_t found_rows = 0;
   std::int64_t affected_rows = 0;  // -1 after a result set or an error.
+  // The sum over the statements of a CALL, with those of its functions but not of triggers.
+  std::uint64_t call_affected_rows = 0;
 };
 
 // What a statement keeps when it restarts on another owner.
@@ -81,6 +85,8 @@ struct SessionProgress {
   // Of the last statement that used a table or raised a condition.
   Diagnostics diagnostics;
   RecoveryState recovery;
+  // Of a suspended CALL; see CallState. encode_progress() omits them.
+  std::vector<std::string> call_encodings;
 };
 
 void encode_settings(const SessionSettings& settings, exported::Settings& output);

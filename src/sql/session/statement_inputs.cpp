@@ -33,7 +33,25 @@ void StatementInputs::restart_statement(std::string_view bytes) {
   }
 }
 
-void StatementInputs::export_inputs(std::string& output) const {
+void StatementInputs::start_step() {
+  exported::StatementInputs message;
+  export_statement_inputs(*message.add_earlier_steps());
+  last_step_offset_ = earlier_steps_.size();
+  message.AppendToString(&earlier_steps_);
+  if (has_imported_steps()) {
+    load_inputs(parse_exported<exported::StatementInputs>(imported_steps_.back()));
+    imported_steps_.pop_back();
+  }
+}
+
+void StatementInputs::cancel_step() {
+  const auto last =
+      parse_exported<exported::StatementInputs>(earlier_steps_.substr(last_step_offset_));
+  earlier_steps_.resize(last_step_offset_);
+  load_inputs(parse_exported<exported::StatementInputs>(last.earlier_steps(0)));
+}
+
+void StatementInputs::export_statement_inputs(std::string& output) const {
   exported::StatementInputs message;
   message.set_start_time(start_time_);
   if (random_seed_) {
@@ -59,6 +77,17 @@ void StatementInputs::export_inputs(std::string& output) const {
 void StatementInputs::import_inputs(std::string_view bytes) {
   const auto message = parse_exported<exported::StatementInputs>(bytes);
   is_imported_ = true;
+  imported_steps_.clear();
+  if (message.earlier_steps().empty()) {
+    return load_inputs(message);
+  }
+  imported_steps_.emplace_back(bytes);
+  imported_steps_.insert(imported_steps_.end(), message.earlier_steps().rbegin(),
+                         message.earlier_steps().rend() - 1);
+  load_inputs(parse_exported<exported::StatementInputs>(message.earlier_steps(0)));
+}
+
+void StatementInputs::load_inputs(const exported::StatementInputs& message) {
   start_time_ = message.start_time();
   random_seed_ = message.has_random_seed() ? std::optional(message.random_seed()) : std::nullopt;
   secret_seed_ = message.secret_seed();

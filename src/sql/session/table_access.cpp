@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/session/session_context.h"
-#include "sql/show/information_schema.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -62,14 +61,21 @@ TablePtr SessionContext::find_temporary_table(std::string_view database,
 }
 
 txn::Transaction& SessionContext::begin_schema_change() {
-  has_used_table_ = true;
+  frame_->has_used_table = true;
   transactions_.isolate_statement();
   require_writable(transactions_);
   set_lock_timeout(get_variables().table_lock_timeout_seconds);
   return get_transaction();
 }
 
-const Login& SessionContext::get_login() {
+const Login& SessionContext::get_login(std::string_view definer) const {
+  if (!definer.empty()) [[unlikely]] {
+    const Login* login = find_cached_definer(*catalog_, definer);
+    if (login == nullptr) {
+      throw_unknown_definer(definer);
+    }
+    return *login;
+  }
   if (login_ == nullptr) [[unlikely]] {
     throw_error(ErrorNumber::kAccessDenied, "Access denied for user '{}'@'{}': it has been dropped",
                 identity_.login_name, identity_.client_host);
@@ -108,12 +114,19 @@ void SessionContext::require_table_privileges(std::string_view database, std::st
     }
     return;
   }
-  const Privileges missing = privileges & ~get_login().get_privileges(database);
+  require_table_privileges(get_login(), database, name, privileges,
+                           get_definer().empty() ? std::string_view(identity_.client_host) : "");
+}
+
+void SessionContext::require_table_privileges(const Login& login, std::string_view database,
+                                              std::string_view name, Privileges privileges,
+                                              std::string_view client_host) {
+  const Privileges missing = privileges & ~login.get_privileges(database);
   if (missing != 0) [[unlikely]] {
     throw_error(ErrorNumber::kTableAccessDenied,
                 "{} command denied to user '{}'@'{}' for table `{}`.`{}`",
-                format_privileges(missing, kAccountPrivileges), identity_.login_name,
-                identity_.client_host, database, name);
+                format_privileges(missing, kAccountPrivileges), login.name,
+                client_host.empty() ? login.host : client_host, database, name);
   }
 }
 
@@ -125,8 +138,7 @@ void SessionContext::require_definer_privileges(const ViewScope& scope, std::str
     if (scope.allows_missing_definer && (privileges & ~get_login().get_privileges(database)) == 0) {
       return;
     }
-    throw_error(ErrorNumber::kUnknownDefiner,
-                "The user specified as a definer ('{}') does not exist", definer);
+    throw_unknown_definer(definer);
   }
   if ((privileges & ~login->get_privileges(database)) != 0) {
     throw_error(ErrorNumber::kViewInvalid,
@@ -136,16 +148,16 @@ void SessionContext::require_definer_privileges(const ViewScope& scope, std::str
 
 void SessionContext::throw_database_access_denied(std::string_view database) {
   throw_error(ErrorNumber::kDatabaseAccessDenied,
-              "Access denied for user '{}'@'{}' to database '{}'", identity_.login_name,
+              "Access denied for user '{}'@'{}' to database '{}'", get_login().name,
               get_login().host, database);
 }
 
 const Table* SessionContext::find_session_table(std::string_view database, std::string_view name) {
   if (name == kStatementTableName) [[unlikely]] {
-    return statement_table_.table;
+    return frame_->table.table;
   }
   if (is_information_schema(database)) [[unlikely]] {
-    return &get_information_table(name);
+    return &services_.get_information_table(name);
   }
   return settings_.temporary_tables.empty() ? nullptr : find_temporary_table(database, name).get();
 }
@@ -172,11 +184,11 @@ void SessionContext::check_table_access(std::string_view database, std::string_v
   if (name == kStatementTableName) [[unlikely]] {
     return;
   }
-  has_used_table_ = true;
+  frame_->has_used_table = true;
   const bool is_temporary = !settings_.temporary_tables.empty() && !scope.is_in_view &&
                             find_temporary_table(database, name) != nullptr;
-  if (table_observer_) [[unlikely]] {
-    table_observer_(database, name, is_temporary);
+  if (frame_->table_observer) [[unlikely]] {
+    frame_->table_observer(database, name, is_temporary);
   }
   const bool is_write = (access & kWriteAccess) != 0;
   if (is_temporary) {
@@ -194,7 +206,9 @@ void SessionContext::check_table_access(std::string_view database, std::string_v
     require_writable(transactions_);
     transactions_.note_base_table_write();
   }
-  if (!settings_.table_locks.empty() && !is_information_schema(database)) [[unlikely]] {
+  // MariaDB's LOCK TABLES also locks the tables that triggers use. Here they take row locks.
+  if (!settings_.table_locks.empty() && !is_information_schema(database) &&
+      !transactions_.is_nested()) [[unlikely]] {
     check_table_lock(database, name, alias, access);
   }
 }
@@ -208,10 +222,10 @@ void SessionContext::scan_virtual_table(const Table& table,
     std::ranges::transform(row, values.begin(), &Cell::get);
     consume(values);
   };
-  if (&table == statement_table_.table) {
-    std::ranges::for_each(statement_table_.rows, consume_row);
+  if (&table == frame_->table.table) {
+    std::ranges::for_each(frame_->table.rows, consume_row);
   } else {
-    scan_information_table(*this, table, filters, consume_row);
+    services_.scan_information_table(*this, table, filters, consume_row);
   }
 }
 

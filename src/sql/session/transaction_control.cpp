@@ -11,6 +11,9 @@ namespace {
 
 // No identifier can contain NUL.
 constexpr std::string_view kTransactionStart("\0", 1);
+// Each statement that changes the session transaction sends its whole image to the gateway.
+constexpr std::uint64_t kMaxImageBytes = 64 << 10;
+constexpr std::int64_t kMaxImageLockCount = 256;
 
 bool is_savepoint_found(Result<void> result) {
   if (result.has_error(ErrorCode::kNotFound)) {
@@ -75,7 +78,7 @@ void TransactionControl::run_batch(absl::FunctionRef<void(txn::Transaction&)> fu
 }
 
 txn::Transaction& TransactionControl::get_session_transaction() {
-  note_external_effect();
+  statement_.has_used_session = true;
   if (session_.transaction == nullptr) {
     session_.transaction =
         manager_->begin({.isolation = txn::Isolation::kReadCommitted, .session_id = session_id_});
@@ -86,9 +89,7 @@ txn::Transaction& TransactionControl::get_session_transaction() {
 txn::Transaction& TransactionControl::get_temporary_transaction() {
   txn::Transaction& transaction = get_session_transaction();
   if (is_multi_statement() && !has_temporary_savepoint_) {
-    if (!is_open_) {
-      begin(std::nullopt);
-    }
+    get_main_transaction();  // The gateway records a transaction from its first use on.
     // In a statement of its own, so that it survives the failure of this one.
     get_or_throw(transaction.set_savepoint(kTransactionStart));
     get_or_throw(leave_statement(session_, &txn::Transaction::end_statement));
@@ -102,6 +103,14 @@ txn::Transaction& TransactionControl::get_catalog_transaction() {
     catalog_.transaction = manager_->begin({.is_single_statement = true});
   }
   return enter_statement(catalog_);
+}
+
+std::optional<std::string> TransactionControl::export_session_image() const {
+  if (session_.transaction == nullptr || named_lock_count_ > kMaxImageLockCount) {
+    return std::nullopt;
+  }
+  Result<std::string> image = session_.transaction->export_image(kMaxImageBytes);
+  return image ? std::optional(std::move(*image)) : std::nullopt;
 }
 
 void TransactionControl::release_session_transaction() {
@@ -126,6 +135,9 @@ Result<void> TransactionControl::end_main_statement() {
 // kNotOwner must mean that nothing has happened. If the statement has changed both transactions, no
 // cutover may therefore fall between their ends; otherwise the changed one ends last.
 void TransactionControl::finish_statement() {
+  if (is_nested_) [[unlikely]] {
+    return;
+  }
   if (catalog_.transaction != nullptr) {
     catalog_ = {};
   }
@@ -189,6 +201,7 @@ Result<void> TransactionControl::close_transaction(bool keeps_temporary_writes) 
     discard_transaction();
     return {};
   }
+  statement_.has_used_session = true;
   txn::Transaction& transaction = *session_.transaction;
   const auto remove_savepoint = [&]() -> Result<void> {
     if (!std::exchange(session_.is_in_statement, true)) {
@@ -219,7 +232,7 @@ Result<void> TransactionControl::commit_main() {
     return Error{ErrorCode::kAborted, "a statement that is only repeated must not commit"};
   }
   Result<void> result = main_.transaction->commit(
-      commit_limits_, has_writes && !is_open_ ? encode_outcome_() : std::string());
+      commit_limits_, has_writes ? encode_outcome_(!is_open_) : std::string());
   if (result.has_error(ErrorCode::kNotOwner) || result.has_error(ErrorCode::kOutcomeUnknown)) {
     return result;
   }
@@ -245,6 +258,9 @@ void TransactionControl::commit() {
 }
 
 void TransactionControl::commit_open_transaction() {
+  if (is_nested_) {
+    throw_error(ErrorNumber::kCommitInFunction, "A stored function or a trigger cannot commit");
+  }
   get_or_throw(commit_main());
 }
 
@@ -300,19 +316,24 @@ void TransactionControl::export_state(exported::Progress& output) const {
   }
   if (main_.transaction) {
     output.set_main_transaction_id(to_number(main_.transaction->get_id()));
+    output.set_main_change_count(main_.transaction->get_change_count());
     output.set_has_main_history(main_.has_history);
   }
   if (session_.transaction) {
     output.set_session_transaction_id(to_number(session_.transaction->get_id()));
+    output.set_session_change_count(session_.transaction->get_change_count());
     output.set_has_session_history(session_.has_history);
   }
 }
 
 // A transaction without history may have begun after the move's export, and so be missing here.
 // If it was carried it is resumed all the same, because it may hold locks.
-Result<bool> TransactionControl::resume_slot(Slot& slot, TransactionId id, bool has_history) {
+// Another `change_count` means that it includes a statement whose reply was lost.
+Result<bool> TransactionControl::resume_slot(Slot& slot, TransactionId id,
+                                             std::uint64_t change_count, bool has_history) {
   auto transaction = manager_->resume(session_id_, id);
-  if (transaction.has_error(ErrorCode::kAborted)) {
+  if (transaction.has_error(ErrorCode::kAborted) ||
+      (transaction && (*transaction)->get_change_count() != change_count)) {
     return has_history;
   }
   TDB_ASSIGN(slot.transaction, std::move(transaction));
@@ -334,15 +355,18 @@ Result<TransactionControl::Losses> TransactionControl::import_state(
   if (input.has_session_transaction_id()) {
     TDB_ASSIGN(losses.has_lost_session,
                resume_slot(session_, TransactionId{input.session_transaction_id()},
-                           input.has_session_history()));
+                           input.session_change_count(), input.has_session_history()));
   }
   if (input.has_main_transaction_id() && !losses.has_lost_session) {
-    TDB_ASSIGN(losses.has_lost_main, resume_slot(main_, TransactionId{input.main_transaction_id()},
-                                                 input.has_main_history()));
+    TDB_ASSIGN(losses.has_lost_main,
+               resume_slot(main_, TransactionId{input.main_transaction_id()},
+                           input.main_change_count(), input.has_main_history()));
   }
   // The transaction may rely on the session's locks.
-  losses.has_lost_main |= is_open_ && losses.has_lost_session;
+  losses.has_lost_main |= input.has_main_history() && losses.has_lost_session;
   if (session_.transaction != nullptr) {
+    // A replay starts from the session transaction's earlier image.
+    losses.has_lost_session = losses.has_lost_main;
     named_lock_count_ = input.named_lock_count();
     has_temporary_savepoint_ = input.has_temporary_savepoint();
   }

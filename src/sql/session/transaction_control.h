@@ -35,8 +35,10 @@ class TransactionControl {
     bool has_lost_main = false;
     bool has_lost_session = false;
   };
-  // Returns the outcome of a statement that commits by itself; see statement_outcome.h.
-  using OutcomeEncoder = absl::AnyInvocable<std::string()>;
+  // Returns what a commit stores; see statement_outcome.h. Unless `ends_statement`, the statement
+  // has only
+  // committed the open transaction.
+  using OutcomeEncoder = absl::AnyInvocable<std::string(bool ends_statement)>;
 
   TransactionControl(std::shared_ptr<txn::TransactionManager> manager, txn::SessionId session_id,
                      const SystemVariables& variables)
@@ -72,6 +74,9 @@ class TransactionControl {
   void avoid_implicit_begin() { statement_.commits_at_end = true; }
   // Commits the open transaction, and makes this statement commit at its end too.
   void isolate_statement();
+  // While a function or a trigger runs, finish_statement() does nothing.
+  bool is_nested() const { return is_nested_; }
+  void set_nested(bool is_nested) { is_nested_ = is_nested; }
   // Ends the statement, and commits it unless it is part of a longer transaction. Idempotent.
   void finish_statement();
   // Undoes the statement. An error of this call replaces the statement's.
@@ -95,6 +100,12 @@ class TransactionControl {
   txn::Transaction& get_temporary_transaction();
   txn::Transaction& get_catalog_transaction();
   bool has_session_transaction() const { return session_.transaction != nullptr; }
+  bool has_used_session() const { return statement_.has_used_session; }
+  bool has_changed_session() const { return statement_.writes_session; }
+  bool is_statement_isolated() const { return statement_.commits_at_end; }
+  std::int64_t get_named_lock_count() const { return named_lock_count_; }
+  // See SessionSettings::session_image. Requires: outside a statement.
+  std::optional<std::string> export_session_image() const;
   // Ends the session transaction unless it holds a named lock. Requires: outside a statement.
   void release_session_transaction();
   void add_named_locks(std::int64_t count) { named_lock_count_ += count; }
@@ -137,6 +148,7 @@ class TransactionControl {
     std::int64_t initial_named_lock_count = 0;
     bool commits_at_end = false;
     bool has_used_main = false;
+    bool has_used_session = false;
     bool is_abandoned = false;
     bool writes_main = false;
     bool writes_session = false;
@@ -152,7 +164,8 @@ class TransactionControl {
   Result<void> roll_back_main();
   Result<void> close_transaction(bool keeps_temporary_writes);
   // Returns whether the transaction is lost.
-  Result<bool> resume_slot(Slot& slot, TransactionId id, bool has_history);
+  Result<bool> resume_slot(Slot& slot, TransactionId id, std::uint64_t change_count,
+                           bool has_history);
 
   const std::shared_ptr<txn::TransactionManager> manager_;
   const txn::SessionId session_id_;
@@ -167,6 +180,7 @@ class TransactionControl {
   // They apply to the open transaction, or else to the next one.
   Overrides overrides_;
   bool is_open_ = false;
+  bool is_nested_ = false;
   // Whether the session transaction has a savepoint for the start of the main one.
   bool has_temporary_savepoint_ = false;
   std::int64_t named_lock_count_ = 0;

@@ -11,13 +11,6 @@
 // Every function may throw SqlError.
 namespace tenantdb::sql {
 
-inline constexpr std::string_view kInformationSchema = "information_schema";
-
-inline bool is_information_schema(std::string_view database) {
-  return database.size() == kInformationSchema.size() &&
-         are_names_equal(database, kInformationSchema);
-}
-
 using RowConsumer = absl::FunctionRef<void(std::span<const Cell>)>;
 
 Table make_virtual_table(std::string_view name, std::vector<ColumnDefinition> columns);

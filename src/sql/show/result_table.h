@@ -10,30 +10,12 @@
 #include <vector>
 
 #include "sql/catalog/definitions.h"
+#include "sql/catalog/virtual_table.h"
 #include "sql/executor/executor.h"
 
 namespace tenantdb::sql {
 
 class SessionContext;
-
-// A value of a virtual table or of a SHOW result. Text is UTF-8.
-class Cell {
- public:
-  Cell() = default;
-  Cell(std::string_view text) : value_(Value::from_string(text)) {}
-  Cell(const std::string& text) : Cell(std::string_view(text)) {}
-  Cell(const char* text) : Cell(std::string_view(text)) {}
-  template <std::integral Number>
-  Cell(Number number) : value_(Value::from_unsigned(static_cast<std::uint64_t>(number))) {}
-  template <typename T>
-  Cell(const std::optional<T>& value) : Cell(value ? Cell(*value) : Cell()) {}
-  explicit Cell(Value value) : value_(value) {}
-
-  Value get() const { return value_.get(); }
-
- private:
-  OwnedValue value_;
-};
 
 // Parses comma-separated column names. A suffix gives the type: '#' BIGINT UNSIGNED, '@' DATETIME,
 // '*' LONGTEXT in utf8mb4; without one it is VARCHAR in utf8mb3.

@@ -4,8 +4,8 @@
 
 #include <chrono>
 #include <map>
-#include "sql/access/access_statements.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/ddl/access_statements.h"
 #include "sql/session/session_context.h"
 #include "sql/show/information_rows.h"
 

@@ -8,6 +8,7 @@
 #include "sql/error.h"
 #include "sql/types/ascii.h"
 #include "sql/types/format.h"
+#include "sql/types/geometry.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -141,6 +142,7 @@ Type Type::get_column_type() const {
           .is_unsigned = is_unsigned,
           .is_zerofill = is_zerofill,
           .is_nullable = is_nullable,
+          .geometry = geometry,
           .scale = scale,
           .length = length,
           .collation = collation,
@@ -216,6 +218,12 @@ Type make_string_type(TypeId id, const Collation& collation, std::uint32_t lengt
 
 Type make_uuid_type() {
   return make_string_type(TypeId::kChar, get_uuid_collation(), kNilUuid.size());
+}
+
+Type make_geometry_type(GeometryKind kind) {
+  return {.id = TypeId::kLongText,
+          .geometry = kind,
+          .collation = &get_default_collation(Charset::kBinary)};
 }
 
 Type make_json_type() {
@@ -310,6 +318,7 @@ bool have_same_definition(const Type& left, const Type& right) {
   return left.id == right.id && left.is_unsigned == right.is_unsigned &&
          left.is_zerofill == right.is_zerofill && left.scale == right.scale &&
          left.length == right.length && left.collation == right.collation &&
+         left.geometry == right.geometry &&
          (!left.has_members() || *left.members == *right.members);
 }
 
@@ -326,6 +335,7 @@ std::string format_type(const Type& type) {
 
 std::string_view get_type_name(const Type& type) {
   if (type.is_uuid()) return "uuid";
+  if (type.is_geometry()) return get_geometry_name(type.geometry);
   const TypeTraits& traits = get_traits(type.id);
   const bool is_binary = type.get_charset() == Charset::kBinary && !traits.binary_name.empty();
   return is_binary ? traits.binary_name : traits.name;
@@ -370,7 +380,9 @@ ColumnMetadata get_column_metadata(const Type& type, const Collation* result_col
   }
   const std::uint64_t length =
       std::uint64_t{type.get_display_length()} * get_max_character_bytes(collation->charset);
-  return {get_traits(type.id).protocol_type, get_protocol_id(*collation),
+  constexpr std::uint8_t kGeometryProtocolType = 255;
+  return {type.is_geometry() ? kGeometryProtocolType : get_traits(type.id).protocol_type,
+          get_protocol_id(*collation),
           static_cast<std::uint32_t>(std::min<std::uint64_t>(length, ~0U)),
           get_protocol_flags(type), type.scale};
 }

@@ -59,6 +59,19 @@ inline constexpr std::uint8_t kFloatingScale = 39;
 // kOfArguments for a constant and kPossible otherwise.
 enum class TextFraction : std::uint8_t { kUnknown, kPossible, kNone, kOfArguments };
 
+// The numbers up to kCollection are those of well-known binary. All are part of the stored format.
+enum class GeometryKind : std::uint8_t {
+  kNone,
+  kPoint,
+  kLineString,
+  kPolygon,
+  kMultiPoint,
+  kMultiLineString,
+  kMultiPolygon,
+  kCollection,
+  kAny,
+};
+
 struct Type {
   TypeId id = TypeId::kNull;
   bool is_unsigned = false;
@@ -76,6 +89,7 @@ struct Type {
       false;                     // A user variable, whose numeric prefix is read without a warning.
   bool is_current_time = false;  // NOW(), whose instant is known even if its local time repeats.
   TextFraction text_fraction = TextFraction::kUnknown;
+  GeometryKind geometry = GeometryKind::kNone;  // Set on a LONGBLOB; see geometry.h.
   Coercibility coercibility = Coercibility::kImplicit;
   std::uint8_t scale = 0;  // Fractional digits of a number or of seconds.
   // Display width of integers, FLOAT and DOUBLE; precision of DECIMAL; bits of BIT; characters of
@@ -92,6 +106,7 @@ struct Type {
   bool is_large_object() const { return id >= TypeId::kTinyText && id <= TypeId::kJson; }
   bool is_json() const { return id == TypeId::kJson || has_json_check; }
   bool is_uuid() const { return collation != nullptr && collation->is_uuid; }
+  bool is_geometry() const { return geometry != GeometryKind::kNone; }
   bool has_members() const { return id >= TypeId::kEnum; }
   bool has_collation() const { return id >= TypeId::kChar; }
   Charset get_charset() const { return collation ? collation->charset : Charset::kBinary; }
@@ -128,6 +143,7 @@ Type make_temporal_type(TypeId id, int scale = 0);
 Type make_string_type(TypeId id, const Collation& collation, std::uint32_t length = 0);
 Type make_json_type();
 Type make_uuid_type();
+Type make_geometry_type(GeometryKind kind);
 Type make_member_type(TypeId id, const Collation& collation, std::vector<std::string> members);
 // VARCHAR, or the smallest TEXT type when `character_count` is too large for it.
 Type make_string_type_for_length(const Collation& collation, std::uint64_t character_count);

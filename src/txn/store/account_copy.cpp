@@ -1,5 +1,7 @@
 #include "txn/store/account_copy.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/coding.h"
 #include "base/log.h"
 #include "base/probe.h"
@@ -139,10 +141,17 @@ Result<void> AccountCopy::set_metadata(std::string_view metadata) {
 
 Result<std::shared_ptr<TransactionManager>> AccountCopy::get_transactions() {
   std::unique_lock lock(lock_);
+  sequencer_opened_.wait(lock, [this]() TDB_REQUIRES(lock_) { return !is_opening_sequencer_; });
   is_sequencer_used_ = true;
   std::shared_ptr<Sequencer> sequencer = sequencer_;
+  is_opening_sequencer_ = sequencer == nullptr;
   lock.unlock();
   if (sequencer == nullptr) {
+    const absl::Cleanup end_opening = [this] {
+      const std::lock_guard guard(lock_);
+      is_opening_sequencer_ = false;
+      sequencer_opened_.notify_all();
+    };
     TDB_ASSIGN(sequencer, open_sequencer());
   }
   TransactionManager* transactions = &sequencer->get_transactions();
@@ -158,7 +167,7 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::open_sequencer() {
   const std::shared_ptr<const Term> term = term_;
   lock.unlock();
   if (term != nullptr) {
-    TDB_ASSIGN(auto sequencer, start_sequencer(term, nullptr));
+    TDB_ASSIGN(auto sequencer, start_sequencer(term, nullptr, {}));
     if (publish_sequencer(term, sequencer)) {
       return sequencer;
     }
@@ -174,7 +183,8 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::create_sequencer() {
 }
 
 Result<std::shared_ptr<Sequencer>> AccountCopy::start_sequencer(
-    const std::shared_ptr<const Term>& term, std::shared_ptr<Sequencer> sequencer) {
+    const std::shared_ptr<const Term>& term, std::shared_ptr<Sequencer> sequencer,
+    const OwnerOptions& options) {
   // Opening first can show that commits in doubt have already been applied and flushed.
   if (sequencer == nullptr) {
     TDB_ASSIGN(sequencer, create_sequencer());
@@ -186,7 +196,7 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::start_sequencer(
     return Error{ErrorCode::kUnavailable, "the account is recovering: " + redone.error().message};
   }
   TDB_TRY(redone);
-  TDB_TRY(sequencer->begin_term(term));
+  TDB_TRY(sequencer->begin_term(term, options.carried_transactions, options.carried_age));
   sequencer->get_transactions().get_replay_barrier().set_ownership_start(ownership_start_time_);
   return sequencer;
 }
@@ -243,6 +253,9 @@ Result<void> AccountCopy::become_owner(const OwnerOptions& options) {
     }
   }
   if (!publish_sequencer(term, sequencer)) {
+    if (sequencer != nullptr) {
+      sequencer->get_transactions().close();
+    }
     TDB_TRY(log_.check_health());
     return make_not_owner_error();
   }
@@ -254,10 +267,7 @@ Result<std::shared_ptr<Sequencer>> AccountCopy::import_transactions(
   std::unique_lock sequencer_lock(sequencer_mutex_);
   std::shared_ptr<Sequencer> prepared = take_prepared_sequencer();
   sequencer_lock.unlock();
-  TDB_ASSIGN(auto sequencer, start_sequencer(term, std::move(prepared)));
-  TDB_TRY(sequencer->get_transactions().import_transactions(options.carried_transactions,
-                                                            options.carried_age));
-  return sequencer;
+  return start_sequencer(term, std::move(prepared), options);
 }
 
 void AccountCopy::become_replica(TimePoint decision_deadline) {
@@ -271,6 +281,11 @@ void AccountCopy::become_replica(TimePoint decision_deadline) {
   if (sequencer != nullptr) {
     sequencer->get_transactions().close();
   }
+}
+
+void AccountCopy::commit_after_drop() {
+  log_.abandon_undecided_commits();
+  commit_through(get_progress().sequenced.sequence);
 }
 
 Sequence AccountCopy::set_acknowledgement_required(bool is_required) {
@@ -331,7 +346,7 @@ Result<void> AccountCopy::prepare_ownership(std::string_view exported_ahead) {
   }
   // A transaction that is being staged may commit just before the fence.
   TDB_ASSIGN(const auto storage, storage_manager_.open());
-  TDB_TRY(storage->get_preparer().advance_all());
+  TDB_TRY(storage->get_preparer().advance_committing());
   const std::lock_guard sequencer_guard(sequencer_mutex_);
   std::shared_ptr<Sequencer> sequencer = take_prepared_sequencer();
   if (sequencer == nullptr) {

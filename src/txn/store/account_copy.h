@@ -46,6 +46,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   CopyKey get_key() const override { return key_; }
   Progress get_progress() const override { return log_.get_progress(); }
   AccountStatistics get_statistics() const override;
+  bool has_schedule() const override { return storage_manager_.has_schedule(); }
   void add_observer(ProgressObserver& observer) override { log_.add_observer(observer); }
   void remove_observer(ProgressObserver& observer) override { log_.remove_observer(observer); }
   Result<void> wait_until_durable(Sequence sequence, TimePoint deadline) override;
@@ -69,6 +70,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Result<void> repeat_reads(std::string_view reads, TimePoint deadline) override;
   Result<void> append_records(std::string_view records) override;
   void commit_through(Sequence sequence) override { log_.decide_through(sequence, false); }
+  void commit_after_drop() override;
   Result<void> prepare_ownership(std::string_view exported_ahead) override;
   Result<void> discard_after(Sequence sequence) override;
 
@@ -112,7 +114,8 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   Result<std::shared_ptr<Sequencer>> create_sequencer();
   // Waits for redo, and gives `term` to `sequencer`, or to a new one if that is null.
   Result<std::shared_ptr<Sequencer>> start_sequencer(const std::shared_ptr<const Term>& term,
-                                                     std::shared_ptr<Sequencer> sequencer);
+                                                     std::shared_ptr<Sequencer> sequencer,
+                                                     const OwnerOptions& options);
   // Returns null unless there is one that was last prepared by `time`.
   std::shared_ptr<Sequencer> take_prepared_sequencer(TimePoint time = kNoDeadline);
   Result<std::shared_ptr<Sequencer>> open_sequencer();
@@ -141,6 +144,9 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   mutable SpinLock lock_;
   std::shared_ptr<const Term> term_ TDB_GUARDED_BY(lock_);
   std::shared_ptr<Sequencer> sequencer_ TDB_GUARDED_BY(lock_);
+  // After a takeover, sessions wait here together instead of passing `sequencer_mutex_` in turn.
+  ConditionVariable sequencer_opened_;
+  bool is_opening_sequencer_ TDB_GUARDED_BY(lock_) = false;
   bool is_sequencer_used_ TDB_GUARDED_BY(lock_) = false;
   // Of prepare_ownership(); it has no term.
   std::shared_ptr<Sequencer> prepared_sequencer_ TDB_GUARDED_BY(lock_);

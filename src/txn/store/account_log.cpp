@@ -275,6 +275,12 @@ void AccountLog::end_term(TimePoint decision_deadline) {
   end_term_locked();
 }
 
+void AccountLog::abandon_undecided_commits() {
+  const Guard guard(lock_);
+  ++rewind_count_;
+  progress_waiters_.wake_all();
+}
+
 void AccountLog::end_term_locked() {
   if (const std::shared_ptr<Term> term = std::exchange(term_, nullptr)) {
     term->last_decided = decided_;
@@ -314,11 +320,13 @@ void AccountLog::publish_progress() {
   if (!is_applying_ && progress_.applied < progress_.committed && !is_awaiting_snapshot_ &&
       health_.ok()) {
     is_applying_ = true;
-    if (committers_.empty()) {
-      applier_.apply_in_background();
-    } else {
+    if (!committers_.empty()) {
       committers_.front()->wake(Committer::Action::kApply);
       committers_.pop_front();
+    } else if (term_ != nullptr) {
+      applier_.apply_in_background();
+    } else {
+      applier_.replay_in_background();
     }
   }
   for (ProgressObserver* observer : observers_) {

@@ -38,13 +38,15 @@ struct Term {
 // Thread-safe, but the caller orders the functions that change the log's end among themselves.
 class AccountLog final : private wal::DurabilityListener {
  public:
-  // Both receive the right to apply, and return it with finish_applying().
+  // Each function receives the right to apply, and returns it with finish_applying().
   class Applier {
    public:
     // Applies what is committed now, on the calling task.
     virtual void apply_inline() = 0;
     // Starts a task that applies. Called under the log's spin lock.
     virtual void apply_in_background() = 0;
+    // The same on a replica, where the task first calls wait_for_batch().
+    virtual void replay_in_background() = 0;
 
    protected:
     ~Applier() = default;
@@ -94,6 +96,8 @@ class AccountLog final : private wal::DurabilityListener {
   // Requires: no term is active.
   Result<std::shared_ptr<Term>> begin_term(bool requires_acknowledgement);
   void end_term(TimePoint decision_deadline);
+  // Later decisions no longer count for the waiting committers of ended terms.
+  void abandon_undecided_commits();
   Sequence set_acknowledgement_required(bool is_required);
   // Has no effect unless `as_owner` says whether a term is active.
   void decide_through(Sequence sequence, bool as_owner);

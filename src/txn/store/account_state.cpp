@@ -91,15 +91,26 @@ Result<void> AccountState::apply_record(const changelog::Record& record) {
   return {};
 }
 
+void AccountState::add_totals(DatabaseState& database, SpaceId space, const SpaceTotals& totals) {
+  database.checksum += totals.checksum;
+  data_bytes_ += totals.byte_count;
+  schedule_key_count_ += space == kScheduleSpace ? totals.key_count : 0;
+}
+
+void AccountState::subtract_totals(DatabaseState& database, SpaceId space,
+                                   const SpaceTotals& totals) {
+  database.checksum -= totals.checksum;
+  data_bytes_ -= totals.byte_count;
+  schedule_key_count_ -= space == kScheduleSpace ? totals.key_count : 0;
+}
+
 void AccountState::apply_mutation(DatabaseState& database, const Mutation& mutation) {
   switch (mutation.kind) {
     case Mutation::Kind::kWrite: {
       SpaceTotals& totals = database.spaces[mutation.space].totals;
-      database.checksum -= totals.checksum;
-      data_bytes_ -= totals.byte_count;
+      subtract_totals(database, mutation.space, totals);
       totals.apply_write(mutation.space, mutation.key, mutation.before, mutation.after);
-      database.checksum += totals.checksum;
-      data_bytes_ += totals.byte_count;
+      add_totals(database, mutation.space, totals);
       break;
     }
     case Mutation::Kind::kDropSpace:
@@ -130,15 +141,13 @@ void AccountState::apply_staged_writes(DatabaseState& database,
     totals.checksum += change.totals.checksum;
     totals.key_count += change.totals.key_count;
     totals.byte_count += change.totals.byte_count;
-    database.checksum += change.totals.checksum;
-    data_bytes_ += change.totals.byte_count;
+    add_totals(database, change.space, change.totals);
   }
 }
 
 void AccountState::drop_space(DatabaseState& database, SpaceId space) {
   if (const auto entry = database.spaces.find(space); entry != database.spaces.end()) {
-    database.checksum -= entry->second.totals.checksum;
-    data_bytes_ -= entry->second.totals.byte_count;
+    subtract_totals(database, space, entry->second.totals);
     database.spaces.erase(entry);
   }
 }
@@ -248,11 +257,11 @@ Result<AccountState> AccountState::decode_metadata(std::string_view metadata,
     database.position = LogPosition{reader.read_varint()};
     database.is_dropped = reader.read_varint() != 0;
     for (std::uint64_t count = reader.read_varint(); count > 0 && reader.ok(); --count) {
-      SpaceState& space = database.spaces[static_cast<SpaceId>(reader.read_varint())];
+      const auto space_id = static_cast<SpaceId>(reader.read_varint());
+      SpaceState& space = database.spaces[space_id];
       space = {{reader.read_fixed<Checksum>(), reader.read_varint(), reader.read_varint()},
                reader.read_varint()};
-      database.checksum += space.totals.checksum;
-      state.data_bytes_ += space.totals.byte_count;
+      state.add_totals(database, space_id, space.totals);
     }
   }
   if (!reader.ok()) {

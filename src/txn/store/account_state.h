@@ -55,6 +55,8 @@ class AccountState {
   std::uint64_t get_data_bytes() const { return data_bytes_; }
   // The same, with the prefix that the engine stores before each key.
   std::uint64_t count_engine_entry_bytes() const;
+  // Counts the keys in kScheduleSpace, over all databases.
+  std::uint64_t get_schedule_key_count() const { return schedule_key_count_; }
   // Both return an empty state for an unknown identifier.
   const DatabaseState& get_database(DatabaseId database) const;
   SpaceState get_space(Space space) const;
@@ -75,10 +77,13 @@ class AccountState {
   void apply_mutation(DatabaseState& database, const changelog::Mutation& mutation);
   void apply_staged_writes(DatabaseState& database, const changelog::StagedWrites& writes);
   void drop_space(DatabaseState& database, SpaceId space);
+  void add_totals(DatabaseState& database, SpaceId space, const SpaceTotals& totals);
+  void subtract_totals(DatabaseState& database, SpaceId space, const SpaceTotals& totals);
 
   LogEnd end_;
   DatabaseId last_database_{};  // Of the last record.
   std::uint64_t data_bytes_ = 0;
+  std::uint64_t schedule_key_count_ = 0;
   absl::btree_map<DatabaseId, DatabaseState> databases_;
 };
 

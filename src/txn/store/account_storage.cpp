@@ -110,6 +110,7 @@ AccountStorage::AccountStorage(StoreContext& context, std::string directory,
       log_participant_(*logs_, context.disk_budget),
       engine_participant_(*engine_),
       data_bytes_(state.get_data_bytes()),
+      schedule_key_count_(state.get_schedule_key_count()),
       flushed_sequence_(flushed.sequence),
       is_directory_durable_(!engine_->get_metadata().empty()),
       state_(std::move(state)),
@@ -137,27 +138,32 @@ Result<Head> AccountStorage::commit(std::string_view records) {
   return publish_state(records, nullptr);
 }
 
-Result<void> AccountStorage::prepare_staged(changelog::StagingId staging) {
-  TDB_TRY(sync_fragments());
-  return preparer_.advance_transaction(staging);
-}
-
 Result<Head> AccountStorage::commit_staged(std::string_view records) {
   TDB_PROBE("store.staged_commit_applied");
   std::string_view first_record = records;
   TDB_ASSIGN(const changelog::StagedWrites writes,
              changelog::decode_staged_writes(changelog::take_record(first_record)));
-  if (!logs_->get_fragments().is_synced(writes.staging)) {
-    TDB_TRY(sync_fragments());
+  if (const auto extent = logs_->get_fragments().find_uncommitted(writes.staging);
+      extent && !extent->is_unspilled()) {
+    TDB_TRY(complete_ingestion());
   }
-  TDB_TRY(complete_ingestion());
-  TDB_ASSIGN(auto files, preparer_.take_files(writes.staging));
+  TDB_ASSIGN(PreparedWrites prepared, preparer_.take_writes(writes.staging));
   const std::lock_guard guard(mutex_);
   TDB_TRY(apply_to_state(records));
-  for (std::string_view rest = records; !rest.empty();) {
-    write_to_engine(changelog::take_record(rest), *files).value();  // They hold only the drops.
+  const auto write_drops = [records](engine::Writer& output) {
+    for (std::string_view rest = records; !rest.empty();) {
+      write_to_engine(changelog::take_record(rest), output).value();
+    }
+  };
+  if (prepared.files != nullptr) {
+    write_drops(*prepared.files);
+  } else {
+    engine_->stage(state_.get_end().head.sequence, [&](engine::Writer& output) {
+      write_drops(output);
+      prepared.copy_buffer(output);
+    });
   }
-  return publish_state(records, std::move(files));
+  return publish_state(records, std::move(prepared.files));
 }
 
 Result<Head> AccountStorage::commit_bulk(
@@ -203,6 +209,10 @@ Head AccountStorage::publish_state(std::string_view records,
     participant->commit(records, head.sequence);
   }
   data_bytes_.store(state_.get_data_bytes(), std::memory_order_relaxed);
+  if (const std::uint64_t count = state_.get_schedule_key_count();
+      count != schedule_key_count_ && schedule_key_count_.exchange(count) == 0) {
+    ++context_.schedule_version;
+  }
   if (files != nullptr) {
     ingestion_ = std::make_shared<const Ingestion>(Ingestion{capture_flush(), std::move(files)});
   }
@@ -257,7 +267,8 @@ StorageSummary AccountStorage::get_summary() const {
                          .engine_bytes = engine_->get_disk_bytes(),
                          .log_bytes = totals.byte_count,
                          .largest_log_bytes = totals.largest_byte_count,
-                         .oldest_log_time = totals.oldest_time};
+                         .oldest_log_time = totals.oldest_time,
+                         .schedule_key_count = schedule_key_count_};
   const std::lock_guard guard(mutex_);
   summary.flushed = flushed_head_;
   return summary;

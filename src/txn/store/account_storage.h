@@ -69,8 +69,9 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   void stage(std::string_view records);
   // Applies whole commits. After kCorruption nothing more is applied or flushed.
   Result<Head> commit(std::string_view records);
-  // Both apply one commit, whose engine files complete_ingestion() must then ingest. They may be
-  // repeated after an error. The first suspends only for work that prepare_staged() has not done.
+  // Both apply one commit, whose engine files, if any, complete_ingestion() must then ingest. They
+  // may be repeated after an error. The first suspends only for work that the preparer has not
+  // done.
   Result<Head> commit_staged(std::string_view records);
   Result<Head> commit_bulk(absl::FunctionRef<Result<void>(RecordVisitor)> visit_parts);
   void rollback();
@@ -79,9 +80,6 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
 
   FilePreparer& get_preparer() { return preparer_; }
   Result<void> sync_fragments() { return logs_->get_fragments().sync_files(); }
-  // Does all work of commit_staged() that grows with the transaction. Requires: all of its
-  // fragments are applied.
-  Result<void> prepare_staged(changelog::StagingId staging);
   // Flushes through the last staged or bulk commit, unless that has been done.
   Result<void> complete_ingestion();
 
@@ -92,6 +90,7 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   SpaceState get_space(Space space) const;
   AccountContents get_contents() const;
   StorageSummary get_summary() const;
+  bool has_schedule() const { return schedule_key_count_ != 0; }
   // Memory that a flush would release.
   std::uint64_t get_unflushed_bytes() const;
   bool is_flushed() const { return flushed_sequence_ == logs_->get_published_sequence(); }
@@ -100,6 +99,7 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
 
   // Applies `retention`, and makes the applied commits durable. It may be repeated after an error.
   Result<void> flush(changelog::RetentionPolicy retention);
+  void wait_for_running_flush() { const std::lock_guard guard(flush_mutex_); }
   // Flushes if the change logs' durable manifest may list files that retention has removed.
   Result<void> flush_retention();
   // Flushes, and links the files into the new directory `output_directory`.
@@ -151,6 +151,7 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   // The change logs commit first, so that they hold every commit that a snapshot can see.
   const std::array<Participant*, 2> participants_{&log_participant_, &engine_participant_};
   std::atomic<std::uint64_t> data_bytes_;
+  std::atomic<std::uint64_t> schedule_key_count_;
   std::atomic<Sequence> flushed_sequence_;
 
   Mutex flush_mutex_;  // Taken before `mutex_`.

@@ -9,8 +9,9 @@ namespace tenantdb::txn {
 namespace {
 
 // It also stands for the formats of all other files, so that an older program refuses the whole
-// directory before it reads or changes any of them. Version 1 has no age marks.
-constexpr std::uint32_t kCheckpointVersion = 2;
+// directory before it reads or changes any of them. Version 1 has no age marks, and version 2 no
+// schedule_key_count.
+constexpr std::uint32_t kCheckpointVersion = 3;
 
 std::string get_checkpoint_path(const std::string& directory) {
   return directory + "/checkpoint";
@@ -50,6 +51,17 @@ void append_copy(std::string& output, const CopyImage& copy) {
   }
 }
 
+StorageSummary read_summary(ByteReader& reader, std::uint32_t version) {
+  const auto read_count = [&reader] { return reader.read_fixed<std::uint64_t>(); };
+  return {.flushed = reader.read_fixed<Head>(),
+          .data_bytes = read_count(),
+          .engine_bytes = read_count(),
+          .log_bytes = read_count(),
+          .largest_log_bytes = read_count(),
+          .oldest_log_time = reader.read_fixed<WallTime>(),
+          .schedule_key_count = version > 2 ? read_count() : 0};
+}
+
 CopyImage read_copy(ByteReader& reader, std::uint32_t version, ScratchSpace& scratch) {
   CopyImage copy{.key = reader.read_fixed<CopyKey>(),
                  .entry_number = reader.read_fixed<std::uint64_t>(),
@@ -58,7 +70,7 @@ CopyImage read_copy(ByteReader& reader, std::uint32_t version, ScratchSpace& scr
                  .end = {reader.read_fixed<Head>(), reader.read_fixed<std::uint32_t>(),
                          reader.read_fixed<std::uint64_t>(), reader.read_fixed<WallTime>()},
                  .decided = reader.read_fixed<Sequence>(),
-                 .storage = reader.read_fixed<StorageSummary>()};
+                 .storage = read_summary(reader, version)};
   for (std::uint64_t count = version > 1 ? reader.read_varint() : 0; count > 0 && reader.ok();
        --count) {
     copy.age_marks.push_back(reader.read_fixed<HistoryAge::Mark>());

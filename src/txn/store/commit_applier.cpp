@@ -35,13 +35,17 @@ void CommitApplier::apply_inline() {
   }
 }
 
-// The wait for a batch stays on the caller's loop, so that no other thread wakes only to wait.
 void CommitApplier::apply_in_background() {
+  context_.tasks.spawn("apply", [this, owner = owner_.lock()] { run_background(); });
+}
+
+// The wait for a batch stays on the caller's loop, so that no other thread wakes only to wait.
+void CommitApplier::replay_in_background() {
   context_.tasks.spawn(
       "collect batch",
       [this, owner = owner_.lock()] {
         log_.wait_for_batch();
-        context_.tasks.spawn("apply", [this, owner] { run_background(); });
+        apply_in_background();
       },
       Placement::kCurrentLoop);
 }
@@ -76,7 +80,7 @@ Result<void> CommitApplier::apply_committed(bool may_wait) {
   while (true) {
     if (may_wait && batch.empty()) {
       TDB_TRY(log_.check_health());
-      TDB_TRY(wait_for_flush_capacity(*storage));
+      TDB_TRY(wait_for_flush_capacity(*storage, /*byte_count=*/0));
       yield_if_due();
     }
     TDB_ASSIGN(const auto record, read_committed(reader, progress.committed));
@@ -104,10 +108,14 @@ Result<void> CommitApplier::apply_batch(AccountStorage& storage, std::string& ba
   TDB_ASSIGN(const Head head, storage.commit(batch));
   log_.mark_applied(head, batch.size());
   batch.clear();
+  flush_if_due(storage);
+  return {};
+}
+
+void CommitApplier::flush_if_due(const AccountStorage& storage) {
   if (storage.get_unflushed_bytes() >= context_.options.account_flush_bytes) {
     start_once(is_flushing_, "flush", [this] { return storage_manager_.flush(); });
   }
-  return {};
 }
 
 Result<void> CommitApplier::process_fragments(const std::shared_ptr<AccountStorage>& storage) {
@@ -160,18 +168,24 @@ Result<void> CommitApplier::apply_large_commit(const std::shared_ptr<AccountStor
     });
   });
   log_.mark_applied(head, 0);
+  flush_if_due(*storage);
   return {};
 }
 
-Result<void> CommitApplier::wait_for_flush_capacity(AccountStorage& storage) {
-  if (storage.get_unflushed_bytes() < 2 * context_.options.account_flush_bytes) {
+Result<void> CommitApplier::wait_for_flush_capacity(AccountStorage& storage,
+                                                    std::uint64_t byte_count) {
+  const std::uint64_t limit =
+      get_capacity_factor(byte_count) * context_.options.account_flush_bytes;
+  if (storage.get_unflushed_bytes() < limit) {
     return {};
   }
   TDB_PROBE("store.waited_for_flush");
   const std::lock_guard guard(flush_waiters_mutex_);
-  return storage.get_unflushed_bytes() < 2 * context_.options.account_flush_bytes
-             ? Result<void>()
-             : storage_manager_.flush();
+  // The flush that is running usually makes room, and the next one then overlaps with commits.
+  if (storage.get_unflushed_bytes() >= limit) {
+    storage.wait_for_running_flush();
+  }
+  return storage.get_unflushed_bytes() < limit ? Result<void>() : storage_manager_.flush();
 }
 
 Result<void> CommitApplier::limit_queue() {

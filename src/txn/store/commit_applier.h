@@ -23,9 +23,10 @@ class CommitApplier final : public AccountLog::Applier {
 
   void apply_inline() override;
   void apply_in_background() override;
+  void replay_in_background() override;
 
-  // Suspends while the unflushed commits are at twice their limit.
-  Result<void> wait_for_flush_capacity(AccountStorage& storage);
+  // Suspends while the unflushed commits leave no room for a write of `byte_count` bytes.
+  Result<void> wait_for_flush_capacity(AccountStorage& storage, std::uint64_t byte_count);
   // Lets unapplied records overflow to disk; suspends only while that lags far behind.
   Result<void> limit_queue();
 
@@ -33,6 +34,7 @@ class CommitApplier final : public AccountLog::Applier {
   void run_background();
   Result<void> apply_committed(bool may_wait);
   Result<void> apply_batch(AccountStorage& storage, std::string& batch);
+  void flush_if_due(const AccountStorage& storage);
   // Has applied fragments synced and turned into engine files, in the background. Suspends only
   // while the syncs lag far behind.
   Result<void> process_fragments(const std::shared_ptr<AccountStorage>& storage);

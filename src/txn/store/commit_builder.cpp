@@ -88,9 +88,7 @@ class PartBuilder {
   void add_staged_writes(const changelog::StagedWrites& writes) {
     add_mutation({.kind = Mutation::Kind::kStagedWrites,
                   .annotation = changelog::encode_staged_writes(writes)});
-    for (const changelog::SpaceChange& change : writes.spaces) {
-      part_.checksum_change += change.totals.checksum;
-    }
+    part_.checksum_change += writes.sum_checksums();
   }
 
   Result<void> advance_to(DatabaseId database) {
@@ -139,7 +137,8 @@ Result<void> check_part_size(std::size_t byte_count) {
   return {};
 }
 
-Result<CommitSummary> summarize_commit(const CommitRequest& request) {
+Result<CommitSummary> summarize_commit(const CommitRequest& request,
+                                       const StagedWritesByDatabase& staged) {
   CommitSummary summary{.record_bytes = request.receipt.size()};
   const auto add_mutation = [&summary](DatabaseId database, std::size_t byte_count) {
     const auto next = std::ranges::lower_bound(summary.databases, database);
@@ -158,6 +157,13 @@ Result<CommitSummary> summarize_commit(const CommitRequest& request) {
     summary.data_byte_change += static_cast<std::int64_t>(after_bytes - before_bytes);
     return Result<void>();
   }));
+  for (const auto& [database, writes] : staged) {
+    add_mutation(database, 0);
+    summary.has_writes = true;
+    for (const changelog::SpaceChange& change : writes.spaces) {
+      summary.data_byte_change += static_cast<std::int64_t>(change.totals.byte_count);
+    }
+  }
   for (const DatabaseId database : request.dropped_databases) {
     add_mutation(database, 0);
   }

@@ -39,7 +39,9 @@ struct UnsealedPart {
 using StagedWritesByDatabase = std::map<DatabaseId, changelog::StagedWrites>;
 
 Result<void> check_part_size(std::size_t byte_count);
-Result<CommitSummary> summarize_commit(const CommitRequest& request);
+// `staged` holds the commit's writes that `request` does not visit. `record_bytes` omits them.
+Result<CommitSummary> summarize_commit(const CommitRequest& request,
+                                       const StagedWritesByDatabase& staged = {});
 
 using UnsealedParts = absl::InlinedVector<UnsealedPart, 2>;
 

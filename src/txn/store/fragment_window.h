@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "changelog/record.h"
 
 namespace tenantdb::txn {
 
@@ -14,7 +15,7 @@ namespace tenantdb::txn {
 // keeps that delay near a few milliseconds. Not thread-safe.
 class FragmentWindow {
  public:
-  void add_fragment(Sequence sequence, TimePoint now) { fragments_.push_back({sequence, now}); }
+  void add_fragment(Sequence sequence, std::size_t byte_count, TimePoint now);
   void record_progress(Sequence applied, TimePoint now);
   // The fragment that must be applied before the next one is added, if the window is full.
   std::optional<Sequence> find_awaited_fragment() const;
@@ -22,11 +23,13 @@ class FragmentWindow {
  private:
   struct Fragment {
     Sequence sequence;
+    double byte_count;
     TimePoint time;
   };
 
   std::deque<Fragment> fragments_;
-  double max_fragment_count_ = 2;
+  double byte_count_ = 0;
+  double max_byte_count_ = 2 * changelog::kPartBytes;
   Duration min_latency_ = Duration::max();
 };
 

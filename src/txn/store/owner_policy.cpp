@@ -109,9 +109,9 @@ void OwnerPolicy::limit_large_commits(std::uint64_t byte_count, const Term& term
   std::unique_lock lock(lock_);
   const TimePoint commit_time = std::max(now - kCommitBurstDuration, next_large_commit_time_);
   next_large_commit_time_ = get_next_turn(now, commit_time, byte_count, bytes_per_second);
+  context_.large_commit_pacer.record_large_commit(now, commit_time > now - kCommitBurstDuration);
   if (commit_time > now) {
     TDB_PROBE("store.large_commit_delayed");
-    context_.large_commit_pacer.record_delayed_commit(now);
     changed_.wait_until(lock, commit_time, [&] { return !term.is_active; });
   }
 }

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/priority_boost.h"
 #include "base/probe.h"
+#include "base/resources/allocation_sampler.h"
 #include "base/resources/session_meter.h"
 #include "changelog/log_readers.h"
 #include "changelog/staged_readers.h"
@@ -15,8 +17,8 @@ using changelog::RecordHeader;
 
 // An account with this much in the WAL's next group waits for the group after it.
 constexpr std::size_t kWalShareBytes = std::size_t{128} << 10;
-// A staged transaction is written to a fragment file and to engine files.
-constexpr std::uint64_t kStagingAmplification = 2;
+constexpr std::uint64_t kMinReservingCommitBytes = std::uint64_t{64} << 10;
+constexpr std::size_t kKeysPerReservation = 64;
 constexpr std::uint64_t kMaxIngestionFlushBytes = std::uint64_t{1} << 20;
 
 }  // namespace
@@ -70,13 +72,18 @@ Sequencer::Sequencer(Dependencies dependencies)
       order_mutex_(dependencies.order_mutex),
       storage_(std::move(dependencies.storage)) {}
 
-Result<void> Sequencer::begin_term(std::shared_ptr<const Term> term) {
+Result<void> Sequencer::begin_term(std::shared_ptr<const Term> term,
+                                   std::string_view carried_transactions, Duration carried_age) {
   term_ = std::move(term);
   confirmer_ = policy_.get_confirmer();
   end_ = storage_->get_end();
   const changelog::LogSet& logs = storage_->get_logs();
   stub_position_ = logs.get_extent(changelog::kFragmentStubLog).last_position;
-  for (const changelog::StagingId staging : logs.get_fragments().list_uncommitted()) {
+  orphaned_stagings_ = logs.get_fragments().list_uncommitted();
+  if (!carried_transactions.empty()) {
+    TDB_TRY(transactions_->import_transactions(carried_transactions, carried_age));
+  }
+  for (const changelog::StagingId staging : std::exchange(orphaned_stagings_, {})) {
     TDB_PROBE("recovery.staging_abandoned");
     TDB_TRY(sequence_fragment(changelog::build_abandonment(staging), false));
   }
@@ -121,16 +128,37 @@ Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
   policy_.limit_large_commits(byte_count, *term_);
   policy_.limit_compaction_backlog(byte_count, storage_->get_engine(), *term_);
   TDB_TRY(context_.wait_for_wal_capacity(byte_count));
-  return applier_.wait_for_flush_capacity(*storage_);
+  return applier_.wait_for_flush_capacity(*storage_, byte_count);
 }
 
-Result<std::unique_ptr<StagedChanges>> Sequencer::stage_changes(const CommitRequest& request,
-                                                                Gate& gate) {
+std::unique_ptr<StagedChanges> Sequencer::begin_staging(Gate& gate,
+                                                        std::string_view exported_state) {
+  auto writer =
+      std::make_unique<FragmentWriter>(context_, static_cast<FragmentWriter::Log&>(*this), gate);
+  if (!exported_state.empty()) {
+    if (!writer->import_state(exported_state, storage_->get_logs().get_fragments())) {
+      return nullptr;
+    }
+    TDB_PROBE("store.staging_continued");
+    std::erase(orphaned_stagings_, writer->get_id());
+  }
+  return writer;
+}
+
+Result<std::unique_ptr<StagedChanges>> Sequencer::finish_staging(
+    const CommitRequest& request, Gate& gate, std::unique_ptr<StagedChanges> staged) {
   if (!request.is_spilled && request.byte_count < context_.options.min_staged_bytes) [[likely]] {
+    if (request.byte_count >= kMinReservingCommitBytes) {
+      TDB_TRY(reserve_keys(request));
+    }
     return nullptr;
   }
   leave_loop_if_large(request.byte_count);
-  TDB_ASSIGN(const CommitSummary summary, summarize_commit(request));
+  if (staged == nullptr) {
+    staged = begin_staging(gate, {});
+  }
+  auto& writer = static_cast<FragmentWriter&>(*staged);
+  TDB_ASSIGN(const CommitSummary summary, summarize_commit(request, writer.get_writes()));
   TDB_TRY(storage_->prepare(summary, request.max_data_bytes));
   auto reservation = context_.disk_budget.reserve(kStagingAmplification * summary.record_bytes);
   // Without staging, a commit that fits in memory can still make room on a nearly full disk.
@@ -138,20 +166,36 @@ Result<std::unique_ptr<StagedChanges>> Sequencer::stage_changes(const CommitRequ
     return nullptr;
   }
   TDB_TRY(reservation);
-  auto writer = std::make_unique<FragmentWriter>(
-      FragmentWriter::Parameters{context_.runtime, *this, gate, context_.options.fragment_bytes,
-                                 summary, std::move(*reservation)});
-  TDB_ASSIGN(const changelog::StagingId staging, writer->write_changes(request));
-  TDB_TRY(storage_->prepare_staged(staging));
+  TDB_TRY(writer.add_final_batch(request, summary, std::move(*reservation)));
+  TDB_TRY(storage_->get_preparer().advance_transaction(writer.get_id()));
+  if (!request.is_spilled) {
+    TDB_TRY(reserve_keys(request));
+    return staged;
+  }
 
   // The ingestion after the commit needs the previous one to be complete, and includes a flush.
   // Reads of the transaction's key ranges wait for it, so most of both is done here.
-  writer->lock_until_end(staged_commit_mutex_);
+  TDB_TRY(storage_->sync_fragments());
+  writer.lock_until_end(staged_commit_mutex_);
   if (storage_->get_unflushed_bytes() > kMaxIngestionFlushBytes) {
     TDB_TRY(storage_manager_.flush());
   }
   TDB_TRY(storage_manager_.report_corruption(storage_->complete_ingestion()));
-  return writer;
+  return staged;
+}
+
+Result<void> Sequencer::reserve_keys(const CommitRequest& request) {
+  std::vector<std::string_view> keys;
+  const auto add_key = [&](const KeyChange& change) {
+    keys.push_back(change.engine_key);
+    if (keys.size() == kKeysPerReservation) {
+      const UnchargedScope uncharged;
+      storage_->get_engine().reserve_keys(keys);
+      keys.clear();
+    }
+    return Result<void>();
+  };
+  return run_at_normal_priority(context_.runtime, [&] { return request.visit_changes(add_key); });
 }
 
 Result<Sequence> Sequencer::sequence_commit(const CommitRequest& request) {

@@ -36,9 +36,10 @@ class Sequencer final : public CommitPipeline, private FragmentWriter::Log {
   static std::shared_ptr<Sequencer> create(Dependencies dependencies);
   explicit Sequencer(Dependencies dependencies);
 
-  // Abandons the transactions that earlier owners were staging. Requires: all of the log is
-  // applied.
-  Result<void> begin_term(std::shared_ptr<const Term> term);
+  // Imports `carried_transactions` unless it is empty, and abandons all other transactions that
+  // earlier owners were staging. Requires: all of the log is applied.
+  Result<void> begin_term(std::shared_ptr<const Term> term, std::string_view carried_transactions,
+                          Duration carried_age);
 
   TransactionManager& get_transactions() { return *transactions_; }
 
@@ -46,8 +47,10 @@ class Sequencer final : public CommitPipeline, private FragmentWriter::Log {
   Result<void> confirm_ownership() override;
   Result<void> admit_commit(std::uint64_t byte_count,
                             std::uint64_t max_commits_per_second) override;
-  Result<std::unique_ptr<StagedChanges>> stage_changes(const CommitRequest& request,
-                                                       Gate& gate) override;
+  std::unique_ptr<StagedChanges> begin_staging(Gate& gate,
+                                               std::string_view exported_state) override;
+  Result<std::unique_ptr<StagedChanges>> finish_staging(
+      const CommitRequest& request, Gate& gate, std::unique_ptr<StagedChanges> staged) override;
   Result<Sequence> sequence_commit(const CommitRequest& request) override;
   Result<void> wait_until_applied(Sequence sequence) override;
   SpaceStatistics get_space_statistics(Space space) override;
@@ -62,6 +65,8 @@ class Sequencer final : public CommitPipeline, private FragmentWriter::Log {
 
   // Fails with kNotOwner if the term has ended or `is_confirmed` is false.
   Result<void> check_term(bool is_confirmed) const;
+  // Inserting keys into the memtable is most of the time for which a commit holds `order_mutex_`.
+  Result<void> reserve_keys(const CommitRequest& request);
   Result<Sequence> sequence_in_memory(const CommitRequest& request, const CommitSummary& summary);
   Result<Sequence> sequence_staged(const CommitRequest& request, FragmentWriter& staged);
 
@@ -95,6 +100,7 @@ class Sequencer final : public CommitPipeline, private FragmentWriter::Log {
   std::shared_ptr<OwnershipConfirmer> confirmer_;  // Of `term_`. May be nullptr.
   Combiner<QueuedCommit> combiner_;
   Mutex staged_commit_mutex_;  // Held from a staged transaction's last flush until it is applied.
+  std::vector<changelog::StagingId> orphaned_stagings_;  // Used only during begin_term().
 
   // Guarded by `order_mutex_`. As of the last sealed record; other databases are as applied.
   LogEnd end_;

@@ -57,8 +57,16 @@ std::shared_ptr<AccountStorage> StorageManager::get_if_open() const {
   return storage_;
 }
 
+bool StorageManager::has_schedule() const {
+  const std::lock_guard guard(lock_);
+  return storage_ != nullptr ? storage_->has_schedule() : closed_summary_.schedule_key_count != 0;
+}
+
 void StorageManager::set_storage(std::shared_ptr<AccountStorage> storage) {
   const std::lock_guard guard(lock_);
+  if (storage != nullptr && storage->has_schedule() && closed_summary_.schedule_key_count == 0) {
+    ++context_.schedule_version;
+  }
   storage_.swap(storage);
 }
 

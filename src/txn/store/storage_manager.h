@@ -25,6 +25,7 @@ class StorageManager {
 
   const std::string& get_directory() const { return directory_; }
   StorageSummary get_summary() const;
+  bool has_schedule() const;
   // nullptr if closed. Does not count as a use.
   std::shared_ptr<AccountStorage> get_if_open() const;
   Result<std::shared_ptr<AccountStorage>> open();

@@ -101,6 +101,7 @@ class LocalStore final : public Store {
   Lsn get_durable_lsn() const override { return wal_->get_durable_lsn(); }
   Duration get_wal_write_delay() const override { return wal_->get_write_delay(); }
 
+  std::uint64_t get_schedule_version() const override { return context_->schedule_version; }
   std::uint64_t get_released_snapshot_bytes() const override {
     return scratch_.get_released_snapshot_bytes();
   }
@@ -112,6 +113,7 @@ class LocalStore final : public Store {
         .wal_sync_count = wal.sync_count,
         .wal_written_bytes = wal.written_bytes,
         .wal_sync_time = wal.sync_time,
+        .wal_sync_durations = wal.sync_durations,
         .wal_write_delay = get_wal_write_delay(),
         .io_window_bytes = io_scheduler_.get_window_bytes(),
         .io_wait_time = io_scheduler_.get_wait_time(),
@@ -277,7 +279,7 @@ class LocalStore final : public Store {
       std::ignore = measure_disk();  // The last measurement stays in use.
       reserve_file_.create_if_missing(*disk_budget_);
     });
-    repeat("checkpoint", kMaintenanceInterval, Placement::kAnyLoop,
+    repeat("checkpoint", kMaintenanceInterval, Placement::kBulkLoop,
            [this] { checkpointer_->run_if_due(); });
     repeat("remove-files", kMaintenanceInterval, Placement::kBulkLoop, [this] {
       copies_.release_deleted(scratch_);
@@ -287,7 +289,7 @@ class LocalStore final : public Store {
     });
     repeat("close-idle",
            std::max(kMaintenanceInterval, options_.idle_timeout / kIdleChecksPerTimeout),
-           Placement::kAnyLoop, [this] {
+           Placement::kBulkLoop, [this] {
              for (const std::shared_ptr<AccountCopy>& copy : copies_.list()) {
                copy->close_if_idle();
              }

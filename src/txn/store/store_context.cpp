@@ -13,8 +13,12 @@ constexpr Duration kWalCapacityPollInterval = 5ms;
 
 }  // namespace
 
+std::uint64_t get_capacity_factor(std::uint64_t write_bytes) {
+  return write_bytes >= kLargeWriteBytes ? 2 : 3;
+}
+
 Result<void> StoreContext::wait_for_wal_capacity(std::uint64_t byte_count) const {
-  const std::uint64_t limit = (byte_count >= kLargeWriteBytes ? 2 : 3) * get_checkpoint_wal_bytes();
+  const std::uint64_t limit = get_capacity_factor(byte_count) * get_checkpoint_wal_bytes();
   for (Duration waited{}; disk_budget.get_wal_bytes_since_checkpoint() > limit && !is_stopping;
        waited += kWalCapacityPollInterval) {
     TDB_PROBE("store.waited_for_checkpoint");

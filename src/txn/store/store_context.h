@@ -36,6 +36,7 @@ struct StoreContext {
   // What each account may retain so that all of them stay within the change log budget.
   std::atomic<std::uint64_t> max_account_log_bytes = std::numeric_limits<std::uint64_t>::max();
   std::atomic<std::uint64_t> log_bytes_removed_early = 0;
+  std::atomic<std::uint64_t> schedule_version = 0;  // See Store.
   // The last commit of an account that has made no large one recently.
   std::atomic<TimePoint> small_commit_time{};
   LargeCommitPacer large_commit_pacer{options.large_commit_rate};
@@ -51,5 +52,9 @@ std::uint64_t get_checkpoint_wal_bytes(const StoreOptions& options, std::uint64_
 std::string get_copies_directory(const StoreOptions& options);
 std::string get_copy_name(CopyKey key);
 std::string get_copy_directory(const StoreOptions& options, CopyKey key);
+
+// A write waits for a checkpoint or flush at this multiple of the size that starts one. Large
+// writes wait earlier, so that small ones rarely do.
+std::uint64_t get_capacity_factor(std::uint64_t write_bytes);
 
 }  // namespace tenantdb::txn

@@ -156,8 +156,18 @@ Result<bool> Counters::release_reservations() {
   return stored.has_value();
 }
 
+// A commit needs a change, so this one raises the reservation of a space that has no counter.
+Result<void> Counters::store_receipt(std::string_view receipt) {
+  const std::lock_guard reservation_guard(reservation_mutex_);
+  const Space space{kSystemDatabase, kReservationSpace};
+  TDB_ASSIGN(const std::uint64_t value, read_reservation(shared_->engine, space));
+  const CounterValue reservation{space, value + 1};
+  TDB_TRY(store_reservations({&reservation, 1}, receipt));
+  return {};
+}
+
 Result<std::optional<Sequence>> Counters::store_reservations(
-    std::span<const CounterValue> reservations) {
+    std::span<const CounterValue> reservations, std::string_view receipt) {
   struct Row {
     std::string key;
     std::optional<std::string> before;
@@ -181,11 +191,13 @@ Result<std::optional<Sequence>> Counters::store_reservations(
     return {};
   };
   const std::size_t row_bytes = rows.front().key.size() + 2 * sizeof(std::uint64_t);
-  TDB_ASSIGN(const Sequence sequence,
-             shared_->pipeline.sequence_commit({.id = shared_->allocate_transaction_id(),
-                                                .visit_changes = visit_changes,
-                                                .byte_count = rows.size() * row_bytes,
-                                                .on_sequenced = [](Sequence) {}}));
+  const auto ignore_sequence = [](Sequence) {};
+  CommitRequest request{.id = shared_->allocate_transaction_id(),
+                        .visit_changes = visit_changes,
+                        .byte_count = rows.size() * row_bytes,
+                        .on_sequenced = ignore_sequence};
+  request.receipt = receipt;
+  TDB_ASSIGN(const Sequence sequence, shared_->pipeline.sequence_commit(request));
   return std::optional(sequence);
 }
 

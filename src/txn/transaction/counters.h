@@ -46,6 +46,8 @@ class Counters {
   // Lowers each reservation to its counter, so that the account reopens without gaps. Returns
   // whether that took a commit.
   Result<bool> release_reservations();
+  // Sequences a commit whose only purpose is `receipt`.
+  Result<void> store_receipt(std::string_view receipt);
 
   void export_values(absl::FunctionRef<carried::Counter*()> add_counter);
   void import_value(const carried::Counter& counter);
@@ -63,7 +65,8 @@ class Counters {
   Result<Counter> load_counter(Space space);
   Counter get_counter(Space space);
   // A value of 0 removes a reservation. Returns nullopt if all are stored already.
-  Result<std::optional<Sequence>> store_reservations(std::span<const CounterValue> reservations)
+  Result<std::optional<Sequence>> store_reservations(std::span<const CounterValue> reservations,
+                                                     std::string_view receipt = {})
       TDB_REQUIRES(reservation_mutex_);
 
   SharedState* const shared_;

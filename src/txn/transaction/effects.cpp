@@ -59,6 +59,10 @@ KeyRange Effects::get_data_range() {
   return {{}, kTemporaryPrefix};
 }
 
+KeyRange Effects::get_temporary_range() {
+  return {kTemporaryPrefix, kReservedPrefix};
+}
+
 bool Effects::is_dropped(DatabaseId database) const {
   return std::ranges::binary_search(dropped_databases, database);
 }
@@ -72,6 +76,20 @@ bool Effects::is_needed(const KeyChange& change) const {
     return get_key_space(change.get_key()).database != kTemporaryDatabase;
   }
   return change.before != change.after && !is_dropped(change.get_space());
+}
+
+Result<void> Effects::visit_changes(WriteSet::View writes, ChangeVisitor visitor) const {
+  WriteSetCursor cursor;
+  cursor.reset(std::move(writes), get_data_range(), Direction::kForward);
+  while (true) {
+    TDB_ASSIGN(const bool has_change, cursor.next());
+    if (!has_change) {
+      return {};
+    }
+    if (is_needed(cursor.get_change())) {
+      TDB_TRY(visitor(cursor.get_change()));
+    }
+  }
 }
 
 void Effects::remove_redundant_drops() {

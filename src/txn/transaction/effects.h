@@ -18,11 +18,14 @@ struct Effects {
   static Result<Effects> load(const WriteSet& writes);
   // The engine keys of committable data: below the temporary database and the reserved spaces.
   static KeyRange get_data_range();
+  static KeyRange get_temporary_range();
 
   bool is_dropped(DatabaseId database) const;
   bool is_dropped(Space space) const;
   // Whether a later read or the commit may need `change`.
   bool is_needed(const KeyChange& change) const;
+  // Visits the needed changes in the data range, in key order.
+  Result<void> visit_changes(WriteSet::View writes, ChangeVisitor visitor) const;
   // Removes the drops that CommitRequest does not allow.
   void remove_redundant_drops();
 

@@ -36,7 +36,7 @@ LocalTransaction::LocalTransaction(SharedState& shared, TransactionId id,
 }
 
 LocalTransaction::~LocalTransaction() {
-  if (is_registered_ && locks_.holds_data_locks()) {
+  if (is_registered_ && (locks_.holds_data_locks() || !named_lock_counts_.empty())) {
     shared_.lock_losses.add_transaction(id_, shared_.allocate_transaction_id());
   }
   release_resources();
@@ -99,6 +99,7 @@ Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
   if (!statement_named_locks_.empty() || !statement_releases_.empty() ||
       !replayed_releases_.empty()) {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
+    ++change_count_;
     statement_named_locks_.clear();
     statement_releases_.clear();
     replayed_releases_.clear();
@@ -115,10 +116,21 @@ Result<void> LocalTransaction::end_statement() {
       shared_.export_throttle.record_writes(written_bytes);
     }
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
+    ++change_count_;
     complete_writes(std::nullopt, is_compacted);
+    if (is_carried()) {
+      stream_writes(/*is_statement_running=*/false);
+    }
   }
   set_idle(is_carried());
   return {};
+}
+
+// A commit has no writes in the spaces that it drops, so DDL is staged only once those are known.
+void LocalTransaction::stream_writes(bool is_statement_running) {
+  if (writes_.is_spilled() && !changes_catalog_) [[unlikely]] {
+    streamer_.offer_runs(writes_.get_view(), is_statement_running);
+  }
 }
 
 // Without this, a long session's overwritten rows and dropped temporary tables would spill.
@@ -146,6 +158,7 @@ Result<void> LocalTransaction::rollback_statement() {
   TDB_TRY(finish_statement());
   if (writes_.get_mark() != completed_writes_.end) {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
+    streamer_.roll_back_to(completed_writes_.end);
     writes_.roll_back_to(completed_writes_.end);
     complete_writes();
   }
@@ -169,6 +182,7 @@ Result<void> LocalTransaction::set_savepoint(std::string_view name) {
     return make_error(ErrorCode::kResourceExhausted, "too many savepoints: limit={}",
                       kMaxSavepointCount);
   }
+  ++change_count_;
   complete_writes();
   savepoints_.push_back({std::string(name), writes_.get_mark()});
   return {};
@@ -177,6 +191,8 @@ Result<void> LocalTransaction::set_savepoint(std::string_view name) {
 Result<void> LocalTransaction::rollback_to_savepoint(std::string_view name) {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   TDB_ASSIGN(const auto savepoint, find_savepoint(name));
+  ++change_count_;
+  streamer_.roll_back_to(savepoint->mark);
   complete_writes(savepoint->mark);
   savepoints_.erase(savepoint + 1, savepoints_.end());
   return {};
@@ -185,12 +201,14 @@ Result<void> LocalTransaction::rollback_to_savepoint(std::string_view name) {
 Result<void> LocalTransaction::release_savepoint(std::string_view name) {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   TDB_ASSIGN(const auto savepoint, find_savepoint(name));
+  ++change_count_;
   savepoints_.erase(savepoint, savepoints_.end());
   return {};
 }
 
 Result<void> LocalTransaction::undo_writes(std::uint64_t mark) {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  streamer_.roll_back_to(mark);
   writes_.roll_back_to(mark);
   return {};
 }
@@ -359,6 +377,7 @@ Result<void> LocalTransaction::write(Space space, std::string_view key, Optional
   }
   // The statement's own writes are not exported, so a fence need not wait for a spill.
   TDB_TRY(shared_.gate.pass());
+  stream_writes(/*is_statement_running=*/true);
   return writes_.write(make_engine_key(space, key), before, after);
 }
 
@@ -486,6 +505,7 @@ Result<void> LocalTransaction::lock_space(Space space, SpaceLockMode mode, LockW
 
 Result<void> LocalTransaction::unlock_spaces() {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  ++change_count_;
   shared_.locks.unlock_unused_spaces(locks_);
   return {};
 }

@@ -12,6 +12,7 @@
 #include "txn/transaction/read_view.h"
 #include "txn/transaction/shared_state.h"
 #include "txn/transaction/write_set_delta.h"
+#include "txn/transaction/write_set_streamer.h"
 
 namespace tenantdb::txn {
 
@@ -44,6 +45,10 @@ class LocalTransaction final : public Transaction {
   static std::unique_ptr<LocalTransaction> create_for_import(SharedState& shared,
                                                              const carried::Update& first_update);
   Result<void> import_update(const carried::Update& update);
+  // See WriteSetStreamer.
+  bool is_batch_in_progress() { return streamer_.is_batch_in_progress(); }
+  bool export_staging(carried::Staging& output);
+  void import_staging(const carried::Staging& input);
   // Calls `visitor` unless there is no view or a statement is using it. For any task.
   void visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor);
 
@@ -52,6 +57,7 @@ class LocalTransaction final : public Transaction {
   TransactionId get_id() const override { return id_; }
   bool has_writes() const override { return writes_.get_mark() > 0; }
   bool has_lasting_snapshot() const override { return read_view_ && carries_snapshot(); }
+  std::uint64_t get_change_count() const override { return change_count_; }
   std::uint64_t get_write_mark() const override { return writes_.get_mark(); }
   Result<void> undo_writes(std::uint64_t mark) override;
   Result<void> begin_statement(const StatementOptions& options) override;
@@ -97,6 +103,10 @@ class LocalTransaction final : public Transaction {
   Result<bool> release_named_lock(std::string_view name) override;
   Result<std::uint64_t> release_named_locks() override;
   std::optional<std::uint64_t> get_named_lock_holder(std::string_view name) override;
+  Result<void> log_lock_losses() override;
+
+  Result<std::string> export_image(std::uint64_t max_bytes) override;
+  Result<void> import_image(std::string_view image, std::uint64_t holder_tag) override;
 
   // For cursors.
 
@@ -141,6 +151,7 @@ class LocalTransaction final : public Transaction {
   // Notes that the current statement depends on state that a newer owner could have changed.
   void require_confirmation() { has_unconfirmed_reads_ = !is_statement_confirmed_; }
   Result<void> finish_statement(bool keeps_writes = false);
+  void stream_writes(bool is_statement_running);
   // Returns whether it has compacted them.
   Result<bool> compact_writes();
   // Makes all writes `completed_writes_`. With `rollback_mark`, it first removes the later ones.
@@ -151,11 +162,11 @@ class LocalTransaction final : public Transaction {
   void import_state(const carried::State& input);
 
   Result<Effects> load_effects() const;
-  Result<void> visit_changes(const Effects& effects, ChangeVisitor visitor) const;
   Result<bool> has_changes(const Effects& effects) const;
   Result<void> commit_changes(const CommitLimits& limits, OptionalValue outcome);
   Result<Sequence> sequence_commit(const Effects& effects, std::uint64_t max_data_bytes,
                                    OptionalValue outcome);
+  Result<Sequence> sequence_request(CommitRequest request, OptionalValue outcome);
   void notify_watchers(const Effects& effects);
   void stop_being_carried();
   void release_resources();
@@ -180,6 +191,7 @@ class LocalTransaction final : public Transaction {
   // The lowest end of `completed_writes_` since the last capture.
   WriteSet::Mark unchanged_mark_ TDB_GUARDED_BY(view_lock_) = 0;
   WriteSet writes_;
+  WriteSetStreamer streamer_{shared_};
 
   // The exported members.
   std::optional<ReadView> read_view_;  // If it is carried, it is created under `view_lock_`.
@@ -187,6 +199,7 @@ class LocalTransaction final : public Transaction {
   WriteSet::View completed_writes_;
   bool has_effects_ = false;      // May have; see Effects.
   bool changes_catalog_ = false;  // May change.
+  std::uint64_t change_count_ = 0;
   std::vector<Savepoint> savepoints_;
   absl::btree_set<Space> changed_counters_;
   Counters temporary_counters_{nullptr};

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/priority_boost.h"
 #include "base/resources/session_meter.h"
 #include "txn/transaction/effects.h"
 #include "txn/transaction/local_transaction.h"
@@ -31,20 +32,6 @@ Result<void> LocalTransaction::rollback() {
 
 Result<Effects> LocalTransaction::load_effects() const {
   return has_effects_ ? Effects::load(writes_) : Effects();
-}
-
-Result<void> LocalTransaction::visit_changes(const Effects& effects, ChangeVisitor visitor) const {
-  WriteSetCursor cursor;
-  cursor.reset(writes_.get_view(), Effects::get_data_range(), Direction::kForward);
-  while (true) {
-    TDB_ASSIGN(const bool has_change, cursor.next());
-    if (!has_change) {
-      return {};
-    }
-    if (effects.is_needed(cursor.get_change())) {
-      TDB_TRY(visitor(cursor.get_change()));
-    }
-  }
 }
 
 Result<bool> LocalTransaction::has_changes(const Effects& effects) const {
@@ -81,7 +68,8 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits, Option
     release_resources();
   }
   enforce_snapshot_budget(shared_);
-  TDB_TRY(shared_.pipeline.wait_until_applied(sequence));
+  TDB_TRY(run_at_normal_priority(shared_.write_sets.runtime,
+                                 [&] { return shared_.pipeline.wait_until_applied(sequence); }));
   for (const Space space : effects.dropped_spaces) {
     shared_.counters.forget(space);
   }
@@ -98,7 +86,10 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
       counters.push_back({space, value});
     }
   }
-  const auto visit = [&](ChangeVisitor visitor) { return visit_changes(effects, visitor); };
+  WriteSet::Mark staged_mark = 0;
+  const auto visit = [&](ChangeVisitor visitor) {
+    return effects.visit_changes(writes_.get_view().get_suffix(staged_mark), visitor);
+  };
   const auto on_sequenced = [&](Sequence sequence) {
     if (changes_catalog_) {
       shared_.catalog_versions.add(sequence);
@@ -122,9 +113,19 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
       --shared_.large_commit_count;
     }
   };
-  TDB_ASSIGN(const auto staged, shared_.pipeline.stage_changes(request, shared_.gate));
+  if (changes_catalog_) {
+    streamer_.roll_back_to(0);
+  }
+  WriteSetStreamer::Prefix prefix = streamer_.take_prefix();
+  staged_mark = prefix.end;
+  TDB_ASSIGN(const auto staged,
+             shared_.pipeline.finish_staging(request, shared_.gate, std::move(prefix.changes)));
   request.staged = staged.get();
+  return run_at_normal_priority(shared_.write_sets.runtime,
+                                [&] { return sequence_request(request, outcome); });
+}
 
+Result<Sequence> LocalTransaction::sequence_request(CommitRequest request, OptionalValue outcome) {
   TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
   stop_being_carried();
   const LockLosses lock_losses = shared_.lock_losses.get_losses();
@@ -141,7 +142,7 @@ void LocalTransaction::notify_watchers(const Effects& effects) {
       watcher->add_change(change);
       return {};
     };
-    if (!visit_changes(effects, add_change)) {
+    if (!effects.visit_changes(writes_.get_view(), add_change)) {
       watcher->mark_incomplete();
     }
   }
@@ -159,6 +160,7 @@ void LocalTransaction::release_resources() {
   shared_.locks.unlock_all(locks_);
   read_view_.reset();
   completed_writes_ = {};
+  streamer_.roll_back_to(0);
   writes_.roll_back_to(0);
 }
 

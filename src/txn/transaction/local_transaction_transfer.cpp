@@ -64,7 +64,21 @@ bool LocalTransaction::capture_delta(const CaptureOptions& options,
   return true;
 }
 
+bool LocalTransaction::export_staging(carried::Staging& output) {
+  const std::lock_guard guard(view_lock_);
+  return streamer_.export_staging(completed_writes_.end, output);
+}
+
+void LocalTransaction::import_staging(const carried::Staging& input) {
+  const std::span<const WriteSet::Run> runs = writes_.get_view().get_runs();
+  if (!input.state().empty() &&
+      std::ranges::count(runs, input.end_mark(), &WriteSet::Run::end) > 0) {
+    streamer_.import_staging(input);
+  }
+}
+
 void LocalTransaction::export_state(carried::State& output) {
+  output.set_change_count(change_count_);
   output.set_has_effects(has_effects_);
   output.set_changes_catalog(changes_catalog_);
   for (const auto& [name, mark] : savepoints_) {
@@ -121,6 +135,7 @@ void LocalTransaction::import_state(const carried::State& input) {
   savepoints_.clear();
   named_lock_counts_.clear();
   replayed_releases_.clear();
+  change_count_ = input.change_count();
   has_effects_ = input.has_effects();
   changes_catalog_ = input.changes_catalog();
   for (const auto& savepoint : input.savepoints()) {

@@ -100,7 +100,16 @@ void LockQueue::prefer_waiter_on_loop(std::size_t loop_index) {
 
 void LockQueue::add_waiter(LockRequest& request) {
   request.is_upgrade = is_held_by(request.owner.group);
-  waiters_.insert(request.is_upgrade ? waiters_.begin() : waiters_.end(), &request);
+  const auto predecessor =
+      std::find_if(waiters_.rbegin(), waiters_.rend(), [&](const LockRequest* waiter) {
+        return !request.is_upgrade &&
+               (waiter->is_upgrade || waiter->queue_time <= request.queue_time);
+      });
+  const bool overtakes = predecessor != waiters_.rbegin();
+  waiters_.insert(predecessor.base(), &request);
+  if (overtakes) {
+    grant_waiters();
+  }
 }
 
 void LockQueue::remove_waiter(LockRequest& request) {

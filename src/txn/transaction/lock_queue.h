@@ -44,6 +44,9 @@ struct LockRequest {
   std::string_view insert_key;
   // Its group holds the lock in another mode. It overtakes the queue, which may be waiting for it.
   bool is_upgrade = false;
+  // Orders the waiters for a key. It is the start of the transaction's first wait, so that neither
+  // a move nor a second wait, which blocks others, returns a transaction to the end of a queue.
+  TimePoint queue_time = kNoDeadline;
   bool is_granted = false;
   int overtaken_count = 0;
   ConditionVariable wakeup;
@@ -72,6 +75,7 @@ class LockQueue {
   // waking a fiber on the releasing thread is many times faster than waking another thread. The
   // first waiter is overtaken only a bounded number of times.
   void prefer_waiter_on_loop(std::size_t loop_index);
+  // It may be granted at once, if it overtakes the conflicting waiters.
   void add_waiter(LockRequest& request);
   // Requires: it has not been granted.
   void remove_waiter(LockRequest& request);
@@ -84,7 +88,7 @@ class LockQueue {
   void grant_waiters();
 
   absl::InlinedVector<Holder, 1> holders_;
-  std::vector<LockRequest*> waiters_;  // Upgrades first, then in order of arrival.
+  std::vector<LockRequest*> waiters_;  // Upgrades first, then by `queue_time` and arrival.
 };
 
 // The ranges in one space into which only their owner's group may insert.

@@ -18,6 +18,9 @@ using HeldSpace = LockOwner::HeldSpace;
 constexpr std::size_t kForcedEscalationFactor = 8;
 constexpr std::size_t kKeysPerRelease = 512;
 constexpr std::size_t kMaxSpareSpaces = 8;
+// A waiter that holds keys blocks others, so it overtakes those without keys that have waited for
+// less than this. See journal/lock-queue-order.md.
+constexpr Duration kHolderPrecedence = 1s;
 // An upper estimate: a map node, a HeldKey and 128 bytes of key.
 constexpr std::size_t kBytesPerWeight = 256;
 
@@ -39,7 +42,11 @@ HeldSpace* find_held_space(LockOwner& owner, Space space) {
 }
 
 SpaceLocks::KeyMap::iterator find_or_add_key(SpaceLocks& locks, std::string_view key) {
-  const auto entry = locks.keys.lower_bound(key);
+  // Imports and scans lock ascending keys, each of them twice.
+  auto entry = locks.keys.end();
+  if (const int order = locks.keys.empty() ? 1 : key.compare(std::prev(entry)->first); order <= 0) {
+    entry = order == 0 ? std::prev(entry) : locks.keys.lower_bound(key);
+  }
   return entry != locks.keys.end() && entry->first == key
              ? entry
              : locks.keys.emplace_hint(entry, key, LockQueue());
@@ -144,6 +151,13 @@ std::optional<std::string> find_inserted_key(const SpaceLocks& locks, KeyRange r
 }
 
 }  // namespace
+
+bool LockOwner::holds_data_locks() const {
+  return std::ranges::any_of(spaces, [](const HeldSpace& held) {
+    return held.modes != to_mode_set(SpaceLockMode::kMetadata) &&
+           held.locks->space.database != kTemporaryDatabase;
+  });
+}
 
 LockTable::LockTable(Runtime& runtime, std::size_t escalation_count, MemoryBudget& memory_budget)
     : runtime_(runtime), escalation_count_(escalation_count), memory_budget_(memory_budget) {}
@@ -269,7 +283,8 @@ Result<HeldSpace*> LockTable::acquire_space(Guard& guard, LockOwner& owner, Spac
   }
   // SKIP LOCKED applies only to keys.
   const LockWait wait = options.wait == LockWait::kSkipLocked ? LockWait::kWait : options.wait;
-  if (const auto outcome = acquire(guard, locks.queue, owner, mode, {wait, options.statement});
+  if (const auto outcome =
+          acquire(guard, locks.queue, owner, mode, {wait, options.statement}, /*is_key=*/false);
       !outcome.ok()) {
     if (mode == SpaceLockMode::kExclusive) {
       metadata_locks_.end_exclusive();
@@ -315,8 +330,9 @@ Result<LockOutcome> LockTable::acquire_key(Guard& guard, LockOwner& owner, HeldS
   LockQueue& queue = entry->second;
   const ModeSet previous_modes = queue.get_modes(owner);
   const bool is_shared = mode == LockMode::kShared;
-  Result<LockOutcome> outcome = acquire(
-      guard, queue, owner, is_shared ? SpaceLockMode::kShared : SpaceLockMode::kExclusive, options);
+  Result<LockOutcome> outcome =
+      acquire(guard, queue, owner, is_shared ? SpaceLockMode::kShared : SpaceLockMode::kExclusive,
+              options, /*is_key=*/true);
   if (queue.get_modes(owner) == previous_modes) {
     if (queue.is_unused()) {
       held.locks->keys.erase(entry);
@@ -331,7 +347,8 @@ Result<LockOutcome> LockTable::acquire_key(Guard& guard, LockOwner& owner, HeldS
 }
 
 Result<LockOutcome> LockTable::acquire(Guard& guard, LockQueue& queue, LockOwner& owner,
-                                       SpaceLockMode mode, const LockWaitOptions& options) {
+                                       SpaceLockMode mode, const LockWaitOptions& options,
+                                       bool is_key) {
   if (queue.try_acquire(owner, mode)) [[likely]] {
     return LockOutcome::kLocked;
   }
@@ -339,7 +356,18 @@ Result<LockOutcome> LockTable::acquire(Guard& guard, LockQueue& queue, LockOwner
     return LockOutcome::kSkipped;
   }
   LockRequest request{.owner = owner, .mode = mode, .queue = &queue};
+  // Waiters for a space keep their order of arrival, on which the search for deadlocks relies.
+  if (is_key) {
+    const LockWaitState* const state = options.statement.lock_wait;
+    request.queue_time = owner.first_wait_time =
+        std::min(owner.keys.empty() ? kNoDeadline : owner.first_wait_time,
+                 runtime_.now() - (state != nullptr ? state->statement_age : Duration::zero()));
+    request.queue_time += owner.keys.empty() ? kHolderPrecedence : Duration::zero();
+  }
   queue.add_waiter(request);
+  if (request.is_granted) {
+    return LockOutcome::kLocked;
+  }
   if (const Result<void> status = wait_for_grant(guard, request, options); !status.ok()) {
     queue.remove_waiter(request);
     return status.error();
@@ -455,6 +483,7 @@ void LockTable::unlock_key(LockOwner& owner, Space space, std::string_view key) 
   owner.weight -= get_weight(key.size());
   release_key(owner, *held);
   owner.keys.erase(held);
+  owner.first_wait_time = kNoDeadline;
   owner.export_progress.reset();
 }
 
@@ -506,6 +535,7 @@ bool LockTable::release_some_locks(LockOwner& owner) {
   }
   owner.spaces.clear();
   owner.weight = 0;
+  owner.first_wait_time = kNoDeadline;
   owner.memory_charge.release();
   return true;
 }
@@ -571,6 +601,7 @@ bool LockTable::import_locks(LockOwner& owner, const carried::Locks& input) {
   }
   const Guard guard(lock_);
   owner.tag = input.holder_tag();
+  owner.first_wait_time = TimePoint::min();  // Any wait for these locks preceded the move.
   for (const carried::Locks::SpaceLock& lock : input.spaces()) {
     HeldSpace& held =
         import_space(owner, unpack_space(lock.space()), static_cast<ModeSet>(lock.modes()));

@@ -69,11 +69,7 @@ struct LockOwner {
   };
 
   // Whether it keeps other transactions from changing any data.
-  bool holds_data_locks() const {
-    return std::ranges::any_of(spaces, [](const HeldSpace& held) {
-      return held.modes != to_mode_set(SpaceLockMode::kMetadata);
-    });
-  }
+  bool holds_data_locks() const;
 
   TransactionId group{};       // Owners in one group never conflict, and wait one at a time.
   std::size_t loop_index = 0;  // Where it probably runs.
@@ -82,6 +78,8 @@ struct LockOwner {
   absl::InlinedVector<HeldSpace, 4> spaces;
   absl::InlinedVector<HeldKey, 4> keys;
   std::size_t weight = 0;  // The sum over `spaces`.
+  // When its first wait for one of `keys` began; see LockRequest::queue_time.
+  TimePoint first_wait_time = kNoDeadline;
   MemoryBudget::Charge memory_charge;
   std::unique_ptr<ExportProgress> export_progress;  // Any release of a lock resets it.
 };
@@ -170,7 +168,7 @@ class LockTable {
                                   std::string_view key, LockMode mode,
                                   const LockWaitOptions& options);
   Result<LockOutcome> acquire(Guard& guard, LockQueue& queue, LockOwner& owner, SpaceLockMode mode,
-                              const LockWaitOptions& options);
+                              const LockWaitOptions& options, bool is_key);
   Result<void> wait_for_grant(Guard& guard, LockRequest& request, const LockWaitOptions& options);
   bool would_deadlock(const LockRequest& request) const;
   void release_key(const LockOwner& owner, const LockOwner::HeldKey& held);

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <functional>
 #include <mutex>
 
 #include "base/coding.h"
@@ -91,14 +92,25 @@ void PendingLockLosses::remove_losses(const LockLosses& losses) {
 Result<SessionHistory> ReceiptIndex::find_session_history(SessionId session_id,
                                                           TransactionId transaction_id,
                                                           Sequence after, Sequence through) {
+  std::unique_lock lock(lock_);
   ++caller_count_;
-  const std::lock_guard guard(mutex_);
-  const absl::Cleanup release_memory = [this]() TDB_REQUIRES(mutex_) {
-    if (--caller_count_ == 0 && contents_.last_outcomes.size() > kMaxRetainedOutcomeCount) {
-      contents_ = {};
+  const absl::Cleanup release_memory = [this]() TDB_REQUIRES(lock_) {
+    if (--caller_count_ == 0) {
+      requested_range_.reset();
+      if (contents_.last_outcomes.size() > kMaxRetainedOutcomeCount) {
+        contents_ = {};
+      }
     }
   };
-  TDB_TRY(extend_range(after, through));
+  while (after < contents_.range.after || through > contents_.range.through) {
+    requested_range_ = {std::min(after, requested_range_.value_or(Range{after}).after),
+                        std::max(through, requested_range_.value_or(Range{}).through)};
+    if (is_reading_) {
+      read_ended_.wait(lock);
+    } else {
+      TDB_TRY(read_requested_range(after));
+    }
+  }
   SessionHistory history{.has_lost_locks = contents_.lost_transaction_ids.contains(transaction_id)};
   for (const auto& [sequence, last_lost_id] : contents_.last_lost_ids) {
     history.has_lost_locks |= sequence > after && !has_begun_after(transaction_id, last_lost_id);
@@ -110,39 +122,64 @@ Result<SessionHistory> ReceiptIndex::find_session_history(SessionId session_id,
   return history;
 }
 
-Result<void> ReceiptIndex::extend_range(Sequence after, Sequence through) {
-  const auto add = [this](Sequence sequence, std::string_view receipt)
-                       TDB_REQUIRES(mutex_) { return add_receipt(sequence, receipt); };
-  if (after > contents_.through) {
-    contents_ = {.after = after, .through = after};
+Result<void> ReceiptIndex::read_requested_range(Sequence required_after) {
+  Contents added{.range = *std::exchange(requested_range_, std::nullopt)};
+  if (added.range.after > contents_.range.through) {
+    contents_ = {.range = {added.range.after, added.range.after}};
   }
-  if (after < contents_.after) {
-    TDB_TRY(pipeline_.visit_receipts(after, contents_.after, add));
-    contents_.after = after;
+  const Range known = contents_.range;
+  const auto read_range = [&](Sequence after, Sequence through) -> Result<void> {
+    if (after >= through) {
+      return {};
+    }
+    return pipeline_.visit_receipts(after, through,
+                                    std::bind_front(&Contents::add_receipt, &added));
+  };
+  is_reading_ = true;
+  lock_.unlock();
+  Result<void> result = read_range(added.range.after, known.after);
+  if (result) {
+    result = read_range(known.through, added.range.through);
   }
-  if (through > contents_.through) {
-    TDB_TRY(pipeline_.visit_receipts(contents_.through, through, add));
-    contents_.through = through;
+  lock_.lock();
+  is_reading_ = false;
+  read_ended_.notify_all();
+  if (!result) {
+    // The caller then reads only its own range, since the failure may lie before that.
+    contents_ = {};
+    return added.range.after < required_after ? Result<void>() : result;
   }
+  contents_.add_contents(std::move(added));
   return {};
 }
 
-Result<void> ReceiptIndex::add_receipt(Sequence sequence, std::string_view receipt) {
+void ReceiptIndex::Contents::add_contents(Contents other) {
+  range = {std::min(range.after, other.range.after), std::max(range.through, other.range.through)};
+  for (auto& [session_id, outcome] : other.last_outcomes) {
+    if (Outcome& last = last_outcomes[session_id]; outcome.sequence > last.sequence) {
+      last = std::move(outcome);
+    }
+  }
+  lost_transaction_ids.merge(other.lost_transaction_ids);
+  std::ranges::copy(other.last_lost_ids, std::back_inserter(last_lost_ids));
+}
+
+Result<void> ReceiptIndex::Contents::add_receipt(Sequence sequence, std::string_view receipt) {
   ByteReader reader(receipt);
   const std::uint64_t fields = reader.read_varint();
   if ((fields & kOutcome) != 0) {
-    Outcome& outcome = contents_.last_outcomes[reader.read_fixed<SessionId>()];
+    Outcome& outcome = last_outcomes[reader.read_fixed<SessionId>()];
     if (const std::string_view bytes = reader.read_length_prefixed(); sequence > outcome.sequence) {
       outcome = {sequence, std::string(bytes)};
     }
   }
   if ((fields & kLostTransactionIds) != 0) {
     for (std::uint64_t count = reader.read_varint(); count > 0 && reader.ok(); --count) {
-      contents_.lost_transaction_ids.insert(reader.read_fixed<TransactionId>());
+      lost_transaction_ids.insert(reader.read_fixed<TransactionId>());
     }
   }
   if ((fields & kLastLostId) != 0) {
-    contents_.last_lost_ids.emplace_back(sequence, reader.read_fixed<TransactionId>());
+    last_lost_ids.emplace_back(sequence, reader.read_fixed<TransactionId>());
   }
   if (!reader.ok()) {
     return make_error(ErrorCode::kCorruption, "malformed receipt: sequence={}",

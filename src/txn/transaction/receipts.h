@@ -63,21 +63,31 @@ class ReceiptIndex {
     Sequence sequence{};
     std::string bytes;
   };
-  struct Contents {
+  struct Range {
     Sequence after{};
     Sequence through{};
+  };
+  struct Contents {
+    Result<void> add_receipt(Sequence sequence, std::string_view receipt);
+    void add_contents(Contents other);
+
+    Range range;
     absl::flat_hash_map<SessionId, Outcome> last_outcomes;
     absl::flat_hash_set<TransactionId> lost_transaction_ids;
     std::vector<std::pair<Sequence, TransactionId>> last_lost_ids;
   };
 
-  Result<void> extend_range(Sequence after, Sequence through) TDB_REQUIRES(mutex_);
-  Result<void> add_receipt(Sequence sequence, std::string_view receipt) TDB_REQUIRES(mutex_);
+  // Releases `lock_` while it reads. It may succeed without covering the range.
+  Result<void> read_requested_range(Sequence required_after) TDB_REQUIRES(lock_);
 
   CommitPipeline& pipeline_;
-  std::atomic<std::size_t> caller_count_ = 0;
-  Mutex mutex_;
-  Contents contents_ TDB_GUARDED_BY(mutex_);
+  // A Mutex that is held during the read would resume hundreds of sessions one at a time.
+  SpinLock lock_;
+  ConditionVariable read_ended_;
+  std::size_t caller_count_ TDB_GUARDED_BY(lock_) = 0;
+  bool is_reading_ TDB_GUARDED_BY(lock_) = false;
+  std::optional<Range> requested_range_ TDB_GUARDED_BY(lock_);  // For the next read.
+  Contents contents_ TDB_GUARDED_BY(lock_);
 };
 
 }  // namespace tenantdb::txn

@@ -18,6 +18,8 @@ constexpr std::uint64_t kMaxAdvanceLockBytes = std::uint64_t{32} << 10;
 constexpr std::uint64_t kInitialMaxFencedBytes = std::uint64_t{512} << 10;
 // Small transactions are not throttled, so they may change as fast as passes send them.
 constexpr int kMaxPassCount = 16;
+// A cutover within a batch makes the destination stage the whole transaction again.
+constexpr int kMaxBatchRetryCount = 4;
 
 void append_update(std::string& output, const carried::Update& update) {
   append_fixed(output, static_cast<std::uint32_t>(update.ByteSizeLong()));
@@ -202,6 +204,11 @@ Result<void> TransactionExporter::capture_fenced(ParkedTransactions::DeadlineLoo
   const TimePoint now = shared_.write_sets.runtime.now();
   const std::lock_guard guard(shared_.carried_lock);
   for (const auto& [id, transaction] : shared_.carried) {
+    if (!force && batch_retry_count_ < kMaxBatchRetryCount && transaction->is_batch_in_progress()) {
+      ++batch_retry_count_;
+      return make_error(ErrorCode::kResourceExhausted,
+                        "an open transaction is staging a batch: id={:016x}", to_number(id));
+    }
     const bool is_readable = !unreadable_ids_.contains(id);
     if (is_readable && try_capture(*transaction)) {
       // A transaction without a session keeps its deadline, or moves would extend it without end.
@@ -210,6 +217,9 @@ Result<void> TransactionExporter::capture_fenced(ParkedTransactions::DeadlineLoo
       entry.set_id(to_number(id));
       entry.set_resume_timeout_nanoseconds(
           (deadline ? std::max(*deadline - now, Duration::zero()) : limits_.resume_timeout) / 1ns);
+      if (carried::Staging staging; transaction->export_staging(staging)) {
+        *entry.mutable_staging() = std::move(staging);
+      }
     } else if (is_readable && !force) {
       TDB_PROBE("txn.too_large_to_export");
       max_fenced_bytes_ = std::min(2 * max_fenced_bytes_, limits_.max_export_bytes);

@@ -66,6 +66,7 @@ class TransactionExporter {
   int pass_count_ = 0;  // Since the last complete export.
   std::uint64_t previous_pass_bytes_ = 0;
   std::uint64_t max_fenced_bytes_;
+  int batch_retry_count_ = 0;
 };
 
 }  // namespace tenantdb::txn

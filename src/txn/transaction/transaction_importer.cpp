@@ -137,6 +137,7 @@ Result<void> TransactionImporter::import_transactions(std::string_view exported,
   entries.reserve(input.open_transactions_size());
   for (const carried::Export::OpenTransaction& open : input.open_transactions()) {
     if (auto imported = stream_.transactions.extract(TransactionId{open.id()})) {
+      imported.mapped()->import_staging(open.staging());
       entries.push_back({std::move(imported.mapped()),
                          start_time + std::chrono::nanoseconds(open.resume_timeout_nanoseconds())});
     } else {

@@ -130,6 +130,15 @@ WriteSet::View WriteSet::View::get_prefix(Mark mark) const {
   return {nullptr, std::make_shared<const std::vector<Run>>(std::move(earlier_runs)), mark};
 }
 
+WriteSet::View WriteSet::View::get_suffix(Mark mark) const {
+  if (mark == 0) {
+    return *this;
+  }
+  const auto previous = std::ranges::find(get_runs(), mark, &Run::end);
+  TDB_CHECK(previous != get_runs().end(), "no run ends at the mark: mark={}", mark);
+  return {memtable, std::make_shared<const std::vector<Run>>(previous + 1, get_runs().end()), end};
+}
+
 void WriteSet::roll_back_to(Mark mark) {
   view_ = view_.get_prefix(mark);
   if (mark == 0) {

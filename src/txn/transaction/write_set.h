@@ -60,6 +60,8 @@ class WriteSet {
     }
     // The writes through `mark`.
     View get_prefix(Mark mark) const;
+    // The writes after `mark`, which is 0 or the end of a run.
+    View get_suffix(Mark mark) const;
     bool operator==(const View&) const = default;
   };
 

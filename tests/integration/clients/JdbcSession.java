@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.sql.Time;
 import java.sql.Timestamp;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -68,6 +69,27 @@ public class JdbcSession {
     expectEqual(List.of("id"),
         readColumn(metadata.getPrimaryKeys(catalog, null, "items"), "COLUMN_NAME"));
     expectEqual(true, connection.isValid(60));
+    checkCalls(connection);
+  }
+
+  static void checkCalls(Connection connection) throws Exception {
+    connection.createStatement().execute(
+        "CREATE OR REPLACE PROCEDURE add_number(number INT, INOUT total INT, OUT name TEXT)"
+        + " BEGIN SELECT number; SET total = total + number, name = 'sum'; END");
+    var call = connection.prepareCall("{call add_number(?, ?, ?)}");
+    call.setInt("number", 2);
+    call.setInt(2, 40);
+    call.registerOutParameter(2, Types.INTEGER);
+    call.registerOutParameter(3, Types.VARCHAR);
+    expectEqual(List.of("2"), readColumn(call.executeQuery(), "number"));
+    expectEqual(List.of(42, "sum"), List.of(call.getInt(2), call.getString(3)));
+
+    connection.createStatement().execute(
+        "CREATE OR REPLACE FUNCTION negate(number INT) RETURNS INT RETURN -number");
+    call = connection.prepareCall("{? = call negate(?)}");
+    call.setInt(2, 7);
+    call.execute();
+    expectEqual(-7, call.getInt(1));
   }
 
   static List<String> readColumn(ResultSet rows, String name) throws Exception {

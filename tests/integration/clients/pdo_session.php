@@ -35,4 +35,10 @@ foreach ([true, false] as $emulates_prepares) {
     } catch (PDOException $error) {
         expect_same(['42S22', 1054], array_slice($error->errorInfo, 0, 2));
     }
+
+    $pdo->exec('CREATE OR REPLACE PROCEDURE count_up(n INT) BEGIN SELECT n; SELECT n + 1; END');
+    $call = $pdo->prepare('CALL count_up(?)');
+    $call->execute([1]);
+    expect_same([1, true, 2], [$call->fetchColumn(), $call->nextRowset(), $call->fetchColumn()]);
+    $call->closeCursor();
 }

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/fiber.h"
+#include "base/resources/session_meter.h"
 
 namespace tenantdb::simulator {
 
@@ -60,6 +61,7 @@ class SimulatedTask final : public Task {
   const char* const name;
   const std::uint64_t number;
   Fiber fiber;
+  MeterBinding binding;  // Valid while the fiber is suspended.
   const std::list<SimulatedTask*>::iterator position;
 
  private:
@@ -118,7 +120,9 @@ void Scheduler::run_task(SimulatedTask& task) {
   now_ += Duration(random_.draw_between(100, 2000));
   add_to_fingerprint(task.number ^ now_.time_since_epoch().count());
   set_current_task(current_ = &task);
+  task.binding.swap_with_thread();
   const bool is_running = task.fiber.resume();
+  task.binding.swap_with_thread();
   set_current_task(current_ = nullptr);
   if (!is_running) {
     process.tasks_.erase(task.position);

@@ -159,5 +159,22 @@ TEST(DetectionTest, AnIdleStreamSurvivesAnOutageButNotALostPeer) {
   });
 }
 
+TEST(DetectionTest, LateHeartbeatsExtendTheTimeoutsForAWhile) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const auto survives_pause = [&](Duration duration) {
+      const Epoch epoch = cluster.get_record("shop").epoch;
+      cluster.get_machine("s0").pause(duration);
+      cluster.root.sleep_for(2s);
+      return cluster.get_record("shop").epoch == epoch;
+    };
+    EXPECT_TRUE(survives_pause(150ms));
+    EXPECT_TRUE(survives_pause(150ms));
+    EXPECT_TRUE(survives_pause(500ms));
+    cluster.root.sleep_for(10s);
+    EXPECT_FALSE(survives_pause(500ms));
+  });
+}
+
 }  // namespace
 }  // namespace tenantdb::simulator

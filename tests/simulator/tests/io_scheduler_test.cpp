@@ -65,5 +65,30 @@ TEST(IoSchedulerTest, FlushesGetTheWindowWithoutStarvingBulkWork) {
   EXPECT_NEAR(usage.operation_counts[IoPriority::kBulk], 1000, 50);
 }
 
+TEST(IoSchedulerTest, SlowDiscardsUseAQuarterOfTheTimeOnlyWhileCommitsRun) {
+  Scheduler scheduler(1);
+  Runtime& runtime = scheduler.get_root();
+  scheduler.run(
+      [&] {
+        IoScheduler io_scheduler(runtime, 1ms);
+        const auto measure_discard_ms = [&](Duration duration) {
+          const TimePoint start_time = runtime.now();
+          io_scheduler
+              .run_discard(kOperationBytes,
+                           [&] {
+                             runtime.sleep_for(duration);
+                             return Result<void>();
+                           })
+              .value();
+          return to_milliseconds(runtime.now() - start_time);
+        };
+        EXPECT_NEAR(measure_discard_ms(10ms), 10, 2);
+        io_scheduler.record_wal_sync(100us);
+        EXPECT_NEAR(measure_discard_ms(10ms), 40, 8);
+        EXPECT_NEAR(measure_discard_ms(1ms), 1, 0.5);
+      },
+      1min);
+}
+
 }  // namespace
 }  // namespace tenantdb::simulator

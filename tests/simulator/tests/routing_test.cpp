@@ -56,6 +56,19 @@ TEST(RoutingTest, GatewayFollowsRedirectsAlongMovesThatItMissed) {
   });
 }
 
+TEST(RoutingTest, FenceWaitsUntilTheGatewayHasConnectedToTheDestination) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const auto account = follow_account(cluster);
+    const auto has_moved = [&] { return get_route(*account).server == "s1"; };
+    cluster.fabric.block_connects(kGatewayHost, "s1");
+    cluster.start_move("shop", "s1").value();
+    EXPECT_FALSE(cluster.wait_until(has_moved, 150ms));
+    cluster.fabric.unblock_all_links();
+    EXPECT_TRUE(cluster.wait_until(has_moved, 50ms));
+  });
+}
+
 TEST(RoutingTest, UnreachableOwnerIsRelayedUntilTheLinkReturns) {
   for (const int copy_count : {1, 2}) {
     ScriptedCluster::run(make_scripted_scenario(2, copy_count), [](ScriptedCluster& cluster) {

@@ -77,6 +77,7 @@ struct StagingCase {
   int copy_count;
   bool moves;
   std::vector<std::string> servers;  // They lose power at a disk change of the first one.
+  bool spills = false;               // It then has several batches, and engine files.
 };
 
 // Returns whether the power loss came before the transaction had been ingested.
@@ -84,7 +85,11 @@ bool run_with_power_loss(const StagingCase& test_case, std::uint64_t step) {
   Scenario scenario = make_scripted_scenario(2, test_case.copy_count);
   scenario.store.min_staged_bytes = 16 << 10;
   scenario.store.fragment_bytes = 8 << 10;
-  scenario.store.account_flush_bytes = 256 << 10;
+  // An unspilled commit is followed by a flush, and a spilled one by its ingestion.
+  scenario.store.account_flush_bytes = test_case.spills ? 256 << 10 : 32 << 10;
+  if (test_case.spills) {
+    scenario.store.transactions.write_set_memory_bytes = 16 << 10;
+  }
   bool has_lost_power = false;
   const auto script = [&](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");
@@ -133,7 +138,14 @@ INSTANTIATE_TEST_SUITE_P(Cases, StagingFaultTest,
                                          StagingCase{"Standby", 2, false, {"s1"}},
                                          StagingCase{"Both", 2, false, {"s0", "s1"}},
                                          StagingCase{"MoveSource", 1, true, {"s0"}},
-                                         StagingCase{"MoveDestination", 1, true, {"s1"}}),
+                                         StagingCase{"MoveDestination", 1, true, {"s1"}},
+                                         StagingCase{"SpilledOnlyCopy", 1, false, {"s0"}, true},
+                                         StagingCase{"SpilledOwner", 2, false, {"s0"}, true},
+                                         StagingCase{"SpilledStandby", 2, false, {"s1"}, true},
+                                         StagingCase{"SpilledBoth", 2, false, {"s0", "s1"}, true},
+                                         StagingCase{"SpilledMoveSource", 1, true, {"s0"}, true},
+                                         StagingCase{
+                                             "SpilledMoveDestination", 1, true, {"s1"}, true}),
                          [](const auto& parameter) { return parameter.param.name; });
 
 TEST(StagingTest, AThrottledSmallCommitDoesNotQueueBehindALargeOne) {

@@ -98,6 +98,16 @@ Statement make_insert(Random& random, DatabaseId database, const std::string& va
   };
 }
 
+Statement make_undone_statement(Statement statement) {
+  return [statement = std::move(statement)](StatementContext& context) -> Result<void> {
+    const Changes previous_changes = context.changes;
+    const std::uint64_t mark = context.transaction.get_write_mark();
+    TDB_TRY(statement(context));
+    context.changes = previous_changes;
+    return context.transaction.undo_writes(mark);
+  };
+}
+
 // The hot keys of `space` that the transaction has not written, with their values in `contents`.
 Reads select_committed_reads(const StatementContext& context, Space space,
                              const Contents& contents) {
@@ -197,8 +207,15 @@ Program draw_program(Random& random, const std::string& tag) {
                               ? make_ddl(random, value, row_count)
                               : make_insert(random, draw_database(random), value, row_count)};
     if (random.draw_chance(0.3)) {
-      program.statements.push_back(make_snapshot_read(random));  // Open, and too large to carry.
+      program.statements.push_back(make_snapshot_read(random));
       program.think_time = random.draw_duration(1ms, 100ms);
+      // These follow, delete or undo rows that have been streamed.
+      while (choice >= 0.005 && random.draw_chance(0.6)) {
+        const DatabaseId database = draw_database(random);
+        const Statement insert = make_insert(random, database, value, random.draw_scale(1, 400));
+        program.statements.push_back(random.draw_chance(0.3) ? make_undone_statement(insert)
+                                                             : insert);
+      }
     }
   } else {
     const bool is_read_only = choice < 0.25;

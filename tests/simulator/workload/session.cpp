@@ -88,7 +88,10 @@ class Session : public std::enable_shared_from_this<Session> {
     const bool is_single = program_.options.is_single_statement;
     for (; next_statement_ < program_.statements.size(); ++next_statement_) {
       const Tick start = history_.advance_clock();
-      TDB_TRY(transaction.begin_statement({.lock_timeout = kLockTimeout}));
+      statement_time_ = statement_time_.value_or(world_.root.now());
+      lock_wait_.statement_age = world_.root.now() - *statement_time_;
+      TDB_TRY(
+          transaction.begin_statement({.lock_timeout = kLockTimeout, .lock_wait = &lock_wait_}));
       if (!is_single) {
         carried_id_ = transaction.get_id();
       }
@@ -98,6 +101,8 @@ class Session : public std::enable_shared_from_this<Session> {
       const bool has_written = transaction.get_write_mark() != write_mark;
       TDB_TRY(is_single ? commit(server, transaction, context.changes)
                         : transaction.end_statement());
+      statement_time_.reset();
+      lock_wait_.interrupted_duration = {};
       record_reads(server, context, start);
       if (is_single || !has_written) {
         record_confirmed_reads();
@@ -159,6 +164,8 @@ class Session : public std::enable_shared_from_this<Session> {
   Program program_;
   std::size_t next_statement_ = 0;
   std::optional<TransactionId> carried_id_;
+  std::optional<TimePoint> statement_time_;  // When the current statement first started.
+  txn::LockWaitState lock_wait_;
   Changes changes_;
   // The locking reads of writes, which count once a later read or the transaction has ended.
   std::vector<Observation> provisional_reads_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <list>
 
@@ -84,6 +85,15 @@ TEST_F(ResourcesTest, ALongRequestLeavesItsLoopWhichKeepsRunning) {
   EXPECT_EQ(governor_.get_statistics().worker_count, 0);
 }
 
+TEST_F(ResourcesTest, AWorkerRunsAFunctionOnTheLoopThatItLeft) {
+  run_request([&] {
+    const EventLoop* const loop = EventLoop::get_current();
+    leave_loop_if_large(kLargeInputBytes);
+    EXPECT_EQ(run_on_request_loop(EventLoop::get_current), loop);
+    EXPECT_EQ(EventLoop::get_current(), nullptr);
+  });
+}
+
 TEST_F(ResourcesTest, ACaughtExceptionSurvivesTheChangeOfThread) {
   const auto rethrow_on_worker = [&] {
     try {
@@ -125,6 +135,58 @@ TEST_F(ResourcesTest, TheCheckerDetectsUnchargedAndExcessiveMemory) {
   EXPECT_FALSE(checker.run_request(allocate_uncharged).ok());
   EXPECT_FALSE(checker.run_request(allocate).ok());
   EXPECT_TRUE(checker.run_request([] {}).ok());
+}
+
+TEST_F(ResourcesTest, SeveralPreemptedRequestsRunInALongIteration) {
+  constexpr int kRequestCount = 50;
+  int finished_count = 0;
+  int iteration_count = 0;
+  TaskGroup(runtime_).spawn("short requests", [&] {
+    TaskGroup requests(runtime_);
+    for (int index = 0; index < kRequestCount; ++index) {
+      requests.spawn("request", [&] {
+        SessionMeter meter(governor_, "shop", [] {});
+        const SessionMeter::Request request(meter);
+        use_cpu_time(200us);
+        yield_if_due();
+        ++finished_count;
+      });
+    }
+    for (; finished_count < kRequestCount; ++iteration_count) {
+      use_cpu_time(8ms);
+      get_current_task().yield();
+    }
+  });
+  EXPECT_LT(iteration_count, kRequestCount);
+}
+
+TEST(RequestWorkersTest, OnlyOneWorkerOfAnAccountHasTheHigherPriority) {
+  RequestWorkers workers(1);
+  AccountUsage account("shop");
+  AccountUsage other_account("blog");
+  BlockingPool* const first_pool = workers.try_reserve_thread(account);
+  BlockingPool* const extra_pool = workers.try_reserve_thread(account);
+  EXPECT_NE(extra_pool, first_pool);
+  extra_pool->execute([] { EXPECT_EQ(getpriority(PRIO_PROCESS, 0), 19); });
+  EXPECT_EQ(workers.try_reserve_thread(other_account), first_pool);
+  workers.release_thread(account, *first_pool);
+  EXPECT_EQ(workers.try_reserve_thread(account), first_pool);
+}
+
+TEST(TimeSliceTest, ABackgroundThreadThatNeverYieldsIsOverdueUntilItEnds) {
+  std::atomic<bool> is_detected = false;
+  std::thread thread([&] {
+    set_up_thread("computing", ThreadKind::kBackground);
+    while (!is_detected) {
+    }
+  });
+  while (!end_overdue_time_slices()) {
+    std::this_thread::sleep_for(1ms);
+  }
+  is_detected = true;
+  thread.join();
+  use_cpu_time(2ms);
+  EXPECT_FALSE(end_overdue_time_slices());
 }
 
 TEST(RequestWorkersTest, OnlyAnAccountThatHasASlotWaitsForAnother) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <random>
 
+#include "base/coding.h"
 #include "base/system_runtime.h"
 #include "base/task_group.h"
 #include "engine/prepared_files.h"
@@ -127,6 +128,56 @@ TEST_F(EngineTest, ReopensAtExactlyTheFlushedCommit) {
   EXPECT_EQ(engine_->get_published_sequence(), Sequence{1});
   EXPECT_EQ(engine_->get_metadata(), "second");
   EXPECT_EQ(read_contents(engine_->get_snapshot()), (Contents{{"a", "1"}}));
+}
+
+TEST_F(EngineTest, TornManifestRecordUndoesOnlyItsFlush) {
+  constexpr std::size_t kSectorBytes = 512;
+  constexpr std::size_t kRecordHeaderBytes = 7;
+  FileSystem& file_system = get_posix_file_system();
+  const auto flush_row = [&] {
+    engine_->publish(stage_write("key", "value"));
+    flush_published();
+  };
+  flush_row();
+  std::string path = root_ + "/data/" + read_file(file_system, root_ + "/data/CURRENT").value();
+  path.pop_back();
+  // Flushes until the last record's payload crosses a sector boundary.
+  std::string manifest;
+  for (std::size_t old_size = 0;
+       manifest.size() / kSectorBytes <= (old_size + kRecordHeaderBytes) / kSectorBytes ||
+       manifest.size() % kSectorBytes < kRecordHeaderBytes;) {
+    wait_for_compactions();
+    std::filesystem::copy(
+        root_ + "/data", root_ + "/old",
+        std::filesystem::copy_options::recursive | std::filesystem::copy_options::skip_existing);
+    old_size = std::filesystem::file_size(path);
+    flush_row();
+    manifest = read_file(file_system, path).value();
+    manifest.resize(old_size + kRecordHeaderBytes +
+                    load_fixed<std::uint16_t>(&manifest[old_size + 4]));
+  }
+  const Sequence torn_sequence = engine_->get_flushed_sequence();
+  engine_.reset();
+  // Undoes any compaction after the last flush.
+  std::filesystem::copy(
+      root_ + "/old", root_ + "/data",
+      std::filesystem::copy_options::recursive | std::filesystem::copy_options::skip_existing);
+  const auto fill_last_sector = [&](char byte) {
+    const std::size_t byte_count = manifest.size() % kSectorBytes;
+    manifest.replace(manifest.size() - byte_count, byte_count, byte_count, byte);
+    file_system.open_file(path, {.mode = OpenMode::kTruncate})
+        .value()
+        ->write_at(0, manifest)
+        .value();
+  };
+  fill_last_sector('x');
+  EXPECT_TRUE(Engine::open(environment_, root_ + "/data").has_error(ErrorCode::kCorruption));
+  fill_last_sector('\0');
+  reopen_engine();
+  EXPECT_EQ(get_successor(engine_->get_flushed_sequence()), torn_sequence);
+  flush_row();
+  reopen_engine();
+  EXPECT_EQ(engine_->get_flushed_sequence(), torn_sequence);
 }
 
 TEST_F(EngineTest, OpeningAndReadingCreatesNoFiles) {
@@ -284,7 +335,7 @@ TEST_F(EngineTest, EndOfTableStaysCachedAcrossAFlushOfAppendedKeys) {
   EXPECT_EQ(read_value(engine_->get_snapshot(), "a4", kTablePrefixSize), std::nullopt);
 }
 
-TEST_F(EngineTest, PointReadCachesNeighbouringRowsThatLaterFlushesUpdate) {
+TEST_F(EngineTest, PointReadCachesOnlyItsOwnRowWhichLaterFlushesUpdate) {
   constexpr std::size_t kTablePrefixSize = 1;
   for (const char* key : {"a1", "a2", "a3", "b1"}) {
     engine_->publish(stage_write(key, "old"));
@@ -293,6 +344,10 @@ TEST_F(EngineTest, PointReadCachesNeighbouringRowsThatLaterFlushesUpdate) {
   ASSERT_EQ(read_value(engine_->get_snapshot(), "b1", kTablePrefixSize), "old");
   const std::uint64_t row_bytes = environment_.get_statistics().row_cache_bytes;
   ASSERT_EQ(read_value(engine_->get_snapshot(), "a2", kTablePrefixSize), "old");
+  EXPECT_EQ(environment_.get_statistics().row_cache_bytes, 2 * row_bytes);
+  for (const char* key : {"a1", "a3"}) {
+    ASSERT_EQ(read_value(engine_->get_snapshot(), key, kTablePrefixSize), "old");
+  }
   EXPECT_EQ(environment_.get_statistics().row_cache_bytes, 4 * row_bytes);
   stage_write("a1", "new");
   engine_->publish(stage_write("a3", std::nullopt));
@@ -301,7 +356,7 @@ TEST_F(EngineTest, PointReadCachesNeighbouringRowsThatLaterFlushesUpdate) {
   EXPECT_EQ(read_value(engine_->get_snapshot(), "a3", kTablePrefixSize), std::nullopt);
 }
 
-TEST_F(EngineTest, ReadAheadDuringAFlushCachesNoRowThatTheFlushReplaces) {
+TEST_F(EngineTest, ReadDuringAFlushCachesNoRowThatTheFlushReplaces) {
   constexpr std::size_t kTablePrefixSize = 1;
   constexpr std::string_view kTables = "abcdefghijklmnopqrstuvwxyz";
   for (const char table : kTables) {
@@ -313,6 +368,7 @@ TEST_F(EngineTest, ReadAheadDuringAFlushCachesNoRowThatTheFlushReplaces) {
     engine_.reset();
     engine_ = Engine::open(environment, root_ + "/data").value();
     flush_published();  // Makes the instance writable, so that the next flush starts at once.
+    Snapshot old_snapshot = engine_->get_snapshot();
     for (const char table : kTables) {
       engine_->publish(stage_write(std::string{table, '2'}, std::to_string(round)));
     }
@@ -320,9 +376,11 @@ TEST_F(EngineTest, ReadAheadDuringAFlushCachesNoRowThatTheFlushReplaces) {
     flusher.spawn_thread("flusher", [&] { flush_published(); });
     for (const char table : kTables) {
       read_value(engine_->get_snapshot(), std::string{table, '1'}, kTablePrefixSize);
+      read_value(old_snapshot, std::string{table, '2'}, kTablePrefixSize);
       runtime_.sleep_for(20us);
     }
     flusher.join();
+    old_snapshot = {};
     for (const char table : kTables) {
       EXPECT_EQ(read_value(engine_->get_snapshot(), std::string{table, '2'}),
                 std::to_string(round));
@@ -343,6 +401,60 @@ TEST_F(EngineTest, PreparedFilesHaveNoEffectUntilTheyAreStaged) {
   ingest_files(write_rows);
   EXPECT_EQ(read_contents(engine_->get_snapshot()).size(), 20'000);
   EXPECT_NEAR(engine_->get_snapshot().estimate_fraction({"0", "00005000"}, {"0", "1"}), 0.25, 0.05);
+}
+
+TEST_F(EngineTest, LaterPreparedFilesOverrideEarlierOnesAndWidenTheWrittenRanges) {
+  const auto files = prepare_files([](Writer& writer) {
+    writer.write("b2", "first");
+    writer.write("b3", "first");
+    writer.write("b4", "first");
+  });
+  files->write("a1", "second");
+  files->write("b1", "second");
+  files->write("b2", "second");
+  files->write("b3", std::nullopt);
+  files->finish_files().value();
+  ASSERT_EQ(files->get_written_ranges().size(), 2);
+  EXPECT_TRUE(files->get_written_ranges()[0].view().contains("a1"));
+  EXPECT_TRUE(files->get_written_ranges()[1].view().contains("b1"));
+  EXPECT_TRUE(files->get_written_ranges()[1].view().contains("b4"));
+  publish_files(*files);
+  flush_published();
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "b2"), "second");
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "b3"), std::nullopt);
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "b4"), "first");
+}
+
+TEST_F(EngineTest, AnIngestedLargeValueOverridesTheMemtableThatIsFlushedWithIt) {
+  const std::string value(2 << 20, 'x');
+  engine_->publish(stage_write("a", "small"));
+  engine_->publish(stage_write("b", "small"));
+  ingest_files([&](Writer& writer) { writer.write("b", value); });
+  reopen_engine();
+  EXPECT_EQ(read_value(engine_->get_snapshot(), "a"), "small");
+  EXPECT_TRUE(read_value(engine_->get_snapshot(), "b") == value);
+  engine_->verify_files().value();
+}
+
+TEST_F(EngineTest, ReservedKeysHideAndAddNothing) {
+  engine_->publish(stage_write("a", "flushed"));
+  for (int round = 0; round < 2; ++round) {
+    flush_published();
+    engine_->reserve_keys(std::array<std::string_view, 3>{"a", "b", "c"});
+    engine_->publish(stage_write("c", "written"));
+    EXPECT_EQ(read_value(engine_->get_snapshot(), "a"), "flushed");
+    EXPECT_EQ(read_value(engine_->get_snapshot(), "b"), std::nullopt);
+    EXPECT_EQ(read_contents(engine_->get_snapshot()).size(), 2);
+  }
+}
+
+TEST_F(EngineTest, KeysThatAreReservedAndNeverWrittenTakeBoundedMemory) {
+  for (int index = 0; index < 100; ++index) {
+    const std::string key = fmt::format("{:1000000}", index);
+    engine_->reserve_keys(std::array<std::string_view, 1>{key});
+  }
+  engine_->publish(stage_write("a", "written"));
+  EXPECT_LT(engine_->get_unflushed_bytes(), 40'000'000);
 }
 
 TEST_F(EngineTest, OnlyReadsOfItsKeysWaitForAPendingIngestion) {

@@ -21,6 +21,8 @@ class LocalRouter final : public cluster::Router {
                                                                TimePoint) override {
     return Error{ErrorCode::kNotFound, "no routes"};
   }
+  std::shared_ptr<cluster::AccountRoute> find_route(AccountId) override { return nullptr; }
+  std::string get_local_server() const override { return ""; }
   void set_login_fallback(LoginFallback) override {}
   Result<std::shared_ptr<txn::Account>> get_local_account(AccountId id, TimePoint) override {
     return store_.find_copy({id, CopyId{1}});

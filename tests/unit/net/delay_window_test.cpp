@@ -25,6 +25,7 @@ TEST_P(DelayWindowTest, UsesTheLinkAndKeepsItsQueueShort) {
   TimePoint link_idle_time;
   std::uint64_t written_bytes = 0;
   Duration longest_delay = 0s;
+  Duration longest_steady_delay = 0s;
   while (now < TimePoint(20s)) {
     while (const std::size_t byte_count = window.get_allowance()) {
       window.record_write(now, byte_count);
@@ -32,16 +33,36 @@ TEST_P(DelayWindowTest, UsesTheLinkAndKeepsItsQueueShort) {
                        std::chrono::duration_cast<Duration>(byte_count / bytes_per_second * 1.0s);
       acknowledgements.emplace_back(link_idle_time + round_trip, written_bytes += byte_count);
       longest_delay = std::max(longest_delay, link_idle_time - now);
+      if (now > TimePoint(2s)) {
+        longest_steady_delay = std::max(longest_steady_delay, link_idle_time - now);
+      }
     }
     now = acknowledgements.front().first;
     window.record_acknowledgement(now, acknowledgements.front().second);
     acknowledgements.pop_front();
   }
   EXPECT_LT(longest_delay, 150ms);
+  // The second term is the smallest window and one write.
+  EXPECT_LT(to_seconds(longest_steady_delay), 0.010 + (20 << 10) / bytes_per_second);
   EXPECT_GT(written_bytes, 0.8 * 20 * bytes_per_second);
   const double path_bytes = bytes_per_second * to_seconds(round_trip);
   EXPECT_GT(window.get_path_bytes(), path_bytes / 2);
   EXPECT_LT(window.get_path_bytes(), 2 * path_bytes + (64 << 10));
+}
+
+TEST(DelayWindowRecoveryTest, GrowsAgainAfterTheRoundTripHasRisen) {
+  DelayWindow window;
+  TimePoint now;
+  std::uint64_t written_bytes = 0;
+  for (int round_index = 0; round_index < 100; ++round_index) {
+    while (const std::size_t byte_count = window.get_allowance()) {
+      window.record_write(now, byte_count);
+      written_bytes += byte_count;
+    }
+    now += round_index < 10 ? 1ms : 50ms;
+    window.record_acknowledgement(now, written_bytes);
+  }
+  EXPECT_GT(window.get_bytes_per_second(), 5e6);
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, DelayWindowTest,

@@ -61,6 +61,19 @@ TEST_F(ReplicationTest, FormerOwnersCommitIsUnknownOnceItIsDiscarded) {
   owner_.discard_after(Sequence{}).value();
 }
 
+TEST_F(ReplicationTest, FormerOwnersCommitIsUnknownAfterADrop) {
+  owner_.set_acknowledgement_required(true);
+  TaskGroup client(runtime_);
+  client.spawn("client", [&] {
+    EXPECT_TRUE(commit_row(owner_, "key").has_error(ErrorCode::kOutcomeUnknown));
+  });
+  owner_.wait_until_durable(Sequence{1}, get_deadline()).value();
+  owner_.become_replica(/*decision_deadline=*/kNoDeadline);
+  owner_.commit_after_drop();
+  owner_.wait_until_applied(Sequence{1}, get_deadline()).value();
+  EXPECT_EQ(read_rows(owner_), (Rows{{"key", "v"}}));
+}
+
 TEST_F(ReplicationTest, RemovingTheStandbyReleasesWaitingCommits) {
   owner_.set_acknowledgement_required(true);
   TaskGroup client(runtime_);

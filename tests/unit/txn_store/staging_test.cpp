@@ -1,5 +1,7 @@
+#include <filesystem>
+
 #include "base/task_group.h"
-#include "changelog/fragment.h"
+#include "changelog/history_file.h"
 #include "store_fixture.h"
 #include "txn/replay.h"
 
@@ -132,10 +134,10 @@ TEST_F(StagingTest, AMoveWaitsForASpilledStatementThatIsCommitting) {
     transactions->unfence();
     return exported;
   };
+  EXPECT_TRUE(try_export().ok());
   owner_.set_acknowledgement_required(true);
   tasks_.spawn("large", [&] { transaction->commit().value(); });
-  wait_until([&] { return owner_.get_progress().durable > Sequence{0}; });
-  EXPECT_TRUE(try_export().has_error(ErrorCode::kResourceExhausted));
+  wait_until([&] { return try_export().has_error(ErrorCode::kResourceExhausted); });
   finish_large_commit();
   EXPECT_TRUE(try_export().ok());
 }
@@ -152,6 +154,32 @@ TEST_F(StagingTest, ALargeRowIsSplit) {
   replicate(owner_, standby_.create_replica());
   EXPECT_EQ(read_rows(standby_.get_copy()), (Rows{{"key", std::string(100'001, 'b')}}));
   verify_history(standby_.get_store(), standby_.get_copy()).value();
+}
+
+TEST_F(StagingTest, AnUnspilledCommitNeedsOnlyTheWalUntilTheNextFlush) {
+  server_.get_file_system().fail_syncs(".fragments");
+  commit_row(owner_, "key", std::string(100'000, 'a')).value();
+  EXPECT_THAT(server_.find_files(".sst"), IsEmpty());
+  std::ignore = server_.get_store().run_checkpoint();
+  server_.crash();
+  server_.get_file_system().fail_syncs("");
+  std::filesystem::remove(server_.find_files(".fragments").at(0));
+  Account& recovered = server_.restart_as_owner();
+  EXPECT_EQ(read_rows(recovered), (Rows{{"key", std::string(100'000, 'a')}}));
+  server_.get_store().run_checkpoint().value();
+  verify_history(server_.get_store(), recovered).value();
+}
+
+TEST_F(StagingTest, AnUnsyncedFragmentFileIsServedFromMemory) {
+  commit_row(owner_, "key", std::string(100'000, 'a')).value();
+  const changelog::HistoryRange range{
+      .staging = changelog::StagingId{1}, .offset = 3000, .size = 9000};
+  const std::string unsynced_bytes = owner_.read_history_range(range).value();
+  EXPECT_THAT(server_.find_files(".fragments"), IsEmpty());
+  server_.get_store().run_checkpoint().value();
+  EXPECT_EQ(unsynced_bytes,
+            read_file(server_.get_file_system(), server_.find_files(".fragments").at(0))
+                ->substr(range.offset, range.size));
 }
 
 TEST_F(StagingTest, RecoveryRemovesAbandonedFragmentsOnBothSides) {

@@ -34,7 +34,9 @@ class EnginePipeline final : public CommitPipeline {
   Result<void> check_ownership() override { return {}; }
   Result<void> confirm_ownership() override { return {}; }
   Result<void> admit_commit(std::uint64_t, std::uint64_t) override { return {}; }
-  Result<std::unique_ptr<StagedChanges>> stage_changes(const CommitRequest&, Gate&) override {
+  std::unique_ptr<StagedChanges> begin_staging(Gate&, std::string_view) override { return nullptr; }
+  Result<std::unique_ptr<StagedChanges>> finish_staging(const CommitRequest&, Gate&,
+                                                        std::unique_ptr<StagedChanges>) override {
     return nullptr;
   }
   Result<Sequence> sequence_commit(const CommitRequest& request) override;

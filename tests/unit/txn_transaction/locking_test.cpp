@@ -53,6 +53,53 @@ TEST_F(LockingTest, CycleThroughAQueuedSpaceLockIsADeadlock) {
   writer->rollback().value();
 }
 
+TEST_F(LockingTest, WaitThatAMoveInterruptedKeepsItsTurn) {
+  const auto holder = begin();
+  read(*holder, "a", kForUpdate);
+  std::vector<Duration> grant_order;  // Guarded by the lock on "a".
+  TaskGroup tasks(runtime_);
+  std::uint64_t waiter_count = 0;
+  for (const Duration earlier_wait : {0s, 600s, 1200s}) {
+    tasks.spawn_on_loop(0, "waiter", [&, earlier_wait] {
+      LockWaitState state{.statement_age = earlier_wait};
+      const auto waiter = begin();
+      waiter->end_statement().value();
+      waiter->begin_statement({.lock_timeout = 1h, .lock_wait = &state}).value();
+      read(*waiter, "a", kForUpdate);
+      grant_order.push_back(earlier_wait);
+    });
+    wait_until_lock_wait_count(++waiter_count);
+  }
+  holder->rollback().value();
+  tasks.join();
+  EXPECT_EQ(grant_order, (std::vector<Duration>{1200s, 600s, 0s}));
+}
+
+TEST_F(LockingTest, WaiterThatHoldsAKeyGoesFirst) {
+  const auto first_holder = begin();
+  const auto second_holder = begin();
+  read(*first_holder, "a", kForUpdate);
+  read(*second_holder, "b", kForUpdate);
+  std::vector<std::size_t> grant_order;  // Guarded by the lock on "b".
+  const auto lock_keys = [&](const std::vector<std::string>& keys) {
+    const auto transaction = begin();
+    for (const std::string& key : keys) {
+      read(*transaction, key, kForUpdate);
+    }
+    grant_order.push_back(keys.size());
+  };
+  TaskGroup tasks(runtime_);
+  tasks.spawn_on_loop(0, "two keys", [&] { lock_keys({"a", "b"}); });
+  wait_until_lock_wait_count(1);
+  tasks.spawn_on_loop(0, "one key", [&] { lock_keys({"b"}); });
+  wait_until_lock_wait_count(2);
+  first_holder->rollback().value();
+  wait_until_lock_wait_count(3);
+  second_holder->rollback().value();
+  tasks.join();
+  EXPECT_EQ(grant_order, (std::vector<std::size_t>{2, 1}));
+}
+
 TEST_F(LockingTest, MetadataLockExcludesDdlAcrossAMove) {
   const auto try_ddl = [&] {
     return begin()->lock_space(kTable, SpaceLockMode::kExclusive, LockWait::kNoWait).ok();

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/program_definition.h"
+#include "txn/transaction.h"
+
+namespace tenantdb::sql {
+
+// Returns the first time of `schedule` that is at least `minimum`, in seconds since 1970.
+std::optional<std::int64_t> find_scheduled_time(const EventSchedule& schedule,
+                                                std::int64_t minimum);
+
+// An event has one while it is enabled and has a time left.
+struct EventTimer {
+  std::string name;
+  std::int64_t next_time = 0;
+  std::int64_t last_execution_time = 0;
+};
+
+// An execution that has started and not ended.
+struct EventRun {
+  // A session's state at one of its commits, and that commit's outcome; see sql/session.h.
+  struct Checkpoint {
+    std::string settings;
+    std::string progress;
+    std::string outcome;
+  };
+
+  ProgramDefinitionPtr event;  // As of the start.
+  std::int64_t scheduled_time = 0;
+  std::uint32_t failed_owner_count = 0;
+};
+
+// Reads and writes a database's txn::kScheduleSpace. That is not part of the catalog, so running an
+// event invalidates no cache. `lock` is as for CatalogStore. Methods throw SqlError.
+class ScheduleStore {
+ public:
+  ScheduleStore(txn::Transaction& transaction, DatabaseId database, txn::LockMode lock)
+      : transaction_(transaction),
+        space_{database, txn::kScheduleSpace},
+        read_options_{.lock = lock} {}
+
+  std::optional<EventTimer> find_timer(std::string_view name);
+  std::vector<EventTimer> list_timers();
+  void put_timer(const EventTimer& timer);
+  void erase_timer(std::string_view name);
+
+  std::optional<EventRun> find_run(std::string_view name);
+  std::vector<EventRun> list_runs();
+  void put_run(const EventRun& run);
+  // Also erases its checkpoint.
+  void erase_run(std::string_view name);
+
+  std::optional<EventRun::Checkpoint> find_checkpoint(std::string_view name);
+  // Many commits share one session state, which is written only if `state_hash` has changed.
+  void put_checkpoint(std::string_view name, std::string_view settings, std::string_view progress,
+                      std::uint64_t state_hash, std::string_view outcome);
+
+ private:
+  std::optional<std::string> read_entry(char prefix, std::string_view name);
+  std::vector<std::string> list_entries(char prefix);
+  void write_entry(char prefix, std::string_view name, txn::Transaction::OptionalValue value);
+
+  txn::Transaction& transaction_;
+  const txn::Space space_;
+  const txn::ReadOptions read_options_;
+};
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,390 @@
+#include "sql/statements/dispatcher.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/binder/binder.h"
+#include "sql/binder/scope.h"
+#include "sql/ddl/access_statements.h"
+#include "sql/ddl/programs.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/views.h"
+#include "sql/parser/parser.h"
+#include "sql/show/show.h"
+#include "sql/statements/commands.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+using Kind = ast::StatementKind;
+
+constexpr std::size_t kMaxNamedStatementCount = 1024;
+constexpr std::uint32_t kMaxParameterCount = 65'535;
+
+bool is_run_by_executor(const ast::Statement& statement) {
+  return statement.kind <= Kind::kExplain;
+}
+
+const ast::LocalFile* find_local_file(const ast::Statement& statement) {
+  const auto* insert = statement.try_as<ast::InsertStatement>();
+  return insert != nullptr ? insert->file : nullptr;
+}
+
+// These would let prepared statements run each other, and only a query can request a file.
+bool is_preparable(const ast::Statement& statement) {
+  if (const auto* set = statement.try_as<ast::SetStatement>()) {
+    return is_preparable(*set->statement);
+  }
+  return statement.kind != Kind::kPrepare && statement.kind != Kind::kExecute &&
+         statement.kind != Kind::kDeallocate && find_local_file(statement) == nullptr;
+}
+
+// The statement that is prepared or executed could commit such a function's writes halfway.
+void reject_stored_calls(const ast::Expression& expression) {
+  if (contains_node(expression, [](const ast::Expression& node) {
+        const auto* call = node.try_as<ast::Call>();
+        return node.kind == ast::ExpressionKind::kSubquery ||
+               (call != nullptr && is_stored_call(*call));
+      })) {
+    throw_error(ErrorNumber::kSubqueryNotAllowed,
+                "PREPARE and EXECUTE do not support subqueries or stored functions");
+  }
+}
+
+// A schema change is a transaction of its own, so a deadlock's victim can start again. The locks of
+// LOCK TABLES and changes to temporary tables would outlast the rollback.
+void retry_after_deadlock(SessionContext& context, absl::FunctionRef<void()> change_schema,
+                          bool is_repeatable = true) {
+  constexpr int kMaxAttemptCount = 100;
+  constexpr double kDelayStepSeconds = 0.001;
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return change_schema();
+    } catch (const StorageError& error) {
+      if (error.cause().code != ErrorCode::kDeadlock || !is_repeatable ||
+          attempt == kMaxAttemptCount || context.get_transactions().is_nested() ||
+          context.get_transactions().is_multi_statement() ||
+          !context.get_settings().table_locks.empty() ||
+          !context.get_settings().temporary_tables.empty()) {
+        throw;
+      }
+    }
+    context.get_transactions().discard_transaction();
+    context.get_diagnostics().clear();
+    context.sleep(kDelayStepSeconds * static_cast<double>(1 + context.generate_random() % attempt));
+  }
+}
+
+}  // namespace
+
+const ExecutionResult& Dispatcher::run_text(std::string_view text,
+                                            std::span<const Value> parameters,
+                                            std::string_view* remaining_text, ResultSink& sink) {
+  const Dialect dialect = context_.get_dialect();
+  if (normalize_statement(text, dialect, context_.get_arena(), normalized_) &&
+      (remaining_text != nullptr || normalized_.remaining_text.empty()) &&
+      normalized_.parameter_count == parameters.size()) [[likely]] {
+    if (remaining_text != nullptr) {
+      *remaining_text = normalized_.remaining_text;
+    }
+    return context_.get_executor().execute(normalized_, parameters,
+                                           context_.make_statement_context(), sink);
+  }
+  const ast::Statement& statement =
+      parse_statement(text, dialect, context_.get_arena(), remaining_text);
+  if (statement.parameter_count != parameters.size()) {
+    throw_error(ErrorNumber::kSyntaxError,
+                "You have an error in your SQL syntax: '?' is valid only in a prepared statement");
+  }
+  if (statement.kind == Kind::kEmpty && text.find_first_not_of("; \t\r\n") == text.npos) {
+    throw_error(ErrorNumber::kEmptyQuery, "Query was empty");
+  }
+  return run_statement(statement, parameters, sink);
+}
+
+const ExecutionResult& Dispatcher::run_prepared(const PreparedStatement& statement,
+                                                std::span<const Value> parameters,
+                                                ResultSink& sink) {
+  if (parameters.size() != statement.parameter_count) {
+    throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to EXECUTE");
+  }
+  context_.adopt_environment(statement);
+  return run_text(statement.text, parameters, nullptr, sink);
+}
+
+PreparedStatement Dispatcher::prepare_statement(std::string_view text, ResultSink* sink) {
+  const ast::Statement& statement =
+      parse_statement(text, context_.get_dialect(), context_.get_arena());
+  if (!is_preparable(statement)) {
+    throw_error(ErrorNumber::kNotPreparable,
+                "This command is not supported in the prepared statement protocol yet");
+  }
+  if (statement.parameter_count > kMaxParameterCount) {
+    throw_error(ErrorNumber::kTooManyParameters,
+                "Prepared statement contains too many placeholders");
+  }
+  if (is_run_by_executor(statement)) {
+    const StatementContext context = context_.make_statement_context();
+    const std::vector<ResultColumn> columns = context_.get_executor().describe(statement, context);
+    if (sink != nullptr && !columns.empty()) {
+      sink->send_columns(columns, {context.result_collation, context.time_zone, context.database});
+    }
+  }
+  return {std::string(text), std::string(context_.get_default_database()),
+          context_.get_sql_mode().flags, statement.parameter_count};
+}
+
+const ExecutionResult& Dispatcher::run_statement(const ast::Statement& statement,
+                                                 std::span<const Value> parameters,
+                                                 ResultSink& sink) {
+  if (const ast::LocalFile* file = find_local_file(statement); file && !context_.has_local_file()) {
+    // Reports a missing table or privilege before the client sends the file.
+    context_.get_transactions().avoid_implicit_begin();
+    context_.get_executor().describe(statement, context_.make_statement_context());
+    return result_ = {.requested_file = std::string(file->name)};
+  }
+  if (is_run_by_executor(statement)) {
+    return context_.get_executor().execute(statement, parameters, context_.make_statement_context(),
+                                           sink);
+  }
+  if (const auto* set = statement.try_as<ast::SetStatement>()) {
+    return run_with_variables(*set, parameters, sink);
+  }
+  if (const auto* execute = statement.try_as<ast::Execute>()) {
+    return run_named(*execute, sink);
+  }
+  result_ = {};
+  run_command(statement, parameters, sink);
+  return result_;
+}
+
+void Dispatcher::run_command(const ast::Statement& statement, std::span<const Value> parameters,
+                             ResultSink& sink) {
+  switch (statement.kind) {
+    case Kind::kBegin:
+      return begin_transaction(context_, statement.as<ast::Begin>());
+    case Kind::kEndTransaction:
+      return end_transaction(context_, statement.as<ast::EndTransaction>());
+    case Kind::kSavepoint:
+      return run_savepoint(context_, statement.as<ast::Savepoint>());
+    case Kind::kLockTables:
+      return lock_tables(context_, statement.as<ast::LockTables>());
+    case Kind::kUnlockTables:
+      return unlock_tables(context_);
+    case Kind::kFlush:
+      return context_.get_transactions().commit();
+    case Kind::kKill:
+      return kill_connection(context_, statement.as<ast::Kill>(), parameters);
+    case Kind::kUse:
+      return use_database(context_, statement.as<ast::Use>().database);
+    case Kind::kSet:
+      return assign_variables(context_, statement.as<ast::Set>().assignments, parameters);
+    case Kind::kDo:
+      for (const ast::Expression* expression : statement.as<ast::Do>().expressions) {
+        context_.evaluate(*expression, parameters);
+      }
+      return;
+    case Kind::kShow:
+      result_ = run_show(context_, statement.as<ast::Show>(), parameters, sink);
+      return;
+    case Kind::kMaintainTable:
+      context_.get_commit_description().is_repeatable = true;
+      context_.lift_account_time_limit();
+      result_ = maintain_tables(context_, statement.as<ast::MaintainTable>(), sink);
+      return;
+    case Kind::kCreateTable:
+      return retry_after_deadlock(
+          context_,
+          [&] { result_ = create_table(context_, statement.as<ast::CreateTable>(), parameters); },
+          statement.as<ast::CreateTable>().query == nullptr);
+    case Kind::kAnonymousProgram:
+      return request_anonymous_program(statement, parameters);
+    case Kind::kPrepare:
+      return prepare_named(statement.as<ast::Prepare>());
+    case Kind::kDeallocate: {
+      const std::string_view name = statement.as<ast::Deallocate>().name;
+      get_named(name, "DEALLOCATE PREPARE");
+      context_.change_settings().prepared_statements.erase(fold_name(name));
+      return;
+    }
+    default:
+      return retry_after_deadlock(context_, [&] { run_schema_change(statement); });
+  }
+}
+
+void Dispatcher::request_anonymous_program(const ast::Statement& statement,
+                                           std::span<const Value> parameters) {
+  ProgramDefinition definition{.database_collation = &context_.get_database_collation(),
+                               .has_invoker_rights = true};
+  set_program_body(context_, definition, statement.text);
+  ProgramRequest request{
+      {.definition = std::make_shared<const ProgramDefinition>(std::move(definition)),
+       .database = std::string(context_.get_default_database()),
+       .marker_variables = std::vector<std::string>(parameters.size()),
+       .sends_out_parameters = true}};
+  for (Value value : parameters) {
+    if (value.kind() == ValueKind::kString && !value.is_blob()) {
+      value = Value::from_string(convert_client_text(
+          value.as_string(), context_.make_statement_context(), context_.get_arena()));
+    }
+    request.marker_values.emplace_back(value);
+    request.source.variable_types.push_back(
+        get_literal_type(value, value.is_blob() ? get_bin_collation(Charset::kBinary)
+                                                : context_.get_connection_collation()));
+  }
+  request_program(std::move(request));
+}
+
+void Dispatcher::run_schema_change(const ast::Statement& statement) {
+  if (statement.parameter_count != 0) {
+    throw_not_supported("parameters in this statement");
+  }
+  context_.lift_account_time_limit();
+  switch (statement.kind) {
+    case Kind::kCreateDatabase:
+      result_.affected_rows = create_database(context_, statement.as<ast::CreateDatabase>());
+      return;
+    case Kind::kAlterDatabase:
+      result_.affected_rows = 1;
+      return alter_database(context_, statement.as<ast::AlterDatabase>());
+    case Kind::kDropDatabase:
+      result_.affected_rows = drop_database(context_, statement.as<ast::DropDatabase>());
+      return;
+    case Kind::kAlterTable:
+      result_ = alter_table(context_, statement.as<ast::AlterTable>());
+      return;
+    case Kind::kDropTable:
+      return drop_tables(context_, statement.as<ast::DropTable>());
+    case Kind::kDefineProgram:
+      return define_program(context_, statement.as<ast::DefineProgram>());
+    case Kind::kDropProgram:
+      return drop_program(context_, statement.as<ast::DropProgram>());
+    case Kind::kRenameTable:
+      return rename_tables(context_, statement.as<ast::RenameTable>());
+    case Kind::kTruncateTable:
+      return truncate_table(context_, statement.as<ast::TruncateTable>());
+    case Kind::kCreateView:
+      return create_view(context_, statement.as<ast::CreateView>());
+    case Kind::kCreateUser:
+      return create_users(context_, statement.as<ast::CreateUser>());
+    case Kind::kAlterUser:
+      return alter_users(context_, statement.as<ast::AlterUser>());
+    case Kind::kDropUser:
+      return drop_users(context_, statement.as<ast::DropUser>());
+    case Kind::kGrant:
+      return change_grants(context_, statement.as<ast::Grant>());
+    default:
+      TDB_CHECK(statement.kind == Kind::kEmpty, "kind={}", static_cast<int>(statement.kind));
+  }
+}
+
+const ExecutionResult& Dispatcher::run_with_variables(const ast::SetStatement& statement,
+                                                      std::span<const Value> parameters,
+                                                      ResultSink& sink) {
+  for (const ast::VariableAssignment& assignment : statement.assignments) {
+    if (assignment.type != ast::VariableAssignment::Type::kSystemVariable ||
+        assignment.name == "autocommit" || statement.statement->kind == Kind::kSet) {
+      throw_not_supported("this assignment in SET STATEMENT");
+    }
+  }
+  const SystemVariables variables = context_.get_variables();
+  const absl::Cleanup restore_variables = [&] {
+    context_.get_commit_description().saved_variables = nullptr;
+    context_.change_settings().variables = variables;
+  };
+  ProgramEnvironment* const program = context_.get_frame().program;
+  const SqlMode program_mode = program != nullptr ? program->sql_mode : SqlMode();
+  assign_variables(context_, statement.assignments, parameters);
+  context_.apply_limits();
+  context_.get_commit_description().saved_variables = &variables;
+  context_.get_commit_description().changes_settings = false;
+  if (std::ranges::count(statement.assignments, "sql_mode", &ast::VariableAssignment::name) != 0 &&
+      program != nullptr) {
+    context_.get_frame().sql_mode_override = std::exchange(program->sql_mode, program_mode);
+  }
+  const ExecutionResult& result = run_statement(*statement.statement, parameters, sink);
+  if (take_program_request()) {
+    throw_not_supported("SET STATEMENT for CALL or a compound statement");
+  }
+  return result;
+}
+
+PreparedStatement Dispatcher::prepare_source(const ast::Expression& source) {
+  reject_stored_calls(source);
+  const TypedValue value = context_.evaluate(source);
+  if (value.value.is_null()) {
+    return prepare_statement("NULL", nullptr);
+  }
+  const std::string_view text =
+      to_text(value.value, value.type, context_.make_conversion_context());
+  const Charset charset = value.type.get_charset();
+  return prepare_statement(
+      charset == Charset::kBinary
+          ? text
+          : convert_charset(text, charset, context_.get_client_charset(), context_.get_arena())
+                .text,
+      nullptr);
+}
+
+void Dispatcher::prepare_named(const ast::Prepare& statement) {
+  const std::string name = fold_name(statement.name);
+  context_.change_settings().prepared_statements.erase(name);
+  if (context_.get_settings().prepared_statements.size() == kMaxNamedStatementCount) {
+    throw_error(ErrorNumber::kTooManyPreparedStatements,
+                "A session can have {} named prepared statements", kMaxNamedStatementCount);
+  }
+  PreparedStatement prepared = prepare_source(*statement.source);
+  context_.require_settings_space(prepared.text.size());
+  context_.change_settings().prepared_statements.emplace(name, std::move(prepared));
+  result_.info = "Statement prepared";
+}
+
+const PreparedStatement& Dispatcher::get_named(std::string_view name,
+                                               std::string_view operation) const {
+  const auto& statements = context_.get_settings().prepared_statements;
+  const auto entry = statements.find(fold_name(name));
+  if (entry == statements.end()) {
+    throw_error(ErrorNumber::kUnknownPreparedStatement,
+                "Unknown prepared statement handler ({}) given to {}", name, operation);
+  }
+  return entry->second;
+}
+
+const ExecutionResult& Dispatcher::run_named(const ast::Execute& statement, ResultSink& sink) {
+  Arena& arena = context_.get_arena();
+  const PreparedStatement& prepared =
+      statement.source != nullptr
+          ? *arena.create<PreparedStatement>(prepare_source(*statement.source))
+          : get_named(statement.name, "EXECUTE");
+  std::vector<Value> parameters;
+  for (const ast::Expression* argument : statement.arguments) {
+    reject_stored_calls(*argument);
+    auto [value, type] = context_.evaluate(*argument);
+    if (value.kind() == ValueKind::kDatetime) {
+      const std::int64_t local = *to_datetime(value, type, context_.make_conversion_context());
+      value = type.id == TypeId::kDate ? Value::from_date(local) : Value::from_datetime(local);
+    } else if (!value.is_null() && type.has_collation()) {
+      // A parameter has no collation of its own: its text is in the client's character set.
+      const std::string_view text = to_text(value, type, context_.make_conversion_context());
+      const Charset client_charset = context_.get_client_charset();
+      value = type.get_charset() == Charset::kBinary
+                  ? Value::from_blob(text)
+                  : Value::from_string(
+                        convert_charset(text, type.get_charset(), client_charset, arena).text);
+    }
+    parameters.push_back(value);
+  }
+  const ExecutionResult& result = run_prepared(prepared, parameters, sink);
+  if (program_request_) {
+    ProgramSource& source = program_request_->source;
+    source.sends_out_parameters = false;
+    std::ranges::transform(statement.arguments, source.marker_variables.begin(),
+                           [](const ast::Expression* argument) {
+                             const auto* variable = argument->try_as<ast::UserVariable>();
+                             return variable != nullptr ? variable->name : "";
+                           });
+  }
+  return result;
+}
+
+}  // namespace tenantdb::sql

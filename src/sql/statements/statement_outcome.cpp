@@ -1,0 +1,118 @@
+#include "sql/statements/statement_outcome.h"
+
+#include "sql/session/exported_state.pb.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// Most updates reply with this text, which would be the largest part of their receipts.
+std::string format_plain_update_info(std::uint64_t row_count) {
+  return fmt::format("Rows matched: {0}  Changed: {0}  Warnings: 0", row_count);
+}
+
+// Returns false if the rows are too large.
+bool encode_result(SessionContext& context, const ExecutionResult& result, ResultSink& sink,
+                   exported::StatementOutcome& outcome) {
+  outcome.set_affected_rows(result.affected_rows);
+  outcome.set_insert_id(result.insert_id);
+  if (result.generated_id != 0) {
+    outcome.set_last_insert_id(result.generated_id);
+  }
+  if (result.found_rows) {
+    outcome.set_found_rows(*result.found_rows);
+  }
+  if (!result.info.empty()) {
+    outcome.set_has_plain_update_info(result.info ==
+                                      format_plain_update_info(result.affected_rows));
+    if (!outcome.has_plain_update_info()) {
+      outcome.set_info(result.info);
+    }
+  }
+  const auto send_rows = [&context](ResultSink& encoder) {
+    context.get_executor().copy_deferred_rows(encoder);
+  };
+  return !result.has_result_set ||
+         (result.has_deferred_rows && sink.encode_rows(send_rows, *outcome.mutable_encoded_rows()));
+}
+
+// DDL may change table locks and temporary tables after its commit.
+bool may_change_session_state(SessionContext& context) {
+  const TransactionControl& transactions = context.get_transactions();
+  const SessionSettings& settings = context.get_settings();
+  return transactions.has_changed_session() ||
+         (transactions.is_statement_isolated() &&
+          !(settings.table_locks.empty() && settings.temporary_tables.empty()));
+}
+
+}  // namespace
+
+std::string encode_outcome(SessionContext& context, ResultSink& sink,
+                           std::size_t remaining_text_bytes) {
+  const SessionContext::CommitDescription& description = context.get_commit_description();
+  if (description.is_repeatable) {
+    return {};
+  }
+  // A call's checkpoint holds the settings that a function or trigger has changed.
+  if (description.changes_settings ||
+      (context.has_changed_nested_settings() && !context.is_in_call())) [[unlikely]] {
+    return encode_missing_outcome();
+  }
+  exported::StatementOutcome outcome;
+  outcome.set_is_complete(true);
+  outcome.set_remaining_text_bytes(remaining_text_bytes);
+  outcome.set_drops_default_database(description.drops_default_database);
+  outcome.set_changes_session_state(may_change_session_state(context));
+  if (context.has_assigned_last_insert_id()) {
+    outcome.set_last_insert_id(context.get_last_insert_id());
+  }
+  if (context.get_diagnostics().count() != 0) {
+    encode_diagnostics(context.get_diagnostics(), *outcome.mutable_diagnostics());
+  }
+  context.visit_assigned_variables([&](const std::string& name, const UserVariable& variable) {
+    encode_user_variable(name, variable, *outcome.add_assigned_variables());
+  });
+  if (description.result == nullptr || encode_result(context, *description.result, sink, outcome)) {
+    if (std::string bytes = outcome.SerializeAsString(); bytes.size() <= kMaxOutcomeBytes) {
+      return bytes;
+    }
+  }
+  return encode_missing_outcome();
+}
+
+std::string encode_missing_outcome() {
+  exported::StatementOutcome outcome;
+  outcome.set_is_too_large(true);
+  return outcome.SerializeAsString();
+}
+
+std::optional<RestoredOutcome> restore_outcome(SessionContext& context, std::string_view outcome) {
+  const auto message = parse_exported<exported::StatementOutcome>(outcome);
+  if (!message.is_complete()) {
+    return std::nullopt;
+  }
+  context.note_table_use();
+  context.get_diagnostics() = decode_diagnostics(message.diagnostics());
+  if (message.changes_session_state()) {
+    context.discard_session_state();
+  }
+  if (message.has_last_insert_id()) {
+    context.set_last_insert_id(message.last_insert_id());
+  }
+  for (const exported::UserVariable& variable : message.assigned_variables()) {
+    context.change_settings().user_variables[variable.name()] = decode_user_variable(variable);
+  }
+  if (message.drops_default_database()) {
+    context.change_settings().database.clear();
+  }
+  return RestoredOutcome{
+      {.has_result_set = !message.encoded_rows().empty(),
+       .affected_rows = message.affected_rows(),
+       .insert_id = message.insert_id(),
+       .found_rows = message.has_found_rows() ? std::optional(message.found_rows()) : std::nullopt,
+       .info = message.has_plain_update_info() ? format_plain_update_info(message.affected_rows())
+                                               : message.info()},
+      message.encoded_rows(),
+      message.remaining_text_bytes()};
+}
+
+}  // namespace tenantdb::sql

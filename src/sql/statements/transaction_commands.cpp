@@ -1,0 +1,184 @@
+// Transactions, savepoints, LOCK TABLES and KILL.
+
+#include <algorithm>
+#include <tuple>
+
+#include "sql/ddl/schema_change.h"
+#include "sql/ddl/views.h"
+#include "sql/show/information_schema.h"
+#include "sql/statements/commands.h"
+#include "sql/storage_error.h"
+
+namespace tenantdb::sql {
+namespace {
+
+TablePtr get_current_table(SessionContext& context, const QualifiedName& name) {
+  const std::shared_ptr<CatalogCache> catalog =
+      CatalogCache::get_current(context.get_transactions().get_manager());
+  const Table* table = catalog->find_table(name.database, name.name);
+  if (table == nullptr) {
+    throw_no_such_table(name);
+  }
+  return {catalog, table};
+}
+
+// Sorted by name, so that two LOCK TABLES statements cannot deadlock.
+std::vector<TableLock> plan_table_locks(SessionContext& context, const ast::LockTables& statement) {
+  std::vector<TableLock> locks;
+  for (const ast::LockTables::Item& item : statement.items) {
+    const TableLock lock{context.resolve_table(item.name),
+                         std::string(item.alias.empty() ? item.name.name : item.alias),
+                         item.is_write};
+    if (context.find_temporary_table(lock.table.database, lock.table.name) != nullptr) {
+      continue;
+    }
+    context.require_database_privilege(lock.table.database, kLockTablesPrivilege);
+    context.require_table_privileges(lock.table.database, lock.table.name, kSelectPrivilege);
+    locks.push_back(lock);
+    const TablePtr table = get_current_table(context, lock.table);
+    if (table->definition->kind == TableKind::kView) {
+      for (QualifiedName& name : list_view_tables(context, lock.table)) {
+        locks.push_back({std::move(name), "", item.is_write});
+      }
+    }
+  }
+  std::erase_if(locks,
+                [](const TableLock& lock) { return is_information_schema(lock.table.database); });
+  std::ranges::sort(locks, [](const TableLock& left, const TableLock& right) {
+    return std::tie(left.table.database, left.table.name, right.is_write) <
+           std::tie(right.table.database, right.table.name, left.is_write);
+  });
+  return locks;
+}
+
+// DDL may replace the table's space while the lock is awaited.
+void acquire_table_lock(SessionContext& context, const TableLock& lock) {
+  txn::Transaction& transaction = context.get_transactions().get_session_transaction();
+  std::optional<txn::Space> locked_space;
+  for (TablePtr table = get_current_table(context, lock.table);
+       table->definition->kind == TableKind::kBase && table->get_row_space() != locked_space;
+       table = get_current_table(context, lock.table)) {
+    locked_space = table->get_row_space();
+    get_or_throw(transaction.lock_space(*locked_space, lock.is_write
+                                                           ? txn::SpaceLockMode::kExclusive
+                                                           : txn::SpaceLockMode::kShared));
+  }
+}
+
+void release_table_locks(SessionContext& context) {
+  TransactionControl& transactions = context.get_transactions();
+  get_or_throw(transactions.get_session_transaction().unlock_spaces());
+  transactions.finish_statement();
+  context.change_settings().table_locks.clear();
+}
+
+}  // namespace
+
+void begin_transaction(SessionContext& context, const ast::Begin& statement) {
+  TransactionControl& transactions = context.get_transactions();
+  transactions.commit_open_transaction();
+  unlock_tables(context);
+  const TransactionControl::Overrides characteristics = transactions.get_overrides();
+  transactions.begin(statement.is_read_only);
+  if (!statement.has_consistent_snapshot) {
+    return;
+  }
+  try {
+    get_or_throw(transactions.get_main_transaction().acquire_snapshot());
+    transactions.finish_statement();
+  } catch (const SqlError&) {
+    // Otherwise a second attempt would commit this transaction, and so end SET TRANSACTION.
+    transactions.discard_transaction();
+    transactions.get_overrides() = characteristics;
+    throw;
+  }
+}
+
+void end_transaction(SessionContext& context, const ast::EndTransaction& statement) {
+  TransactionControl& transactions = context.get_transactions();
+  const TransactionControl::Overrides characteristics = transactions.get_overrides();
+  if (statement.is_commit) {
+    transactions.commit();
+  } else {
+    transactions.roll_back();
+  }
+  if (statement.is_chained) {
+    transactions.get_overrides() = characteristics;
+    transactions.begin(std::nullopt);
+  }
+}
+
+void run_savepoint(SessionContext& context, const ast::Savepoint& statement) {
+  using Operation = ast::Savepoint::Operation;
+  TransactionControl& transactions = context.get_transactions();
+  const std::string name = fold_name(statement.name);
+  if (statement.operation == Operation::kCreate) {
+    transactions.set_savepoint(name, !context.get_settings().temporary_tables.empty());
+  } else if (statement.operation == Operation::kRollBack
+                 ? !transactions.roll_back_to_savepoint(name)
+                 : !transactions.release_savepoint(name)) {
+    throw_error(ErrorNumber::kRoutineOrSavepointMissing, "SAVEPOINT {} does not exist",
+                statement.name);
+  }
+}
+
+void lock_tables(SessionContext& context, const ast::LockTables& statement) {
+  context.get_transactions().isolate_statement();
+  unlock_tables(context);
+  std::vector<TableLock> locks = plan_table_locks(context, statement);
+  context.get_transactions().finish_statement();
+  context.set_lock_timeout(
+      statement.timeout_seconds.value_or(context.get_variables().table_lock_timeout_seconds));
+  try {
+    for (const TableLock& lock : locks) {
+      acquire_table_lock(context, lock);
+    }
+    get_or_throw(context.get_transactions().get_session_transaction().log_lock_losses());
+  } catch (const SqlError&) {
+    release_table_locks(context);
+    throw;
+  }
+  context.get_transactions().finish_statement();
+  context.change_settings().table_locks = std::move(locks);
+}
+
+void restore_session_transaction(SessionContext& context) {
+  TransactionControl& transactions = context.get_transactions();
+  context.set_lock_timeout(0);
+  get_or_throw(transactions.get_session_transaction().import_image(
+      *context.get_settings().session_image, context.get_identity().connection_id));
+  for (const TableLock& lock : context.get_settings().table_locks) {
+    acquire_table_lock(context, lock);
+  }
+  transactions.finish_statement();
+}
+
+void unlock_tables(SessionContext& context) {
+  if (!context.get_settings().table_locks.empty()) {
+    context.get_transactions().commit_open_transaction();
+    release_table_locks(context);
+  }
+}
+
+void kill_connection(SessionContext& context, const ast::Kill& statement,
+                     std::span<const Value> parameters) {
+  const TypedValue operand = context.evaluate(*statement.connection_id, parameters);
+  const auto id = static_cast<std::uint64_t>(
+      operand.value.is_null()
+          ? 0
+          : to_integer(operand.value, operand.type, context.make_conversion_context()));
+  context.get_transactions().note_external_effect();
+  const std::vector<ProcessInfo> processes = context.get_host().list_processes();
+  const auto process = std::ranges::find(processes, id, &ProcessInfo::connection_id);
+  if (process != processes.end() && process->login_name != context.get_identity().login_name &&
+      !context.has_account_privilege(kConnectionAdminPrivilege)) {
+    throw_error(ErrorNumber::kKillDenied, "You are not owner of thread {}", id);
+  }
+  if (process == processes.end() ||
+      !context.get_host().kill_connection(id, statement.is_query_only)) {
+    throw_error(ErrorNumber::kUnknownThread, "Unknown thread id: {}", id);
+  }
+  context.check_interrupt();
+}
+
+}  // namespace tenantdb::sql

@@ -1,0 +1,197 @@
+// SET and USE.
+
+#include "sql/ddl/program_checks.h"
+#include "sql/show/information_schema.h"
+#include "sql/statements/commands.h"
+
+namespace tenantdb::sql {
+namespace {
+
+using Assignment = ast::VariableAssignment;
+
+// Collects the effects of one SET statement. Its expressions see the values from before it.
+class VariableChange {
+ public:
+  VariableChange(SessionContext& context, std::span<const Value> parameters)
+      : context_(context),
+        parameters_(parameters),
+
+        overrides_(context.get_transactions().get_overrides()) {}
+
+  void add_assignment(const Assignment& assignment) {
+    switch (assignment.type) {
+      case Assignment::Type::kUserVariable:
+        user_values_.emplace_back(assignment.name,
+                                  context_.evaluate(*assignment.value, parameters_));
+        return;
+      case Assignment::Type::kProgramVariable:
+        throw_not_supported("this assignment in SET STATEMENT");
+      case Assignment::Type::kSystemVariable:
+        return add_system_variable(assignment);
+      case Assignment::Type::kNextTransaction:
+        return add_transaction_characteristic(assignment);
+      case Assignment::Type::kNames:
+      case Assignment::Type::kCharacterSet:
+        return add_character_set(assignment);
+    }
+  }
+
+  // A stored function may have written, so the variables that an outcome can hold are assigned
+  // before the commit. The others follow everything that can report a move.
+  void apply() {
+    TransactionControl& transactions = context_.get_transactions();
+    for (const auto& [name, value] : user_values_) {
+      context_.set_user_variable(name, value.value, value.type);
+    }
+    if (last_insert_id_) {
+      context_.set_last_insert_id(*last_insert_id_);
+    }
+    const bool changes_variables =
+        variables_ && variables_->assignments != context_.get_variables().assignments;
+    if (!transactions.is_nested()) {
+      context_.get_commit_description().changes_settings =
+          changes_variables || has_overrides_ || program_mode_;
+    }
+    transactions.finish_statement();
+    if (changes_variables && variables_->is_autocommit && !context_.get_variables().is_autocommit) {
+      transactions.commit_open_transaction();
+    }
+    if (has_overrides_) {
+      transactions.get_overrides() = overrides_;
+    }
+    if (program_mode_) {
+      context_.get_frame().program->sql_mode = *program_mode_;
+    }
+    if (changes_variables) {
+      context_.save_nested_settings();
+      context_.change_settings().variables = std::move(*variables_);
+    }
+  }
+
+ private:
+  SystemVariables& get_variables() {
+    return variables_ ? *variables_ : variables_.emplace(context_.get_variables());
+  }
+
+  void assign(std::string_view name, std::string_view text) {
+    assign_variable(get_variables(), get_variable_definition(name), std::string(text));
+  }
+
+  std::string compute_text(const VariableDefinition& definition, const Assignment& assignment) {
+    if (assignment.value == nullptr) {
+      return read_variable(context_, definition, ast::VariableScope::kGlobal).value_or("");
+    }
+    return to_variable_text(context_, definition,
+                            context_.evaluate(*assignment.value, parameters_));
+  }
+
+  bool try_skip_replication_setting(const Assignment& assignment) {
+    if (!is_replication_setting(assignment.name)) {
+      return false;
+    }
+    context_.get_diagnostics().add(
+        Severity::kWarning, ErrorNumber::kNotSupported,
+        fmt::format(
+            "'{}' is not set: there is no binary log, and the change log holds every commit",
+            assignment.name));
+    return true;
+  }
+
+  void add_system_variable(const Assignment& assignment) {
+    if (try_skip_replication_setting(assignment)) {
+      return;
+    }
+    if (assignment.scope == ast::VariableScope::kGlobal) {
+      throw_error(ErrorNumber::kPrivilegeRequired,
+                  "Access denied; you need (at least one of) the SUPER privilege(s) for this "
+                  "operation");
+    }
+    const VariableDefinition& definition = get_variable_definition(assignment.name);
+    if (definition.flag == &SystemVariables::runs_triggers && !context_.get_login().is_main) {
+      throw_error(ErrorNumber::kPrivilegeRequired,
+                  "Access denied; only the main login can set '{}'", definition.name);
+    }
+    std::string text = compute_text(definition, assignment);
+    if (definition.name == "last_insert_id" || definition.name == "identity") {
+      last_insert_id_ = std::stoull(text);
+    } else if (definition.name == "sql_mode" && context_.get_frame().program != nullptr) {
+      SystemVariables parsed;
+      assign_variable(parsed, definition, std::move(text));
+      program_mode_ = parsed.sql_mode;
+    } else if (definition.name == "autocommit" && context_.get_transactions().is_nested()) {
+      throw_autocommit_in_function();
+    } else {
+      assign_variable(get_variables(), definition, std::move(text));
+    }
+  }
+
+  void add_transaction_characteristic(const Assignment& assignment) {
+    if (context_.get_transactions().is_in_transaction() ||
+        context_.get_transactions().is_nested()) {
+      throw_error(
+          ErrorNumber::kTransactionInProgress,
+          "Transaction characteristics can't be changed while a transaction is in progress");
+    }
+    const VariableDefinition& definition = get_variable_definition(assignment.name);
+    SystemVariables parsed;
+    assign_variable(parsed, definition, std::string(assignment.value->as<ast::Literal>().value));
+    if (definition.kind == VariableDefinition::Kind::kBoolean) {
+      overrides_.is_read_only = parsed.is_read_only;
+    } else {
+      overrides_.isolation = parsed.isolation;
+    }
+    has_overrides_ = true;
+  }
+
+  void add_character_set(const Assignment& assignment) {
+    const Collation& collation = resolve_collation(assignment.name, assignment.collation,
+                                                   *SystemVariables().server_collation);
+    assign("character_set_client", get_charset_name(collation.charset));
+    assign("character_set_results", get_charset_name(collation.charset));
+    assign("collation_connection", assignment.type == Assignment::Type::kNames
+                                       ? collation.name
+                                       : context_.get_database_collation().name);
+  }
+
+  SessionContext& context_;
+  std::span<const Value> parameters_;
+  std::optional<SystemVariables> variables_;
+  TransactionControl::Overrides overrides_;
+  bool has_overrides_ = false;
+  std::optional<SqlMode> program_mode_;
+  std::vector<std::pair<std::string_view, TypedValue>> user_values_;
+  std::optional<std::uint64_t> last_insert_id_;
+};
+
+}  // namespace
+
+void assign_variables(SessionContext& context, ast::List<Assignment> assignments,
+                      std::span<const Value> parameters) {
+  VariableChange change(context, parameters);
+  for (const Assignment& assignment : assignments) {
+    change.add_assignment(assignment);
+  }
+  change.apply();
+}
+
+void use_database(SessionContext& context, std::string_view name) {
+  if (name.empty()) {
+    throw_error(ErrorNumber::kNoDatabaseSelected, "No database selected");
+  }
+  if (is_information_schema(name)) {
+    name = kInformationSchema;
+  } else if (!context.can_see_database(name)) {
+    context.throw_database_access_denied(name);
+  } else if (context.get_catalog().find_database(name) == nullptr) {
+    throw_error(ErrorNumber::kUnknownDatabase, "Unknown database '{}'", name);
+  }
+  if (context.get_variables().database_collation != nullptr) {
+    assign_variable(context.change_settings().variables,
+                    get_variable_definition("character_set_database"), "");
+  }
+  if (context.get_settings().database != name) {
+    context.change_settings().database = name;
+  }
+}
+
+}  // namespace tenantdb::sql
