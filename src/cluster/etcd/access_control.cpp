@@ -15,22 +15,11 @@ constexpr const char* kEnableMethod = "/etcdserverpb.Auth/AuthEnable";
 // etcd requires a user and a role of this name. No certificate has it.
 constexpr const char* kRoot = "root";
 
-// etcd's own client, too, tells its errors apart by their text.
-bool has_error_text(const Result<std::string>& result, std::string_view text) {
-  return !result.ok() && result.error().message.find(text) != std::string::npos;
-}
-
 // etcd 3.4 has no request for this, but refuses a login without a name in two different ways.
 Result<bool> is_enabled(Client& client, TimePoint deadline) {
-  const auto result =
-      client.send_request({kAuthenticateMethod, "", Priority::kUrgent}, Delivery::kRead, deadline);
-  if (has_error_text(result, "authentication is not enabled")) {
-    return false;
-  }
-  if (!has_error_text(result, "authentication failed")) {
-    TDB_TRY(result);
-  }
-  return true;
+  const Request request{kAuthenticateMethod, "", Priority::kUrgent, "etcdserver: authentication "};
+  TDB_ASSIGN(const std::string refusal, client.send_request(request, Delivery::kRead, deadline));
+  return !refusal.ends_with("is not enabled");
 }
 
 // Adds the user `name` with `role`, which has `type` access to all keys.
@@ -71,8 +60,9 @@ Result<void> enable_access_control(Client& client, TimePoint deadline) {
   requests.push_back({kEnableMethod});
   for (Request& request : requests) {
     request.priority = Priority::kUrgent;
+    request.expected_error = "already exists";
     const auto result = client.send_request(request, Delivery::kRepeatedWrite, deadline);
-    if (!result.ok() && !has_error_text(result, "already exists")) {
+    if (!result.ok()) {
       // Once another process has finished, a server may send none of these requests.
       const Result<bool> has_finished = is_enabled(client, deadline);
       return has_finished.ok() && *has_finished ? Result<void>() : result.error();

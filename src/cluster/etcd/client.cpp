@@ -162,7 +162,10 @@ Result<std::string> Client::run_attempt(Member& member, const Request& request,
   if (!response) {
     return make_error(ErrorCode::kOutcomeUnknown, "{}", response.error().message);
   }
-  if (response->status != net::GrpcStatus::kOk) {
+  const bool is_expected_error =
+      request.expected_error != nullptr &&
+      response->message.find(request.expected_error) != std::string::npos;
+  if (response->status != net::GrpcStatus::kOk && !is_expected_error) {
     // Other errors, such as a timeout or an exceeded quota, can follow an applied proposal.
     return make_error(response->status == net::GrpcStatus::kInvalidArgument
                           ? ErrorCode::kInvalidArgument

@@ -24,6 +24,9 @@ struct Request {
   const char* method = nullptr;
   std::string message;
   Priority priority = Priority::kNormal;
+  // An error of etcd whose text contains this is an answer, and that text is the response. etcd's
+  // own client, too, tells errors apart by their text.
+  const char* expected_error = nullptr;
 };
 
 using Connector = std::function<Result<std::unique_ptr<net::GrpcConnection>>(
