@@ -1,8 +1,14 @@
 #include "net/network.h"
 
+#include <system_error>
+
 #include <absl/strings/numbers.h>
 
 namespace tenantdb::net {
+
+bool is_connection_refused(const Error& error) {
+  return error.message.ends_with(std::make_error_code(std::errc::connection_refused).message());
+}
 
 Result<void> read_exactly(Stream& stream, std::span<char> buffer, TimePoint deadline) {
   while (!buffer.empty()) {

@@ -30,6 +30,9 @@ class Stream {
   virtual void interrupt_read() = 0;
   // Whether the stream is known to be closed or broken. Never blocks; callable from any task.
   virtual bool is_closed() const = 0;
+  // Whether sent data awaits a retransmission after repeated timeouts. Later data then waits too,
+  // for up to as long as the outage has lasted.
+  virtual bool is_in_backoff() const { return false; }
   virtual std::string get_peer_address() const = 0;
   // Whether it holds one of the process's last file descriptors, which files and peers need.
   virtual bool has_reserved_descriptor() const { return false; }
@@ -60,6 +63,9 @@ class Network {
   virtual Result<std::unique_ptr<Stream>> connect(const std::string& address,
                                                   TimePoint deadline) = 0;
 };
+
+// Whether `error` shows that a host has answered, and that nothing listens on the port.
+bool is_connection_refused(const Error& error);
 
 // Fills `buffer`. After an error, an unknown number of bytes has been consumed.
 Result<void> read_exactly(Stream& stream, std::span<char> buffer, TimePoint deadline);

@@ -113,7 +113,7 @@ class RpcNode::Implementation {
       return std::make_unique<FailedStream>();
     }
     const Key key{address, lane, choose_connection_index(lane)};
-    if (const auto entry = connections_.find(key); entry != connections_.end()) {
+    for (auto [entry, end] = connections_.equal_range(key); entry != end; ++entry) {
       if (auto stream = entry->second->open_stream(method)) {
         return stream;
       }
@@ -127,7 +127,9 @@ class RpcNode::Implementation {
   void warm_up(const std::string& address, Lane lane) {
     const std::lock_guard guard(mutex_);
     for (std::size_t index = 0; index < count_connections(lane) && !is_stopped_; ++index) {
-      if (const Key key{address, lane, index}; !connections_.contains(key)) {
+      const Key key{address, lane, index};
+      if (const auto [begin, end] = connections_.equal_range(key);
+          std::none_of(begin, end, [](const auto& entry) { return entry.second->is_usable(); })) {
         start_connection(
             key, std::make_shared<RpcConnection>(runtime_, lane, RpcConnection::Side::kDialer));
       }
@@ -181,18 +183,17 @@ class RpcNode::Implementation {
     const std::size_t loop_index =
         is_per_loop(lane) ? std::get<std::size_t>(key) : next_loop_index_++;
     const Greeting greeting{.lane = lane, .loop_index = static_cast<std::uint16_t>(loop_index)};
-    connections_[key] = connection;
-    spawn_for_lane(tasks_, greeting, [this, key, greeting, connection = std::move(connection)] {
-      if (const Result<void> result = dial_peer(std::get<std::string>(key), greeting, *connection);
-          !result.ok()) {
-        connection->fail_connection(result.error());
-      }
-      const std::lock_guard guard(mutex_);
-      if (const auto entry = connections_.find(key);
-          entry != connections_.end() && entry->second == connection) {
-        connections_.erase(entry);
-      }
-    });
+    const auto entry = connections_.emplace(key, connection);
+    spawn_for_lane(tasks_, greeting,
+                   [this, key, entry, greeting, connection = std::move(connection)] {
+                     if (const Result<void> result =
+                             dial_peer(std::get<std::string>(key), greeting, *connection);
+                         !result.ok()) {
+                       connection->fail_connection(result.error());
+                     }
+                     const std::lock_guard guard(mutex_);
+                     connections_.erase(entry);
+                   });
   }
 
   Result<void> dial_peer(const std::string& address, Greeting greeting, RpcConnection& connection) {
@@ -253,7 +254,8 @@ class RpcNode::Implementation {
   std::unique_ptr<StreamServer> server_;
   ThreadMutex mutex_;
   std::map<std::pair<std::string, PeerRole>, StreamHandler> handlers_ TDB_GUARDED_BY(mutex_);
-  std::map<Key, std::shared_ptr<RpcConnection>> connections_ TDB_GUARDED_BY(mutex_);
+  // A key gets a further connection when none of its others is usable.
+  std::multimap<Key, std::shared_ptr<RpcConnection>> connections_ TDB_GUARDED_BY(mutex_);
   std::size_t bulk_stream_count_ TDB_GUARDED_BY(mutex_) = 0;
   std::size_t probe_count_ TDB_GUARDED_BY(mutex_) = 0;
   std::size_t next_loop_index_ TDB_GUARDED_BY(mutex_) = runtime_.generate_random();

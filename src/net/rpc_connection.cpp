@@ -72,10 +72,15 @@ RpcConnection::RpcConnection(Runtime& runtime, Lane lane, Side side)
   }
 }
 
+bool RpcConnection::is_usable() {
+  const std::lock_guard guard(mutex_);
+  return failure_.ok() && !is_in_backoff_;
+}
+
 std::unique_ptr<RpcStream> RpcConnection::open_stream(std::string_view method) {
   const WakeBatch batch;
   const std::lock_guard guard(mutex_);
-  if (!failure_.ok()) {
+  if (!failure_.ok() || is_in_backoff_) {
     return nullptr;
   }
   queue_frame(FrameType::kOpen, ++last_stream_id_, method);
@@ -181,6 +186,17 @@ void RpcConnection::send_receipt(std::uint64_t received_bytes) {
   }
 }
 
+// No heartbeat ends a connection without streams, and its next stream would wait for the
+// retransmission long after the network has healed.
+void RpcConnection::check_backoff(const Stream& transport) {
+  const bool is_in_backoff = transport.is_in_backoff();
+  const std::lock_guard guard(mutex_);
+  is_in_backoff_ = is_in_backoff;
+  if (is_in_backoff && streams_.empty()) {
+    fail_streams({ErrorCode::kTimeout, "the peer does not acknowledge data"});
+  }
+}
+
 bool RpcConnection::send_heartbeat() {
   const std::lock_guard guard(mutex_);
   if (!streams_.empty() && output_.empty()) {
@@ -200,6 +216,7 @@ Result<void> RpcConnection::read_frames(Stream& transport, OpenHandler on_open) 
       Result<std::size_t> byte_count = transport.read_some(buffer, heartbeat_time);
       if (const TimePoint now = runtime_.now(); now >= heartbeat_time) {
         heartbeat_time = now + kHeartbeatInterval;
+        check_backoff(transport);
         heartbeats_since_read = send_heartbeat() ? heartbeats_since_read + 1 : 0;
       }
       if (!byte_count.has_error(ErrorCode::kTimeout)) {

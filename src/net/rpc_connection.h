@@ -32,7 +32,9 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
 
   RpcConnection(Runtime& runtime, Lane lane, Side side);
 
-  // Returns nullptr if the connection has failed.
+  // False once the connection has failed, and while it waits for TCP to retransmit after an outage.
+  bool is_usable();
+  // Returns nullptr unless the connection is usable.
   std::unique_ptr<RpcStream> open_stream(std::string_view method);
   // Exchanges frames on the caller's loop until the connection fails, or until it has had no
   // streams for `idle_timeout`. `on_open` receives the streams that the peer opens.
@@ -55,6 +57,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   Result<void> write_paced(Stream& transport, std::string_view data);
   // Returns false, and sends nothing, if there are no streams.
   bool send_heartbeat();
+  void check_backoff(const Stream& transport);
   void send_receipt(std::uint64_t received_bytes);
   Result<void> handle_frame(FrameType type, std::uint64_t stream_id, std::string payload,
                             OpenHandler on_open);
@@ -68,6 +71,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   ThreadMutex mutex_;  // Guards the members below and the state of all streams.
   Result<void> failure_ TDB_GUARDED_BY(mutex_);
   absl::btree_map<std::uint64_t, MessageStream*> streams_ TDB_GUARDED_BY(mutex_);
+  bool is_in_backoff_ TDB_GUARDED_BY(mutex_) = false;
   std::uint64_t last_stream_id_ TDB_GUARDED_BY(mutex_) = 0;
   std::string output_ TDB_GUARDED_BY(mutex_);
   ConditionVariable output_ready_;

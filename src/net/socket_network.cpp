@@ -131,6 +131,13 @@ class SocketStream final : public Stream {
   void shut_down() override { socket_.shut_down(); }
   void interrupt_read() override { socket_.interrupt_read(); }
   bool is_closed() const override { return socket_.is_closed(); }
+  bool is_in_backoff() const override {
+    tcp_info state{};
+    socklen_t length = sizeof state;
+    getsockopt(socket_.get_descriptor(), IPPROTO_TCP, TCP_INFO, &state, &length);
+    // Probes are counted in place of retransmissions if a local rule drops the packets.
+    return std::max(state.tcpi_retransmits, state.tcpi_probes) >= 2;
+  }
   std::string get_peer_address() const override { return peer_.to_string(); }
   bool has_reserved_descriptor() const override { return has_reserved_descriptor_; }
   void set_has_reserved_descriptor(bool value) { has_reserved_descriptor_ = value; }

@@ -4,6 +4,8 @@ import os
 import shutil
 import subprocess
 import sys
+import time
+from contextlib import ExitStack
 from pathlib import Path
 
 import pymysql
@@ -67,9 +69,28 @@ def check_rebuild_with_partitioned_owner(cluster, firewall, account):
         assert query_rows(connection, "SELECT id FROM t ORDER BY id") == [(1,), (2,), (3,)]
 
 
+def check_move_after_healed_partition(cluster, firewall, account):
+    """A session that waited on a connection from before the partition would lose its lock."""
+    with ExitStack() as stack:
+        connections = [stack.enter_context(account.connect("d", server="g0")) for _ in range(4)]
+        firewall.drop_packets(["s1", "s2", "g0", "etcd0"], ["s0"])
+        heal_time = time.monotonic() + 14  # TCP retransmits after 13 s, and then after 26 s.
+        for index, connection in enumerate(connections):
+            query_rows(connection, "INSERT INTO t VALUES (1)")
+            query_rows(connection, f"DO GET_LOCK('job{index}', 0)")
+        time.sleep(max(0, heal_time - time.monotonic()))
+        firewall.heal_partitions()
+        account.move_to("s0")
+        for index, connection in enumerate(connections):
+            assert query_value(connection, f"SELECT RELEASE_LOCK('job{index}')") == 1
+
+
 SCENARIOS = {
     scenario.__name__: scenario
-    for scenario in [check_relay, check_relay_after_move, check_rebuild_with_partitioned_owner]
+    for scenario in [
+        check_relay, check_relay_after_move, check_rebuild_with_partitioned_owner,
+        check_move_after_healed_partition,
+    ]
 }
 
 
