@@ -66,8 +66,8 @@ Result<json::object> run_until_switch(const ClusterClient& cluster, const std::s
   }
 }
 
-// Adds the destination's fetch of the change logs to `move`. The account has moved whatever happens
-// to the fetch, which the destination repeats by itself.
+// Adds to `move` the destination's fetch of change logs that an earlier release left behind. The
+// account has moved whatever happens to the fetch, which the destination repeats by itself.
 void follow_history(const ClusterClient& cluster, json::object& move,
                     const MoveObserver& observer) {
   const TimePoint start_time = cluster.get_runtime().now();
@@ -103,10 +103,7 @@ Result<json::object> run_move(const ClusterClient& cluster, const std::string& a
   if (move.at("state") == "completed") {
     move["switch_ms"] = move.at("duration_ms").to_number<double>();
     move["bytes_before_switch"] = get_number(move, "bytes_copied");
-    // A move to the standby copies nothing.
-    if (get_number(move, "bytes_copied") > 0) {
-      follow_history(cluster, move, observer);
-    }
+    follow_history(cluster, move, observer);
   }
   return move;
 }

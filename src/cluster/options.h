@@ -55,8 +55,6 @@ struct ClusterOptions {
 
   // Snapshot transfers that a server sends, and that it receives, at a time. Others queue.
   std::size_t max_transfer_count = 6;
-  // From this size on, a move's destination fetches the change logs after the switch.
-  std::uint64_t min_deferred_history_bytes = std::uint64_t{16} << 20;
   // The bytes that snapshots and change log tails of outgoing transfers may pin on this server.
   // A quarter of the file system applies instead if that is less.
   std::uint64_t pinned_bytes_budget = std::uint64_t{64} << 30;

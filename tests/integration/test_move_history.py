@@ -1,7 +1,6 @@
-"""Moves whose change logs follow the switch."""
+"""A move copies the change logs before its switch."""
 
 import os
-from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
 
@@ -23,14 +22,13 @@ def list_problems(cluster):
     return [account["problem"] for account in cluster.run_json("status")["degraded_accounts"]]
 
 
-def test_move_switches_after_the_tables_and_returns_after_the_history(make_cluster):
+def test_move_switches_after_the_history(make_cluster):
     cluster = make_cluster(server_count=2, copies=1)
     account = create_large_account(cluster)
     move = account.move_to("s1")
     cluster.servers[0].kill()
-    assert move["bytes_before_switch"] < 1.1 * ROW_COUNT * ROW_BYTES
-    assert move["bytes_copied"] > 2 * ROW_COUNT * ROW_BYTES
-    assert move["is_history_complete"] and move["switch_ms"] < move["duration_ms"]
+    assert move["bytes_before_switch"] == move["bytes_copied"] > 2 * ROW_COUNT * ROW_BYTES
+    assert move["is_history_complete"] and move["switch_ms"] == move["duration_ms"]
     assert account.read_change_log("shop", "--to", 3)[-1]["changes"][0]["after"]["id"] == "0"
     account.verify()
 
@@ -43,17 +41,13 @@ def test_drain_returns_only_when_the_history_has_left_the_server(make_cluster):
     account.verify()
 
 
-def test_move_reports_history_that_a_lost_source_still_holds(make_cluster):
+def test_history_survives_the_loss_of_the_source_at_the_switch(make_cluster):
     cluster = make_cluster(server_count=2, copies=1, settings={"moves.transfer_rate": "6MiB"})
     account = create_large_account(cluster)
-    with ThreadPoolExecutor() as executor:
-        move = executor.submit(account.move_to, "s1")
-        wait_until(lambda: "move completed" in cluster.servers[0].read_log())
-        cluster.servers[0].kill()
-    assert move.result()["state"] == "completed" and not move.result()["is_history_complete"]
-    assert "has not arrived" in move.result()["detail"]
+    cluster.spawn("move", account.name, "--to", "s1")
+    wait_until(lambda: "move completed" in cluster.servers[0].read_log())
+    cluster.servers[0].kill()
     assert account.execute("SELECT COUNT(*) FROM shop.files") == [(ROW_COUNT,)]
-    assert list_problems(cluster) == ["missing_history"]
-    cluster.servers[0].start()
-    wait_until(lambda: not list_problems(cluster))
+    assert account.move_to("s1")["is_history_complete"]
+    assert list_problems(cluster) == []
     account.verify()

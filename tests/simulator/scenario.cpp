@@ -118,10 +118,6 @@ Scenario Scenario::draw(Random& random) {
   scenario.network.max_latency = scenario.network.min_latency * random.draw_between(1, 10);
   scenario.network.bytes_per_second = random.draw_scale(2'000'000, 1'000'000'000);
   scenario.store = draw_store_options(random);
-  // Derived from an earlier draw, as below.
-  if (scenario.store.account_flush_bytes % 4 != 0) {
-    scenario.cluster.min_deferred_history_bytes = 0;
-  }
   if (!scenario.faults.empty() && !scenario.has_isolated_faults) {
     draw_resource_limits(random, scenario);
     // Derived from an earlier draw, so that it changes no other scenario.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "cli/commands/commands.h"
@@ -41,6 +42,23 @@ json::object describe_server(const cluster::ServerRecord& server,
   return row;
 }
 
+// By rising severity. An account does not serve from "not_serving" on.
+constexpr std::array<std::string_view, 6> kProblems = {
+    "missing_history", "no_standby", "damaged", "not_serving", "needs_recovery", "undecided"};
+
+std::ptrdiff_t get_severity(std::string_view problem) {
+  return std::ranges::find(kProblems, problem) - kProblems.begin();
+}
+
+// Several servers may report on one account. The most severe problem stays, or else the last.
+void add_problem(json::object account, DegradedAccounts& accounts) {
+  json::object& entry = accounts[get_text(account, "name")];
+  if (entry.empty() ||
+      get_severity(get_text(account, "problem")) >= get_severity(get_text(entry, "problem"))) {
+    entry = std::move(account);
+  }
+}
+
 // A server that does not report its accounts cannot serve or protect them either.
 Result<void> add_accounts_of_silent_server(const ClusterClient& cluster, const std::string& server,
                                            DegradedAccounts& accounts) {
@@ -50,10 +68,11 @@ Result<void> add_accounts_of_silent_server(const ClusterClient& cluster, const s
     const bool is_owner = record.owner.server == server;
     if (is_owner ||
         (record.standby && record.standby->server == server && !accounts.contains(record.name))) {
-      accounts[record.name] = {{"name", record.name},
-                               {"server", record.owner.server},
-                               {"problem", is_owner ? "not_serving" : "no_standby"},
-                               {"detail", fmt::format("server={} is not ready", server)}};
+      add_problem({{"name", record.name},
+                   {"server", record.owner.server},
+                   {"problem", is_owner ? "not_serving" : "no_standby"},
+                   {"detail", fmt::format("server={} is not ready", server)}},
+                  accounts);
     }
   }
   return {};
@@ -119,15 +138,16 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
     for (const json::value& copy : response->at("unexplained_copies").as_array()) {
       unexplained_copies.push_back(copy);
       if (get_flag(copy.as_object(), "is_undecided")) {
-        accounts[get_text(copy.as_object(), "name")] = {{"name", copy.at("name")},
-                                                        {"server", nullptr},
-                                                        {"problem", "undecided"},
-                                                        {"detail", copy.at("reason")}};
+        add_problem({{"name", copy.at("name")},
+                     {"server", nullptr},
+                     {"problem", "undecided"},
+                     {"detail", copy.at("reason")}},
+                    accounts);
       }
     }
     for (const json::value& account : response->at("degraded_accounts").as_array()) {
       if (servers.size() > 1 || account.at("problem") != "no_standby") {
-        accounts[get_text(account.as_object(), "name")] = account.as_object();
+        add_problem(account.as_object(), accounts);
       }
     }
   }
@@ -145,8 +165,8 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
   }
   const auto failed_count =
       std::ranges::count_if(degraded_accounts, [](const json::value& account) {
-        return account.at("problem") != "no_standby" && account.at("problem") != "damaged" &&
-               account.at("problem") != "missing_history";
+        return get_severity(get_text(account.as_object(), "problem")) >=
+               get_severity("not_serving");
       });
   if (options.checks_accounts && failed_count > 0) {
     return make_error(ErrorCode::kUnavailable, "accounts do not serve: count={}", failed_count);

@@ -1,9 +1,12 @@
 #include "cluster/directory/survey.h"
 
+#include <algorithm>
+
 #include "cluster/directory/directory.pb.h"
 #include "cluster/directory/record_codec.h"
 #include "cluster/log_epoch.h"
 #include "txn/account.h"
+#include "txn/history_backfill.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -43,6 +46,18 @@ Result<SurveyedCopy> decode_copy(const wire::SurveyedCopy& message, const std::s
       .logins = {message.logins().begin(), message.logins().end()}};
 }
 
+// A read of such a record would wait for a fetch that starts only after the rebuild.
+bool is_record_missing(txn::Account& copy, Sequence sequence) {
+  if (const Result<std::string> sources = copy.read_history_sources();
+      sources.ok() && sources->empty()) {
+    return false;
+  }
+  const auto backfill = copy.open_backfill();
+  return !backfill.ok() ||
+         std::ranges::any_of((*backfill)->get_missing_files().list_files(),
+                             [&](const auto& file) { return file.last_sequence >= sequence; });
+}
+
 }  // namespace
 
 SurveyedCopy survey_copy(txn::Account& copy, const std::string& server) {
@@ -56,8 +71,10 @@ SurveyedCopy survey_copy(txn::Account& copy, const std::string& server) {
     survey.condition = SurveyedCondition::kIncomplete;
     return survey;
   }
-  if (const Result<Epoch> epoch = read_epoch(copy, survey.head.sequence); epoch.ok()) {
-    survey.last_epoch = *epoch;
+  if (!is_record_missing(copy, survey.head.sequence)) {
+    if (const Result<Epoch> epoch = read_epoch(copy, survey.head.sequence); epoch.ok()) {
+      survey.last_epoch = *epoch;
+    }
   }
   for (std::uint64_t sequence = to_number(survey.head.sequence);
        sequence > to_number(survey.committed) + 1 &&

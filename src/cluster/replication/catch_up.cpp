@@ -6,7 +6,6 @@
 #include "cluster/directory/copy_label.h"
 #include "cluster/ownership.h"
 #include "cluster/peer_protocol.h"
-#include "cluster/replication/history_service.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -27,11 +26,12 @@ constexpr Duration kInstallTimeout = 2h;
 constexpr int kWarmUpTimeDivisor = 10;
 
 // The caller runs on the loop of a replication link, and the snapshot's flush computes for long.
-Result<std::unique_ptr<txn::FileSnapshot>> create_snapshot(Runtime& runtime, txn::Account& account,
-                                                           txn::SnapshotScope scope) {
+Result<std::unique_ptr<txn::FileSnapshot>> create_snapshot(Runtime& runtime,
+                                                           txn::Account& account) {
   Result<std::unique_ptr<txn::FileSnapshot>> snapshot = std::unique_ptr<txn::FileSnapshot>();
   TaskGroup(runtime).spawn(
-      "snapshot", [&] { snapshot = account.create_snapshot(scope); }, Placement::kBulkLoop);
+      "snapshot", [&] { snapshot = account.create_snapshot(txn::SnapshotScope::kWithHistory); },
+      Placement::kBulkLoop);
   return snapshot;
 }
 
@@ -88,13 +88,10 @@ Result<void> CatchUp::create_copy() {
     request.set_create_empty_copy(true);
     return call_replica(request, kRequestTimeout);
   }
-  TDB_ASSIGN(progress_.history_sources, choose_history_sources(statistics.log_bytes));
-  const auto scope = progress_.history_sources.empty() ? txn::SnapshotScope::kWithHistory
-                                                       : txn::SnapshotScope::kTablesOnly;
   progress_.total_bytes = size_estimate;
   Result<TransferScheduler::Slot> slot = admit_transfer(size_estimate);
   Result<std::unique_ptr<txn::FileSnapshot>> snapshot =
-      slot.ok() ? create_snapshot(context_.runtime, account_, scope) : slot.error();
+      slot.ok() ? create_snapshot(context_.runtime, account_) : slot.error();
   if (!snapshot.ok()) {
     progress_.snapshot_bytes.set_size(0);
     return snapshot.error();
@@ -105,25 +102,6 @@ Result<void> CatchUp::create_copy() {
   *request.mutable_create_snapshot_copy() = to_wire(transfer.get_head());
   TDB_TRY(call_replica(request, kRequestTimeout));
   return finish_transfer();
-}
-
-Result<std::string> CatchUp::choose_history_sources(std::uint64_t history_bytes) {
-  TDB_ASSIGN(const std::vector<CopyLocation> own_sources, read_history_sources(account_));
-  // An account that lacks its standby needs a second disk for its history as soon as for its
-  // tables.
-  const bool has_all_copies = record_.standby || context_.options.copy_count == 1;
-  if (own_sources.empty() && (!has_all_copies || !is_destination(record_, replica_.server) ||
-                              history_bytes < context_.options.min_deferred_history_bytes)) {
-    return std::string();
-  }
-  // The standby comes first, which spares the server that the account is leaving.
-  std::vector<CopyLocation> sources{record_.owner};
-  if (record_.standby) {
-    sources.insert(sources.begin(), *record_.standby);
-  }
-  std::ranges::copy_if(own_sources, std::back_inserter(sources),
-                       [&](const CopyLocation& source) { return source != record_.standby; });
-  return encode_history_sources(sources);
 }
 
 Result<TransferScheduler::Slot> CatchUp::admit_transfer(std::uint64_t byte_count) {
@@ -192,7 +170,6 @@ Result<void> CatchUp::finish_transfer() {
   const TimePoint sent_time = context_.runtime.now();
   wire::CatchUpRequest request;
   request.set_install_snapshot(true);
-  request.set_history_sources(progress_.history_sources);
   const std::optional<txn::ToleratedDamage> damage = account_.get_tolerated_damage();
   request.set_tolerates_log_damage(damage && !damage->affects_tables);
   const Result<void> result =

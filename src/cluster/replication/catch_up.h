@@ -31,7 +31,6 @@ struct CopyProgress {
   Mutex mutex;                                    // Held by the feed that is catching up.
   TransferScheduler::PinnedBytes snapshot_bytes;  // Outlives `transfer`.
   std::optional<SnapshotTransfer> transfer;       // Guarded by `mutex`. Until it is installed.
-  std::string history_sources;                    // Guarded by `mutex`. Of `transfer`.
   std::atomic<std::uint64_t> copied_bytes = 0;
   std::atomic<std::uint64_t> total_bytes = 0;
   std::atomic<TransferPurpose> purpose = TransferPurpose::kPlacement;
@@ -63,8 +62,6 @@ class CatchUp {
 
  private:
   Result<void> create_copy();
-  // Returns the encoded HistorySources, or "" if the snapshot is to include the history.
-  Result<std::string> choose_history_sources(std::uint64_t history_bytes);
   // Waits for a slot on this server, and for disk space and a slot on the replica's.
   Result<TransferScheduler::Slot> admit_transfer(std::uint64_t byte_count);
   // Sends the files, and meanwhile the records that follow them.

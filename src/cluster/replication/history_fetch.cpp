@@ -14,10 +14,6 @@ namespace {
 using changelog::HistoryFile;
 
 constexpr std::size_t kStreamCount = 4;
-// The fetch leaves the disks and CPUs to the cutover, unless that takes longer than this.
-constexpr Duration kSwitchTimeout = 2s;
-constexpr Duration kDelayAfterSwitch = 30ms;
-constexpr Duration kSwitchPollInterval = 5ms;
 constexpr Duration kMinRetryInterval = 500ms;
 constexpr Duration kMaxRetryInterval = 8s;
 constexpr Duration kChunkTimeout = 60s;
@@ -86,9 +82,7 @@ Result<bool> HistoryFetch::run_pass(bool is_first) {
   }
   TDB_ASSIGN(pass.reservation,
              context_.store.reserve_disk(byte_count, missing_files.list_files().size()));
-  if (is_first) {
-    wait_for_switch(missing_files);
-  } else {
+  if (!is_first) {
     add_current_members(pass);
   }
 
@@ -126,17 +120,6 @@ void HistoryFetch::add_current_members(Pass& pass) {
   pass.owner = (*result)->owner;
   if (std::ranges::count(pass.sources, members.front()) == 0) {
     pass.sources.push_back(members.front());
-  }
-}
-
-void HistoryFetch::wait_for_switch(const changelog::MissingFiles& missing_files) {
-  Runtime& runtime = context_.runtime;
-  TimePoint deadline = runtime.now() + kSwitchTimeout;
-  while (runtime.now() < deadline && !missing_files.has_waiters() &&
-         !stopped_.wait_until(runtime.now() + kSwitchPollInterval)) {
-    if (copy_->is_owner()) {
-      deadline = std::min(deadline, runtime.now() + kDelayAfterSwitch);
-    }
   }
 }
 

@@ -8,8 +8,9 @@
 
 namespace tenantdb::cluster {
 
-// Fetches the change log files that one copy lacks. It is independent of the copy's role, so it
-// goes on through cutovers and failovers. Thread-safe.
+// Fetches the change log files that one copy lacks, because a server of an earlier release sent
+// only its tables. It is independent of the copy's role, so it goes on through cutovers and
+// failovers. Thread-safe.
 class HistoryFetch {
  public:
   // Each file that is being fetched holds one of `stream_permits`.
@@ -40,7 +41,6 @@ class HistoryFetch {
   // Returns whether the history is complete.
   Result<bool> run_pass(bool is_first);
   void add_current_members(Pass& pass);
-  void wait_for_switch(const changelog::MissingFiles& missing_files);
   void fetch_files(Pass& pass);
   Result<void> fetch_file(Pass& pass, const changelog::HistoryFile& file);
   Result<void> fetch_from_source(Pass& pass, const changelog::HistoryFile& file,

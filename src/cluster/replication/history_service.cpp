@@ -27,16 +27,6 @@ Result<void> send_range(ReplicationContext& context, txn::Account& copy,
 
 }  // namespace
 
-std::string encode_history_sources(const std::vector<CopyLocation>& sources) {
-  wire::HistorySources message;
-  for (const CopyLocation& location : sources) {
-    wire::HistorySources::Source& source = *message.add_sources();
-    source.set_server(location.server);
-    source.set_copy_id(to_number(location.copy_id));
-  }
-  return message.SerializeAsString();
-}
-
 Result<std::vector<CopyLocation>> read_history_sources(txn::Account& copy) {
   TDB_ASSIGN(const std::string bytes, copy.read_history_sources());
   wire::HistorySources message;

@@ -9,7 +9,6 @@
 // How one copy of an account reads change log files from another.
 namespace tenantdb::cluster {
 
-std::string encode_history_sources(const std::vector<CopyLocation>& sources);
 Result<std::vector<CopyLocation>> read_history_sources(txn::Account& copy);
 
 // The handler of kHistoryMethod. It serves copies in any role, retired ones too.

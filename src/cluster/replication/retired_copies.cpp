@@ -19,6 +19,16 @@ void RetiredCopies::add_copy(std::shared_ptr<txn::Account> copy) {
   check_.reset();
   check_time_ = TimePoint::min();
   is_history_needed_.reset();
+  update_history_pins();
+}
+
+void RetiredCopies::update_history_pins() {
+  const auto previous_pins = std::exchange(history_pins_, {});
+  if (supplies_history()) {
+    for (const auto& copy : copies_) {
+      history_pins_.push_back(copy->pin_history(Sequence{}));
+    }
+  }
 }
 
 std::shared_ptr<txn::Account> RetiredCopies::take_copy(CopyId id) {
@@ -29,11 +39,13 @@ std::shared_ptr<txn::Account> RetiredCopies::take_copy(CopyId id) {
   }
   std::shared_ptr<txn::Account> copy = std::move(*entry);
   copies_.erase(entry);
+  update_history_pins();
   return copy;
 }
 
 std::vector<std::shared_ptr<txn::Account>> RetiredCopies::take_copies() {
   check_.reset();
+  history_pins_.clear();
   return std::exchange(copies_, {});
 }
 
@@ -47,7 +59,9 @@ Result<void> RetiredCopies::delete_copies_if(
   for (auto copy = copies_.begin(); copy != copies_.end();) {
     if (predicate(**copy)) {
       TDB_TRY(context_.store.delete_copy((*copy)->get_key()));
+      const std::shared_ptr<txn::Account> deleted_copy = *copy;  // Outlives its pin.
       copy = copies_.erase(copy);
+      update_history_pins();
     } else {
       ++copy;
     }
@@ -96,8 +110,11 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
   }
   const Result<CopyCondition> condition = *check_->get_result();
   check_.reset();
-  is_history_needed_ = condition.ok() ? *condition == CopyCondition::kNeedsHistory
-                                      : is_history_needed_.value_or(false);
+  // A server reports damage only after it has found its history complete.
+  if (condition.ok() || condition.has_error(ErrorCode::kCorruption)) {
+    is_history_needed_ = condition.ok() && *condition == CopyCondition::kNeedsHistory;
+    update_history_pins();
+  }
   if (condition.ok() && (*is_history_needed_ || !had_enough_copies_)) {
     TDB_PROBE("cluster.retired_copy_supplies_history");
     description_ = "kept until the owner and the standby have all change logs";

@@ -36,11 +36,13 @@ class RetiredCopies {
   const std::string& get_description() const { return description_; }
 
  private:
+  void update_history_pins();
   bool has_enough_copies(const AccountRecord& record) const;
   Result<void> delete_copies_if(absl::FunctionRef<bool(const txn::Account&)> predicate);
 
   ReplicationContext& context_;
   std::vector<std::shared_ptr<txn::Account>> copies_;
+  std::vector<std::unique_ptr<txn::RetentionPin>> history_pins_;  // While supplies_history().
   std::optional<CopyCheck> check_;
   Epoch check_epoch_{};
   bool had_enough_copies_ = false;         // When the check began.

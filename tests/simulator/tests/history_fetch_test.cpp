@@ -1,7 +1,11 @@
-// Moves whose change logs follow the switch.
+// The change logs in a move, and the fetch of those that an earlier release left behind.
 
 #include <gmock/gmock.h>
 
+#include "cluster/directory/record_codec.h"
+#include "cluster/directory/survey.h"
+#include "cluster/ownership.h"
+#include "cluster/peer.pb.h"
 #include "simulator/tests/scripted_cluster.h"
 
 namespace tenantdb::simulator {
@@ -12,7 +16,6 @@ constexpr std::size_t kAccountBytes = 4 << 20;
 // The tables and the history each take about two seconds to copy.
 Scenario make_slow_scenario(std::size_t server_count, int copy_count) {
   Scenario scenario = make_scripted_scenario(server_count, copy_count);
-  scenario.cluster.min_deferred_history_bytes = 0;
   scenario.cluster.transfer_bytes_per_second = kAccountBytes / 2;
   scenario.store.log_segment_bytes = 256 << 10;
   return scenario;
@@ -52,14 +55,105 @@ std::string find_unused_server(ScriptedCluster& cluster) {
   return cluster.get_record("shop").standby.value().server == "s1" ? "s2" : "s1";
 }
 
-TEST(HistoryFetchTest, SwitchesAfterTheTablesAndReadersWaitForTheHistory) {
+// Restarts the cluster as an earlier release left it after the switch of a move: the new owner has
+// only the tables, and the copy on s0 is retired.
+void switch_without_history(ScriptedCluster& cluster, const std::string& destination) {
+  cluster.root.sleep_for(1s);
+  const cluster::AccountRecord before = cluster.get_record("shop");
+  cluster::wire::HistorySources sources;
+  for (const auto& location : {before.standby, std::optional(before.owner)}) {
+    if (location) {
+      auto& source = *sources.add_sources();
+      source.set_server(location->server);
+      source.set_copy_id(to_number(location->copy_id));
+    }
+  }
+  changelog::Head head;
+  std::map<std::string, std::string> files;
+  cluster.get_machine("s0").call("script", [&](Server& server) {
+    const auto snapshot =
+        server.store->list_copies().at(0)->create_snapshot(txn::SnapshotScope::kTablesOnly).value();
+    head = snapshot->get_contents().head;
+    for (const txn::SnapshotFile& file : snapshot->get_files()) {
+      const std::string path = snapshot->get_directory() + "/" + file.name;
+      files[file.name] = read_file(*server.file_system, path).value().substr(0, file.size);
+    }
+  });
+  cluster::AccountRecord after = before;
+  after.owner = {destination, CopyId{1}};
+  after.epoch = get_successor(before.epoch);
+  cluster.get_machine(destination).call("script", [&](Server& server) {
+    const auto copy =
+        server.store
+            ->create_copy({after.id, CopyId{1}}, {.metadata = "shop", .snapshot_head = head})
+            .value();
+    for (const auto& [name, bytes] : files) {
+      const auto file = copy->open_snapshot_file(name).value();
+      file->write_at(0, bytes).value();
+      file->sync().value();
+    }
+    copy->install_snapshot(false, sources.SerializeAsString()).value();
+  });
+  for (Machine& machine : cluster.machines) {
+    machine.kill(1ms);
+  }
+  cluster.directory.get_contents()
+      .commit({.writes = cluster::make_account_writes(&before, &after)}, kNoDeadline)
+      .value();
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return std::ranges::all_of(cluster.machines, &Machine::is_ready); }));
+}
+
+TEST(HistoryFetchTest, DestinationHasTheHistoryBeforeItIsPublished) {
+  for (const int copy_count : {1, 2}) {
+    ScriptedCluster::run(make_slow_scenario(3, copy_count), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0", 5 * kAccountBytes);
+      const std::string destination = copy_count == 1 ? "s1" : find_unused_server(cluster);
+      cluster.start_move("shop", destination).value();
+      ASSERT_TRUE(cluster.wait_until([&] {
+        return cluster::get_role(cluster.get_record("shop"), destination) !=
+               cluster::CopyRole::kCandidate;
+      }));
+      cluster.isolate_host(destination);
+      EXPECT_GT(read_history(cluster, destination).value(), 5 * kAccountBytes);
+    });
+  }
+}
+
+TEST(HistoryFetchTest, SourceIsNeededWhileTheOwnerCannotBeAsked) {
+  ScriptedCluster::run(make_slow_scenario(2, 1), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", kAccountBytes);
+    switch_without_history(cluster, "s1");
+    cluster.get_machine("s1").kill(std::nullopt);
+    cluster.get_machine("s0").kill(1ms);
+    cluster.root.sleep_for(10s);
+    const auto status = cluster.call_node(
+        "s0", [](cluster::Node& node, TimePoint) { return node.get_copy_status("shop"); });
+    EXPECT_TRUE(status.value().supplies_history);
+  });
+}
+
+TEST(HistoryFetchTest, SurveyDoesNotWaitForTheHistory) {
+  ScriptedCluster::run(make_slow_scenario(2, 1), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0", kAccountBytes);
+    cluster.fabric.block_link("s0", "s1");
+    switch_without_history(cluster, "s1");
+    const TimePoint start_time = cluster.root.now();
+    cluster.get_machine("s1").call("script", [](Server& server) {
+      EXPECT_FALSE(cluster::survey_copy(*server.store->list_copies().at(0), "s1").last_epoch);
+    });
+    EXPECT_LT(cluster.root.now() - start_time, 1s);
+  });
+}
+
+TEST(HistoryFetchTest, ReadersWaitForTheHistory) {
   for (const std::uint64_t min_staged_bytes : {1 << 10, 1 << 30}) {
     Scenario scenario = make_slow_scenario(2, 1);
     scenario.store.min_staged_bytes = min_staged_bytes;
     ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
       cluster.create_account("shop", "s0", kAccountBytes);
       const std::size_t history_bytes = read_history(cluster, "s0").value();
-      EXPECT_LT(cluster.move_account("shop", "s1")->copied_bytes, kAccountBytes * 11 / 10);
+      switch_without_history(cluster, "s1");
       cluster.root.sleep_for(1s);
       EXPECT_EQ(cluster.count_stored_copies("s0"), 1);
       EXPECT_EQ(read_history(cluster, "s1").value(), history_bytes);
@@ -74,7 +168,7 @@ TEST(HistoryFetchTest, ResumesAfterAPowerLossAtAnyTime) {
         make_slow_scenario(2, 1),
         [&](ScriptedCluster& cluster) {
           cluster.create_account("shop", "s0", kAccountBytes);
-          cluster.move_account("shop", "s1").value();
+          switch_without_history(cluster, "s1");
           cluster.insert_key("shop", "later").value();
           cluster.root.sleep_for(delay);
           for (Machine& machine : cluster.machines) {
@@ -94,7 +188,7 @@ TEST(HistoryFetchTest, BothCopiesGetTheHistoryAfterAnyServerIsLost) {
       cluster.create_account("shop", "s0", kAccountBytes);
       const std::vector<std::string> servers{"s0", cluster.get_record("shop").standby->server,
                                              find_unused_server(cluster)};
-      cluster.move_account("shop", servers.back()).value();
+      switch_without_history(cluster, servers.back());
       cluster.root.sleep_for(500ms);
       cluster.get_machine(servers[lost_index]).cut_power(std::nullopt);
       cluster.root.sleep_for(40s);
@@ -105,17 +199,17 @@ TEST(HistoryFetchTest, BothCopiesGetTheHistoryAfterAnyServerIsLost) {
   }
 }
 
-TEST(HistoryFetchTest, AccountMovesOnWhileItsHistoryIsUnreachable) {
+TEST(HistoryFetchTest, MoveWaitsWhileTheHistoryIsUnreachable) {
   ScriptedCluster::run(make_slow_scenario(3, 1), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0", kAccountBytes);
-    cluster.move_account("shop", "s1").value();
+    switch_without_history(cluster, "s1");
     cluster.root.sleep_for(1s);
     cluster.get_machine("s0").kill(std::nullopt);
     EXPECT_TRUE(read_history(cluster, "s1").has_error(ErrorCode::kUnavailable));
-    EXPECT_EQ(cluster.move_account("shop", "s2")->phase, cluster::MovePhase::kCompleted);
+    cluster.start_move("shop", "s2").value();
     EXPECT_TRUE(cluster.insert_key("shop", "later").ok());
     cluster.root.sleep_for(20s);
-    EXPECT_EQ(cluster.count_stored_copies("s1"), 1);
+    EXPECT_EQ(cluster.get_record("shop").owner.server, "s1");
 
     cluster.get_machine("s0").start();
     cluster.root.sleep_for(20s);
@@ -137,17 +231,17 @@ TEST(HistoryFetchTest, AccountWithoutItsStandbySendsTheHistoryBeforeTheSwitch) {
   });
 }
 
-TEST(HistoryFetchTest, CompletesWhenEitherCopyHasDiscardedTheHistory) {
+TEST(HistoryFetchTest, OnlyTheOwnerCanDiscardTheHistory) {
   for (const std::string server : {"s0", "s1"}) {
     ScriptedCluster::run(make_slow_scenario(2, 1), [&](ScriptedCluster& cluster) {
       cluster.create_account("shop", "s0", kAccountBytes);
-      cluster.move_account("shop", "s1").value();
+      switch_without_history(cluster, "s1");
       cluster.root.sleep_for(500ms);
       discard_history(cluster, server);
       EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_stored_copies("s0") == 0; }));
       cluster.get_machine("s1").cut_power(10ms);
       cluster.root.sleep_for(5s);
-      EXPECT_LT(read_history(cluster, "s1").value(), kAccountBytes);
+      EXPECT_EQ(read_history(cluster, "s1").value() < kAccountBytes, server == "s1");
     });
   }
 }
@@ -162,7 +256,7 @@ TEST(HistoryFetchTest, TakesADamagedFileOnlyIfNoSourceHasItIntact) {
       first_source.call("script", [](Server& server) { server.store->run_checkpoint().value(); });
       ASSERT_TRUE(first_source.get_disk().flip_bit(".log"));
       const std::string destination = copy_count == 1 ? "s1" : find_unused_server(cluster);
-      cluster.move_account("shop", destination).value();
+      switch_without_history(cluster, destination);
       const Result<std::size_t> result = read_history(cluster, destination);
       EXPECT_TRUE(copy_count == 1 ? result.has_error(ErrorCode::kCorruption) : result.ok());
     });
