@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/probe.h"
 #include "cluster/directory/membership.h"
 #include "cluster/directory/name_claims.h"
+#include "cluster/directory/placement.h"
 #include "cluster/peer_protocol.h"
 #include "cluster/replication/history_fetcher.h"
 #include "cluster/replication/replica_service.h"
@@ -62,6 +64,7 @@ class Node::Implementation final : public Membership::Host {
   const ServerIdentity identity;
   const ClusterOptions options;
   const Registry registry;
+  std::function<void()> handle_replacement = [] {};
   Membership membership;
   DirectoryWriter& writer;
   Registration& registration;
@@ -92,6 +95,8 @@ class Node::Implementation final : public Membership::Host {
                      wire::Attach attach);
   Result<void> handle_hint(net::RpcStream& stream);
   void run_housekeeping();
+  void run_membership();
+  void stop_roles();
 };
 
 Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
@@ -135,7 +140,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       copy_check_service(replication),
       replica_service(replication, detector,
                       std::bind_front(&Implementation::handle_attach, this)) {
-  routes.get_addresses().remember_address(identity.name, identity.peer_address);
+  routes.get_addresses().suggest_address(identity.name, identity.peer_address);
   rpc.register_stream_handler(kRecordHintMethod,
                               std::bind_front(&Implementation::handle_hint, this));
 }
@@ -157,11 +162,7 @@ Result<void> Node::Implementation::start(TimePoint deadline) {
       disks.take_sample();
     }
   });
-  tasks.spawn("cluster membership", [this] {
-    while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
-      membership.run_maintenance();
-    }
-  });
+  tasks.spawn("cluster membership", [this] { run_membership(); });
   for (const auto& controller : controllers.list_controllers()) {
     const State state =
         controller->wait_for_state([](const State& state) { return state.is_confirmed; }, deadline);
@@ -207,7 +208,26 @@ std::vector<AccountRecord> Node::Implementation::list_confirmed_records() const 
   return records;
 }
 
-void Node::Implementation::stop() {
+void Node::Implementation::run_membership() {
+  TimePoint peer_check_time = runtime.now();
+  while (!context.stopped.wait_until(runtime.now() + Actor::kTickInterval)) {
+    membership.run_maintenance();
+    if (writer.is_replaced()) {
+      TDB_PROBE("cluster.process_replaced");
+      log_error("stopping, since the server was removed or replaced: server={}", identity.name);
+      stop_roles();
+      return handle_replacement();
+    }
+    // A replaced peer that cannot reach the directory does not stop by itself.
+    if (runtime.now() >= peer_check_time + kRegistrationCheckInterval) {
+      std::ignore = routes.get_addresses().refresh_addresses(
+          detector.list_peers_since(std::exchange(peer_check_time, runtime.now())),
+          writer.make_deadline());
+    }
+  }
+}
+
+void Node::Implementation::stop_roles() {
   context.stopped.set();
   moves.stop();
   replication.store.set_damage_handler([](txn::CopyKey) {});
@@ -216,9 +236,17 @@ void Node::Implementation::stop() {
   history_fetcher.stop();
   wake_controllers();
   links.stop();
+}
+
+void Node::Implementation::stop() {
+  stop_roles();
   route_publisher.stop();
   routes.stop();
   tasks.join();
+  if (const Result<void> result = registration.record_stop(); !result.ok()) {
+    log_warning("could not note the stop on the disk: {}", result.error().message);
+  }
+  writer.end_incarnation();
 }
 
 void Node::Implementation::wake_controllers() {
@@ -353,6 +381,10 @@ Node::~Node() {
   stop();
 }
 
+void Node::set_replacement_handler(std::function<void()> handler) {
+  implementation_->handle_replacement = std::move(handler);
+}
+
 Result<void> Node::start(TimePoint deadline) {
   return implementation_->start(deadline);
 }
@@ -435,7 +467,8 @@ Result<MoveStatus> Node::start_move(const std::string& account_name, const std::
     return make_error(ErrorCode::kFailedPrecondition, "the destination is draining: server={}",
                       destination);
   }
-  node.routes.get_addresses().remember_address(destination, server.identity.peer_address);
+  std::ignore =
+      node.routes.get_addresses().refresh_address(destination, node.writer.make_deadline());
   TDB_TRY(node.retry_until(deadline, [&] {
     return controller->run_command({Command::Kind::kStartMove, destination});
   }));

@@ -48,6 +48,9 @@ class Node {
        txn::Store& store, ServerIdentity identity, ClusterOptions options);
   ~Node();
 
+  // `handler` runs when the node has given up all roles for good, because the server was removed or
+  // another process has its name. Call this before start().
+  void set_replacement_handler(std::function<void()> handler);
   // Registers the server and confirms the records that name it. Retries while the directory is
   // unavailable or outdated, until `deadline` or stop(). An account with a standby starts serving
   // slightly later, once the two logs have been compared.

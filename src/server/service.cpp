@@ -1,6 +1,7 @@
 #include "server/service.h"
 
 #include <unistd.h>
+#include <csignal>
 #include <fstream>
 
 #include "base/log.h"
@@ -132,6 +133,8 @@ Result<void> Service::open_storage() {
   node_ = std::make_unique<cluster::Node>(runtime_, file_system, access_->get_directory(), *rpc_,
                                           *store_, make_identity(configuration_),
                                           configuration_.cluster);
+  // An orderly exit, so that a service manager does not start the process again.
+  node_->set_replacement_handler([] { kill(getpid(), SIGINT); });
   node_->get_router().set_login_fallback(std::bind_front(
       &LocalLogins::find_account, std::make_shared<LocalLogins>(runtime_, *store_)));
   parts_.emplace(

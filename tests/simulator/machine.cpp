@@ -63,8 +63,9 @@ void Machine::start() {
 
 Result<void> Machine::open_server(Server& server) {
   TDB_ASSIGN(server.store, txn::Store::open(server.process, *server.file_system, scenario_.store));
-  const cluster::ServerIdentity identity{
-      .name = name_, .peer_address = name_ + ":1", .data_directory = scenario_.store.directory};
+  const cluster::ServerIdentity identity{.name = server_name_,
+                                         .peer_address = name_ + ":1",
+                                         .data_directory = scenario_.store.directory};
   server.rpc = std::make_unique<net::RpcNode>(server.process, *server.network);
   server.checked_directory =
       std::make_unique<cluster::CheckedDirectory>(server.process, *server.directory);

@@ -37,6 +37,8 @@ class Machine {
           DirectoryService& directory);
 
   const std::string& get_name() const { return name_; }
+  // The name under which later processes register, in place of the host's.
+  void set_server_name(std::string name) { server_name_ = std::move(name); }
   Disk& get_disk() { return *disk_; }
   bool is_running() const { return server_ != nullptr; }
   bool is_ready() const { return is_ready_; }
@@ -76,6 +78,7 @@ class Machine {
   void count_action(Action action);
 
   const std::string name_;
+  std::string server_name_ = name_;
   const Scenario& scenario_;
   Scheduler& scheduler_;
   Fabric& fabric_;

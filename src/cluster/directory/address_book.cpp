@@ -2,23 +2,44 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+#include "cluster/directory/record_codec.h"
+
 namespace tenantdb::cluster {
 
 std::optional<std::string> AddressBook::find_address(const std::string& server) const {
   const std::lock_guard guard(mutex_);
-  const auto entry = addresses_.find(server);
-  return entry == addresses_.end() ? std::nullopt : std::optional(entry->second);
+  const auto entry = entries_.find(server);
+  return entry == entries_.end() || entry->second.address.empty()
+             ? std::nullopt
+             : std::optional(entry->second.address);
 }
 
 bool AddressBook::has_address(const std::string& address) const {
   const std::lock_guard guard(mutex_);
-  return std::ranges::any_of(addresses_,
-                             [&](const auto& entry) { return entry.second == address; });
+  return std::ranges::any_of(entries_,
+                             [&](const auto& entry) { return entry.second.address == address; });
 }
 
-void AddressBook::remember_address(const std::string& server, const std::string& address) {
+void AddressBook::suggest_address(const std::string& server, const std::string& address) {
   const std::lock_guard guard(mutex_);
-  addresses_[server] = address;
+  entries_.try_emplace(server, Entry{address});
+}
+
+Result<void> AddressBook::admit_process(const std::string& server, const std::string& address,
+                                        Revision start_revision) {
+  const std::lock_guard guard(mutex_);
+  Entry& entry = entries_[server];
+  if (start_revision < entry.start_revision) {
+    TDB_PROBE("cluster.replaced_process_refused");
+    return make_error(ErrorCode::kUnavailable,
+                      "the process has been replaced or removed: server={} rpc_address={}", server,
+                      address);
+  }
+  if (start_revision > entry.start_revision || !entry.is_verified) {
+    entry = {address, start_revision, /*is_verified=*/true};
+  }
+  return {};
 }
 
 Result<std::string> AddressBook::resolve_address(const std::string& server, TimePoint deadline) {
@@ -28,13 +49,63 @@ Result<std::string> AddressBook::resolve_address(const std::string& server, Time
   return refresh_address(server, deadline);
 }
 
-Result<std::string> AddressBook::refresh_address(const std::string& server, TimePoint deadline) {
-  Result<ServerRecord> record = registry_.get_server(server, deadline);
-  if (!record.ok()) {
-    return make_error(ErrorCode::kUnavailable, "unknown address: {}", record.error().message);
+Result<std::string> AddressBook::resolve_verified_address(const std::string& server,
+                                                          TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  if (const auto entry = entries_.find(server);
+      entry != entries_.end() && entry->second.is_verified) {
+    return entry->second.address;
   }
-  remember_address(server, record->identity.peer_address);
-  return std::move(record->identity.peer_address);
+  lock.unlock();
+  return refresh_address(server, deadline);
+}
+
+Result<std::string> AddressBook::refresh_address(const std::string& server, TimePoint deadline) {
+  const auto entries =
+      directory_.get_entries({make_server_key(server), make_incarnation_key(server)}, deadline);
+  Result<std::string> address =
+      entries.ok() ? apply_entries(server, entries->front(), entries->back()) : entries.error();
+  if (!address.ok()) {
+    return make_error(ErrorCode::kUnavailable, "unknown address: {}", address.error().message);
+  }
+  return address;
+}
+
+Result<void> AddressBook::refresh_addresses(const std::vector<std::string>& servers,
+                                            TimePoint deadline) {
+  for (std::size_t start = 0; start < servers.size(); start += kMaxDirectoryOperations / 2) {
+    const std::size_t count = std::min(servers.size() - start, kMaxDirectoryOperations / 2);
+    std::vector<std::string> keys;
+    for (std::size_t index = 0; index < count; ++index) {
+      keys.push_back(make_server_key(servers[start + index]));
+      keys.push_back(make_incarnation_key(servers[start + index]));
+    }
+    TDB_ASSIGN(const auto entries, directory_.get_entries(keys, deadline));
+    for (std::size_t index = 0; index < count; ++index) {
+      std::ignore =
+          apply_entries(servers[start + index], entries[2 * index], entries[2 * index + 1]);
+    }
+  }
+  return {};
+}
+
+Result<std::string> AddressBook::apply_entries(const std::string& server,
+                                               const DirectoryEntry& registration,
+                                               const DirectoryEntry& incarnation) {
+  const Result<ServerRecord> record = decode_server(registration);
+  const Revision start_revision = decode_start_revision(incarnation);
+  const std::lock_guard guard(mutex_);
+  Entry& entry = entries_[server];
+  // An answer may be older than the cache. But start revisions are not ordered across a loss of the
+  // directory's data, and an earlier release writes none.
+  if (start_revision >= entry.start_revision ||
+      (start_revision == kAbsent && incarnation.revision > entry.start_revision) ||
+      get_generation(incarnation.revision) > get_generation(entry.start_revision)) {
+    entry = {record.ok() ? record->identity.peer_address : entry.address, start_revision,
+             entry.is_verified || record.ok()};
+  }
+  TDB_TRY(record);
+  return record->identity.peer_address;
 }
 
 }  // namespace tenantdb::cluster

@@ -4,30 +4,51 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "cluster/directory/registry.h"
 
 namespace tenantdb::cluster {
 
-// Caches servers' peer addresses. Thread-safe.
+// Caches the peer address and the start revision (see make_incarnation_key()) of the latest process
+// that is known under each server's name. The start revision kAbsent stands for an unknown one.
+// Thread-safe.
 class AddressBook {
  public:
-  explicit AddressBook(Directory& directory) : registry_(directory) {}
+  explicit AddressBook(Directory& directory) : directory_(directory) {}
 
-  // Never suspends.
+  // These never suspend.
   std::optional<std::string> find_address(const std::string& server) const;
   bool has_address(const std::string& address) const;
-  void remember_address(const std::string& server, const std::string& address);
+  // For an address from another process's cache, which never replaces a known one.
+  void suggest_address(const std::string& server, const std::string& address);
+  // For a process that presents itself as `server`. Fails if a later one is known.
+  Result<void> admit_process(const std::string& server, const std::string& address,
+                             Revision start_revision);
+
   // Reads the directory unless the address is cached.
   Result<std::string> resolve_address(const std::string& server, TimePoint deadline);
-  // Reads the directory. After an error the cached address stays in use.
+  // The same, but a suggested address does not count.
+  Result<std::string> resolve_verified_address(const std::string& server, TimePoint deadline);
+  // These read the directory. After an error the cached address stays in use.
   Result<std::string> refresh_address(const std::string& server, TimePoint deadline);
+  Result<void> refresh_addresses(const std::vector<std::string>& servers, TimePoint deadline);
 
  private:
-  const Registry registry_;
+  struct Entry {
+    std::string address;  // Empty if only the server's removal is known.
+    Revision start_revision = kAbsent;
+    bool is_verified = false;
+  };
+
+  // Returns the registered address.
+  Result<std::string> apply_entries(const std::string& server, const DirectoryEntry& registration,
+                                    const DirectoryEntry& incarnation);
+
+  Directory& directory_;
   mutable std::mutex mutex_;
-  std::map<std::string, std::string> addresses_;
+  std::map<std::string, Entry> entries_;
 };
 
 }  // namespace tenantdb::cluster

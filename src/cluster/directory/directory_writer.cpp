@@ -8,7 +8,7 @@
 namespace tenantdb::cluster {
 namespace {
 
-// Each transaction also names the incarnation key.
+// Each request also names the incarnation key.
 constexpr std::size_t kMaxBatchSize = kMaxDirectoryOperations - 1;
 constexpr std::size_t kMaxRunningBatches = 2;
 
@@ -37,16 +37,38 @@ DirectoryWriter::DirectoryWriter(Runtime& runtime, Directory& directory, std::st
       urgent_writes_(kMaxBatchSize, kMaxRunningBatches,
                      std::bind_front(&DirectoryWriter::write_accounts, this, Priority::kUrgent)) {}
 
-Result<void> DirectoryWriter::begin_incarnation() {
-  TDB_ASSIGN(const DirectoryEntry entry, read_entry(make_incarnation_key(server_)));
-  const DirectoryTransaction transaction{.conditions = {{entry.key, entry.revision}},
-                                         .writes = {{entry.key, std::string()}}};
+Result<void> DirectoryWriter::check_replacement(const DirectoryEntry& entry) {
+  const Revision incarnation = latest_incarnation_;
+  const Revision holder = decode_start_revision(entry);
+  // A rebuild raises the revision of every key, also of one that a restored backup brought back.
+  const bool is_rewritten =
+      get_generation(entry.revision) == get_generation(incarnation) && entry.revision > incarnation;
+  if (incarnation != kAbsent && holder != start_revision_ &&
+      (holder > start_revision_ || is_rewritten)) {
+    is_replaced_ = true;
+    end_incarnation();
+  }
+  if (is_replaced_) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the server was removed, or another process has its name: server={}",
+                      server_);
+  }
+  return {};
+}
+
+Result<void> DirectoryWriter::begin_incarnation(const DirectoryEntry& entry) {
+  if (latest_incarnation_ == kAbsent) {
+    start_revision_ = get_successor(entry.read_revision);
+  }
+  const DirectoryTransaction transaction{
+      .conditions = {{entry.key, entry.revision}},
+      .writes = {{entry.key, encode_start_revision(start_revision_)}}};
   TDB_ASSIGN(const auto outcome, directory_.commit(transaction, make_deadline()));
   if (!outcome.applied) {
     return make_error(ErrorCode::kAborted, "concurrent registration: server={}", server_);
   }
   const std::lock_guard guard(incarnation_mutex_);
-  incarnation_ = outcome.revision;
+  incarnation_ = latest_incarnation_ = outcome.revision;
   return {};
 }
 
@@ -70,6 +92,7 @@ Result<DirectoryOutcome> DirectoryWriter::commit(DirectoryTransaction transactio
     return outcome;
   }
   if (outcome.current_entries.back().revision != incarnation) {
+    std::ignore = check_replacement(outcome.current_entries.back());
     if (const std::lock_guard guard(incarnation_mutex_); incarnation_ == incarnation) {
       incarnation_ = kAbsent;
     }
@@ -150,7 +173,11 @@ Result<void> DirectoryWriter::read_entries(const std::vector<DirectoryEntry*>& e
   for (const DirectoryEntry* entry : entries) {
     keys.push_back(entry->key);
   }
+  keys.push_back(make_incarnation_key(server_));
   TDB_ASSIGN(auto current_entries, directory_.get_entries(keys, make_deadline()));
+  if (!check_replacement(current_entries.back()).ok()) {
+    return make_unregistered_error(ErrorCode::kUnavailable);
+  }
   for (std::size_t index = 0; index < entries.size(); ++index) {
     *entries[index] = std::move(current_entries[index]);
   }

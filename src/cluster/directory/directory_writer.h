@@ -40,8 +40,14 @@ class DirectoryWriter {
   DirectoryWriter(Runtime& runtime, Directory& directory, std::string server, Duration timeout,
                   RecordObserver* observer = nullptr);
 
-  // Replaces the incarnation key. Call it before any write.
-  Result<void> begin_incarnation();
+  // Replaces `entry`, which is the incarnation key's. Call it before any write.
+  Result<void> begin_incarnation(const DirectoryEntry& entry);
+  // Fails with kFailedPrecondition, for good, once an `entry` of the incarnation key has shown that
+  // another process has taken the server's name or that an operator has removed it.
+  Result<void> check_replacement(const DirectoryEntry& entry);
+  bool is_replaced() const { return is_replaced_; }
+  // See make_incarnation_key(). Constant from the first incarnation on.
+  Revision get_start_revision() const { return start_revision_; }
   // Until the next incarnation, no write is sent and no account's record is returned, not even by
   // a request that is already running. It also happens when the incarnation key has been replaced.
   void end_incarnation();
@@ -87,6 +93,9 @@ class DirectoryWriter {
   std::mutex
       incarnation_mutex_;  // Held to change `incarnation_`, and to show `observer_` a record.
   std::atomic<Revision> incarnation_ = kAbsent;
+  std::atomic<Revision> latest_incarnation_ = kAbsent;  // Stays after the incarnation has ended.
+  std::atomic<Revision> start_revision_ = kAbsent;
+  std::atomic<bool> is_replaced_ = false;
   Batcher<DirectoryEntry> reads_;
   Batcher<AccountWrite> normal_writes_;
   Batcher<AccountWrite> urgent_writes_;

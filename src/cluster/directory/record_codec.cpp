@@ -88,6 +88,15 @@ Result<AccountId> decode_tombstone(const DirectoryEntry& entry) {
   return AccountId{id};
 }
 
+std::string encode_start_revision(Revision start_revision) {
+  return std::to_string(to_number(start_revision));
+}
+
+Revision decode_start_revision(const DirectoryEntry& entry) {
+  std::int64_t number = 0;
+  return absl::SimpleAtoi(entry.value, &number) ? Revision{number} : kAbsent;
+}
+
 std::string make_rebuild_request_key(std::string_view server, std::uint64_t store_id) {
   return fmt::format("{}{}/{:016x}", kRebuildRequestPrefix, server, store_id);
 }
@@ -191,11 +200,13 @@ std::string encode_record(const ServerRecord& record) {
   message.set_store_id(record.disk.store_id);
   message.set_wal_watermark(to_number(record.disk.wal_watermark));
   message.set_disk_rolled_back(record.disk.is_rolled_back);
+  message.set_disk_start_revision(to_number(record.disk.start_revision));
   for (const DiskRecord& disk : record.former_disks) {
     wire::Disk& element = *message.add_former_disks();
     element.set_store_id(disk.store_id);
     element.set_wal_watermark(to_number(disk.wal_watermark));
     element.set_is_rolled_back(disk.is_rolled_back);
+    element.set_start_revision(to_number(disk.start_revision));
     element.MergeFromString(disk.unknown_fields);
   }
   return message.SerializeAsString();
@@ -206,26 +217,26 @@ Result<ServerRecord> decode_server(const DirectoryEntry& entry) {
   std::vector<DiskRecord> former_disks;
   for (const wire::Disk& disk : message.former_disks()) {
     former_disks.push_back({disk.store_id(), Lsn{disk.wal_watermark()}, disk.is_rolled_back(),
-                            get_unknown_fields(disk)});
+                            Revision{disk.start_revision()}, get_unknown_fields(disk)});
   }
-  return ServerRecord{
-      .identity = {.name = message.name(),
-                   .zone = message.zone(),
-                   .sql_address = message.sql_address(),
-                   .peer_address = message.peer_address(),
-                   .admin_address = message.admin_address(),
-                   .data_directory = message.data_directory(),
-                   .pid = message.pid()},
-      .load = {.total_disk_bytes = message.total_disk_bytes(),
-               .available_disk_bytes = message.available_disk_bytes(),
-               .owner_count = message.owner_count(),
-               .standby_count = message.standby_count(),
-               .commits_per_second = message.commits_per_second()},
-      .draining = message.draining(),
-      .update_time = WallTime(std::chrono::microseconds(message.update_time_us())),
-      .disk = {message.store_id(), Lsn{message.wal_watermark()}, message.disk_rolled_back()},
-      .former_disks = std::move(former_disks),
-      .unknown_fields = get_unknown_fields(message)};
+  return ServerRecord{.identity = {.name = message.name(),
+                                   .zone = message.zone(),
+                                   .sql_address = message.sql_address(),
+                                   .peer_address = message.peer_address(),
+                                   .admin_address = message.admin_address(),
+                                   .data_directory = message.data_directory(),
+                                   .pid = message.pid()},
+                      .load = {.total_disk_bytes = message.total_disk_bytes(),
+                               .available_disk_bytes = message.available_disk_bytes(),
+                               .owner_count = message.owner_count(),
+                               .standby_count = message.standby_count(),
+                               .commits_per_second = message.commits_per_second()},
+                      .draining = message.draining(),
+                      .update_time = WallTime(std::chrono::microseconds(message.update_time_us())),
+                      .disk = {message.store_id(), Lsn{message.wal_watermark()},
+                               message.disk_rolled_back(), Revision{message.disk_start_revision()}},
+                      .former_disks = std::move(former_disks),
+                      .unknown_fields = get_unknown_fields(message)};
 }
 
 std::string encode_record(const GenerationRecord& record) {

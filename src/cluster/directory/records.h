@@ -116,6 +116,9 @@ struct DiskRecord {
   Lsn wal_watermark{};
   // Such an image was found, and not all account records reflect it yet.
   bool is_rolled_back = false;
+  // Of the last process that has noted its start on the disk. An image without that note is older,
+  // however long its WAL is.
+  Revision start_revision = kAbsent;
   std::string unknown_fields;
 };
 

@@ -43,6 +43,8 @@ Registration::Registration(Runtime& runtime, FileSystem& file_system, CheckedDir
       process_id_(std::to_string(runtime.generate_random())),
       key_(make_server_key(identity_.name)),
       revision_path_(identity_.data_directory + "/directory_revision"),
+      start_path_(identity_.data_directory + "/last_start"),
+      stop_path_(identity_.data_directory + "/last_stop"),
       record_{.identity = identity_, .disk = {.store_id = store.get_identity().store_id}} {
   rpc.register_call_handler(kIdentifyMethod, [this](std::string_view name) -> Result<std::string> {
     return name == identity_.name ? process_id_ : "";
@@ -60,13 +62,16 @@ Result<ServerRecord> Registration::register_server() {
                : entries.error();
   }
   const DirectoryEntry& entry = entries->front();
+  TDB_TRY(writer_.check_replacement(entries->back()));
+  TDB_ASSIGN(const std::int64_t start_revision, read_number(start_path_));
+  record_.disk.start_revision = Revision{start_revision};
   ServerRecord previous;
   if (entry.revision != kAbsent) {
     TDB_ASSIGN(previous, decode_server(entry));
-    TDB_TRY(check_name_is_free(previous));
+    TDB_TRY(check_name_is_free(previous, decode_start_revision(entries->back())));
   }
   TDB_TRY(check_directory_age(entry, previous, entries->back().revision));
-  TDB_TRY(writer_.begin_incarnation());
+  TDB_TRY(writer_.begin_incarnation(entries->back()));
   const ServerRecord record = make_successor(entry, previous);
   revision_ = entry.revision;
   if (const Result<void> result = write_record(record); !result.ok()) {
@@ -78,29 +83,61 @@ Result<ServerRecord> Registration::register_server() {
     const std::lock_guard reason_guard(reason_lock_);
     rebuild_reason_.reset();
   }
+  record_start();
   return record_;
 }
 
-// A silent server may be paused or cut off, so silence frees its name only for a disk that has had
-// the name before, or for a process at the same address.
-Result<void> Registration::check_name_is_free(const ServerRecord& previous) {
+// The disk comes first, so that the directory never expects more than the disk has. A server with
+// a full disk must start too, and report_load() repeats a failed write of the record.
+void Registration::record_start() {
+  const Revision start_revision = writer_.get_start_revision();
+  if (record_.disk.start_revision != start_revision &&
+      write_number(start_path_, to_number(start_revision)).ok()) {
+    record_.disk.start_revision = start_revision;
+    std::ignore = write_record(record_);
+  }
+}
+
+Result<void> Registration::record_stop() {
+  return writer_.has_incarnation()
+             ? write_number(stop_path_, to_number(writer_.get_start_revision()))
+             : Result<void>();
+}
+
+// A silent server may be paused or cut off, and needs no directory to go on serving. So its name
+// passes to another address only with evidence that its process has ended.
+Result<void> Registration::check_name_is_free(const ServerRecord& previous, Revision holder) {
   const std::string& address = previous.identity.peer_address;
   const bool is_same_address = address == identity_.peer_address;
   if (is_same_address && previous.disk.store_id == record_.disk.store_id) {
     return {};
   }
-  const Result<std::string> holder = rpc_.call(address, net::Lane::kControl, kIdentifyMethod,
+  const Result<std::string> answer = rpc_.call(address, net::Lane::kControl, kIdentifyMethod,
                                                identity_.name, runtime_.now() + kIdentifyTimeout);
-  if (holder.ok() && !holder->empty() && *holder != process_id_) {
+  if (answer.ok() && !answer->empty() && *answer != process_id_) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "another server is running under this name: server={} rpc_address={}",
                       identity_.name, address);
   }
-  if (!is_same_address && find_disk(previous, record_.disk.store_id) == nullptr) {
+  if (is_same_address) {
+    return {};
+  }
+  const DiskRecord* disk = find_disk(previous, record_.disk.store_id);
+  if (disk == nullptr || disk->start_revision > record_.disk.start_revision) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the name is registered with another disk and address; if that server is "
                       "gone for good, run `tenantdb remove-server` first: server={} rpc_address={}",
                       identity_.name, address);
+  }
+  // A process of an earlier release has no start revision, and notes no stop.
+  TDB_ASSIGN(const std::int64_t stopped_process, read_number(stop_path_));
+  if (!answer.ok() && !net::is_connection_refused(answer.error()) && holder != kAbsent &&
+      holder != Revision{stopped_process}) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the server that has this name does not answer, and may still be serving; "
+                      "stop it, or accept the loss of its later commits with `tenantdb "
+                      "remove-server --force`: server={} rpc_address={}: {}",
+                      identity_.name, address, answer.error().message);
   }
   return {};
 }
@@ -172,7 +209,8 @@ ServerRecord Registration::make_successor(const DirectoryEntry& entry,
   // without it, no record relies on its copies.
   record.disk.is_rolled_back = disk == nullptr
                                    ? !store_.list_copies().empty() && !has_missed_rebuild(entry)
-                                   : disk->is_rolled_back || recovered_lsn < disk->wal_watermark;
+                                   : disk->is_rolled_back || recovered_lsn < disk->wal_watermark ||
+                                         record.disk.start_revision < disk->start_revision;
   if (record.disk.is_rolled_back && disk != nullptr) {
     TDB_PROBE("cluster.disk_rolled_back");
     log_warning("the disk is older than the last registration: recovered_lsn={} wal_watermark={}",

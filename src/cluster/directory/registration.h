@@ -27,7 +27,7 @@ class Registration {
   // errors may be retried; if the directory is older than the disk, they last until its rebuild.
   Result<ServerRecord> register_server();
   // Returns whether register_server() is due again, because the directory has lost data or has been
-  // rebuilt, or because another process has used the name. Reads the directory every few seconds.
+  // rebuilt. Reads the directory every few seconds, which also detects a replacement.
   bool has_expired();
   // Ends the incarnation for a rebuild, and returns the registration that the rebuild is to write.
   // Fails unless this server's directory awaits one.
@@ -41,6 +41,9 @@ class Registration {
   // Returns the highest generation that this process or its disk has seen. It first notes the next
   // one on the disk, so that no later rebuild reuses a generation that only gateways remember.
   Result<Generation> reserve_generation();
+
+  // Notes on the disk that this process no longer serves, which lets the disk start at any address.
+  Result<void> record_stop();
 
   // Call it once every record that names this server reflects a rolled-back disk.
   Result<void> clear_rollback();
@@ -67,7 +70,10 @@ class Registration {
   Result<void> load_saved_revision() TDB_REQUIRES(mutex_);
   Result<void> check_directory_age(const DirectoryEntry& entry, const ServerRecord& previous,
                                    Revision incarnation) TDB_REQUIRES(mutex_);
-  Result<void> check_name_is_free(const ServerRecord& previous) TDB_REQUIRES(mutex_);
+  // `holder` is the start revision of the process that has the name.
+  Result<void> check_name_is_free(const ServerRecord& previous, Revision holder)
+      TDB_REQUIRES(mutex_);
+  void record_start() TDB_REQUIRES(mutex_);
   bool has_missed_rebuild(const DirectoryEntry& entry) const TDB_REQUIRES(mutex_);
   ServerRecord make_successor(const DirectoryEntry& entry, const ServerRecord& previous) const
       TDB_REQUIRES(mutex_);
@@ -84,6 +90,10 @@ class Registration {
   const std::string process_id_;  // Random.
   const std::string key_;
   const std::string revision_path_;  // A file with a past revision of `key_`, in decimal.
+  // Files with the start revisions of the last processes that registered, and that stopped in
+  // order.
+  const std::string start_path_;
+  const std::string stop_path_;
   mutable SpinLock reason_lock_;
   std::optional<std::string> rebuild_reason_ TDB_GUARDED_BY(reason_lock_);
   Mutex mutex_;  // Held during a write.

@@ -186,10 +186,12 @@ Result<void> Registry::remove_server(const std::string& name, TimePoint deadline
                         name, account.name);
     }
   }
-  // With a new incarnation key, a process that still runs under this name can write nothing.
+  // With a new incarnation key, a process that still runs under this name counts as replaced.
   const DirectoryTransaction transaction{
       .conditions = {{entry.key, entry.revision}},
-      .writes = {{entry.key, std::nullopt}, {make_incarnation_key(name), std::string()}}};
+      .writes = {
+          {entry.key, std::nullopt},
+          {make_incarnation_key(name), encode_start_revision(get_successor(entry.read_revision))}}};
   TDB_ASSIGN(const DirectoryOutcome outcome, directory_.commit(transaction, deadline));
   if (!outcome.applied && outcome.current_entries.front().revision != kAbsent) {
     return make_error(ErrorCode::kFailedPrecondition, "the server is running: server={}", name);

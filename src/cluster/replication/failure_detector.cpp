@@ -60,6 +60,17 @@ void FailureDetector::record_contact(const std::string& server) {
   peer.verdict = Verdict::kUnknown;
 }
 
+std::vector<std::string> FailureDetector::list_peers_since(TimePoint time) {
+  std::vector<std::string> servers;
+  const std::lock_guard guard(lock_);
+  for (const auto& [server, peer] : peers_) {
+    if (peer.contact_time > time) {
+      servers.push_back(server);
+    }
+  }
+  return servers;
+}
+
 void FailureDetector::record_disconnection(const std::string& server) {
   const std::lock_guard guard(lock_);
   get_peer(server).is_probe_requested = true;

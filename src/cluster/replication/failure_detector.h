@@ -33,6 +33,8 @@ class FailureDetector {
   void stop();
 
   void record_contact(const std::string& server);
+  // The servers with a contact after `time`.
+  std::vector<std::string> list_peers_since(TimePoint time);
   // A closed link may mean that the process has ended, so the next probe does not wait for silence.
   void record_disconnection(const std::string& server);
 

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "cluster/directory/address_book.h"
 #include "cluster/replication/link.h"
 
 namespace tenantdb::cluster {
@@ -10,13 +11,18 @@ namespace tenantdb::cluster {
 class IncomingLink {
  public:
   IncomingLink(Runtime& runtime, const wire::LinkOpen& open)
-      : owner_(open.server()), link_(runtime, LinkId{open.link_id()}) {}
+      : open_(open), link_(runtime, LinkId{open.link_id()}) {}
 
   Link& get_link() { return link_; }
-  const std::string& get_owner() const { return owner_; }
+  const std::string& get_owner() const { return open_.server(); }
+  // Fails if the owner's process has been replaced.
+  Result<void> admit_owner(AddressBook& addresses) const {
+    return addresses.admit_process(open_.server(), open_.address(),
+                                   Revision{open_.start_revision()});
+  }
 
  private:
-  const std::string owner_;
+  const wire::LinkOpen open_;
   Link link_;
 };
 

@@ -72,14 +72,15 @@ void OutgoingLinks::stop() {
 }
 
 Result<void> OutgoingLinks::run_link(const std::string& server, Link& link) {
-  TDB_ASSIGN(const std::string address,
-             context_.addresses.resolve_address(server, context_.directory.make_deadline()));
+  TDB_ASSIGN(const std::string address, context_.addresses.resolve_verified_address(
+                                            server, context_.directory.make_deadline()));
   const auto stream = context_.rpc.open_stream(address, net::Lane::kReplication, kLinkMethod);
   wire::LinkOpen open;
   open.set_link_id(to_number(link.get_id()));
   open.set_server(context_.identity.name);
   open.set_address(context_.identity.peer_address);
   open.set_expected_server(server);
+  open.set_start_revision(to_number(context_.directory.get_start_revision()));
   TDB_TRY(send_message(*stream, open));
   Event answered;
   TaskGroup tasks(context_.runtime);
@@ -144,6 +145,7 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
       send_time = now + kOpenPollInterval;
       continue;
     }
+    TDB_TRY(context_.addresses.admit_process(server, address, Revision{reply.start_revision()}));
     monitor.record_heartbeat();
     context_.disks.record_report(server, reply.disk());
     answered.set();

@@ -48,6 +48,11 @@ Result<void> ReplicaService::serve_link(net::RpcStream& stream) {
   wire::LinkOpen open;
   TDB_TRY(receive_message(stream, open, context_.runtime.now() + kReceiveTimeout));
   const auto link = std::make_shared<IncomingLink>(context_.runtime, open);
+  if (!link->admit_owner(context_.addresses).ok()) {
+    // The cache may date from before a rebuild of the directory.
+    TDB_TRY(context_.addresses.refresh_address(open.server(), context_.directory.make_deadline()));
+    TDB_TRY(link->admit_owner(context_.addresses));
+  }
   std::unique_lock lock(mutex_);
   if (!is_running_ || open.expected_server() != context_.identity.name) {
     return make_error(ErrorCode::kUnavailable, "not accepting links: server={} expected_server={}",
@@ -58,7 +63,6 @@ Result<void> ReplicaService::serve_link(net::RpcStream& stream) {
   if (previous_link) {
     previous_link->get_link().fail({ErrorCode::kUnavailable, "the owner opened a new link"});
   }
-  context_.addresses.remember_address(open.server(), open.address());
 
   link->get_link().serve_stream(stream, [&](wire::FeedMessage& message) {
     if (message.has_attach()) {
@@ -94,6 +98,7 @@ Result<void> ReplicaService::monitor_heartbeats(net::RpcStream& stream, Incoming
   for (Result<void> received; !link.get_link().has_failed();) {
     if (!received.has_error(ErrorCode::kTimeout)) {
       TDB_TRY(received);
+      TDB_TRY(link.admit_owner(context_.addresses));
       monitor.record_heartbeat();
       TDB_TRY(answer_heartbeat(stream, heartbeat, /*is_link_open=*/true));
     }
@@ -110,6 +115,7 @@ Result<void> ReplicaService::answer_heartbeat(net::RpcStream& stream,
   wire::HeartbeatReply reply;
   *reply.mutable_disk() = context_.disks.make_report();
   reply.set_is_link_open(is_link_open);
+  reply.set_start_revision(to_number(context_.directory.get_start_revision()));
   reply.set_draining(context_.is_draining);
   reply.set_send_time_ns(heartbeat.send_time_ns());
   return send_message(stream, reply);

@@ -16,9 +16,7 @@ constexpr Duration kQueryTimeout = 1s;
 // The sender's cache may be older than this process's, which a failed route refreshes.
 void remember_addresses(RoutingContext& context, const wire::RouteEvent& event) {
   for (const wire::ServerAddress& server : event.addresses()) {
-    if (!context.addresses.find_address(server.name())) {
-      context.addresses.remember_address(server.name(), server.address());
-    }
+    context.addresses.suggest_address(server.name(), server.address());
   }
 }
 

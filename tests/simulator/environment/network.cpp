@@ -231,7 +231,8 @@ class SimulatedNetwork final : public net::Network {
     }
     const auto listener = fabric_.listeners_.find(address);
     if (listener == fabric_.listeners_.end()) {
-      return make_error(ErrorCode::kUnavailable, "connection refused: address={}", address);
+      return make_error(ErrorCode::kUnavailable, "connect failed: address={}: Connection refused",
+                        address);
     }
     const auto connection = std::make_shared<Connection>(scheduler);
     connection->endpoints[0].host = host_;

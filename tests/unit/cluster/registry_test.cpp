@@ -25,7 +25,9 @@ ServerRecord make_server(std::string name, std::string zone = "", std::uint64_t 
 
 class RegistryTest : public testing::Test {
  protected:
-  RegistryTest() { writer_.begin_incarnation().value(); }
+  RegistryTest() {
+    writer_.begin_incarnation(writer_.read_entry(make_incarnation_key("a")).value()).value();
+  }
 
   void add_server(const ServerRecord& server) {
     directory_

@@ -1,0 +1,117 @@
+"""Two processes under one server name."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from harness import CommandError, query_rows, run_tenantdb, wait_until
+from harness.commands import make_command
+from harness.sql import open_connection
+
+PORT_OFFSET = 60
+
+
+class Image:
+    """A copy of a server's data directory, which starts under that name at another address."""
+
+    def __init__(self, cluster, server, data_directory):
+        shutil.copytree(server.data_directory, data_directory)
+        self.sql_port = cluster.base_port + PORT_OFFSET
+        self.log_path = data_directory.with_suffix(".log")
+        self.process = None
+        self.arguments = [
+            "server", "--config", server.configuration_path,
+            f"--set=data_directory={data_directory}",
+            *(f"--set={name}.listen=127.0.0.1:{self.sql_port + index}"
+              for index, name in enumerate(["sql", "rpc", "admin"])),
+        ]
+
+    def start(self):
+        with open(self.log_path, "w") as log:
+            self.process = subprocess.Popen(make_command(*self.arguments), stderr=log)
+        wait_until(lambda: "ready: " in self.log_path.read_text(), "the image is ready")
+
+    def kill(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+
+@pytest.fixture
+def make_image(tmp_path):
+    images = []
+
+    def create_image(cluster, server):
+        images.append(Image(cluster, server, tmp_path / f"image{len(images)}"))
+        return images[-1]
+
+    yield create_image
+    for image in images:
+        image.kill()
+    shutil.rmtree(tmp_path)
+
+
+def create_account(cluster):
+    account = cluster.create_account(server="s0")
+    account.execute("CREATE DATABASE d", "CREATE TABLE d.t (id INT)", "INSERT INTO d.t VALUES (1)")
+    return account
+
+
+def read_rows(account, port):
+    with open_connection(port, account.name, account.password) as connection:
+        return query_rows(connection, "SELECT id FROM d.t ORDER BY id")
+
+
+def test_image_replaces_a_silent_server_only_after_the_loss_is_accepted(make_cluster, make_image):
+    cluster = make_cluster(server_count=1, copies=1)
+    account, server = create_account(cluster), cluster.servers[0]
+    server.pause()
+    image = make_image(cluster, server)
+    with pytest.raises(CommandError, match="may still be serving"):
+        run_tenantdb(*image.arguments, timeout=30)
+    cluster.run("remove-server", "s0", "--force")
+    image.start()
+    cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    server.resume()
+    wait_until(lambda: not server.is_running(), "the replaced process has exited")
+    assert read_rows(account, image.sql_port) == [(1,)]
+
+
+def test_disk_of_a_dead_server_moves_and_the_original_cannot_return(make_cluster, make_image):
+    cluster = make_cluster(server_count=1, copies=1)
+    account, server = create_account(cluster), cluster.servers[0]
+    server.kill()
+    image = make_image(cluster, server)
+    image.start()
+    assert read_rows(account, image.sql_port) == [(1,)]
+    image.kill()
+    with pytest.raises(CommandError, match="registered with another disk"):
+        run_tenantdb("server", "--config", server.configuration_path, timeout=30)
+
+
+def test_disk_moves_after_an_orderly_stop_although_its_address_is_silent(make_cluster, make_image):
+    cluster = make_cluster(server_count=2, copies=1)
+    account, (server, other_server) = create_account(cluster), cluster.servers
+    server.terminate()
+    other_server.configure({"rpc.listen": server.get_setting("rpc.listen")})
+    other_server.restart()
+    other_server.pause()
+    image = make_image(cluster, server)
+    image.start()
+    assert read_rows(account, image.sql_port) == [(1,)]
+
+
+def test_removed_process_exits_and_never_becomes_the_standby(make_cluster):
+    cluster = make_cluster(server_count=2)
+    account, standby = create_account(cluster), cluster.servers[1]
+
+    def get_standby():
+        return cluster.run_json("account", "show", account.name, "--placement")["standby"]
+
+    standby.pause()
+    wait_until(lambda: not get_standby())
+    cluster.run("remove-server", "s1")
+    standby.resume()
+    wait_until(lambda: not standby.is_running(), "the removed process has exited")
+    assert not get_standby()

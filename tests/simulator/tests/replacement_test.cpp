@@ -1,0 +1,85 @@
+// A process that has lost its name, and cannot learn that from the directory.
+
+#include <gmock/gmock.h>
+
+#include "simulator/tests/scripted_cluster.h"
+
+namespace tenantdb::simulator {
+namespace {
+
+void remove_server(ScriptedCluster& cluster, const std::string& server) {
+  cluster.fabric.block_link(server, kDirectoryHost);
+  cluster.root.sleep_for(100ms);
+  cluster::Registry(cluster.directory.get_contents())
+      .remove_server(server, kNoDeadline, /*is_forced=*/true)
+      .value();
+}
+
+// Starts an image of the server's disk under its name, on another host.
+Machine& replace_server(ScriptedCluster& cluster, const std::string& server) {
+  remove_server(cluster, server);
+  Machine& machine = cluster.machines.emplace_back(
+      "replacement", cluster.scenario, cluster.scheduler, cluster.fabric, cluster.directory);
+  machine.set_server_name(server);
+  machine.replace_disk(cluster.get_machine(server).get_disk().take_image());
+  machine.start();
+  EXPECT_TRUE(cluster.wait_until([&] { return machine.is_ready(); }));
+  cluster.root.sleep_for(10s);
+  EXPECT_TRUE(cluster.is_converged("shop"));
+  return machine;
+}
+
+TEST(ReplacementTest, RemovedMemberLosesItsRole) {
+  for (const std::string server : {"s0", "s1"}) {
+    ScriptedCluster::run(make_scripted_scenario(2, 2), [&](ScriptedCluster& cluster) {
+      cluster.create_account("shop", "s0");
+      remove_server(cluster, server);
+      cluster.root.sleep_for(8s);
+      const cluster::AccountRecord record = cluster.get_record("shop");
+      EXPECT_NE(record.owner.server, server);
+      EXPECT_FALSE(record.standby);
+    });
+  }
+}
+
+TEST(ReplacementTest, ReplacedStandbyAcknowledgesNothing) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.create_account("other", "s1");
+    Machine& replacement = replace_server(cluster, "s1");
+    Writer writer(cluster, "shop");
+    cluster.fabric.block_link("s0", kDirectoryHost);
+    cluster.fabric.block_link("replacement", kDirectoryHost);
+    replacement.pause(1s);
+    cluster.root.sleep_for(4s);
+    writer.stop();
+    const auto get_durable_sequence = [&](Machine& machine) {
+      Sequence sequence{};
+      machine.call("script", [&](Server& server) {
+        for (const auto& copy : server.store->list_copies()) {
+          sequence = std::max(sequence, copy->get_progress().durable);
+        }
+      });
+      return sequence;
+    };
+    EXPECT_GT(get_durable_sequence(replacement), Sequence{100});
+    EXPECT_EQ(get_durable_sequence(replacement), get_durable_sequence(cluster.get_machine("s0")));
+  });
+}
+
+TEST(ReplacementTest, ReplacedStandbyNeverTakesOver) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    cluster.get_machine("s1").pause(20s);
+    Machine& replacement = replace_server(cluster, "s1");
+    cluster.insert_key("shop", "key").value();
+    replacement.kill(std::nullopt);
+    cluster.get_machine("s0").kill(std::nullopt);
+    cluster.fabric.unblock_all_links();
+    cluster.root.sleep_for(30s);
+    EXPECT_EQ(cluster.get_record("shop").owner.server, "s0");
+  });
+}
+
+}  // namespace
+}  // namespace tenantdb::simulator
