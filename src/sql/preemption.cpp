@@ -15,4 +15,11 @@ void pass_preemption_point(std::size_t input_bytes) {
   }
 }
 
+void InterruptPoller::check_interrupt() {
+  pass_preemption_point();
+  if (const SessionMeter* meter = SessionMeter::get_current(); meter && meter->is_interrupted()) {
+    throw_error(ErrorNumber::kQueryInterrupted, "Query execution was interrupted");
+  }
+}
+
 }  // namespace tenantdb::sql

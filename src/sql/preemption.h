@@ -17,4 +17,20 @@ inline void admit_input(std::size_t byte_count) {
   }
 }
 
+// A preemption point for each iteration of a loop. It also throws error 1317 once the statement is
+// killed or has timed out.
+class InterruptPoller {
+ public:
+  void poll_tick() {
+    if (ticks_.has_advanced()) [[unlikely]] {
+      check_interrupt();
+    }
+  }
+
+ private:
+  static void check_interrupt();
+
+  TickObserver ticks_;
+};
+
 }  // namespace tenantdb::sql

@@ -90,6 +90,7 @@ class SessionMeter {
   Result<void> admit_request(std::size_t byte_count);
   // Null while the request must not fail, as during and after its commit.
   void set_limits(const StatementLimits* limits) { limits_ = limits; }
+  bool is_interrupted() const { return limits_ != nullptr && limits_->is_interrupted(); }
 
   // Call it before the thread blocks. Only the next preemption point takes a slot again, because
   // the caller may wake with a lock that others need.
@@ -131,7 +132,6 @@ class SessionMeter {
   void renew_slot();
   void restart_timer();
   void report_usage();
-  bool is_interrupted() const { return limits_ != nullptr && limits_->is_interrupted(); }
   std::int64_t get_request_bytes() const { return charge_->get_bytes() - initial_bytes_; }
   Result<void> check_memory_limits(std::int64_t input_bytes) const;
   bool must_wait_for_memory(std::int64_t input_bytes) const;

@@ -54,7 +54,8 @@ class RowCopier {
     editor_.begin_row(row_number);
     editor_.reset_row();
     for (std::uint32_t column = 0; column < columns_.size(); ++column) {
-      if (mapping_[column] && !columns_[column].is_generated()) copy_value(column, values);
+      if (mapping_[column] && !columns_[column].is_generated())
+        copy_value(column, values, row_number);
     }
     for (std::uint32_t column = 0; column < columns_.size(); ++column) {
       if (!mapping_[column] && columns_[column].default_kind > DefaultKind::kValue) {
@@ -80,7 +81,7 @@ class RowCopier {
                     fmt::format("Data truncated for column '{}'", column.name));
   }
 
-  void copy_value(std::uint32_t column, std::span<const Value> values) {
+  void copy_value(std::uint32_t column, std::span<const Value> values, std::uint64_t row_number) {
     const Value value = values[*mapping_[column]];
     const Type& source_type = source_columns_[*mapping_[column]].type;
     const ColumnDefinition& target = columns_[column];
@@ -100,8 +101,13 @@ class RowCopier {
       if (is_same_charset && prefix.size() < value.as_string().size()) warn_truncated(target);
       editor_.assign_value(column, is_same_charset ? Value::from_string(prefix) : value,
                            source_type);
-    } else {
+    } else if (source_type.id != TypeId::kFloat && target.type.id != TypeId::kBit) {
       editor_.assign_value(column, value, source_type);
+    } else {
+      const AssignmentTarget assignment{target.name, row_number, true};
+      editor_.assign_value(
+          column, convert_for_assignment(value, source_type, target.type, assignment, execution_),
+          target.type);
     }
   }
 

@@ -118,7 +118,8 @@ Decimal Arguments::get_decimal(std::size_t index) const {
 }
 
 std::string_view Arguments::get_text(std::size_t index) const {
-  return coerce_text(get_original(index), get_original_type(index), charset, context);
+  return coerce_text(*node.arguments()[index], get_original(index), get_original_type(index),
+                     charset, context);
 }
 
 std::string_view Arguments::get_bytes(std::size_t index) const {
@@ -147,10 +148,24 @@ bool Arguments::check_result_size(unsigned __int128 byte_count) const {
   return false;
 }
 
-std::string_view coerce_text(Value value, const Type& from, Charset to,
+std::string_view coerce_text(const Expression& operand, Value value, const Type& from, Charset to,
                              const ConversionContext& context) {
-  if (from.get_charset() <= to || from.coercibility != Coercibility::kLiteral) {
+  const bool is_constant =
+      operand.is_statement_constant() || operand.kind() == ExpressionKind::kUserVariable;
+  const bool is_narrowed = from.get_charset() > to && from.coercibility == Coercibility::kLiteral;
+  if (from.get_charset() == to || value.kind() != ValueKind::kString ||
+      !(is_constant || is_narrowed)) {
     return to_text_in_charset(value, from, to, context);
+  }
+  if (from.get_charset() == Charset::kBinary) {
+    const std::string_view bytes = value.as_string();
+    const bool is_literal =
+        operand.kind() == ExpressionKind::kLiteral || operand.kind() == ExpressionKind::kParameter;
+    if (is_literal && is_multibyte(to) && get_valid_length(bytes, to) < bytes.size()) {
+      throw_error(ErrorNumber::kInvalidCharacterString, "Invalid {} character string: '{}'",
+                  get_charset_name(to), describe_value(value, from, context));
+    }
+    return bytes;
   }
   const ConvertedText converted =
       convert_charset(value.as_string(), from.get_charset(), to, *context.arena);

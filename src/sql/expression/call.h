@@ -51,9 +51,10 @@ struct Arguments {
   bool check_result_size(unsigned __int128 byte_count) const;
 };
 
-// Converts an operand to the character set of an operation. Throws error 1267 rather than replace a
-// literal's character with '?', which would match other rows.
-std::string_view coerce_text(Value value, const Type& from, Charset to,
+// Converts a value of `operand` to the character set of an operation. A constant's character is
+// never replaced with '?', which would match other rows: that is error 1267, or 1300 for a binary
+// literal, and a computed binary constant keeps its bytes.
+std::string_view coerce_text(const Expression& operand, Value value, const Type& from, Charset to,
                              const ConversionContext& context);
 
 // Converts the result of Expression::evaluate_typed to the node's own `type`, without a warning.

@@ -79,6 +79,19 @@ Value cast_to_length(const Arguments& arguments, std::uint32_t length) {
   return arguments.make_string(std::string(prefix).append(length - prefix.size(), '\0'));
 }
 
+// Malformed bytes make the result NULL in strict mode, and end it otherwise.
+Value cast_character_codes(const Arguments& arguments) {
+  const std::string_view bytes = arguments.get_bytes(0);
+  const std::size_t valid_length = get_valid_length(bytes, arguments.charset);
+  if (valid_length == bytes.size() || !is_multibyte(arguments.charset))
+    return Value::from_string(bytes);
+  arguments.context.warn(ErrorNumber::kInvalidCharacterString,
+                         fmt::format("Invalid {} character string at byte {} of CHAR()",
+                                     get_charset_name(arguments.charset), valid_length));
+  return arguments.context.sql_mode.is_strict() ? Value()
+                                                : Value::from_string(bytes.substr(0, valid_length));
+}
+
 ExpressionPtr make_string_cast(const ExpressionPtr& operand, const Type& target,
                                const Collation& collation) {
   if (target.id == TypeId::kChar) {
@@ -91,7 +104,8 @@ ExpressionPtr make_string_cast(const ExpressionPtr& operand, const Type& target,
   const std::uint64_t length =
       std::uint64_t{source.get_display_length()} *
       (collation.charset == Charset::kBinary ? get_max_character_bytes(source.get_charset()) : 1);
-  return make_function(make_string_type_for_length(collation, length), {operand}, convert_argument);
+  return make_function(make_string_type_for_length(collation, length), {operand},
+                       source.is_character_codes ? cast_character_codes : convert_argument);
 }
 
 Value coerce_argument(const Arguments& arguments) {

@@ -42,6 +42,12 @@ bool prefers_exact_domain(const Expression& number, const Expression& other) {
   return number.type().id == TypeId::kBigInt && is_column(number) && other.is_statement_constant();
 }
 
+bool is_bit_column_with_bytes(const Expression& column, const Expression& other) {
+  return column.type().id == TypeId::kBit && is_column(column) && other.is_statement_constant() &&
+         other.type().is_string() && other.type().get_charset() == Charset::kBinary &&
+         !other.type().is_hex_literal;
+}
+
 // Returns kVarchar, without a collation, for strings.
 Type get_pair_domain(const Expression& left, const Expression& right,
                      const TypingOptions& options) {
@@ -62,6 +68,9 @@ Type get_pair_domain(const Expression& left, const Expression& right,
   if ((left_type.id == TypeId::kYear && is_column(left) && right.is_statement_constant()) ||
       (right_type.id == TypeId::kYear && is_column(right) && left.is_statement_constant())) {
     return make_year_type();
+  }
+  if (is_bit_column_with_bytes(left, right) || is_bit_column_with_bytes(right, left)) {
+    return make_bit_type(64);
   }
   if ((is_exact_number(left_type) && is_exact_number(right_type)) ||
       prefers_exact_domain(left, right) || prefers_exact_domain(right, left)) {
@@ -123,6 +132,15 @@ Value convert_to_year(Value value, const Type& type, const ConversionContext& co
   return Value::from_decimal(number, *context.arena);
 }
 
+// Connectors send a BIT value back as the bytes that they received. Digits remain a number.
+Value convert_to_bits(Value value, const Type& type, const ConversionContext& context) {
+  const std::string_view bytes = value.as_string();
+  if (bytes.size() > sizeof(std::uint64_t) || ascii::count_leading_digits(bytes) == bytes.size()) {
+    return Value::from_decimal(to_decimal(value, type, context), *context.arena);
+  }
+  return Value::from_decimal(to_number(value, type, context).as_decimal(), *context.arena);
+}
+
 // A date that the calendar lacks has no instant. The last one before it orders alike.
 std::int64_t round_down_to_calendar(std::int64_t packed) {
   const CivilTime time = unpack_datetime(packed);
@@ -145,13 +163,14 @@ Value convert_to_temporal(Value value, const Type& type, const Type& domain,
   return converted.is_null() ? get_implicit_default(domain) : converted;
 }
 
-Value convert_operand_value(Value value, const Type& type, const Type& domain,
-                            const ConversionContext& context) {
+Value convert_operand_value(const Expression& operand, Value value, const Type& type,
+                            const Type& domain, const ConversionContext& context) {
   if (domain.id == TypeId::kYear) return convert_to_year(value, type, context);
+  if (domain.id == TypeId::kBit) return convert_to_bits(value, type, context);
   if (domain.is_temporal()) return convert_to_temporal(value, type, domain, context);
   if (domain.is_uuid()) return to_uuid(value, type, context);
   if (domain.has_collation()) {
-    const std::string_view text = coerce_text(value, type, domain.get_charset(), context);
+    const std::string_view text = coerce_text(operand, value, type, domain.get_charset(), context);
     return domain.id == TypeId::kEnum ? find_ordinal(text, domain) : Value::from_string(text);
   }
   const Value converted = convert_value(value, type, domain, context);
@@ -191,11 +210,13 @@ ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr 
   const bool needs_original = operand->has_dynamic_type() && domain.scale != 0;
   if (needs_original ||
       (operand->type().id != TypeId::kNull && !is_ordered_as_domain(operand->type(), domain))) {
-    const Type type = domain.id == TypeId::kYear ? get_decimal_result(4, 0) : domain;
+    const Type type = domain.id == TypeId::kYear  ? get_decimal_result(4, 0)
+                      : domain.id == TypeId::kBit ? get_decimal_result(20, 0)
+                                                  : domain;
     operand = make_function(
         type.with_nullable(domain.is_uuid()), {operand}, [domain](const Arguments& arguments) {
-          return convert_operand_value(arguments.get_original(0), arguments.get_original_type(0),
-                                       domain, arguments.context);
+          return convert_operand_value(*arguments.node.arguments()[0], arguments.get_original(0),
+                                       arguments.get_original_type(0), domain, arguments.context);
         });
   }
   return cache_if_constant(std::move(operand));
@@ -251,8 +272,9 @@ EqualityMatcher::Match EqualityMatcher::find_match(const ExpressionList& operand
     }
     const Type& domain = domains_[domain_indexes_[index]];
     const Value converted =
-        domains_.size() == 1 ? operand
-                             : convert_operand_value(operand, operands[0]->type(), domain, context);
+        domains_.size() == 1
+            ? operand
+            : convert_operand_value(*operands[0], operand, operands[0]->type(), domain, context);
     if (compare_values(converted, candidate, domain.collation) == 0) {
       match.candidate_index = index;
       break;

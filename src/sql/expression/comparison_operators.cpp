@@ -1,3 +1,5 @@
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 
 #include "sql/expression/comparison_domain.h"
@@ -157,9 +159,10 @@ class LikeExpression final : public Expression {
   char32_t get_escape(EvaluationContext& context) const {
     if (arguments().size() == 2) return '\\';
     const Value value = arguments()[2]->evaluate(context);
-    if (value.is_null() || value.as_string().empty()) return '\\';
+    if (value.is_null()) return '\\';
     const std::string_view text = value.as_string();
-    if (count_characters(text, collation_.charset) > 1) {
+    if (text.empty() && !context.sql_mode.has(SqlMode::kNoBackslashEscapes)) return '\\';
+    if (count_characters(text, collation_.charset) != 1) {
       throw_error(ErrorNumber::kWrongArguments, "Incorrect arguments to ESCAPE");
     }
     return read_character_code(text, collation_.charset).code_point;
@@ -263,11 +266,21 @@ ExpressionPtr build_in(const Call& call) {
   return add_instant_conditions(call, std::make_shared<InExpression>(operands, std::move(matcher)));
 }
 
+Value escape_backslashes(const Arguments& arguments) {
+  return arguments.make_string(
+      absl::StrReplaceAll(std::string(arguments.get_bytes(0)), {{"\\", "\\\\"}}));
+}
+
 ExpressionPtr build_like(const Call& call) {
   const Collation& collation = call.get_comparison_collation(0, 2);
-
-  return std::make_shared<LikeExpression>(
-      convert_arguments(call, make_string_type(TypeId::kLongText, collation)), collation);
+  ExpressionList operands = convert_arguments(call, make_string_type(TypeId::kLongText, collation));
+  // As in MariaDB, a backslash stays the default escape character of multi-byte character sets.
+  if (call.size() == 2 && call.factory.options().sql_mode.has(SqlMode::kNoBackslashEscapes) &&
+      !is_multibyte(collation.charset)) {
+    operands[1] =
+        cache_if_constant(make_function(operands[1]->type(), {operands[1]}, escape_backslashes));
+  }
+  return std::make_shared<LikeExpression>(operands, collation);
 }
 
 constexpr FunctionDefinition kOperators[] = {

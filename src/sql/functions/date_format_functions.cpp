@@ -114,6 +114,7 @@ std::optional<std::string> format_time(const CivilTime& time, std::string_view f
       text += format[index];
       continue;
     }
+    arguments.context.poll_tick();
     const char specifier = format[++index];
     const std::optional<std::string> field = format_specifier(time, specifier, arguments);
     if (!field || (!allows_date && contains(kDateSpecifiers, specifier))) return std::nullopt;
@@ -135,7 +136,8 @@ ExpressionPtr build_format(const Call& call) {
       constant_format->as_string().find("%f") == std::string_view::npos) {
     type.text_fraction = TextFraction::kNone;
   }
-  return convert_temporal_arguments(call, is_date ? TypeId::kDatetime : TypeId::kTime)
+  const bool is_time = !is_date || call.get_type(0).id == TypeId::kTime;
+  return convert_temporal_arguments(call, is_time ? TypeId::kTime : TypeId::kDatetime)
       .build(type, [is_date](const Arguments& arguments) {
         const CivilTime time = arguments.get_civil_time(0);
         const std::string_view format = arguments.get_text(1);

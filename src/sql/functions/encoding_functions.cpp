@@ -51,7 +51,9 @@ Value make_characters(const Arguments& arguments) {
 }
 
 ExpressionPtr build_char(const Call& call) {
-  return call.build(get_binary_result(4 * call.size()), make_characters, {.accepts_null = true});
+  Type type = get_binary_result(4 * call.size());
+  type.is_character_codes = call.name == "char using";
+  return call.build(type, make_characters, {.accepts_null = true});
 }
 
 Value encode_hex(const Arguments& arguments) {
@@ -266,7 +268,7 @@ ExpressionPtr build_address_test(const Call& call) {
 
 constexpr FunctionDefinition kFunctions[] = {
     {"ascii,ord", 1, 1, build_character_code},
-    {"char", 1, kVariadic, build_char},
+    {"char,char using", 1, kVariadic, build_char},
     {"hex", 1, 1, build_hex},
     {"unhex", 1, 1, build_unhex},
     {"to_base64", 1, 1, build_to_base64},

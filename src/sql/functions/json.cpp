@@ -1,10 +1,12 @@
 #include "sql/functions/json.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <charconv>
 
+#include "sql/preemption.h"
 #include "sql/types/ascii.h"
 #include "sql/types/numeric.h"
 
@@ -169,12 +171,33 @@ std::optional<JsonPathStep> consume_element_step(std::string_view& text) {
   return consume_token(text, ']') ? std::optional(step) : std::nullopt;
 }
 
+// Returns the same text for all spellings of a JSON number whose exponent fits 32 bits.
+std::string normalize_number(std::string_view text) {
+  const std::string_view mantissa = text.substr(0, text.find_first_of("eE"));
+  std::int32_t exponent = 0;
+  if (mantissa.size() < text.size() &&
+      !absl::SimpleAtoi(std::string(text.substr(mantissa.size() + 1)), &exponent)) {
+    return std::string(text);
+  }
+  std::string digits(mantissa);
+  const std::size_t point = std::min(digits.find('.'), digits.size());
+  digits.erase(point, 1);
+  const std::size_t first = digits.find_first_not_of("-0");
+  if (first == std::string::npos) return "0";
+  return fmt::format(
+      "{}0.{}e{}", text.starts_with('-') ? "-" : "",
+      digits.substr(first, digits.find_last_not_of('0') + 1 - first),
+      exponent + static_cast<std::int64_t>(point) - static_cast<std::int64_t>(first));
+}
+
 // A path with several ** reaches a node in many ways; `visited` holds (node, remaining steps).
 struct JsonSearch {
   std::vector<JsonNode*>& matches;
   absl::flat_hash_set<std::pair<const JsonNode*, std::size_t>> visited;
+  InterruptPoller poller;
 
   void visit(JsonNode& node, std::span<const JsonPathStep> steps) {
+    poller.poll_tick();
     if (steps.empty()) return matches.push_back(&node);
     const JsonPathStep& step = steps.front();
     const bool is_array = node.kind == JsonKind::kArray;
@@ -245,10 +268,13 @@ void append_json(std::string& output, const JsonNode& node, bool is_compact) {
   output += node.kind == JsonKind::kArray ? ']' : '}';
 }
 
-bool are_json_equal(const JsonNode& left, const JsonNode& right, SessionAccess& session) {
+bool are_json_equal(const JsonNode& left, const JsonNode& right, SessionAccess& session,
+                    NumberComparison comparison) {
   if (left.kind != right.kind || left.count_children() != right.count_children()) return false;
   if (left.kind == JsonKind::kNumber) {
-    return parse_double(left.text).number == parse_double(right.text).number;
+    return comparison == NumberComparison::kExact
+               ? normalize_number(left.text) == normalize_number(right.text)
+               : parse_double(left.text).number == parse_double(right.text).number;
   }
   if (!left.is_container()) return left.text == right.text;
   JsonNode right_copy = right;
@@ -258,7 +284,7 @@ bool are_json_equal(const JsonNode& left, const JsonNode& right, SessionAccess& 
     const JsonNode* partner = left.kind == JsonKind::kArray
                                   ? std::exchange(element, element->next_sibling)
                                   : right_copy.find_member(unquote_json_string(child->key));
-    if (partner == nullptr || !are_json_equal(*child, *partner, session)) return false;
+    if (partner == nullptr || !are_json_equal(*child, *partner, session, comparison)) return false;
   }
   return true;
 }

@@ -32,8 +32,11 @@ struct JsonNode {
 // Returns null when `text` is malformed or nests deeper than 31 levels.
 JsonNode* parse_json(std::string_view text, Arena& arena);
 void append_json(std::string& output, const JsonNode& node, bool is_compact = false);
+// MariaDB compares doubles in JSON_CONTAINS and JSON_OVERLAPS, and all digits in JSON_EQUALS.
+enum class NumberComparison : std::uint8_t { kAsDouble, kExact };
 // Compares numbers by value and objects regardless of member order.
-bool are_json_equal(const JsonNode& left, const JsonNode& right, SessionAccess& session);
+bool are_json_equal(const JsonNode& left, const JsonNode& right, SessionAccess& session,
+                    NumberComparison comparison = NumberComparison::kAsDouble);
 
 void append_json_string(std::string& output, std::string_view text);
 // Requires: `quoted` is a valid JSON string.

@@ -144,18 +144,22 @@ bool contains_node(JsonNode& target, const JsonNode& candidate, SessionAccess& s
 }
 
 Value test_containment(const Arguments& arguments) {
-  JsonNode* target = select_node(arguments, 2);
-  const JsonNode* candidate = target != nullptr ? read_document(arguments, 1) : nullptr;
+  JsonNode* root = read_document(arguments, 0);
+  const auto targets = root ? select_nodes(arguments, *root, 2, false) : std::nullopt;
+  if (!targets || arguments.is_null(1)) return {};
+  if (targets->empty()) return Value::from_boolean(false);
+  const JsonNode* candidate = read_document(arguments, 1);
   if (candidate == nullptr) return {};
-  return Value::from_boolean(contains_node(*target, *candidate, *arguments.context.session));
+  return Value::from_boolean(
+      contains_node(*targets->front(), *candidate, *arguments.context.session));
 }
 
 Value test_equality(const Arguments& arguments) {
   const JsonNode* left = read_document(arguments, 0);
   const JsonNode* right = read_document(arguments, 1);
-  return left && right
-             ? Value::from_boolean(are_json_equal(*left, *right, *arguments.context.session))
-             : Value();
+  return left && right ? Value::from_boolean(are_json_equal(
+                             *left, *right, *arguments.context.session, NumberComparison::kExact))
+                       : Value();
 }
 
 Value test_overlap(const Arguments& arguments) {
@@ -204,7 +208,7 @@ Value test_contained_paths(const Arguments& arguments) {
 
 // Collects the paths of the scalars below `scopes` that match a LIKE pattern.
 struct StringSearch {
-  SessionAccess& session;
+  EvaluationContext& context;
   const Collation& collation;
   std::string_view pattern;
   char32_t escape;
@@ -212,23 +216,29 @@ struct StringSearch {
   std::string paths;
   std::size_t match_count = 0;
   std::size_t max_match_count = 1;
+  std::string path = "$";  // Of the node that is being visited.
 
-  void visit(const JsonNode& node, const std::string& path, bool is_in_scope) {
+  bool is_match(const JsonNode& node) const {
+    const std::string text =
+        node.kind == JsonKind::kString ? unquote_json_string(node.text) : std::string(node.text);
+    return collation.matches_like(text, pattern, escape, [&] { context.poll_tick(); });
+  }
+
+  void visit(const JsonNode& node, bool is_in_scope) {
+    context.poll_tick();
     is_in_scope = is_in_scope || scopes.contains(&node);
     if (match_count == max_match_count || paths.size() > kMaxResultBytes) return;
-    const std::string_view text =
-        node.kind == JsonKind::kString ? node.text.substr(1, node.text.size() - 2) : node.text;
-    if (is_in_scope && !node.is_container() &&
-        collation.matches_like(text, pattern, escape, [&] { session.check_interrupt(); })) {
+    if (is_in_scope && !node.is_container() && is_match(node)) {
       paths += fmt::format("{}\"{}\"", match_count++ > 0 ? ", " : "", path);
     }
+    const std::size_t path_length = path.size();
     std::size_t index = 0;
     for (const JsonNode* child = node.first_child; child != nullptr; child = child->next_sibling) {
-      visit(*child,
-            node.kind == JsonKind::kArray
-                ? fmt::format("{}[{}]", path, index++)
-                : fmt::format("{}.{}", path, child->key.substr(1, child->key.size() - 2)),
-            is_in_scope);
+      path += node.kind == JsonKind::kArray
+                  ? fmt::format("[{}]", index++)
+                  : fmt::format(".{}", child->key.substr(1, child->key.size() - 2));
+      visit(*child, is_in_scope);
+      path.resize(path_length);
     }
   }
 };
@@ -241,13 +251,13 @@ Value search_strings(const Arguments& arguments) {
   const bool has_escape =
       arguments.size() > 3 && !arguments.is_null(3) && !arguments.get_text(3).empty();
   StringSearch search{
-      *arguments.context.session,
+      arguments.context,
       *arguments.node.type().collation,
       arguments.get_text(2),
       has_escape ? decode_character(arguments.get_text(3), arguments.charset).code_point : '\\',
       {scopes->begin(), scopes->end()}};
   if (*requires_all) search.max_match_count = SIZE_MAX;
-  search.visit(*root, "$", false);
+  search.visit(*root, false);
   if (search.match_count == 0) return {};
   return arguments.make_string(search.match_count == 1 ? search.paths : "[" + search.paths + "]");
 }

@@ -103,7 +103,8 @@ ExpressionPtr build_round(const Call& call) {
     const int scale = static_cast<int>(
         std::clamp<std::int64_t>(arguments.size() == 1 ? 0 : arguments.get_integer(1), -400, 400));
     if (type.is_floating()) {
-      return Value::from_double(round_double(arguments.get_double(0), scale, truncates));
+      return check_double(round_double(arguments.get_double(0), scale, truncates),
+                          truncates ? "truncate" : "round");
     }
     return make_exact_result(arguments.get_decimal(0).round(
                                  std::min<int>(scale, type.scale),

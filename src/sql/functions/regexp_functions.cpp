@@ -5,21 +5,35 @@
 #include <exception>
 #include <memory>
 
+#include "base/resources/session_meter.h"
 #include "sql/expression/expression_states.h"
 #include "sql/expression/function_tables.h"
+#include "sql/functions/regexp_syntax.h"
+#include "sql/preemption.h"
 #include "sql/types/ascii.h"
 
 namespace tenantdb::sql {
 namespace {
 
 constexpr std::uint32_t kMatchLimit = 10'000'000;
-constexpr std::uint32_t kHeapLimitKibibytes = 64 * 1024;
+// Bounds on the work of PCRE that no callout can interrupt; each takes a few seconds.
+constexpr std::uint64_t kMaxRangeCodePoints = std::uint64_t{1} << 28;
+constexpr std::uint64_t kMaxUninterruptedSteps = std::uint64_t{1} << 33;
+constexpr std::size_t kMaxCalloutInterval = 64;
 
-// Allocates with operator new, so that the statement is charged for PCRE's backtracking memory.
+// PCRE's backtracking memory is charged to the statement, and bounded by its limit.
+void* allocate_charged(std::size_t byte_count, void*) {
+  try {
+    admit_input(byte_count);
+  } catch (const SqlError&) {
+    return nullptr;
+  }
+  return ::operator new(byte_count, std::nothrow);
+}
+
 pcre2_general_context* get_charged_allocator() {
   static pcre2_general_context* const allocator = pcre2_general_context_create(
-      [](std::size_t size, void*) { return ::operator new(size, std::nothrow); },
-      [](void* memory, void*) { ::operator delete(memory); }, nullptr);
+      allocate_charged, [](void* memory, void*) { ::operator delete(memory); }, nullptr);
   return allocator;
 }
 
@@ -76,42 +90,6 @@ bool ignores_case(const Collation& collation) {
          (name.find("_uca1400_") != name.npos && name.find("_nopad_") == name.npos);
 }
 
-// The length of the escape, quoted text, comment, class or single byte that starts `pattern`.
-std::size_t get_token_length(std::string_view pattern, bool is_in_class = false) {
-  const auto find_end = [pattern](std::string_view terminator) {
-    const std::size_t offset = pattern.find(terminator, 2);
-    return offset == std::string_view::npos ? pattern.size() : offset + terminator.size();
-  };
-  if (pattern.starts_with("\\Q")) return find_end("\\E");
-  if (pattern.starts_with('\\')) return std::min<std::size_t>(2, pattern.size());
-  if (is_in_class) return pattern.starts_with("[:") ? find_end("]") : 1;
-  if (pattern.starts_with("(?#") || pattern.starts_with("(*")) return find_end(")");
-  if (pattern.starts_with("(?")) return std::min<std::size_t>(3, pattern.size());
-  if (!pattern.starts_with('[')) return 1;
-  std::size_t length = pattern.starts_with("[^]") ? 3 : pattern.starts_with("[]") ? 2 : 1;
-  while (length < pattern.size() && pattern[length] != ']') {
-    length += get_token_length(pattern.substr(length), true);
-  }
-  return std::min(length + 1, pattern.size());
-}
-
-// Adds a callout at the start and after each group and quantifier. Every path of a backtracking
-// search then reaches one within a single pass over the pattern.
-std::string insert_callouts(std::string_view pattern) {
-  constexpr std::string_view kCallout = "(?C)";
-  const auto is_one_of = [](std::string_view token, std::string_view characters) {
-    return token.size() == 1 && characters.find(token) != std::string_view::npos;
-  };
-  std::string result(kCallout);
-  while (!pattern.empty()) {
-    const std::string_view token = pattern.substr(0, get_token_length(pattern));
-    pattern.remove_prefix(token.size());
-    result += token;
-    if (is_one_of(token, ")*+?}") && !is_one_of(pattern.substr(0, 1), "*+?{")) result += kCallout;
-  }
-  return result;
-}
-
 // The most recently used pattern of one node.
 class Regexp {
  public:
@@ -120,17 +98,25 @@ class Regexp {
     const std::uint32_t options =
         (collation.charset == Charset::kBinary ? 0 : PCRE2_UTF | PCRE2_UCP) |
         (ignores_case(collation) ? PCRE2_CASELESS : 0) | PCRE2_NEVER_BACKSLASH_C;
+    const RegexpCost cost = estimate_regexp_cost(pattern);
+    if (cost.range_code_points > kMaxRangeCodePoints) {
+      throw_error(ErrorNumber::kRegexpError, "Regex error 'character ranges exceed {} code points'",
+                  kMaxRangeCodePoints);
+    }
+    leave_loop_if_large(cost.range_code_points + pattern.size() * pattern.size());
+    max_class_bytes_ = cost.max_class_bytes;
     int error = 0;
     PCRE2_SIZE error_offset = 0;
     code_.reset(pcre2_compile(get_code_units(pattern), pattern.size(), options | PCRE2_AUTO_CALLOUT,
                               &error, &error_offset, get_compile_context()));
-    steps_per_callout_ = 1;
+    callout_interval_ = 0;
     // A callout before each item makes the code four times as large, and PCRE limits it to 64 KiB.
-    if (!code_ && error == PCRE2_ERROR_PATTERN_TOO_LARGE) {
-      const std::string sparse_pattern = insert_callouts(pattern);
+    while (!code_ && error == PCRE2_ERROR_PATTERN_TOO_LARGE &&
+           callout_interval_ < kMaxCalloutInterval) {
+      callout_interval_ = std::max<std::size_t>(4 * callout_interval_, 1);
+      const std::string sparse_pattern = insert_callouts(pattern, callout_interval_);
       code_.reset(pcre2_compile(get_code_units(sparse_pattern), sparse_pattern.size(), options,
                                 &error, &error_offset, get_compile_context()));
-      steps_per_callout_ = pattern.size();
     }
     if (!code_) {
       throw_error(ErrorNumber::kRegexpError, "Regex error '{} at offset {}'",
@@ -138,18 +124,32 @@ class Regexp {
     }
     pattern_ = pattern;
     match_.reset(pcre2_match_data_create_from_pattern(code_.get(), nullptr));
-    pcre2_set_match_limit(limits_.get(), kMatchLimit);
-    pcre2_set_heap_limit(limits_.get(), kHeapLimitKibibytes);
+    if (!match_) {
+      code_.reset();
+      throw_out_of_memory();
+    }
   }
 
   // Searches from `offset`; `text` is validated when that is 0.
   bool search(std::string_view text, std::size_t offset, const EvaluationContext& context) {
     text_ = text;
-    MatchMonitor monitor{context.session, steps_per_callout_};
+    // A repeated class tests each of its items against each character without a callout.
+    const std::uint64_t scan_steps = (text.size() + 1) * std::max<std::size_t>(max_class_bytes_, 1);
+    if (scan_steps > kMaxUninterruptedSteps) throw_text_too_long();
+    leave_loop_if_large(scan_steps);
+    const bool lacks_callouts = callout_interval_ > 1;
+    pcre2_set_match_limit(
+        limits_.get(),
+        lacks_callouts ? std::min<std::uint64_t>(kMatchLimit, kMaxUninterruptedSteps / scan_steps)
+                       : kMatchLimit);
+    MatchMonitor monitor{context.session, callout_interval_ == 0 ? 1 : pattern_.size()};
     pcre2_set_callout(limits_.get(), MatchMonitor::handle_callout, &monitor);
     group_count_ = pcre2_match(code_.get(), get_code_units(text), text.size(), offset,
                                offset > 0 ? PCRE2_NO_UTF_CHECK : 0, match_.get(), limits_.get());
     if (monitor.interruption) std::rethrow_exception(monitor.interruption);
+    if (group_count_ == PCRE2_ERROR_NOMEMORY || group_count_ == PCRE2_ERROR_HEAPLIMIT)
+      throw_out_of_memory();
+    if (group_count_ == PCRE2_ERROR_MATCHLIMIT && lacks_callouts) throw_text_too_long();
     if (group_count_ < PCRE2_ERROR_NOMATCH) {
       context.warn(ErrorNumber::kRegexpError,
                    fmt::format("Regex error '{}'", get_error_message(group_count_)));
@@ -167,6 +167,17 @@ class Regexp {
   }
 
  private:
+  [[noreturn]] static void throw_out_of_memory() {
+    throw_error(ErrorNumber::kOutOfMemory,
+                "Out of memory: a regular expression exceeds the statement's memory limit");
+  }
+
+  [[noreturn]] void throw_text_too_long() const {
+    throw_error(ErrorNumber::kRegexpError,
+                "Regex error 'a pattern of {} bytes is too complex for a text of {} bytes'",
+                pattern_.size(), text_.size());
+  }
+
   std::string pattern_;
   PcrePointer<pcre2_code> code_{nullptr, pcre2_code_free};
   PcrePointer<pcre2_match_data> match_{nullptr, pcre2_match_data_free};
@@ -174,7 +185,8 @@ class Regexp {
                                            pcre2_match_context_free};
   std::string_view text_;
   int group_count_ = 0;
-  std::size_t steps_per_callout_ = 1;
+  std::size_t max_class_bytes_ = 0;
+  std::size_t callout_interval_ = 0;  // Of insert_callouts(); 0 with a callout before each item.
 };
 
 // Results are computed in UTF-8, which PCRE needs, and converted back.

@@ -2,7 +2,7 @@
 
 #include "sql/expression/function_tables.h"
 #include "sql/types/ascii.h"
-#include "sql/types/weight_table.h"
+#include "sql/types/case_mapping.h"
 
 // Functions that measure, cut, join and pad strings.
 namespace tenantdb::sql {
@@ -112,21 +112,21 @@ ExpressionPtr build_elt(const Call& call) {
                     {.accepts_null = true});
 }
 
-Value map_case(const Arguments& arguments, char32_t (*map)(char32_t)) {
+Value map_case(const Arguments& arguments, bool is_to_upper) {
   std::string_view text = arguments.get_text(0);
   if (arguments.charset == Charset::kBinary) return Value::from_string(text);
   if (is_code_page(arguments.charset) && !is_multibyte(arguments.charset) &&
       arguments.charset != Charset::kLatin1) {
     std::string bytes(text);
-    for (char& byte : bytes)
-      byte = map_code_page_case(byte, arguments.charset, map == to_upper_case);
+    for (char& byte : bytes) byte = map_code_page_case(byte, arguments.charset, is_to_upper);
     return arguments.make_string(bytes);
   }
   const bool is_turkish = arguments.node.type().collation->name.find("turkish") != text.npos;
+  const CaseMapping mapping(*arguments.node.type().collation, is_to_upper);
   std::string result;
   while (!text.empty()) {
     const DecodedCharacter character = decode_character(text, arguments.charset);
-    char32_t mapped = map(character.code_point);
+    char32_t mapped = mapping.map_character(character.code_point);
     if (is_turkish && mapped != character.code_point && (character.code_point | ' ') == 'i') {
       mapped = mapped == 'I' ? U'İ' : U'ı';
     }
@@ -142,10 +142,10 @@ Value map_case(const Arguments& arguments, char32_t (*map)(char32_t)) {
   return arguments.make_string(result);
 }
 
-template <char32_t (*Map)(char32_t)>
+template <bool IsToUpper>
 ExpressionPtr build_case_mapping(const Call& call) {
   return call.build(get_first_argument_result(call),
-                    [](const Arguments& arguments) { return map_case(arguments, Map); });
+                    [](const Arguments& arguments) { return map_case(arguments, IsToUpper); });
 }
 
 template <Value (*Evaluate)(const Arguments&)>
@@ -199,7 +199,7 @@ ExpressionPtr build_trim(const Call& call) {
                       while (trims_left && text.starts_with(unit)) text.remove_prefix(unit.size());
                       const std::string_view untrimmed = text;
                       while (trims_right && text.ends_with(unit)) text.remove_suffix(unit.size());
-                      if (is_inside_double_byte(untrimmed, text.size(), arguments.charset))
+                      if (is_inside_character(untrimmed, text.size(), arguments.charset))
                         text = untrimmed.substr(0, text.size() + unit.size());
                       return Value::from_string(text);
                     });
@@ -357,8 +357,8 @@ constexpr FunctionDefinition kFunctions[] = {
     {"make_set", 2, kVariadic, build_make_set},
     {"export_set", 3, 5, build_export_set},
     {"elt", 2, kVariadic, build_elt},
-    {"lower,lcase", 1, 1, build_case_mapping<to_lower_case>},
-    {"upper,ucase", 1, 1, build_case_mapping<to_upper_case>},
+    {"lower,lcase", 1, 1, build_case_mapping<false>},
+    {"upper,ucase", 1, 1, build_case_mapping<true>},
     {"left", 2, 2, build_part<get_left>},
     {"right", 2, 2, build_part<get_right>},
     {"substring,substr,mid", 2, 3, build_part<get_substring>},

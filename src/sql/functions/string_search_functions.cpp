@@ -14,7 +14,7 @@ std::size_t find_bytes(std::string_view text, std::string_view needle, std::size
   while (const void* match =
              memmem(text.data() + offset, text.size() - offset, needle.data(), needle.size())) {
     const std::size_t match_offset = static_cast<const char*>(match) - text.data();
-    if (!is_inside_double_byte(text.substr(offset), match_offset - offset, arguments.charset))
+    if (!is_inside_character(text.substr(offset), match_offset - offset, arguments.charset))
       return match_offset;
     arguments.context.session->check_interrupt();
     offset = match_offset + 1;
@@ -77,6 +77,7 @@ Value find_in_set(const Arguments& arguments, const Collation& collation) {
   const std::string_view list = arguments.get_text(1);
   std::int64_t position = 1;
   for (std::size_t start = 0; !list.empty() && start <= list.size(); ++position) {
+    arguments.context.poll_tick();
     const std::size_t end = std::min(list.find(',', start), list.size());
     const std::string_view member = list.substr(start, end - start);
     if (list.size() >= needle.size() && are_equal_without_padding(member, needle, collation)) {

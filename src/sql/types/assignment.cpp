@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "sql/preemption.h"
 #include "sql/types/ascii.h"
 #include "sql/types/comparison.h"
 #include "sql/types/conversion.h"
@@ -163,13 +164,15 @@ class Assignment {
       warn_out_of_range();
       number = std::clamp(number, minimum, maximum);
     }
-    return Value::from_double(to_.id == TypeId::kFloat ? static_cast<float>(number) : number);
+    if (to_.id == TypeId::kFloat) number = static_cast<float>(number);
+    // Negative zero has the key of zero, and so must have its stored bytes too.
+    return Value::from_double(number == 0 ? 0 : number);
   }
 
   Value convert_to_bit() const {
     const __int128 maximum = (__int128{1} << to_.length) - 1;
     __int128 number = 0;
-    if (from_.is_string() || from_.is_temporal()) {
+    if ((from_.is_string() && !target_.is_type_change) || from_.is_temporal()) {
       for (char byte : to_text(value_, from_, context_)) {
         number = std::min(number << 8 | static_cast<std::uint8_t>(byte), maximum + 1);
       }
@@ -308,6 +311,15 @@ class Assignment {
     return to_.is_nullable ? Value() : Value::from_string(kNilUuid);
   }
 
+  // Whether the text ignores the number of digits with which the source's type is displayed.
+  bool is_formatted_as_plain_double() const {
+    const bool is_computed = from_.coercibility == Coercibility::kNumeric;
+    if (from_.id == TypeId::kFloat) {
+      return is_computed || !(target_.is_type_change || to_.is_large_object());
+    }
+    return from_.id == TypeId::kDouble && from_.scale != kFloatingScale && is_computed;
+  }
+
   Value convert_to_string() const {
     const bool is_binary = to_.get_charset() == Charset::kBinary;
     if (is_binary && from_.is_uuid()) {
@@ -315,9 +327,11 @@ class Assignment {
       const Value bytes = convert_value(value_, from_, bytes_type, context_);
       return Assignment(bytes, bytes_type, to_, target_, context_).convert();
     }
-    // Unlike a column, a computed double does not keep its fixed number of fractional digits.
-    if (from_.id == TypeId::kDouble && from_.scale != kFloatingScale &&
-        from_.coercibility == Coercibility::kNumeric) {
+    if (from_.id == TypeId::kBit && !to_.is_large_object()) {
+      return Assignment(value_, make_integer_type(TypeId::kBigInt, true), to_, target_, context_)
+          .convert();
+    }
+    if (is_formatted_as_plain_double()) {
       return Assignment(value_, make_floating_type(), to_, target_, context_).convert();
     }
     const bool is_rounded =
@@ -388,7 +402,9 @@ class Assignment {
     const std::string_view text = read_member_text();
     std::uint64_t mask = 0;
     bool has_unknown_member = false;
+    InterruptPoller poller;
     for (std::size_t start = 0; !text.empty() && start <= text.size();) {
+      poller.poll_tick();
       const std::size_t end = std::min(text.find(',', start), text.size());
       const auto index = find_member(to_, text.substr(start, end - start));
       has_unknown_member = has_unknown_member || !index;

@@ -126,9 +126,10 @@ bool starts_with_double_byte(std::string_view text, Charset charset) {
          (has_low_trail || is_in_range(1, 0x80, 0xFC));
 }
 
-bool is_inside_double_byte(std::string_view text, std::size_t offset, Charset charset) {
-  if (!is_double_byte(charset)) return false;
-  std::size_t boundary = 0;
+bool is_inside_character(std::string_view text, std::size_t offset, Charset charset) {
+  if (!is_multibyte(charset)) return false;
+  // No byte of UTF-8 can both start and continue a character.
+  std::size_t boundary = is_utf8(charset) ? offset - std::min<std::size_t>(offset, 3) : 0;
   while (boundary < offset) boundary += read_character_code(text.substr(boundary), charset).length;
   return boundary != offset;
 }

@@ -78,9 +78,9 @@ DecodedCharacter decode_character(std::string_view text, Charset charset);
 DecodedCharacter read_character_code(std::string_view text, Charset charset);
 // Whether is_double_byte(charset) holds and `text` starts with a character of two bytes.
 bool starts_with_double_byte(std::string_view text, Charset charset);
-// Whether a byte search's match at `offset` starts at the second byte of a double-byte character.
+// Whether a byte search's match at `offset` starts after the first byte of a character.
 // Requires: a character starts at the start of `text`.
-bool is_inside_double_byte(std::string_view text, std::size_t offset, Charset charset);
+bool is_inside_character(std::string_view text, std::size_t offset, Charset charset);
 // Appends nothing and returns false when `charset` lacks the character.
 bool append_character(std::string& output, char32_t code_point, Charset charset);
 

@@ -10,6 +10,9 @@ namespace tenantdb::sql {
 namespace {
 
 constexpr int kEndOfText = -1;
+// A malformed byte, which no column stores, equals only itself and orders after all characters.
+constexpr int kMalformedByteWeight = 0xFFFF;
+constexpr char32_t kFirstMalformedByteCode = 0x110000;
 
 // Follows each padding weight in a key, and tells how the rest orders against more padding.
 enum PaddingMarker : char { kRestIsLess = 1, kRestIsEmpty, kRestIsGreater };
@@ -61,7 +64,12 @@ class WeightScanner {
       std::size_t length = 1;
       if (character >= 0x80 && level_.weights != nullptr && is_multibyte(level_.charset)) {
         const DecodedCharacter decoded = read_character_code(text_, level_.charset);
-        character = decoded.is_valid ? decoded.code_point : U'\uFFFD';
+        if (!decoded.is_valid) [[unlikely]] {
+          text_.remove_prefix(1);
+          last_weight_ = static_cast<int>(character);
+          return kMalformedByteWeight;
+        }
+        character = decoded.code_point;
         length = decoded.length;
       }
       text_.remove_prefix(length);
@@ -206,12 +214,17 @@ int compare_weights(const Level& level, std::string_view left, std::string_view 
   }
 }
 
-// LIKE compares single characters, and so knows no contractions.
+// LIKE compares single characters, and so knows no contractions. Unlike '=', it distinguishes the
+// supplementary characters, for which Unicode 4.0.0's table has one shared weight.
 bool have_equal_weights(const Collation& collation, char32_t left, char32_t right) {
+  if (collation.weights == nullptr) return false;
+  const bool is_unicode_400 =
+      collation.weights == &kUnicode400 || collation.weights->base == &kUnicode400;
+  if (std::max(left, right) >= (is_unicode_400 ? 0x10000 : kFirstMalformedByteCode)) return false;
   const auto is_equal_at = [&](const WeightTable* table) {
     return table == nullptr || table->get_weights(left) == table->get_weights(right);
   };
-  return collation.weights != nullptr && is_equal_at(collation.weights) &&
+  return is_equal_at(collation.weights) &&
          std::ranges::all_of(collation.further_levels, is_equal_at);
 }
 
@@ -245,7 +258,7 @@ LikeCharacter read_like_character(std::string_view text, Charset charset) {
   const auto byte = static_cast<std::uint8_t>(text.front());
   if (byte < 0x80 || !is_multibyte(charset)) return {byte, 1};
   const DecodedCharacter decoded = read_character_code(text, charset);
-  return {decoded.code_point, decoded.length};
+  return {decoded.is_valid ? decoded.code_point : kFirstMalformedByteCode + byte, decoded.length};
 }
 
 // Skips the ASCII characters of `text` that cannot match the first of `pattern`.

@@ -1,6 +1,7 @@
 #include "sql/types/comparison.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "sql/types/numeric.h"
 
@@ -35,6 +36,10 @@ int compare_mixed_values(Value left, Value right, const Collation* collation) {
 bool are_identical(Value left, Value right) {
   if (left.kind() != right.kind()) return false;
   if (left.kind() == ValueKind::kString) return left.as_string() == right.as_string();
+  if (left.kind() == ValueKind::kDouble &&
+      std::signbit(left.as_double()) != std::signbit(right.as_double())) {
+    return false;
+  }
   return compare_values(left, right, nullptr) == 0;
 }
 

@@ -187,7 +187,8 @@ std::optional<ParsedTemporal> read_temporal(Value value, const Type& type, bool 
     result = ParsedTemporal{TypeId::kDate, {.year = static_cast<int>(value.as_integer())}};
   } else if (type.has_collation()) {
     const std::string_view text = to_text(value, type, context);
-    result = prefers_time ? parse_time(text) : parse_datetime(text);
+    const bool is_time = type.is_temporal_text ? text.find('-', 1) == text.npos : prefers_time;
+    result = is_time ? parse_time(text) : parse_datetime(text);
   } else {
     const Decimal number = to_decimal(value, type, context);
     result = prefers_time ? parse_time(number) : parse_datetime(number);

@@ -73,10 +73,12 @@ Value to_uuid(Value value, const Type& from, const ConversionContext& context, b
 Value convert_value(Value value, const Type& from, const Type& to,
                     const ConversionContext& context);
 
-// The destination of an assignment, for messages.
+// The destination of an assignment.
 struct AssignmentTarget {
   std::string_view column_name;
   std::uint64_t row_number = 1;
+  bool is_type_change =
+      false;  // ALTER TABLE, which converts FLOAT to text and text to BIT differently.
 };
 
 // Converts a value for storage in a column of type `to`: rounds, clamps, truncates, pads and

@@ -19,6 +19,7 @@ struct DoubleDigits {
 };
 
 DoubleDigits get_digits(double number, int max_digit_count) {
+  if (!std::isfinite(number)) return {"0", 1};  // As MariaDB prints it.
   char buffer[40];
   const auto format = std::chars_format::scientific;
   const double magnitude = std::abs(number);

@@ -1,5 +1,6 @@
 #include "sql/types/time_zone.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
@@ -7,6 +8,7 @@
 #include <charconv>
 #include <filesystem>
 
+#include "base/resources/allocation_sampler.h"
 #include "sql/types/ascii.h"
 #include "sql/types/temporal.h"
 
@@ -34,16 +36,25 @@ std::optional<int> parse_offset_seconds(std::string_view text) {
   return offset * 60;
 }
 
-// Abseil would open any path, and remembers each name that it was asked for.
-bool is_installed_zone(std::string_view name) {
-  const bool is_plain = std::ranges::all_of(name, [](char byte) {
-    return ascii::is_letter(byte) || ascii::is_digit(byte) ||
-           std::string_view("/_+-").find(byte) != std::string_view::npos;
-  });
+// Maps each installed zone's lower-case name to that of its file.
+absl::flat_hash_map<std::string, std::string> list_installed_zones() {
+  const UnchargedScope uncharged;
+  absl::flat_hash_map<std::string, std::string> names;
   std::error_code error;
-  return is_plain && ascii::is_letter(name.front()) && name.find("//") == std::string_view::npos &&
-         name != "localtime" &&
-         std::filesystem::is_regular_file(fmt::format("{}{}", kZoneDirectory, name), error);
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(
+           kZoneDirectory, std::filesystem::directory_options::follow_directory_symlink, error)) {
+    const std::string name = entry.path().string().substr(kZoneDirectory.size());
+    if (name != "localtime" && entry.is_regular_file(error))
+      names.emplace(ascii::to_lower(name), name);
+  }
+  return names;
+}
+
+// Abseil would open any path, and remembers each name that it was asked for.
+bool load_installed_zone(std::string_view name, absl::TimeZone& rules) {
+  static const auto names = list_installed_zones();
+  const auto entry = names.find(ascii::to_lower(name));
+  return entry != names.end() && absl::LoadTimeZone(entry->second, &rules);
 }
 
 std::int64_t shift_datetime(std::int64_t packed, std::int64_t seconds) {
@@ -66,8 +77,7 @@ std::optional<TimeZone> TimeZone::parse(std::string_view name) {
     return zone.offset_seconds_ ? std::optional(zone) : std::nullopt;
   }
   absl::TimeZone rules = absl::UTCTimeZone();
-  if (!ascii::equals_ignoring_case(name, "UTC") &&
-      !(is_installed_zone(name) && absl::LoadTimeZone(std::string(name), &rules))) {
+  if (!ascii::equals_ignoring_case(name, "UTC") && !load_installed_zone(name, rules)) {
     return std::nullopt;
   }
   zone.named_zone_ = std::make_shared<const NamedZone>(NamedZone{rules});

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "sql/error.h"
+#include "sql/preemption.h"
 #include "sql/types/ascii.h"
 #include "sql/types/format.h"
 
@@ -332,7 +333,9 @@ std::string_view get_type_name(const Type& type) {
 }
 
 std::optional<std::size_t> find_member(const Type& type, std::string_view name) {
+  InterruptPoller poller;
   for (std::size_t index = 0; index < type.members->size(); ++index) {
+    poller.poll_tick();
     if (type.collation->compare((*type.members)[index], name) == 0) return index;
   }
   return std::nullopt;

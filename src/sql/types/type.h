@@ -73,8 +73,9 @@ struct Type {
   bool prints_value_digits = false;
   bool has_json_check = false;  // A text column with CHECK (JSON_VALID(column)).
   bool is_variable_text =
-      false;                     // A user variable, whose numeric prefix is read without a warning.
-  bool is_current_time = false;  // NOW(), whose instant is known even if its local time repeats.
+      false;  // A user variable, whose numeric prefix is read without a warning.
+  bool is_character_codes = false;  // The bytes of CHAR(... USING), before their cast.
+  bool is_current_time = false;     // NOW(), whose instant is known even if its local time repeats.
   TextFraction text_fraction = TextFraction::kUnknown;
   Coercibility coercibility = Coercibility::kImplicit;
   std::uint8_t scale = 0;  // Fractional digits of a number or of seconds.

@@ -24,12 +24,4 @@ CharacterWeights WeightTable::get_tailored_weights(char32_t character) const {
                                                                 : base->get_weights(character);
 }
 
-char32_t to_upper_case(char32_t code_point) {
-  return code_point > 0xFFFF ? code_point : kUpperCase.get_weights(code_point).last_weight;
-}
-
-char32_t to_lower_case(char32_t code_point) {
-  return code_point > 0xFFFF ? code_point : kLowerCase.get_weights(code_point).last_weight;
-}
-
 }  // namespace tenantdb::sql

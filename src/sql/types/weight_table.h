@@ -68,8 +68,7 @@ extern const WeightTable kAsciiGeneral, kLatin1Swedish, kLatin1General, kLatin1G
     kLatin1German1, kLatin1German2, kLatin1Danish, kLatin1Spanish, kUnicodeGeneral, kUnicode400,
     kUnicode520;
 
-// The simple case mappings of utf8mb4_general_ci.
-char32_t to_upper_case(char32_t code_point);
-char32_t to_lower_case(char32_t code_point);
+// The simple case mappings of utf8mb4_general_ci, up to U+FFFF.
+extern const WeightTable kUpperCase, kLowerCase;
 
 }  // namespace tenantdb::sql

@@ -103,11 +103,10 @@ class Searcher {
     rest_.remove_prefix(length);
     has_wildcard_ = is_boolean_mode_ && ascii::consume(rest_, '*');
     for (auto word = words.rbegin(); word != words.rend(); ++word) {
-      if (count_characters(*word, type_.get_charset()) >= kMinWordCharacters ||
-          (has_wildcard_ && word == words.rbegin()))
+      if (count_characters(*word, type_.get_charset()) >= kMinWordCharacters)
         term_words_.push_back(*word);
     }
-    if (term_words_.empty()) term_words_.push_back(words.front());
+    if (term_words_.empty()) term_words_.push_back(words.back());
   }
 
   // A word that is not indexed finds no row, even where it is required.

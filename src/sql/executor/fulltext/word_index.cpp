@@ -5,6 +5,7 @@
 #include "sql/catalog/words.h"
 #include "sql/executor/stale_entries.h"
 #include "sql/executor/table_reader.h"
+#include "sql/preemption.h"
 #include "sql/storage_error.h"
 #include "sql/types/encoding.h"
 
@@ -28,7 +29,9 @@ std::string make_word_key(std::string_view word, bool is_prefix, const Type& typ
 
 bool contains_phrase(std::span<const WordList> columns, const WordList& phrase,
                      const Collation& collation) {
+  InterruptPoller poller;
   const auto is_same = [&](std::string_view left, std::string_view right) {
+    poller.poll_tick();
     return collation.compare(left, right) == 0;
   };
   return std::ranges::any_of(columns, [&](const WordList& words) {

@@ -1,0 +1,23 @@
+-- Bytes that are no text, beside a text column, never become '?'.
+CREATE TABLE notes (id INT PRIMARY KEY, body VARCHAR(50), title VARCHAR(50) COLLATE utf8mb4_unicode_ci, KEY (body));
+INSERT INTO notes VALUES (1, 'a?b????', 'a?b'), (2, 'voilà', 'é€'), (3, '😀', '😀'), (4, '', '💰');
+SELECT id, HEX(REPLACE(body, CHAR(160), ' ')), HEX(TRIM(CHAR(160) FROM body)), HEX(SUBSTRING_INDEX(body, CHAR(160), 1)) FROM notes;
+SELECT id, SHA1(CONCAT(body, UNHEX('9fe1'))), SHA1(CONCAT(body, CHAR(160 + id))), LOCATE(CHAR(160), body) FROM notes;
+SELECT id FROM notes WHERE body LIKE CONCAT('%', CHAR(146), '%') OR title LIKE CONCAT('%', CHAR(233), '%');
+SELECT id, body = CHAR(255), title = CHAR(255), title < CHAR(255) FROM notes;
+SELECT id FROM notes WHERE body BETWEEN 'vo' AND CONCAT('vo', CHAR(255));
+SELECT HEX(GROUP_CONCAT(body, CHAR(255) ORDER BY id)) FROM notes;
+SELECT id FROM notes WHERE body = x'ff';
+UPDATE notes SET body = REPLACE(body, CHAR(160), ' ');
+UPDATE notes SET body = CONCAT(body, CHAR(160));
+CREATE VIEW letters AS SELECT CHAR(97, 98 USING utf8mb4) AS text;
+SELECT text FROM letters;
+SET sql_mode = '';
+PREPARE search FROM 'SELECT id FROM notes WHERE body LIKE ?';
+SET @pattern = CHAR(37, 255, 37);
+EXECUTE search USING @pattern;
+SET NAMES utf8;
+DELETE FROM notes WHERE body LIKE '%💰%';
+SET @pattern = '%💰%';
+DELETE FROM notes WHERE body LIKE @pattern;
+SELECT id FROM notes;
