@@ -1,7 +1,7 @@
 """Runs the scripts in queries/ on tenantdb and on MariaDB, and compares every statement's outcome.
 
 A script has one statement per line. Rows must come in the same order only if the outermost query
-has ORDER BY.
+has ORDER BY. $DATABASE stands for the default database, and $OTHER for a second one.
 """
 
 import re
@@ -60,9 +60,16 @@ def read_statements(script: Path) -> list[str]:
 
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
 def test_script_matches_mariadb(script: Path, account: Account, mariadb: MariaDb) -> None:
-    with Tenant.create_in_account(account).connect() as actual:
-        with Tenant.create_in_mariadb(mariadb).connect() as expected:
-            differences = find_differences(actual, expected, read_statements(script))
+    reference = Tenant.create_in_mariadb(mariadb)
+    database, other = reference.database, f"{reference.database}_other"
+    statements = [
+        statement.replace("$DATABASE", database).replace("$OTHER", other)
+        for statement in ["CREATE DATABASE $OTHER", *read_statements(script)]
+    ]
+    account.execute(f"CREATE DATABASE {database}")
+    with Tenant.create_in_account(account).connect() as actual, reference.connect() as expected:
+        actual.select_db(database)
+        differences = find_differences(actual, expected, statements)
     assert not differences, "\n".join(differences)
 
 

@@ -2,6 +2,7 @@
 #include <array>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/preemption.h"
 
 // Aggregates and window functions.
 namespace tenantdb::sql {
@@ -65,9 +66,9 @@ AggregatePtr StatementBinder::make_aggregate_call(const ast::Call& call, Scope& 
                       .is_distinct = call.is_distinct};
   for (const ast::OrderItem& item : call.order_by) {
     ExpressionPtr key;
-    const auto* literal = item.expression->try_as<ast::Literal>();
-    if (literal != nullptr && literal->type == ast::LiteralType::kInteger) {
-      key = bound.arguments[parse_position(*literal, bound.arguments.size(), Clause::kOrderBy)];
+    if (const auto index =
+            find_position(*item.expression, bound.arguments.size(), Clause::kOrderBy)) {
+      key = bound.arguments[*index];
     } else {
       key = bind(*item.expression, scope);
     }
@@ -84,7 +85,10 @@ AggregatePtr StatementBinder::make_aggregate_call(const ast::Call& call, Scope& 
   };
   if (call.limit.offset != nullptr) bound.offset = get_row_count(*call.limit.offset);
   if (call.limit.row_count != nullptr) bound.row_limit = get_row_count(*call.limit.row_count);
-  if (call.separator) bound.separator = convert_client_text(*call.separator, context_, arena_);
+  if (call.separator) {
+    admit_input(call.separator->size());
+    bound.separator = convert_client_text(*call.separator, context_, arena_);
+  }
   return make_aggregate(factory_, std::move(bound));
 }
 
@@ -98,13 +102,18 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
 
   // An aggregate belongs to the innermost query whose columns it reads.
   std::vector<const QueryBlock*> owners;
+  bool reads_recursive_table = false;
   for (const ExpressionPtr& argument : aggregate->arguments()) {
-    visit_slots(*argument, [&](Slot slot) { owners.push_back(slot_owners_[slot]); });
+    visit_slots(*argument, [&](Slot slot) {
+      owners.push_back(slot_owners_[slot]);
+      reads_recursive_table |= std::ranges::binary_search(iteration_slots_, slot);
+    });
   }
   Scope* owner = &scope;
   while (owner != nullptr && std::ranges::count(owners, owner->block) == 0) owner = owner->parent;
   if (owner == nullptr || !allows_aggregates(*owner)) owner = &scope;
-  if (!allows_aggregates(*owner)) throw_invalid_aggregate();
+  if (!allows_aggregates(*owner) || (reads_recursive_table && owner != &scope))
+    throw_invalid_aggregate();
 
   if (owner->current_item != nullptr) owner->current_item->has_aggregate = true;
   const Slot slot = allocate_slots(1, owner->block);
@@ -170,6 +179,17 @@ Type StatementBinder::bind_window_arguments(const ast::Call& call, Scope& scope,
   return arguments[0]->type().with_nullable(true);
 }
 
+// As in ORDER BY, a name alone means a select item rather than a column of FROM.
+ExpressionPtr StatementBinder::bind_window_key(const ast::Expression& key, Scope& scope) {
+  SelectItem* item = key.kind == ast::ExpressionKind::kColumn ? find_key_item(key, scope) : nullptr;
+  if (item == nullptr || item == scope.current_item ||
+      (item->syntax != nullptr && contains_node(*item->syntax, is_window_call))) {
+    return factory_.make_result(bind(key, scope));
+  }
+  bind_item(*item, scope);
+  return use_item(*item, scope);
+}
+
 void StatementBinder::bind_window(const ast::Window& window, Scope& scope,
                                   WindowFunction& function) {
   const auto depth = descend(1);
@@ -185,11 +205,14 @@ void StatementBinder::bind_window(const ast::Window& window, Scope& scope,
     bind_window(*base->window, scope, function);
   }
   for (const ast::Expression* key : window.partition_by) {
-    function.partition_by.push_back(factory_.make_result(bind(*key, scope)));
+    // Like GROUP BY, PARTITION BY prefers a column of FROM.
+    const auto* name = key->try_as<ast::Column>();
+    const bool is_column = name != nullptr && names_one_column(*name, scope);
+    function.partition_by.push_back(is_column ? factory_.make_result(bind(*key, scope))
+                                              : bind_window_key(*key, scope));
   }
   for (const ast::OrderItem& item : window.order_by) {
-    function.order_by.push_back(
-        {factory_.make_result(bind(*item.expression, scope)), item.is_descending});
+    function.order_by.push_back({bind_window_key(*item.expression, scope), item.is_descending});
   }
   if (window.frame_unit == ast::Window::FrameUnit::kNone) return;
 

@@ -7,6 +7,7 @@
 #include "sql/executor/table_resolver.h"
 #include "sql/parser/ast.h"
 #include "sql/parser/normalizer.h"
+#include "sql/parser/resolved_names.h"
 #include "sql/planner/plan.h"
 
 // Resolves the names and types of a syntax tree and fills an empty Plan. Throws SqlError.
@@ -20,6 +21,8 @@ struct BindInput {
   std::span<const Value> parameters;
   // Set if the plan will be cached. Otherwise it may refer to the syntax tree.
   std::optional<std::span<const LiteralToken>> literals;
+  // If set, receives the resolution of the names in the statement's own text.
+  ResolvedNames* resolved_names = nullptr;
 };
 
 // Requires: `statement` is SELECT, INSERT, UPDATE, DELETE or EXPLAIN.

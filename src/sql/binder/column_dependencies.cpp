@@ -28,13 +28,20 @@ bool contains_call(const std::string& text, bool (*predicate)(const ast::Call&))
 
 }  // namespace
 
+bool is_volatile_call(const ast::Call& call) {
+  constexpr std::string_view kNames =
+      " get_lock is_free_lock is_used_lock last_insert_id rand random_bytes release_all_locks"
+      " release_lock sleep sysdate uuid uuid_short ";
+  return kNames.find(fmt::format(" {} ", call.name)) != std::string_view::npos;
+}
+
 bool is_deterministic(const ast::Call& call) {
   constexpr std::string_view kNames =
       " connection_id curdate current_date current_time current_timestamp current_user curtime"
-      " database found_rows get_lock is_free_lock is_used_lock last_insert_id localtime"
-      " localtimestamp now rand release_all_locks release_lock row_count schema session_user sleep"
-      " sysdate system_user user utc_date utc_time utc_timestamp uuid uuid_short version ";
-  return kNames.find(fmt::format(" {} ", call.name)) == std::string_view::npos &&
+      " database found_rows localtime localtimestamp now row_count schema session_user system_user"
+      " user utc_date utc_time utc_timestamp version ";
+  return !is_volatile_call(call) &&
+         kNames.find(fmt::format(" {} ", call.name)) == std::string_view::npos &&
          (call.name != "unix_timestamp" || !call.arguments.empty());
 }
 

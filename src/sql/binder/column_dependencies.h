@@ -12,6 +12,8 @@ namespace tenantdb::sql {
 
 // Whether equal arguments give equal results, under one time zone and one lc_time_names.
 bool is_deterministic(const ast::Call& call);
+// Whether two evaluations within one statement can differ, or have a side effect.
+bool is_volatile_call(const ast::Call& call);
 bool uses_time_locale(const ast::Call& call);
 bool calls_time_zone_function(const std::string& text);
 

@@ -1,38 +1,49 @@
 #include <algorithm>
-#include <array>
 
+#include "sql/binder/column_dependencies.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/printer.h"
 #include "sql/planner/analyzer.h"
 
 // Views, common table expressions and subqueries in FROM.
 namespace tenantdb::sql {
 namespace {
 
-constexpr std::array<std::string_view, 8> kVolatileFunctions = {
-    "rand", "uuid", "uuid_short", "sleep", "get_lock", "release_lock", "sysdate", "last_insert_id"};
-
 // A merged item is evaluated at each of its uses, after the enclosing query's joins.
 bool prevents_merging(const ast::Expression& expression) {
   if (const auto* call = expression.try_as<ast::Call>()) {
-    return call->window != nullptr || is_aggregate_call(expression) ||
-           std::ranges::count(kVolatileFunctions, call->name) != 0;
+    return call->window != nullptr || is_aggregate_call(expression) || is_volatile_call(*call);
   }
   return expression.kind == ast::ExpressionKind::kSubquery ||
          expression.kind == ast::ExpressionKind::kUserVariable;
 }
 
-bool can_merge(const ast::Select& select, bool is_nullable) {
+// A write needs its view merged, even if a subquery then runs at each use. As in MariaDB, the write
+// ignores the order of the view.
+bool prevents_writing(const ast::Expression& expression) {
+  if (expression.kind != ast::ExpressionKind::kSubquery) return prevents_merging(expression);
+  bool is_volatile = false;
+  const auto inspect = [&](const ast::Expression& node) {
+    is_volatile |=
+        node.kind == ast::ExpressionKind::kCall && is_volatile_call(node.as<ast::Call>());
+  };
+  print_expression(expression, {.inspect = inspect});
+  return is_volatile;
+}
+
+bool can_merge(const ast::Select& select, bool is_nullable, bool is_target_view) {
   if (select.from == nullptr || select.is_distinct || !select.group_by.empty() || select.having ||
-      !select.order_by.empty() || select.limit.row_count || !select.common_tables.empty() ||
-      select.lock.mode != ast::RowLock::kNone) {
+      (!select.order_by.empty() && !is_target_view) || select.limit.row_count ||
+      !select.common_tables.empty() || select.lock.mode != ast::RowLock::kNone) {
     return false;
   }
   return std::ranges::all_of(select.items, [&](const ast::SelectItem& item) {
     // An outer join sets columns to NULL, which would not make every expression NULL.
     const ast::ExpressionKind kind = item.expression->kind;
     return kind == ast::ExpressionKind::kColumn || kind == ast::ExpressionKind::kStar ||
-           (!is_nullable && !contains_node(*item.expression, prevents_merging));
+           (!is_nullable &&
+            !contains_node(*item.expression, is_target_view ? prevents_writing : prevents_merging));
   });
 }
 
@@ -127,7 +138,8 @@ NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const Join
   const ScopedValue text(text_, {.is_stored = true,
                                  .database = reference.database,
                                  .view_scope = view_scope,
-                                 .literal_collation = definition.collation});
+                                 .literal_collation = definition.collation,
+                                 .has_qualified_columns = definition.view.has_qualified_columns});
   const auto throw_invalid_view = [&] {
     throw_error(ErrorNumber::kViewInvalid,
                 "View '{}.{}' references invalid table(s) or column(s) or function(s) or "
@@ -237,6 +249,7 @@ QueryPtr StatementBinder::bind_recursive_query(const ast::CommonTable& table, Re
   if (operands.anchors.empty() || operands.steps.empty()) return nullptr;
 
   const ScopedValue pins_literals(pins_literals_, true);
+  const ScopedValue materialized(is_in_materialized_table_, true);
   auto query = std::make_shared<RecursiveQuery>();
   query->anchor = bind_union_all(operands.anchors, outer, "DERIVED");
   if (operands.anchors.size() > 1) unify_set_operation(*query->anchor);
@@ -248,6 +261,7 @@ QueryPtr StatementBinder::bind_recursive_query(const ast::CommonTable& table, Re
   recursion.columns = &query->columns;
   recursion.working_table = query->working_table = allocate_state();
   recursion.iteration_slot = query->iteration_slot = allocate_slots(1, nullptr);
+  iteration_slots_.push_back(query->iteration_slot);
   query->step = bind_union_all(operands.steps, outer, "RECURSIVE UNION");
 
   const QueryPtr all_operands =
@@ -263,10 +277,12 @@ QueryPtr StatementBinder::bind_recursive_query(const ast::CommonTable& table, Re
 NamedTable& StatementBinder::bind_derived_table(const ast::Query& query, std::string_view alias,
                                                 Scope* outer, const JoinContext& join) {
   const auto* select = query.try_as<ast::Select>();
-  if (select != nullptr && can_merge(*select, join.is_nullable)) {
+  if (select != nullptr &&
+      can_merge(*select, join.is_nullable, join.may_be_target && text_.is_stored)) {
     return merge_derived_table(*select, alias, outer, join);
   }
   const ScopedValue lock(default_lock_, join.lock);
+  const ScopedValue materialized(is_in_materialized_table_, true);
   return add_derived_source(bind_query(query, outer, "DERIVED"), alias, join);
 }
 
@@ -279,8 +295,8 @@ NamedTable& StatementBinder::merge_derived_table(const ast::Select& select, std:
   block.join.is_straight |= select.is_straight_join;
   const std::size_t first_source = block.join.sources.size();
   Scope scope{.parent = outer, .block = &block};
-  const Relation relation = bind_from(
-      *select.from, {scope, join.nest, join.is_nullable, join.lock, join.wait, join.access});
+  const Relation relation = bind_from(*select.from, {scope, join.nest, join.is_nullable, join.lock,
+                                                     join.wait, join.access, join.may_be_target});
   scope.relation = &relation;
   list_items(select.items, scope);
   bind_items(scope);
@@ -338,7 +354,7 @@ NamedTable& StatementBinder::add_materialized_table(Source source,
     column.type.is_hex_literal = column.type.is_boolean = column.type.is_extracted_json = false;
     column.type.is_temporal_text = column.type.is_current_time = false;
     column.type.prints_value_digits = column.type.is_variable_text = false;
-    if (column.type.has_collation()) column.type.coercibility = Coercibility::kImplicit;
+
     auto node = std::make_shared<SlotNode>(slot++, column.type);
     table.columns.push_back({std::move(column), std::move(node)});
   }

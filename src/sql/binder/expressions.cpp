@@ -43,6 +43,28 @@ IntervalUnit get_interval_unit(const ast::Expression& argument) {
   return *unit;
 }
 
+// A comparison of rows is expanded into comparisons that share operands. This node evaluates the
+// volatile ones once, into slots that only `comparison` reads.
+class RowComparisonNode final : public Expression {
+ public:
+  RowComparisonNode(ExpressionList operands, std::vector<ComputedSlot> computed,
+                    ExpressionPtr comparison)
+      : Expression(ExpressionKind::kOther, comparison->type(), std::move(operands),
+                   Volatility::kPerCall, comparison->get_depth()),
+        computed_(std::move(computed)),
+        comparison_(std::move(comparison)) {}
+
+  Value evaluate(EvaluationContext& context) const override {
+    for (const ComputedSlot& entry : computed_)
+      context.slots[entry.slot] = entry.expression->evaluate(context);
+    return comparison_->evaluate(context);
+  }
+
+ private:
+  std::vector<ComputedSlot> computed_;
+  ExpressionPtr comparison_;
+};
+
 [[noreturn]] void throw_operand_count_error(std::size_t expected_count) {
   throw_error(ErrorNumber::kOperandColumnCount, "Operand should contain {} column(s)",
               expected_count);
@@ -52,9 +74,13 @@ IntervalUnit get_interval_unit(const ast::Expression& argument) {
 
 ExpressionPtr StatementBinder::bind(const ast::Expression& expression, Scope& scope) {
   const auto depth = descend(1);
+  max_depth_ = std::max(max_depth_, depth_);
   if (scope.is_after_grouping()) {
     for (const GroupKey& key : scope.group_keys) {
       if (key.rollup_value && key.column == nullptr && is_same_syntax(*key.syntax, expression)) {
+        ResolvedNames* names = get_resolved_names();
+        if (names != nullptr && key.syntax != &expression)
+          names->repeated_expressions[&expression] = key.syntax;
         return key.rollup_value;
       }
     }
@@ -81,8 +107,15 @@ ExpressionPtr StatementBinder::bind(const ast::Expression& expression, Scope& sc
     case ast::ExpressionKind::kCollate: {
       const auto& collate = expression.as<ast::Collate>();
       ExpressionPtr operand = bind(*collate.operand, scope);
-      const std::string name =
-          qualify_collation_name(collate.collation, operand->type().get_charset());
+      const bool is_null_parameter = collate.operand->kind == ast::ExpressionKind::kParameter &&
+                                     operand->type().id == TypeId::kNull;
+      const std::string name = qualify_collation_name(
+          collate.collation, is_null_parameter ? context_.typing.connection_collation->charset
+                                               : operand->type().get_charset());
+      if (is_null_parameter) {
+        operand = factory_.make_literal(
+            Value(), make_string_type(TypeId::kVarchar, get_collation(name)).with_nullable(true));
+      }
       return factory_.make_collate(std::move(operand), get_collation(name));
     }
     case ast::ExpressionKind::kSubquery:
@@ -248,15 +281,32 @@ ExpressionPtr StatementBinder::bind_row_comparison(const ast::Call& call, Scope&
                                       *arguments[1], *query, scope, false);
     }
   }
-  const ExpressionList left = bind_row(*arguments[0], scope);
+  const bool repeats_operands = call.name != "=" && call.name != "<=>" && call.name != "<>";
+  ExpressionList operands;
+  std::vector<ComputedSlot> computed;
+  const auto bind_operands = [&](const ast::Expression& syntax) {
+    ExpressionList row = bind_row(syntax, scope);
+    for (ExpressionPtr& operand : row) {
+      operands.push_back(operand);
+      if (repeats_operands && operand->volatility() == Volatility::kPerCall &&
+          !operand->has_dynamic_type())
+        operand = compute_into_slot(operand, computed, nullptr);
+    }
+    return row;
+  };
+  const ExpressionList left = bind_operands(*arguments[0]);
   std::vector<ExpressionList> rows;
   for (const ast::Expression* argument : arguments.subspan(1)) {
     count_nodes(left.size());
-    rows.push_back(bind_row(*argument, scope));
+    rows.push_back(bind_operands(*argument));
     if (rows.back().size() != left.size()) throw_operand_count_error(left.size());
   }
-  return call.name == "in" ? factory_.make_row_in(left, rows)
-                           : factory_.make_row_comparison(comparison, left, rows.front());
+  ExpressionPtr result = call.name == "in"
+                             ? factory_.make_row_in(left, rows)
+                             : factory_.make_row_comparison(comparison, left, rows.front());
+  if (computed.empty()) return result;
+  return std::make_shared<RowComparisonNode>(std::move(operands), std::move(computed),
+                                             std::move(result));
 }
 
 ExpressionPtr StatementBinder::bind_match(const ast::Match& match, Scope& scope) {

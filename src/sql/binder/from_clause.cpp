@@ -80,11 +80,14 @@ const NamedColumn* find_join_column(const Relation& relation, std::string_view n
 Relation StatementBinder::bind_from(const ast::TableReference& reference, const JoinContext& join) {
   const auto depth = descend(2);
   if (const auto* named = reference.try_as<ast::NamedTable>()) {
-    return make_relation(bind_named_table(*named, join));
+    NamedTable& table = bind_named_table(*named, join);
+    table.syntax = named;
+    return make_relation(table);
   }
   if (const auto* derived = reference.try_as<ast::DerivedTable>()) {
     NamedTable& table =
         bind_derived_table(*derived->query, derived->alias, join.scope.parent, join);
+    table.syntax = derived;
     table.is_updatable = false;
     name_derived_columns(table, derived->column_names);
     return make_relation(table);
@@ -99,8 +102,9 @@ Relation StatementBinder::bind_join(const ast::Join& syntax, const JoinContext& 
 
   JoinNest inner_nest;
   JoinNest& condition_nest = is_outer ? inner_nest : join.nest;
-  const JoinContext inner_side{join.scope, condition_nest, join.is_nullable || is_outer,
-                               join.lock,  join.wait,      join.access};
+  const JoinContext inner_side{join.scope,        condition_nest, join.is_nullable || is_outer,
+                               join.lock,         join.wait,      join.access,
+                               join.may_be_target};
   const Relation left = bind_from(*syntax.left, is_right ? inner_side : join);
   const Relation right = bind_from(*syntax.right, is_right ? join : inner_side);
   check_unique_aliases(left, right);
@@ -128,6 +132,10 @@ Relation StatementBinder::bind_using(const ast::Join& syntax, const Relation& ou
       throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in 'FROM'", name);
     }
   }
+  ResolvedNames* names = get_resolved_names();
+  if (names != nullptr) names->join_columns[&syntax].clear();
+  Relation operands = outer;
+  operands.append(inner);
   Relation result;
   std::vector<const NamedColumn*> others;
   std::vector<const NamedColumn*> inner_columns = inner.columns;
@@ -145,6 +153,10 @@ Relation StatementBinder::bind_using(const ast::Join& syntax, const Relation& ou
     }
     result.columns.push_back(find_join_column(outer, name));
     std::erase(inner_columns, partner);
+    if (names != nullptr) {
+      names->join_columns[&syntax].emplace_back(qualify_column(*column, operands),
+                                                qualify_column(*partner, operands));
+    }
     add_conditions(nest, factory_.make_call("=", {column->expression, partner->expression}));
   }
   result.columns.insert(result.columns.end(), others.begin(), others.end());
@@ -192,7 +204,8 @@ std::uint32_t StatementBinder::add_table_reference(const ast::TableName& name,
                            .name = std::string(name.name),
                            .alias = std::string(alias.empty() ? name.name : alias),
                            .scope = text_.view_scope,
-                           .access = access};
+                           .access = access,
+                           .is_in_materialized_table = is_in_materialized_table_};
   const std::string_view database = input_.tables.resolve_database(reference.database);
   context_.host.check_table_access(database, reference.name, reference.alias, reference.access,
                                    reference.scope);

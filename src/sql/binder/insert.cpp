@@ -10,6 +10,15 @@ namespace {
               row_number);
 }
 
+std::uint32_t get_stored_column(const NamedColumn& column) {
+  if (!column.origin) {
+    throw_error(ErrorNumber::kNotInsertable,
+                "The computed column '{}' of view '{}' is not insertable-into",
+                column.description.name, column.description.table);
+  }
+  return column.origin->column;
+}
+
 void list_omitted_columns(const TableDefinition& definition, InsertPlan& insert) {
   std::vector<bool> is_listed(definition.columns.size());
   for (const std::uint32_t column : insert.columns) is_listed[column] = true;
@@ -35,7 +44,10 @@ InsertPlan StatementBinder::bind_insert(const ast::InsertStatement& statement) {
     bind_insert_query(statement, relation, insert);
   } else {
     bind_insert_rows(statement, relation, insert);
-    insert.reads_target = insert.row_count > 1 && is_read_elsewhere(insert.target.table);
+    for (const TableReference* use : list_other_uses(insert.target.table)) {
+      (use->alias == use->name ? insert.reads_target : insert.reads_aliased_target) =
+          insert.row_count > 1;
+    }
     bind_on_duplicate_key(statement, relation, relation, insert);
   }
   insert.returning = bind_returning(statement.returning, relation);
@@ -54,11 +66,12 @@ const NamedTable& StatementBinder::bind_insert_table(const ast::InsertStatement&
   Scope scope{.block = &block};
   ast::NamedTable name;
   name.name = statement.table;
-  const NamedTable& table = bind_named_table(
-      name, {.scope = scope, .nest = block.join.nest, .lock = default_lock_, .access = access});
-  if (!table.is_updatable || block.join.sources.size() != 1 ||
-      !std::ranges::all_of(table.columns,
-                           [](const NamedColumn& column) { return column.origin.has_value(); })) {
+  const NamedTable& table = bind_named_table(name, {.scope = scope,
+                                                    .nest = block.join.nest,
+                                                    .lock = default_lock_,
+                                                    .access = access,
+                                                    .may_be_target = true});
+  if (!table.is_updatable || block.join.sources.size() != 1) {
     throw_error(ErrorNumber::kNotInsertable,
                 "The target table {} of the INSERT is not insertable-into", table.alias);
   }
@@ -76,12 +89,12 @@ void StatementBinder::bind_insert_columns(const ast::InsertStatement& statement,
   const TableDefinition& definition = *plan_.tables[insert.target.table].definition;
   std::vector<bool> is_listed(definition.columns.size());
   const auto add = [&](const NamedColumn& column) {
-    if (is_listed[column.origin->column]) {
+    if (is_listed[get_stored_column(column)]) {
       throw_error(ErrorNumber::kColumnSpecifiedTwice, "Column '{}' specified twice",
                   column.description.name);
     }
-    is_listed[column.origin->column] = true;
-    insert.columns.push_back(column.origin->column);
+    is_listed[get_stored_column(column)] = true;
+    insert.columns.push_back(get_stored_column(column));
   };
   for (const ast::Column* name : statement.columns)
     add(get_column(*name, relation, Clause::kInsert));
@@ -102,7 +115,7 @@ void StatementBinder::bind_local_file(const ast::LocalFile& syntax, const Relati
   InsertPlan::File& file = insert.file.emplace(
       InsertPlan::File{syntax.format, make_string_type(TypeId::kLongText, collation)});
   const auto add_column = [&](const NamedColumn& column) {
-    return insert.columns.emplace_back(column.origin->column);
+    return insert.columns.emplace_back(get_stored_column(column));
   };
   for (const NamedColumn* column : relation.columns) {
     if (syntax.fields.empty() && !column->is_invisible)
@@ -187,9 +200,11 @@ void StatementBinder::bind_insert_query(const ast::InsertStatement& statement,
 
   // One cursor does not see later writes, so a plain copy within a table needs no buffer.
   const bool is_plain_copy = plan_.tables.size() == 2 && plan_.blocks.size() == 1 &&
-                             !insert.is_replace && insert.on_duplicate_key.empty() &&
+                             plan_.blocks.front() == insert.query &&
+                             plan_.blocks.front()->join.sources.size() == 1 && !insert.is_replace &&
+                             insert.on_duplicate_key.empty() &&
                              plan_.blocks.front()->join.nest.conditions.empty();
-  insert.reads_target = is_read_elsewhere(insert.target.table) && !is_plain_copy;
+  insert.reads_target = !list_other_uses(insert.target.table).empty() && !is_plain_copy;
 }
 
 void StatementBinder::bind_on_duplicate_key(const ast::InsertStatement& statement,
@@ -204,7 +219,7 @@ void StatementBinder::bind_on_duplicate_key(const ast::InsertStatement& statemen
   for (const ast::Assignment& assignment : statement.on_duplicate_key) {
     const NamedColumn& column = get_column(*assignment.column, target, Clause::kAssignment);
     insert.on_duplicate_key.push_back(
-        {column.origin->column, bind_assigned_value(*assignment.value, scope)});
+        {get_stored_column(column), bind_assigned_value(*assignment.value, scope)});
   }
 }
 
@@ -214,7 +229,7 @@ ExpressionPtr StatementBinder::bind_inserted_value(const ast::Expression& argume
   if (name == nullptr) throw_error(ErrorNumber::kSyntaxError, "VALUES() needs a column name");
   if (insert_ == nullptr) return factory_.make_literal(Value());
   const NamedColumn& column = get_column(*name, *insert_relation_, Clause::kAssignment);
-  return std::make_shared<SlotNode>(insert_->first_inserted_slot + column.origin->column,
+  return std::make_shared<SlotNode>(insert_->first_inserted_slot + get_stored_column(column),
                                     column.description.type);
 }
 

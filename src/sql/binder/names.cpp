@@ -22,11 +22,6 @@ std::size_t count_tree_nodes(const Expression& expression) {
   return count;
 }
 
-bool is_column_named(const NamedColumn& column, const ast::Column& name) {
-  return are_names_equal(column.description.name, name.name) &&
-         (name.table.name.empty() || name.table.name == column.description.table);
-}
-
 }  // namespace
 
 bool StatementBinder::is_table_named(const NamedTable& table, const ast::TableName& name) {
@@ -35,6 +30,42 @@ bool StatementBinder::is_table_named(const NamedTable& table, const ast::TableNa
   if (!table.database->empty()) return false;
   plan_.is_cacheable = false;  // The answer depends on the session's database.
   return input_.tables.get_default_database() == name.database;
+}
+
+bool StatementBinder::is_column_named(const NamedColumn& column, const ast::Column& name,
+                                      const Scope& scope) {
+  if (!are_names_equal(column.description.name, name.name)) return false;
+  return name.table.name.empty() ? !text_.has_qualified_columns
+                                 : is_table_named(find_owner(*scope.relation, column), name.table);
+}
+
+bool StatementBinder::names_one_column(const ast::Column& name, const Scope& scope) {
+  return std::ranges::count_if(scope.relation->columns, [&](const NamedColumn* column) {
+           return is_column_named(*column, name, scope);
+         }) == 1;
+}
+
+ResolvedNames::Column StatementBinder::qualify_column(const NamedColumn& column,
+                                                      const Relation& relation,
+                                                      const Scope* scope) {
+  const NamedTable& table = find_owner(relation, column);
+  const auto check_aliases = [&](const Relation& visible) {
+    for (const NamedTable* other : visible.tables) {
+      if (other != &table && other->alias == table.alias)
+        get_resolved_names()->ambiguous_tables.insert(table.syntax);
+    }
+  };
+  check_aliases(relation);
+  for (; scope != nullptr && scope->relation != &relation; scope = scope->parent) {
+    if (scope->relation != nullptr) check_aliases(*scope->relation);
+  }
+  return {table.syntax, column.description.name};
+}
+
+void StatementBinder::record_column(const ast::Column& name, const NamedColumn& column,
+                                    const Relation& relation, const Scope* scope) {
+  if (ResolvedNames* names = get_resolved_names())
+    names->columns[&name] = qualify_column(column, relation, scope);
 }
 
 const NamedColumn* StatementBinder::find_column(const ast::Column& column, const Relation& relation,
@@ -46,6 +77,7 @@ const NamedColumn* StatementBinder::find_column(const ast::Column& column, const
     found = &candidate;
   };
   if (column.table.name.empty()) {
+    if (text_.has_qualified_columns) return nullptr;
     for (const NamedColumn* candidate : relation.columns) consider(*candidate);
     return found;
   }
@@ -59,6 +91,7 @@ const NamedColumn& StatementBinder::get_column(const ast::Column& column, const 
                                                Clause clause) {
   const NamedColumn* found = find_column(column, relation, clause);
   if (found == nullptr) throw_unknown_column(column, clause);
+  record_column(column, *found, relation);
   return *found;
 }
 
@@ -67,10 +100,10 @@ SelectItem* StatementBinder::find_item(const ast::Column& column, Scope& scope) 
   for (const bool is_by_column : {false, true}) {
     SelectItem* found = nullptr;
     for (SelectItem& item : scope.items) {
-      const bool is_match = is_by_column
-                                ? item.column != nullptr && is_column_named(*item.column, column)
-                                : column.table.name.empty() &&
-                                      are_names_equal(item.output.description.name, column.name);
+      const bool is_match =
+          is_by_column ? item.column != nullptr && is_column_named(*item.column, column, scope)
+                       : column.table.name.empty() &&
+                             are_names_equal(item.output.description.name, column.name);
       if (!is_match) continue;
       if (item.column == nullptr) return &item;
       if (found != nullptr && found->column != item.column) {
@@ -85,43 +118,55 @@ SelectItem* StatementBinder::find_item(const ast::Column& column, Scope& scope) 
 
 ExpressionPtr StatementBinder::bind_column(const ast::Column& column, Scope& scope) {
   for (Scope* current = &scope; current != nullptr; current = current->parent) {
-    if (ExpressionPtr expression = resolve_in_scope(column, *current)) return expression;
+    const auto [found, item] = resolve_in_scope(column, *current);
+    if (found == nullptr && item == nullptr) continue;
+    if (const NamedColumn* source = item != nullptr ? item->column : found) {
+      record_column(column, *source, *current->relation, &scope);
+    } else if (ResolvedNames* names = get_resolved_names()) {
+      names->columns[&column] = {.name = item->output.description.name};
+    }
+    return item != nullptr ? use_item(*item, *current) : use_column(*found, *current);
   }
   throw_unknown_column(column, scope.clause);
 }
 
-ExpressionPtr StatementBinder::resolve_in_scope(const ast::Column& column, Scope& scope) {
+StatementBinder::NameTarget StatementBinder::resolve_in_scope(const ast::Column& column,
+                                                              Scope& scope) {
   if (scope.clause == Clause::kHaving && !scope.is_in_aggregate && !scope.is_in_subquery) {
     return resolve_in_having(column, scope);
   }
   if (scope.relation != nullptr) {
     if (const NamedColumn* found = find_column(column, *scope.relation, scope.clause)) {
-      return use_column(*found, scope);
+      return {.column = found};
     }
   }
-  const bool sees_items =
-      scope.clause == Clause::kGroupBy || scope.clause == Clause::kHaving ||
-      scope.clause == Clause::kOrderBy ||
-      (scope.clause == Clause::kSelect && (scope.is_in_subquery || scope.is_in_window));
-  SelectItem* item = sees_items ? find_item(column, scope) : nullptr;
-  return item != nullptr ? use_item(*item, scope) : nullptr;
+  const bool sees_items = scope.clause == Clause::kGroupBy || scope.clause == Clause::kHaving ||
+                          scope.clause == Clause::kOrderBy ||
+                          (scope.clause == Clause::kSelect && scope.block != nullptr &&
+                           (scope.is_in_subquery || scope.is_in_window));
+  return {.item = sees_items ? find_item(column, scope) : nullptr};
 }
 
 // HAVING sees the keys of GROUP BY and the select list, in that order, but no other column.
-ExpressionPtr StatementBinder::resolve_in_having(const ast::Column& column, Scope& scope) {
+StatementBinder::NameTarget StatementBinder::resolve_in_having(const ast::Column& column,
+                                                               Scope& scope) {
   const NamedColumn* found = nullptr;
   for (const GroupKey& key : scope.group_keys) {
-    if (key.column == nullptr || !is_column_named(*key.column, column)) continue;
+    if (key.column == nullptr || !is_column_named(*key.column, column, scope)) continue;
     if (found != nullptr && found != key.column) throw_ambiguous_column(column, scope.clause);
     found = key.column;
   }
-  if (found != nullptr) return use_column(*found, scope);
-  SelectItem* item = find_item(column, scope);
-  return item != nullptr ? use_item(*item, scope) : nullptr;
+  if (found != nullptr) return {.column = found};
+  return {.item = find_item(column, scope)};
+}
+
+void StatementBinder::count_reuse(const Expression& expression) {
+  count_nodes(count_tree_nodes(expression));
+  max_depth_ = std::max(max_depth_, depth_ + expression.get_depth());
 }
 
 ExpressionPtr StatementBinder::use_column(const NamedColumn& column, Scope& scope) {
-  count_nodes(count_tree_nodes(*column.expression));
+  count_reuse(*column.expression);
   if (!scope.is_after_grouping()) return column.expression;
   for (const GroupKey& key : scope.group_keys) {
     if (key.rollup_value && key.column == &column) return key.rollup_value;
@@ -135,6 +180,15 @@ ExpressionPtr StatementBinder::use_column(const NamedColumn& column, Scope& scop
            : compute_into_slot(column.expression, scope.block->computed_before_grouping,
                                scope.block);
   return std::make_shared<SlotNode>(*get_slot(*stored), stored->type().with_nullable(true));
+}
+
+void StatementBinder::compute_item_early(SelectItem& item, Scope& scope) {
+  QueryBlock& block = *scope.block;
+  auto& stage = !scope.is_after_grouping() ? block.computed_before_grouping
+                : item.has_window          ? block.computed_before_distinct
+                                           : block.computed_before_having;
+  item.output.expression = compute_into_slot(item.output.expression, stage, &block);
+  item.is_computed_after_grouping = scope.is_after_grouping();
 }
 
 ExpressionPtr StatementBinder::use_item(SelectItem& item, Scope& scope) {
@@ -159,18 +213,22 @@ ExpressionPtr StatementBinder::use_item(SelectItem& item, Scope& scope) {
     scope.current_item->has_window |= item.has_window;
   }
   // Every use of a volatile item must see the same value, and a subquery should run only once.
-  if (expression->volatility() == Volatility::kPerCall ||
-      (expression->kind() == ExpressionKind::kSubquery && scope.is_after_grouping())) {
-    QueryBlock& block = *scope.block;
-    auto& stage = !scope.is_after_grouping() ? block.computed_before_grouping
-                  : item.has_window          ? block.computed_before_distinct
-                                             : block.computed_before_having;
-    expression = compute_into_slot(expression, stage, &block);
-    item.is_computed_after_grouping = scope.is_after_grouping();
+  // A merged view has no stages of its own.
+  const bool is_volatile = expression->volatility() == Volatility::kPerCall;
+  if (is_volatile && scope.clause == Clause::kOrderBy && !scope.is_in_aggregate) {
+    // The side effects of the select list keep their order.
+    for (SelectItem& other : scope.items) {
+      if (other.output.expression->volatility() == Volatility::kPerCall)
+        compute_item_early(other, scope);
+    }
+  } else if (scope.syntax != nullptr &&
+             (is_volatile ||
+              (expression->kind() == ExpressionKind::kSubquery && scope.is_after_grouping()))) {
+    compute_item_early(item, scope);
   } else if (item.is_computed_after_grouping && !scope.is_after_grouping()) {
     throw_not_supported("an aggregate of an alias that HAVING or ORDER BY also reads directly");
   }
-  count_nodes(count_tree_nodes(*expression));
+  count_reuse(*expression);
   return expression;
 }
 

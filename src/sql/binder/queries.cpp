@@ -1,8 +1,11 @@
 #include <algorithm>
+#include <set>
 
 #include "sql/binder/statement_binder.h"
 #include "sql/expression/call.h"
+#include "sql/parser/printer.h"
 #include "sql/planner/analyzer.h"
+#include "sql/types/ascii.h"
 #include "sql/types/numeric.h"
 
 // The forms of query other than a single SELECT.
@@ -38,6 +41,22 @@ bool calculates_found_rows(const ast::Query* query) {
 std::string_view get_operand_role(ast::SetOperation::Type type) {
   using Type = ast::SetOperation::Type;
   return type == Type::kUnion ? "UNION" : type == Type::kIntersect ? "INTERSECT" : "EXCEPT";
+}
+
+// Records the column names of VALUES if printing would change one. Equal names cannot be referred
+// to.
+void record_value_names(ast::ExpressionList first_row, const std::vector<ResultColumn>& columns,
+                        ResolvedNames& names) {
+  std::set<std::string> distinct_names;
+  bool is_changed = false;
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    if (!distinct_names.insert(ascii::to_lower(columns[index].name)).second) return;
+    is_changed |= first_row[index]->kind != ast::ExpressionKind::kLiteral ||
+                  print_expression(*first_row[index]) != columns[index].name;
+  }
+  for (std::size_t index = 0; is_changed && index < columns.size(); ++index) {
+    names.item_names[first_row[index]] = columns[index].name;
+  }
 }
 
 // Values that print alike as DOUBLE(M,D) must also be duplicates of each other.
@@ -179,6 +198,8 @@ QueryPtr StatementBinder::bind_values(const ast::Values& syntax, Scope* outer) {
                        .type = unify_types(types, "VALUES")});
   }
   convert_columns(*values, columns);
+  if (ResolvedNames* names = get_resolved_names())
+    record_value_names(syntax.rows.front(), columns, *names);
   return values;
 }
 
@@ -197,7 +218,7 @@ std::shared_ptr<QueryBlock> StatementBinder::wrap_query(QueryPtr query, const as
   }
   set_outputs(scope);
   block->columns = query->columns;
-  analyze_block(*block, factory_, plan_.state_count);
+  analyze_block(*block, factory_, plan_);
   block->is_volatile |= query->is_volatile;
   return block;
 }

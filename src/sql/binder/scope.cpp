@@ -1,6 +1,7 @@
 #include "sql/binder/scope.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "sql/functions/aggregate.h"
 
@@ -39,6 +40,13 @@ Relation make_relation(const NamedTable& table) {
   Relation relation{.tables = {&table}};
   for (const NamedColumn& column : table.columns) relation.columns.push_back(&column);
   return relation;
+}
+
+const NamedTable& find_owner(const Relation& relation, const NamedColumn& column) {
+  return **std::ranges::find_if(relation.tables, [&](const NamedTable* table) {
+    return std::less_equal()(&table->columns.front(), &column) &&
+           std::less_equal()(&column, &table->columns.back());
+  });
 }
 
 std::string_view get_clause_name(Clause clause) {
@@ -80,13 +88,16 @@ bool contains_node(const ast::Expression& expression, bool (*predicate)(const as
          });
 }
 
-bool reads_any_column(ast::List<ast::Assignment> assignments) {
-  return std::ranges::any_of(assignments, [](const ast::Assignment& assignment) {
-    return contains_node(*assignment.value, [](const ast::Expression& node) {
-      return node.kind == ast::ExpressionKind::kColumn ||
-             node.kind == ast::ExpressionKind::kSubquery;
-    });
+bool reads_any_column(const ast::Expression* expression) {
+  return contains_node(*expression, [](const ast::Expression& node) {
+    return node.kind == ast::ExpressionKind::kColumn || node.kind == ast::ExpressionKind::kMatch ||
+           node.kind == ast::ExpressionKind::kSubquery;
   });
+}
+
+bool is_window_call(const ast::Expression& expression) {
+  const auto* call = expression.try_as<ast::Call>();
+  return call != nullptr && call->window != nullptr;
 }
 
 bool is_aggregate_call(const ast::Expression& expression) {
@@ -98,9 +109,12 @@ bool is_same_syntax(const ast::Expression& left, const ast::Expression& right) {
   if (left.kind != right.kind) return false;
   if (const auto* column = left.try_as<ast::Column>()) {
     const auto& other = right.as<ast::Column>();
+    const auto is_compatible = [](std::string_view first, std::string_view second) {
+      return first == second || first.empty() || second.empty();
+    };
     return are_names_equal(column->name, other.name) &&
-           (column->table.name == other.table.name || column->table.name.empty() ||
-            other.table.name.empty());
+           is_compatible(column->table.name, other.table.name) &&
+           is_compatible(column->table.database, other.table.database);
   }
   const auto* call = left.try_as<ast::Call>();
   if (call == nullptr || call->window != nullptr || is_aggregate_call(left)) {

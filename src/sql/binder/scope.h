@@ -39,7 +39,8 @@ struct NamedTable {
   ExpressionList own_conditions;
   ExpressionList all_conditions;
   bool has_check_option = false;
-  std::vector<CheckRule> checks;  // Rows written through the view must satisfy them.
+  std::vector<CheckRule> checks;                // Rows written through the view must satisfy them.
+  const ast::TableReference* syntax = nullptr;  // Null unless FROM lists it.
 };
 
 // A FROM clause, or an operand of a join in one.
@@ -55,6 +56,8 @@ struct Relation {
 };
 
 Relation make_relation(const NamedTable& table);
+// Requires: `column` belongs to a table of `relation`.
+const NamedTable& find_owner(const Relation& relation, const NamedColumn& column);
 
 enum class Clause : std::uint8_t {
   kSelect,
@@ -118,8 +121,10 @@ std::string format_column_name(const ast::Column& column);
 // Whether `predicate` holds for any node of the tree, not counting those within subqueries.
 bool contains_node(const ast::Expression& expression, bool (*predicate)(const ast::Expression&));
 bool is_aggregate_call(const ast::Expression& expression);
-// Whether an assigned value may read a column, which needs the SELECT privilege.
-bool reads_any_column(ast::List<ast::Assignment> assignments);
+bool is_window_call(const ast::Expression& expression);
+
+// Whether the expression may read a column, which needs the SELECT privilege.
+bool reads_any_column(const ast::Expression* expression);
 // Whether both are written alike, apart from spacing, quoting of names and their letter case.
 bool is_same_syntax(const ast::Expression& left, const ast::Expression& right);
 

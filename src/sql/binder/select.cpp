@@ -66,7 +66,7 @@ std::shared_ptr<QueryBlock> StatementBinder::bind_select(const ast::Select& sele
   }
   set_outputs(scope);
   before_analysis(scope);
-  analyze_block(*block, factory_, plan_.state_count);
+  analyze_block(*block, factory_, plan_);
   return block;
 }
 
@@ -96,9 +96,14 @@ void StatementBinder::list_items(ast::List<ast::SelectItem> items, Scope& scope)
       if (item.column != nullptr) {
         item.output.description = item.column->description;
         item.output.origin = item.column->origin;
+        record_column(syntax.expression->as<ast::Column>(), *item.column, *scope.relation);
       }
       item.output.description.name =
-          syntax.alias ? std::string(*syntax.alias) : make_item_name(*syntax.expression);
+          syntax.alias
+              ? std::string(get_prefix(*syntax.alias, kMaxItemNameLength, Charset::kUtf8mb4))
+              : make_item_name(*syntax.expression);
+      if (ResolvedNames* names = get_resolved_names())
+        names->item_names[syntax.expression] = item.output.description.name;
     }
     if (scope.items.size() > kMaxColumnCount) {
       throw_error(ErrorNumber::kTooManyColumns, "Too many columns");
@@ -107,8 +112,11 @@ void StatementBinder::list_items(ast::List<ast::SelectItem> items, Scope& scope)
 }
 
 void StatementBinder::expand_star(const ast::Star& star, Scope& scope) {
+  ResolvedNames* names = star.text.empty() ? nullptr : get_resolved_names();
+  if (names != nullptr) names->stars[&star].clear();  // A common table is bound at each use.
   const auto add = [&](const NamedColumn& column) {
     if (column.is_invisible) return;
+    if (names != nullptr) names->stars[&star].push_back(qualify_column(column, *scope.relation));
     scope.items.push_back(
         {.output = {column.description, nullptr, column.origin}, .column = &column});
   };
@@ -118,13 +126,13 @@ void StatementBinder::expand_star(const ast::Star& star, Scope& scope) {
     for (const NamedColumn* column : relation.columns) add(*column);
     return;
   }
-  const auto table = std::ranges::find_if(relation.tables, [&](const NamedTable* candidate) {
-    return is_table_named(*candidate, star.table);
-  });
-  if (table == relation.tables.end()) {
+  const std::size_t previous_count = scope.items.size();
+  for (const NamedTable* table : relation.tables) {
+    if (is_table_named(*table, star.table)) std::ranges::for_each(table->columns, add);
+  }
+  if (scope.items.size() == previous_count) {
     throw_error(ErrorNumber::kUnknownTable, "Unknown table '{}'", star.table.name);
   }
-  std::ranges::for_each((*table)->columns, add);
 }
 
 std::string StatementBinder::make_item_name(const ast::Expression& expression) {
@@ -143,23 +151,37 @@ std::string StatementBinder::make_item_name(const ast::Expression& expression) {
 }
 
 void StatementBinder::bind_items(Scope& scope) {
-  const ScopedValue pins_literals(pins_literals_, true);
-  const ScopedValue clause(scope.clause, Clause::kSelect);
-  for (SelectItem& item : scope.items) {
-    const ScopedValue current_item(scope.current_item, &item);
-    item.exact_value =
-        item.column != nullptr ? use_column(*item.column, scope) : bind(*item.syntax, scope);
-    item.output.expression = factory_.make_result(item.exact_value);
-    item.output.description.type = item.output.expression->type();
-  }
+  for (SelectItem& item : scope.items) bind_item(item, scope);
 }
 
-std::size_t StatementBinder::parse_position(const ast::Literal& literal, std::size_t count,
-                                            Clause clause) {
+void StatementBinder::bind_item(SelectItem& item, Scope& scope) {
+  if (item.output.expression) return;  // An earlier item's window has named it.
+  const ScopedValue pins_literals(pins_literals_, true);
+  const ScopedValue clause(scope.clause, Clause::kSelect);
+  const ScopedValue in_window(scope.is_in_window, false);
+  const ScopedValue current_item(scope.current_item, &item);
+  item.exact_value =
+      item.column != nullptr ? use_column(*item.column, scope) : bind(*item.syntax, scope);
+  item.output.expression = factory_.make_result(item.exact_value);
+  item.output.description.type = item.output.expression->type();
+}
+
+std::optional<std::size_t> StatementBinder::find_position(const ast::Expression& key,
+                                                          std::size_t count, Clause clause) {
+  const auto* literal = key.try_as<ast::Literal>();
+  const auto* parameter = key.try_as<ast::Parameter>();
   std::size_t position = 0;
-  std::from_chars(literal.value.data(), literal.value.data() + literal.value.size(), position);
+  if (literal != nullptr && literal->type == ast::LiteralType::kInteger) {
+    std::from_chars(literal->value.data(), literal->value.data() + literal->value.size(), position);
+  } else if (parameter != nullptr && parameter->index < input_.parameters.size() &&
+             input_.parameters[parameter->index].is_integral()) {
+    plan_.parameters[parameter->index].is_pinned = true;
+    position = input_.parameters[parameter->index].as_unsigned();
+  } else {
+    return std::nullopt;
+  }
   if (position == 0 || position > count) {
-    throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in '{}'", literal.value,
+    throw_error(ErrorNumber::kUnknownColumn, "Unknown column '{}' in '{}'", key.text,
                 get_clause_name(clause));
   }
   return position - 1;
@@ -167,20 +189,26 @@ std::size_t StatementBinder::parse_position(const ast::Literal& literal, std::si
 
 // The select item that a key of GROUP BY or ORDER BY stands for, if any.
 SelectItem* StatementBinder::find_key_item(const ast::Expression& key, Scope& scope) {
-  const auto* literal = key.try_as<ast::Literal>();
-  if (literal != nullptr && literal->type == ast::LiteralType::kInteger) {
-    return &scope.items[parse_position(*literal, scope.items.size(), scope.clause)];
-  }
+  if (const auto index = find_position(key, scope.items.size(), scope.clause))
+    return &scope.items[*index];
+  ResolvedNames* names = get_resolved_names();
   if (const auto* name = key.try_as<ast::Column>()) {
     if (!name->table.name.empty()) return nullptr;
     SelectItem* item = find_item(*name, scope);
     const bool is_alias =
         item != nullptr &&
         (item->column == nullptr || !are_names_equal(item->column->description.name, name->name));
-    // GROUP BY prefers a column of FROM to an alias; ORDER BY does not.
-    if (is_alias && scope.clause == Clause::kGroupBy &&
-        find_column(*name, *scope.relation, scope.clause) != nullptr) {
+    // GROUP BY prefers an unambiguous column of FROM to an alias; ORDER BY does not.
+    if (item == nullptr ||
+        (is_alias && scope.clause == Clause::kGroupBy && names_one_column(*name, scope))) {
       return nullptr;
+    }
+    if (item->column != nullptr) {
+      record_column(*name, *item->column, *scope.relation);
+    } else if (names != nullptr && scope.clause == Clause::kGroupBy) {
+      names->key_positions[name] = static_cast<std::size_t>(item - scope.items.data()) + 1;
+    } else if (names != nullptr) {
+      names->columns[name] = {.name = item->output.description.name};
     }
     return item;
   }
@@ -188,7 +216,9 @@ SelectItem* StatementBinder::find_key_item(const ast::Expression& key, Scope& sc
     return candidate.syntax != nullptr && candidate.syntax->text == key.text &&
            key.text.find('?') == std::string_view::npos;
   });
-  return item == scope.items.end() ? nullptr : &*item;
+  if (item == scope.items.end()) return nullptr;
+  if (names != nullptr) names->repeated_expressions[&key] = item->syntax;
+  return &*item;
 }
 
 void StatementBinder::bind_group_by(const ast::Select& select, Scope& scope) {
@@ -202,6 +232,7 @@ void StatementBinder::bind_group_by(const ast::Select& select, Scope& scope) {
       key = {item->syntax, item->column};
     } else if (const auto* name = syntax.expression->try_as<ast::Column>()) {
       key.column = find_column(*name, *scope.relation, Clause::kGroupBy);
+      if (key.column != nullptr) record_column(*name, *key.column, *scope.relation);
     }
     ExpressionPtr value = item != nullptr && !select.has_rollup ? use_item(*item, scope)
                           : key.column != nullptr               ? use_column(*key.column, scope)

@@ -57,6 +57,7 @@ class StatementBinder {
     ViewScope view_scope;
     const Collation* literal_collation = &get_default_collation(Charset::kUtf8mb4);  // If stored.
     const CommonTables* common_tables = nullptr;
+    bool has_qualified_columns = false;  // As in ViewDefinition.
   };
 
   // Where the tables of a FROM clause go.
@@ -67,6 +68,13 @@ class StatementBinder {
     ReadLock lock = ReadLock::kNone;
     txn::LockWait wait = txn::LockWait::kWait;
     std::uint8_t access = kAccessSelect;
+    bool may_be_target = false;  // Listed by INSERT, UPDATE or DELETE itself, or by such a view.
+  };
+
+  // What a column name means in one scope. At most one member is set.
+  struct NameTarget {
+    const NamedColumn* column = nullptr;
+    SelectItem* item = nullptr;
   };
 
   // A query takes as much stack as this many levels of an expression.
@@ -81,6 +89,10 @@ class StatementBinder {
                                   const QueryBlock* owner);
   void count_nodes(std::size_t count);
   [[nodiscard]] ScopedValue<std::size_t> descend(std::size_t weight);
+  // Null unless the caller has asked for the resolution of the text being bound.
+  ResolvedNames* get_resolved_names() const {
+    return text_.is_stored ? nullptr : input_.resolved_names;
+  }
 
   // expressions.cpp
   ExpressionPtr bind(const ast::Expression& expression, Scope& scope);
@@ -117,16 +129,28 @@ class StatementBinder {
   bool is_table_named(const NamedTable& table, const ast::TableName& name);
   SelectItem* find_item(const ast::Column& column, Scope& scope);
   ExpressionPtr bind_column(const ast::Column& column, Scope& scope);
-  ExpressionPtr resolve_in_scope(const ast::Column& column, Scope& scope);
-  ExpressionPtr resolve_in_having(const ast::Column& column, Scope& scope);
+  NameTarget resolve_in_scope(const ast::Column& column, Scope& scope);
+  NameTarget resolve_in_having(const ast::Column& column, Scope& scope);
+  bool names_one_column(const ast::Column& name, const Scope& scope);
+  bool is_column_named(const NamedColumn& column, const ast::Column& name, const Scope& scope);
+  // `column` belongs to `relation`, which is that of `scope` or of an enclosing one if that is set.
+  // Requires: get_resolved_names().
+  ResolvedNames::Column qualify_column(const NamedColumn& column, const Relation& relation,
+                                       const Scope* scope = nullptr);
+  void record_column(const ast::Column& name, const NamedColumn& column, const Relation& relation,
+                     const Scope* scope = nullptr);
+  // Counts a further use of a bound expression against the limits of size and depth.
+  void count_reuse(const Expression& expression);
   ExpressionPtr use_column(const NamedColumn& column, Scope& scope);
   ExpressionPtr use_item(SelectItem& item, Scope& scope);
+  void compute_item_early(SelectItem& item, Scope& scope);
 
   // aggregates.cpp
   AggregatePtr make_aggregate_call(const ast::Call& call, Scope& scope);
   ExpressionPtr bind_aggregate(const ast::Call& call, Scope& scope);
   ExpressionPtr bind_window_call(const ast::Call& call, Scope& scope);
   void bind_window(const ast::Window& window, Scope& scope, WindowFunction& function);
+  ExpressionPtr bind_window_key(const ast::Expression& key, Scope& scope);
   Type bind_window_arguments(const ast::Call& call, Scope& scope, WindowFunction& function);
 
   // subqueries.cpp
@@ -134,6 +158,7 @@ class StatementBinder {
   ExpressionPtr bind_subquery_comparison(Subquery::Kind kind, std::string_view comparison,
                                          const ast::Expression& operand, const ast::Query& query,
                                          Scope& scope, bool is_null_false);
+  QueryPtr bind_nested_query(const ast::Query& syntax, Scope& scope);
   ExpressionPtr decorrelate_exists(const QueryPtr& query);
   ExpressionPtr make_subquery_comparison(Subquery subquery, std::string_view comparison,
                                          const ExpressionList& operands);
@@ -204,8 +229,10 @@ class StatementBinder {
   void expand_star(const ast::Star& star, Scope& scope);
   std::string make_item_name(const ast::Expression& expression);
   void bind_items(Scope& scope);
-  // The index that an ordinal in ORDER BY or GROUP BY stands for.
-  static std::size_t parse_position(const ast::Literal& literal, std::size_t count, Clause clause);
+  void bind_item(SelectItem& item, Scope& scope);
+  // The index that a key of ORDER BY or GROUP BY stands for, if the key is an ordinal.
+  std::optional<std::size_t> find_position(const ast::Expression& key, std::size_t count,
+                                           Clause clause);
   SelectItem* find_key_item(const ast::Expression& key, Scope& scope);
   void bind_group_by(const ast::Select& select, Scope& scope);
   void check_full_grouping(const Scope& scope) const;
@@ -224,7 +251,10 @@ class StatementBinder {
   ModifyPlan bind_update(const ast::UpdateStatement& statement);
   ModifyPlan bind_delete(const ast::DeleteStatement& statement);
   void claim_target(const NamedTable& table, std::uint32_t reference, std::uint8_t access);
-  bool is_read_elsewhere(std::uint32_t reference) const;
+  // The plan's other references to the same table.
+  std::vector<const TableReference*> list_other_uses(std::uint32_t reference);
+  const NamedTable& get_delete_target(const ast::TableName& name, const Relation& relation);
+  void check_primary_key_assignments(const ModifyPlan& modify);
   void finish_modify(ModifyPlan& modify, Scope& scope);
 
   // insert.cpp
@@ -250,6 +280,8 @@ class StatementBinder {
 
   TextContext text_;
   std::size_t depth_ = 0;
+  std::size_t max_depth_ = 0;  // Within the innermost subquery.
+  bool is_in_materialized_table_ = false;
   ReadLock default_lock_ = ReadLock::kNone;
   // Set where the value of a literal can show in a result's names or types.
   bool pins_literals_ = false;
@@ -258,6 +290,7 @@ class StatementBinder {
   std::map<std::string, const Collation*> assigned_collations_;
   std::vector<const QueryBlock*> slot_owners_;
   std::vector<const Table*> open_views_;
+  SlotList iteration_slots_;  // Of the recursive queries.
 
   // Set within ON DUPLICATE KEY UPDATE.
   const InsertPlan* insert_ = nullptr;

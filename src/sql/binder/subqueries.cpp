@@ -22,6 +22,15 @@ bool is_plain_block(const QueryBlock& block) {
 
 }  // namespace
 
+QueryPtr StatementBinder::bind_nested_query(const ast::Query& syntax, Scope& scope) {
+  const ScopedValue in_subquery(scope.is_in_subquery, true);
+  const std::size_t outer_max_depth = std::exchange(max_depth_, depth_);
+  QueryPtr query = bind_query(syntax, &scope, "SUBQUERY");
+  query->depth = max_depth_ - depth_;
+  max_depth_ = std::max(max_depth_, outer_max_depth);
+  return query;
+}
+
 ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope& scope,
                                              bool is_null_false) {
   using Type = ast::Subquery::Type;
@@ -36,9 +45,7 @@ ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope&
         *syntax.operand, *syntax.query, scope, is_null_false);
   }
 
-  const ScopedValue in_subquery(scope.is_in_subquery, true);
-  Subquery subquery{.state = allocate_state(),
-                    .query = bind_query(*syntax.query, &scope, "SUBQUERY")};
+  Subquery subquery{.state = allocate_state(), .query = bind_nested_query(*syntax.query, scope)};
   if (syntax.type == Type::kExists) {
     if (ExpressionPtr membership = decorrelate_exists(subquery.query)) return membership;
     subquery.kind = Subquery::Kind::kExists;
@@ -57,11 +64,10 @@ ExpressionPtr StatementBinder::bind_subquery_comparison(Subquery::Kind kind,
                                                         const ast::Query& query, Scope& scope,
                                                         bool is_null_false) {
   const ExpressionList operands = bind_row(operand, scope);
-  const ScopedValue in_subquery(scope.is_in_subquery, true);
-  return make_subquery_comparison({.kind = kind,
-                                   .is_null_false = is_null_false,
-                                   .query = bind_query(query, &scope, "SUBQUERY")},
-                                  comparison, operands);
+
+  return make_subquery_comparison(
+      {.kind = kind, .is_null_false = is_null_false, .query = bind_nested_query(query, scope)},
+      comparison, operands);
 }
 
 // Rewrites EXISTS (... WHERE inner = outer AND rest) as outer IN (SELECT inner ... WHERE rest),
@@ -87,7 +93,7 @@ ExpressionPtr StatementBinder::decorrelate_exists(const QueryPtr& query) {
   remaining.erase(remaining.begin() + (link - conditions.begin()));
   block->outputs = {sides[1]};
   block->columns = {{.type = sides[1]->type()}};
-  analyze_block(*block, factory_, plan_.state_count);
+  analyze_block(*block, factory_, plan_);
   if (block->is_correlated()) return nullptr;
   *std::ranges::find(plan_.blocks, query) = block;
   return make_subquery_comparison(
@@ -147,14 +153,17 @@ void StatementBinder::add_probe_join(Subquery& subquery, const ExpressionList& o
 ExpressionPtr StatementBinder::make_subquery_node(Subquery subquery, Type type,
                                                   const ExpressionList& operands) {
   bool is_volatile = subquery.query->is_volatile;
+  std::size_t depth = subquery.query->depth;
   subquery.outer_slots = subquery.query->outer_slots;
   for (const ExpressionPtr& operand : operands) {
+    depth = std::max(depth, operand->get_depth());
     visit_slots(*operand, [&](Slot slot) { subquery.outer_slots.push_back(slot); });
     is_volatile |= operand->volatility() == Volatility::kPerCall;
   }
   sort_and_deduplicate(subquery.outer_slots);
   return std::make_shared<SubqueryNode>(std::move(subquery), std::move(type),
-                                        is_volatile ? Volatility::kPerCall : Volatility::kPerRow);
+                                        is_volatile ? Volatility::kPerCall : Volatility::kPerRow,
+                                        depth);
 }
 
 }  // namespace tenantdb::sql

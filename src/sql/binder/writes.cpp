@@ -9,13 +9,6 @@
 namespace tenantdb::sql {
 namespace {
 
-const NamedTable& find_owner(const Relation& relation, const NamedColumn& column) {
-  return **std::ranges::find_if(relation.tables, [&](const NamedTable* table) {
-    return std::ranges::any_of(table->columns,
-                               [&](const NamedColumn& candidate) { return &candidate == &column; });
-  });
-}
-
 void check_updatable(const NamedTable& table, std::string_view statement_name) {
   if (!table.is_updatable) {
     throw_error(ErrorNumber::kNotUpdatable, "The target table {} of the {} is not updatable",
@@ -121,22 +114,84 @@ void StatementBinder::claim_target(const NamedTable& table, std::uint32_t refere
   plan_.tables[reference].lock = ReadLock::kExclusive;
 }
 
-// Compares names only, since a plan does not know which database is the session's.
-bool StatementBinder::is_read_elsewhere(std::uint32_t reference) const {
-  return std::ranges::count(plan_.tables, plan_.tables[reference].name, &TableReference::name) > 1;
+std::vector<const TableReference*> StatementBinder::list_other_uses(std::uint32_t reference) {
+  const TableReference& table = plan_.tables[reference];
+  std::vector<const TableReference*> uses;
+  for (const TableReference& other : plan_.tables) {
+    if (&other == &table || other.name != table.name) continue;
+    // The answer then depends on the session's database.
+    if (other.database.empty() != table.database.empty()) plan_.is_cacheable = false;
+    if (input_.tables.resolve_database(other.database) ==
+        input_.tables.resolve_database(table.database))
+      uses.push_back(&other);
+  }
+  return uses;
+}
+
+void StatementBinder::check_primary_key_assignments(const ModifyPlan& modify) {
+  for (const ModifyPlan::Target& entry : modify.targets) {
+    const TableReference& table = plan_.tables[entry.target.table];
+    const TableDefinition& definition = *table.definition;
+    const auto is_assigned = [&](const KeyPart& part) {
+      return std::ranges::count(entry.assignments, part.column_index, &ColumnAssignment::column) !=
+             0;
+    };
+    if (definition.engine != TableEngine::kInnoDb || !definition.has_primary_key() ||
+        std::ranges::none_of(definition.indexes.front().parts, is_assigned)) {
+      continue;
+    }
+    const std::vector<const TableReference*> uses = list_other_uses(entry.target.table);
+    for (const ModifyPlan::Target& other : modify.targets) {
+      if (std::ranges::count(uses, &plan_.tables[other.target.table]) == 0) continue;
+      throw_error(
+          ErrorNumber::kMultiUpdateKeyConflict,
+          "The primary key of table '{}' cannot change while it is updated as both '{}' and '{}'",
+          table.name, table.alias, plan_.tables[other.target.table].alias);
+    }
+  }
+}
+
+// A name without a database is an alias, or a table in the session's database.
+const NamedTable& StatementBinder::get_delete_target(const ast::TableName& name,
+                                                     const Relation& relation) {
+  const NamedTable* found = nullptr;
+  for (const NamedTable* table : relation.tables) {
+    if (table->alias != name.name) continue;
+    const auto* named = table->syntax->try_as<ast::NamedTable>();
+    if (!table->database || !named->alias.empty()) {
+      if (!name.database.empty()) continue;
+    } else if (name.database != named->name.database) {
+      plan_.is_cacheable = false;  // The answer depends on the session's database.
+      const auto resolve_database = [&](std::string_view database) {
+        return database.empty() ? input_.tables.get_session_database() : database;
+      };
+      if (resolve_database(name.database) != resolve_database(named->name.database)) continue;
+    }
+    if (std::exchange(found, table) != nullptr) {
+      throw_error(ErrorNumber::kDuplicateTableAlias, "Not unique table/alias: '{}'", name.name);
+    }
+  }
+  if (found == nullptr) {
+    throw_error(ErrorNumber::kUnknownTableInClause, "Unknown table '{}' in MULTI DELETE",
+                name.name);
+  }
+  return *found;
 }
 
 ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
   plan_.is_ignore = statement.is_ignore;
   ModifyPlan modify{.block = create_block("PRIMARY")};
   Scope scope{.block = modify.block.get()};
-  const bool reads_columns = statement.where != nullptr || !is_single_table(*statement.tables) ||
-                             reads_any_column(statement.assignments);
+  const bool reads_columns =
+      statement.where != nullptr || !is_single_table(*statement.tables) ||
+      std::ranges::any_of(statement.assignments, reads_any_column, &ast::Assignment::value) ||
+      std::ranges::any_of(statement.order_by, reads_any_column, &ast::OrderItem::expression);
   const Relation relation =
       bind_from(*statement.tables, {.scope = scope,
                                     .nest = modify.block->join.nest,
                                     .lock = default_lock_,
-                                    .access = reads_columns ? kAccessSelect : kAccessUpdate});
+                                    .access = reads_columns ? kAccessSelect : kAccessUpdate,
+                                    .may_be_target = true});
   scope.relation = &relation;
 
   for (const ast::Assignment& assignment : statement.assignments) {
@@ -161,6 +216,7 @@ ModifyPlan StatementBinder::bind_update(const ast::UpdateStatement& statement) {
     }
     target->assignments.push_back({origin.column, bind_assigned_value(*assignment.value, scope)});
   }
+  check_primary_key_assignments(modify);
   bind_where(statement.where, scope, modify.block->join.nest);
   bind_order_by(statement.order_by, scope);
   bind_limit(statement.limit, *modify.block);
@@ -173,27 +229,23 @@ ModifyPlan StatementBinder::bind_delete(const ast::DeleteStatement& statement) {
   ModifyPlan modify{.is_delete = true, .block = create_block("PRIMARY")};
   Scope scope{.block = modify.block.get()};
   const bool reads_columns =
-      statement.where != nullptr || !statement.targets.empty() || !statement.returning.empty();
+      statement.where != nullptr || !statement.targets.empty() || !statement.returning.empty() ||
+      std::ranges::any_of(statement.order_by, reads_any_column, &ast::OrderItem::expression);
   const Relation relation =
       bind_from(*statement.tables, {.scope = scope,
                                     .nest = modify.block->join.nest,
                                     .lock = default_lock_,
-                                    .access = reads_columns ? kAccessSelect : kAccessDelete});
+                                    .access = reads_columns ? kAccessSelect : kAccessDelete,
+                                    .may_be_target = true});
   scope.relation = &relation;
 
   std::vector<const NamedTable*> tables;
   for (const ast::TableName& name : statement.targets) {
-    const auto table = std::ranges::find_if(relation.tables, [&](const NamedTable* candidate) {
-      return is_table_named(*candidate, name);
-    });
-    if (table == relation.tables.end()) {
-      throw_error(ErrorNumber::kUnknownTableInClause, "Unknown table '{}' in MULTI DELETE",
-                  name.name);
-    }
-    if (std::ranges::count(tables, *table) != 0) {
+    const NamedTable* table = &get_delete_target(name, relation);
+    if (std::ranges::count(tables, table) != 0) {
       throw_error(ErrorNumber::kDuplicateTableAlias, "Not unique table/alias: '{}'", name.name);
     }
-    tables.push_back(*table);
+    tables.push_back(table);
   }
   for (const NamedTable* table : statement.targets.empty() ? relation.tables : tables) {
     check_updatable(*table, "DELETE");
@@ -215,8 +267,13 @@ ModifyPlan StatementBinder::bind_delete(const ast::DeleteStatement& statement) {
 
 void StatementBinder::finish_modify(ModifyPlan& modify, Scope& scope) {
   QueryBlock& block = *scope.block;
-  modify.is_buffered =
-      block.join.sources.size() > 1 || is_read_elsewhere(modify.targets.front().target.table);
+  const auto other_uses = list_other_uses(modify.targets.front().target.table);
+  modify.is_buffered = block.join.sources.size() > 1 || !other_uses.empty();
+  // MariaDB runs an UPDATE whose subquery reads the target directly as a multi-table one.
+  modify.has_sequential_assignments =
+      block.join.sources.size() == 1 &&
+      std::ranges::all_of(other_uses, &TableReference::is_in_materialized_table);
+  SlotList assignment_slots;
   for (const ModifyPlan::Target& entry : modify.targets) {
     const Source& source =
         *std::ranges::find(block.join.sources, entry.target.first_slot, &Source::first_slot);
@@ -226,10 +283,14 @@ void StatementBinder::finish_modify(ModifyPlan& modify, Scope& scope) {
       continue;
     }
     for (const ColumnAssignment& assignment : entry.assignments) {
-      block.outputs.push_back(assignment.value ? assignment.value : factory_.make_literal(Value()));
+      if (assignment.value)
+        visit_slots(*assignment.value, [&](Slot slot) { assignment_slots.push_back(slot); });
     }
   }
-  analyze_block(block, factory_, plan_.state_count);
+  sort_and_deduplicate(assignment_slots);
+  for (const Slot slot : assignment_slots)
+    block.outputs.push_back(std::make_shared<SlotNode>(slot, Type()));
+  analyze_block(block, factory_, plan_);
 }
 
 }  // namespace tenantdb::sql

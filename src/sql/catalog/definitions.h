@@ -105,6 +105,9 @@ struct ViewDefinition {
   // is missing, the view serves only logins that have the privileges on its tables themselves.
   bool allows_missing_definer = false;
   CheckOption check_option = CheckOption::kNone;
+  // Every column of a table is qualified in `query_text`, so other names are aliases of select
+  // items.
+  bool has_qualified_columns = false;
 };
 
 enum class TableKind : std::uint8_t {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/scope.h"
 #include "sql/ddl/names.h"
 #include "sql/ddl/schema_change.h"
 #include "sql/functions/aggregate.h"
@@ -18,6 +19,7 @@ namespace {
 struct QueryDescription {
   std::vector<ResultColumn> columns;
   std::vector<QualifiedName> tables;
+  ResolvedNames names;
 };
 
 QueryDescription describe_query(SessionContext& context, const ast::Query& query) {
@@ -31,7 +33,8 @@ QueryDescription describe_query(SessionContext& context, const ast::Query& query
         description.tables.push_back({std::string(database), std::string(name)});
       });
   const absl::Cleanup remove_observer = [&context] { context.set_table_observer(nullptr); };
-  description.columns = context.get_executor().describe(query, context.make_statement_context());
+  description.columns = context.get_executor().describe(query, context.make_statement_context(), {},
+                                                        {}, &description.names);
   return description;
 }
 
@@ -94,23 +97,17 @@ void add_view_columns(TableDefinition& view, const ast::CreateView& statement,
   view.reset_fields();
 }
 
-// A view keeps the columns that a star had at its creation.
-std::vector<ast::Column> expand_star(SessionContext& context, const ast::Query& outermost,
-                                     const ast::Select& select, const ast::Star& star) {
-  const ast::SelectItem item{&star, {}};
-  ast::Select probe;
-  probe.common_tables =
-      select.common_tables.empty() ? outermost.common_tables : select.common_tables;
-  probe.is_recursive = select.is_recursive || outermost.is_recursive;
-  probe.items = {&item, 1};
-  probe.from = select.from;
-  std::vector<ast::Column> columns;
-  for (const ResultColumn& result : describe_query(context, probe).columns) {
-    ast::Column& column = columns.emplace_back();
-    column.table.name = context.get_arena().copy(result.table);
-    column.name = context.get_arena().copy(result.name);
+// Whether the query refers to one of its result columns by a name that the view replaces.
+bool uses_replaced_name(const QueryDescription& description, const TableDefinition& view) {
+  for (const auto& [syntax, column] : description.names.columns) {
+    for (std::size_t index = 0; column.table == nullptr && index < view.columns.size(); ++index) {
+      if (are_names_equal(column.name, description.columns[index].name) !=
+          are_names_equal(column.name, view.columns[index].name)) {
+        return true;
+      }
+    }
   }
-  return columns;
+  return false;
 }
 
 TableDefinition make_view_definition(SessionContext& context, const ast::CreateView& statement,
@@ -126,14 +123,14 @@ TableDefinition make_view_definition(SessionContext& context, const ast::CreateV
   for (const ColumnDefinition& column : definition.columns) {
     column_names.push_back(column.name);
   }
+  if (uses_replaced_name(description, definition)) column_names.clear();
   const PrintOptions options{.literal_charset = context.get_variables().client_charset,
                              .own_database = name.database,
                              .default_database = context.get_default_database(),
-                             .expand_star = [&](const ast::Select& select, const ast::Star& star) {
-                               return expand_star(context, *statement.query, select, star);
-                             }};
+                             .resolved_names = &description.names};
   definition.view = {.query_text = print_query(*statement.query, column_names, options),
-                     .has_invoker_rights = statement.has_invoker_rights};
+                     .has_invoker_rights = statement.has_invoker_rights,
+                     .has_qualified_columns = true};
   if (statement.has_check_option) {
     if (!is_view_updatable(definition.view)) {
       throw_error(ErrorNumber::kCheckOptionOnReadOnlyView,
@@ -206,15 +203,10 @@ bool is_view_updatable(const ViewDefinition& view) {
       select->limit.row_count != nullptr) {
     return false;
   }
-  bool is_aggregated = false;
-  const auto inspect = [&is_aggregated](const ast::Expression& node) {
-    const auto* call = node.try_as<ast::Call>();
-    is_aggregated |= call != nullptr && (call->window != nullptr || is_aggregate_name(call->name));
-  };
-  for (const ast::SelectItem& item : select->items) {
-    print_expression(*item.expression, {.inspect = inspect});
-  }
-  return !is_aggregated;
+  return std::ranges::none_of(select->items, [](const ast::SelectItem& item) {
+    return contains_node(*item.expression, is_aggregate_call) ||
+           contains_node(*item.expression, is_window_call);
+  });
 }
 
 std::vector<QualifiedName> list_view_tables(SessionContext& context, const QualifiedName& view) {

@@ -34,13 +34,20 @@ std::uint64_t AutoIncrement::get_maximum() const {
       column_.type.is_integer() ? get_integer_range(column_.type).maximum : kMaxSigned);
 }
 
+void AutoIncrement::skip_row_value() {
+  const Value value = editor_.row()[column_index_];
+  const __int128 number = value.is_null() ? 0 : to_integer(value, column_.type, execution_);
+  if (number > 0) next_ = std::max(next_, get_successor(static_cast<unsigned __int128>(number)));
+}
+
 std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
   ++row_number_;
   Value& value = editor_.row()[column_index_];
   if (!value.is_null() && !is_omitted) {
-    const __int128 number = to_integer(value, column_.type, execution_);
-    if (number > 0) next_ = std::max(next_, get_successor(static_cast<unsigned __int128>(number)));
-    if (number != 0 || execution_.sql_mode.has(SqlMode::kNoAutoValueOnZero)) return std::nullopt;
+    skip_row_value();
+    if (to_integer(value, column_.type, execution_) != 0 ||
+        execution_.sql_mode.has(SqlMode::kNoAutoValueOnZero))
+      return std::nullopt;
   }
   if (const auto index = editor_.writer().table().definition->find_numbering_index()) {
     next_ = get_successor(lock_group_maximum(editor_, *index, execution_));

@@ -239,10 +239,13 @@ std::vector<ResultColumn> Executor::describe(const ast::Statement& statement,
 std::vector<ResultColumn> Executor::describe(const ast::Query& query,
                                              const StatementContext& context,
                                              std::span<const Value> parameters,
-                                             std::string_view statement_text) {
+                                             std::string_view statement_text,
+                                             ResolvedNames* resolved_names) {
   Preparation preparation(context, parameters);
   Plan plan;
-  bind_query(query, preparation.make_bind_input(statement_text), plan);
+  BindInput input = preparation.make_bind_input(statement_text);
+  input.resolved_names = resolved_names;
+  bind_query(query, input, plan);
   return copy_result_columns(plan);
 }
 

@@ -10,6 +10,7 @@
 #include "sql/executor/statement_context.h"
 #include "sql/parser/ast.h"
 #include "sql/parser/normalizer.h"
+#include "sql/parser/resolved_names.h"
 #include "sql/result_sink.h"
 
 namespace tenantdb::sql {
@@ -68,7 +69,8 @@ class Executor {
                                      const StatementContext& context);
   std::vector<ResultColumn> describe(const ast::Query& query, const StatementContext& context,
                                      std::span<const Value> parameters = {},
-                                     std::string_view statement_text = {});
+                                     std::string_view statement_text = {},
+                                     ResolvedNames* resolved_names = nullptr);
 
   // For SET, DO and DEFAULT; may contain subqueries. The value is valid until the next call.
   TypedValue evaluate(const ast::Expression& expression, std::span<const Value> parameters,

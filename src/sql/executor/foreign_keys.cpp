@@ -238,9 +238,9 @@ void ForeignKeyEnforcer::change_child(Link& link, std::string_view row_key,
       throw_error(ErrorNumber::kCascadeTooDeep,
                   "Foreign key cascade delete/update exceeds max depth of {}", kMaxCascadeDepth);
     }
-    link.child_editor =
-        std::make_unique<StandaloneEditor>(child, execution_.statement(), execution_.resolver(),
-                                           Cascade{link.foreign_key, cascade_.depth + 1});
+    link.child_editor = std::make_unique<StandaloneEditor>(
+        child, execution_.statement(), execution_.resolver(),
+        Cascade{link.foreign_key, cascade_.depth + 1, cascade_.moved_rows});
   }
   RowEditor& editor = link.child_editor->get_editor();
   const RowScope scope(link.child_editor->get_execution());

@@ -10,10 +10,13 @@
 
 namespace tenantdb::sql {
 
+class MovedRows;
+
 // The cause of a table's row changes. The default is the statement itself.
 struct Cascade {
   const ForeignKeyDefinition* foreign_key = nullptr;  // The changed rows satisfy it.
   std::size_t depth = 0;
+  MovedRows* moved_rows = nullptr;  // If set, is told of each changed row key.
 };
 
 // Enforces the foreign keys from and to one table, row by row as InnoDB does. Call its methods

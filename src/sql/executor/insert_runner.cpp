@@ -3,7 +3,9 @@
 
 #include "base/task.h"
 #include "sql/executor/auto_increment.h"
+#include "sql/executor/block_runner.h"
 #include "sql/executor/delimited_reader.h"
+#include "sql/executor/grouping.h"
 #include "sql/executor/query_runner.h"
 #include "sql/executor/write_runner.h"
 #include "sql/scoped_value.h"
@@ -62,19 +64,37 @@ class InsertRunner {
   }
 
  private:
+  // Whether each subquery reads only rows that a unique key or an index's end identifies. MariaDB
+  // reads those while it optimizes the statement.
+  bool has_only_constant_lookups(const Expression& expression) {
+    if (expression.kind() != ExpressionKind::kSubquery) {
+      return std::ranges::all_of(expression.arguments(), [this](const ExpressionPtr& argument) {
+        return has_only_constant_lookups(*argument);
+      });
+    }
+    const Query& query = *static_cast<const SubqueryNode&>(expression).subquery().query;
+    if (query.kind != Query::Kind::kBlock) return false;
+    const auto& block = static_cast<const QueryBlock&>(query);
+    return has_ordered_extrema(block, execution_) ||
+           std::ranges::all_of(execution_.get_order(block.join).steps, [](const JoinStep& step) {
+             return step.source == nullptr || step.path.method == AccessPath::Method::kUniqueLookup;
+           });
+  }
+
   // Subqueries keep their first result, which must not include this statement's rows.
   void run_subqueries() {
     for (const InsertPlan::Cell& cell : plan_.cells) {
       const RowScope scope(execution_);
       if (cell.expression && cell.expression->volatility() == Volatility::kPerRow &&
-          list_slots(*cell.expression).empty()) {
+          list_slots(*cell.expression).empty() &&
+          (plan_.reads_target || has_only_constant_lookups(*cell.expression))) {
         cell.expression->evaluate(execution_);
       }
     }
   }
 
   void insert_listed_rows() {
-    if (plan_.reads_target) run_subqueries();
+    if (plan_.reads_target || plan_.reads_aliased_target) run_subqueries();
     const std::size_t width = plan_.columns.size();
     for (std::size_t row = 0; row < plan_.row_count; ++row) {
       if (row > 0) yield_if_due();  // Storing a row costs far more than the step of a scan.
@@ -102,6 +122,19 @@ class InsertRunner {
     }
   }
 
+  void run_source_query(RowConsumer consume) {
+    if (plan_.query->kind != Query::Kind::kBlock) {
+      std::uint64_t& row_count = result_.found_rows.emplace(0);
+      run_query(*plan_.query, execution_, [&](std::span<const Value> row) {
+        ++row_count;
+        return consume(row);
+      });
+      return;
+    }
+    result_.found_rows =
+        run_block(static_cast<const QueryBlock&>(*plan_.query), execution_, consume).found_rows;
+  }
+
   void insert_query_rows() {
     const auto insert = [&](std::span<const Value> values) {
       const RowScope scope(execution_);
@@ -116,11 +149,11 @@ class InsertRunner {
       return true;
     };
     if (!plan_.reads_target) {
-      run_query(*plan_.query, execution_, insert);
+      run_source_query(insert);
       return;
     }
     RowBuffer rows(execution_);
-    run_query(*plan_.query, execution_, [&](std::span<const Value> values) {
+    run_source_query([&](std::span<const Value> values) {
       rows.append(values);
       return true;
     });
@@ -196,10 +229,9 @@ class InsertRunner {
     if (!editor_.complete_row()) return;
     const std::optional<std::uint64_t> generated_id =
         auto_increment_ ? auto_increment_->fill_row(is_counter_omitted_) : std::nullopt;
-    if (!insert_or_resolve_conflict()) {
-      if (generated_id) auto_increment_->reuse_value(*generated_id);
-      return;
-    }
+    if (generated_id) auto_increment_->reuse_value(*generated_id);
+    if (!insert_or_resolve_conflict()) return;
+    if (generated_id) auto_increment_->skip_row_value();
     if (auto_increment_ && !generated_id) editor_.raise_auto_increment();
     if (result_.generated_id == 0) result_.generated_id = generated_id.value_or(0);
     ++result_.affected_rows;
@@ -254,6 +286,9 @@ class InsertRunner {
     const RowEditor::UpdateOutcome outcome = editor_.update_row(existing, plan_.on_duplicate_key);
     if (outcome == RowEditor::UpdateOutcome::kSkipped) return;
     if (outcome == RowEditor::UpdateOutcome::kChanged) {
+      const auto column = plan_.target.auto_increment_column;
+      if (column && !are_identical(existing.values[*column], editor_.row()[*column]))
+        auto_increment_->skip_row_value();
       result_.affected_rows += 2;
       ++duplicate_count_;
       count_written_row();

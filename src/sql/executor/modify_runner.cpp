@@ -2,6 +2,7 @@
 #include <iterator>
 
 #include "sql/executor/block_runner.h"
+#include "sql/executor/moved_rows.h"
 #include "sql/executor/query_runner.h"
 #include "sql/executor/row_editor.h"
 #include "sql/executor/write_runner.h"
@@ -15,7 +16,9 @@ class ModifyRunner {
       : plan_(plan), execution_(execution), consume_(consume) {}
 
   void run(ExecutionResult& result) {
-    if (plan_.is_buffered) {
+    if (plan_.is_buffered && plan_.has_sequential_assignments && !plan_.is_delete) {
+      update_buffered_rows_sequentially();
+    } else if (plan_.is_buffered) {
       modify_buffered_rows();
     } else if (may_revisit_rows()) {
       modify_collected_rows();
@@ -90,10 +93,9 @@ class ModifyRunner {
 
     SlotList assigned_slots;
     bool reads_assigned_slot = false;
-    bool is_repeatable = true;  // The block has evaluated each assignment once already.
+
     const auto inspect = [&](const ColumnAssignment& assignment) {
       if (!assignment.value) return;
-      is_repeatable &= assignment.value->volatility() <= Volatility::kPerRow;
       visit_slots(*assignment.value, [&](Slot slot) {
         reads_assigned_slot |= std::ranges::count(assigned_slots, slot) != 0;
       });
@@ -106,14 +108,14 @@ class ModifyRunner {
       if (entry.target.first_slot > immediate->target.first_slot)
         std::ranges::for_each(entry.assignments, inspect);
     }
-    return reads_assigned_slot && is_repeatable ? &*immediate : nullptr;
+    return reads_assigned_slot ? &*immediate : nullptr;
   }
 
-  // Returns `found` with the values that the assignments of `entry` have in the current slots.
-  std::span<const Value> reevaluate_assignments(const ModifyPlan::Target& entry,
-                                                std::span<const Value> found) {
-    const std::span<Value> row = execution_.arena->create_array<Value>(found.size());
-    row[0] = found[0];
+  // Returns the row's key and the values of the assignments of `entry`, from the current slots.
+  std::span<const Value> evaluate_assignments(const ModifyPlan::Target& entry, Value row_key) {
+    const std::span<Value> row =
+        execution_.arena->create_array<Value>(1 + entry.assignments.size());
+    row[0] = row_key;
     std::ranges::transform(
         entry.assignments, row.begin() + 1, [&](const ColumnAssignment& assignment) {
           return assignment.value ? assignment.value->evaluate(execution_) : Value();
@@ -121,7 +123,36 @@ class ModifyRunner {
     return row;
   }
 
-  // A row that the join yields several times changes once, with the first values.
+  // Computes the new rows of the only target before the first one is written.
+  void update_buffered_rows_sequentially() {
+    const ModifyPlan::Target& entry = plan_.targets.front();
+    RowEditor editor(entry.target, execution_);
+    const std::span<Value> slots(editor.row().data(), editor.row().size() + 1);  // With the key.
+    RowBuffer new_rows(execution_);
+    run_block(*plan_.block, execution_, [&](std::span<const Value> found) {
+      const auto stored = editor.read_row(found[0].as_string());
+      if (!stored) return true;
+      editor.begin_row();
+      std::ranges::copy(stored->values, slots.begin());
+      for (const ColumnAssignment& assignment : entry.assignments) editor.assign(assignment);
+      new_rows.append(slots);
+      return true;
+    });
+    replay_rows(new_rows, execution_, [&](std::span<const Value> row) {
+      const auto stored = editor.read_row(row.back().as_string());
+      if (!stored) return true;
+      editor.begin_row(++matched_count_);
+      std::ranges::copy(stored->values, slots.begin());
+      for (const ColumnAssignment& assignment : entry.assignments)
+        slots[assignment.column] = row[assignment.column];
+      if (editor.update_row(*stored, entry.assignments) == RowEditor::UpdateOutcome::kChanged)
+        ++changed_count_;
+      return true;
+    });
+  }
+
+  // A row that the join yields several times changes once, with the first values. The targets
+  // change in the order of the join.
   void modify_buffered_rows() {
     struct PendingRows {
       explicit PendingRows(Execution& execution) : row_keys(execution), rows(execution) {}
@@ -131,8 +162,13 @@ class ModifyRunner {
     std::deque<PendingRows> pending;
     while (pending.size() < plan_.targets.size()) pending.emplace_back(execution_);
     const ModifyPlan::Target* const immediate = find_immediate_target();
+    MovedRows moved_rows;
+    for (const ModifyPlan::Target& entry : plan_.targets) {
+      moved_rows.track_table(execution_.get_table(entry.target.table), execution_);
+    }
+    const Cascade cause{.moved_rows = plan_.targets.size() > 1 ? &moved_rows : nullptr};
     std::optional<RowEditor> immediate_editor;
-    if (immediate != nullptr) immediate_editor.emplace(immediate->target, execution_);
+    if (immediate != nullptr) immediate_editor.emplace(immediate->target, execution_, true, cause);
     run_block(*plan_.block, execution_, [&](std::span<const Value> found) {
       std::vector<Value> joined_values;  // The join continues with the row as it has read it.
       if (immediate != nullptr) {
@@ -144,24 +180,33 @@ class ModifyRunner {
       }
       for (std::size_t target = 0; target < pending.size(); ++target) {
         const ModifyPlan::Target& entry = plan_.targets[target];
-        const std::span<const Value> row = found.first(1 + entry.assignments.size());
-        found = found.subspan(row.size());
-        if (&entry == immediate || row[0].is_null() ||
-            !pending[target].row_keys.insert(row[0].as_string()).is_new)
+        const Value row_key = found[target];
+        if (&entry == immediate || row_key.is_null() ||
+            !pending[target].row_keys.insert(row_key.as_string()).is_new)
           continue;
-        const bool follows_immediate =
-            immediate != nullptr && entry.target.first_slot > immediate->target.first_slot;
-        pending[target].rows.append(follows_immediate ? reevaluate_assignments(entry, row) : row);
+        // A target that is listed before the immediate one reads that row's old values.
+        const bool reads_old_row =
+            immediate != nullptr && entry.target.first_slot < immediate->target.first_slot;
+        if (reads_old_row) std::ranges::swap_ranges(immediate_editor->row(), joined_values);
+        pending[target].rows.append(evaluate_assignments(entry, row_key));
+        if (reads_old_row) std::ranges::swap_ranges(immediate_editor->row(), joined_values);
       }
       if (immediate != nullptr) std::ranges::copy(joined_values, immediate_editor->row().data());
       return true;
     });
-    for (std::size_t target = 0; target < pending.size(); ++target) {
-      const ModifyPlan::Target& entry = plan_.targets[target];
-      RowEditor editor(entry.target, execution_);
-      replay_rows(pending[target].rows, execution_, [&](std::span<const Value> row) {
-        return modify_row_by_key(entry, editor, row[0].as_string(), row.subspan(1));
-      });
+    for (const JoinStep& step : execution_.get_order(plan_.block->join).steps) {
+      const auto entry =
+          std::ranges::find_if(plan_.targets, [&](const ModifyPlan::Target& candidate) {
+            return step.source != nullptr && candidate.target.first_slot == step.source->first_slot;
+          });
+      if (entry == plan_.targets.end()) continue;
+      RowEditor editor(entry->target, execution_, true, cause);
+      replay_rows(pending[entry - plan_.targets.begin()].rows, execution_,
+                  [&](std::span<const Value> row) {
+                    const std::string_view row_key =
+                        moved_rows.get_current_key(editor.writer().table(), row[0].as_string());
+                    return modify_row_by_key(*entry, editor, row_key, row.subspan(1));
+                  });
     }
   }
 

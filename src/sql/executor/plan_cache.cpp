@@ -30,7 +30,8 @@ bool accepts_parameters(const Plan& plan, const NormalizedStatement& statement,
 }
 
 std::size_t estimate_size(const Plan& plan, std::string_view key) {
-  std::size_t byte_count = kBytesPerPlan + key.size() + plan.node_count * kBytesPerNode;
+  std::size_t byte_count =
+      kBytesPerPlan + key.size() + (plan.node_count + plan.pushdown_node_count) * kBytesPerNode;
   for (const ParameterRule& rule : plan.parameters) {
     // A pinned value is also held by its node, and often by a column name.
     byte_count +=

@@ -39,6 +39,7 @@ bool run_union(const SetOperation& operation, Execution& execution, RowConsumer 
   DistinctFilter filter(execution);
   std::string key;
   const auto consume_new = [&](std::span<const Value> row) {
+    execution.poll();
     const auto append_row = [row](std::vector<Value>& values) {
       values.insert(values.end(), row.begin(), row.end());
     };
@@ -58,6 +59,7 @@ bool run_intersect_or_except(const SetOperation& operation, Execution& execution
   });
   const bool is_intersect = operation.type == ast::SetOperation::Type::kIntersect;
   return run_query(*operation.left, execution, [&](std::span<const Value> row) {
+    execution.poll();
     std::uint64_t& count = right_rows.get_count(row);
     const bool is_in_right = count != 0;
     if (operation.is_distinct) {
@@ -89,6 +91,7 @@ bool run_recursive(const RecursiveQuery& query, Execution& execution, RowConsume
   RowBuffer* new_rows = &first_buffer;
   RowBuffer* previous_rows = &second_buffer;
   const auto consume_new = [&](std::span<const Value> row) {
+    execution.poll();
     if (query.is_distinct && seen.get_count(row)++ != 0) return true;
     new_rows->append(row);
     return consume(row);
@@ -117,6 +120,7 @@ bool run_recursive(const RecursiveQuery& query, Execution& execution, RowConsume
 }  // namespace
 
 bool run_query(const Query& query, Execution& execution, RowConsumer consume) {
+  execution.poll();
   switch (query.kind) {
     case Query::Kind::kSetOperation: {
       const auto& operation = static_cast<const SetOperation&>(query);
@@ -146,7 +150,7 @@ bool replay_rows(const RowBuffer& rows, Execution& execution, RowConsumer consum
 
 const RowBuffer& get_working_table(StateId working_table, Execution& execution) {
   const RowBuffer* rows = execution.get_state<WorkingTable>(working_table).rows;
-  TDB_CHECK(rows != nullptr, "working_table={} is read outside its query", working_table);
+  if (rows == nullptr) throw_not_supported("a use of a recursive table outside its recursion");
   return *rows;
 }
 

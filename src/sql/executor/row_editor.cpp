@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/moved_rows.h"
 #include "sql/storage_error.h"
 #include "sql/types/comparison.h"
 
@@ -22,7 +23,8 @@ RowEditor::RowEditor(const WriteTarget& target, Execution& execution, bool check
       table_(execution.get_table(target.table)),
       columns_(table_.definition->columns),
       row_(execution.slots.subspan(target.first_slot, columns_.size())),
-      writer_(table_, execution) {
+      writer_(table_, execution),
+      moved_rows_(cascade.moved_rows) {
   if (checks_foreign_keys && ForeignKeyEnforcer::is_needed(table_, execution.statement())) {
     foreign_keys_ = std::make_unique<ForeignKeyEnforcer>(table_, execution, cascade);
   }
@@ -107,31 +109,36 @@ void RowEditor::compute_generated_columns() {
   }
 }
 
+bool RowEditor::is_violated(const CheckRule& check) {
+  const Value result = check.condition->evaluate(execution_);
+  return result.is_null() ? check.is_of_view
+                          : !to_boolean(result, check.condition->type(), execution_);
+}
+
 const CheckRule* RowEditor::find_violated_check() {
   for (const CheckRule& check : target_.checks) {
-    const Value result = check.condition->evaluate(execution_);
-    if (result.is_null() ? check.is_of_view
-                         : !to_boolean(result, check.condition->type(), execution_))
-      return &check;
+    if (is_violated(check)) return &check;
   }
   return nullptr;
+}
+
+void RowEditor::report_violation(const CheckRule& check) {
+  if (check.is_of_view) {
+    return report({ErrorNumber::kCheckOptionFailed,
+                   fmt::format("CHECK OPTION failed for view `{}`", check.name)});
+  }
+  const SqlError error(ErrorNumber::kConstraintFailed,
+                       fmt::format("CONSTRAINT `{}` failed for `{}`.`{}`", check.name,
+                                   table_.database_name, table_.definition->name));
+  if (rejects_failed_checks_) throw SqlError(error);
+  report(error);
 }
 
 bool RowEditor::complete_row() {
   compute_generated_columns();
   const CheckRule* check = find_violated_check();
-  if (check == nullptr) return true;
-  if (check->is_of_view) {
-    report({ErrorNumber::kCheckOptionFailed,
-            fmt::format("CHECK OPTION failed for view `{}`", check->name)});
-    return false;
-  }
-  const SqlError error(ErrorNumber::kConstraintFailed,
-                       fmt::format("CONSTRAINT `{}` failed for `{}`.`{}`", check->name,
-                                   table_.database_name, table_.definition->name));
-  if (rejects_failed_checks_) throw SqlError(error);
-  report(error);
-  return false;
+  if (check != nullptr) report_violation(*check);
+  return check == nullptr;
 }
 
 RowEditor::InsertOutcome RowEditor::insert_row() {
@@ -155,6 +162,11 @@ RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
     return !are_identical(old_row.values[column], row_[column]);
   };
   if (std::ranges::none_of(assignments, is_changed, &ColumnAssignment::column)) {
+    for (const CheckRule& check : target_.checks) {
+      if (!check.is_of_view || !is_violated(check)) continue;
+      report_violation(check);
+      return UpdateOutcome::kSkipped;
+    }
     return UpdateOutcome::kUnchanged;
   }
   for (std::uint32_t column = 0; column < columns_.size(); ++column) {
@@ -174,7 +186,9 @@ bool RowEditor::replace_row(const StoredRow& old_row) {
     if (conflict) report(writer_.make_duplicate_error(*conflict, row_));
     return !conflict;
   };
-  return complete_row() && write_with_foreign_keys(write, old_row.values, row_);
+  if (!complete_row() || !write_with_foreign_keys(write, old_row.values, row_)) return false;
+  if (moved_rows_ != nullptr) moved_rows_->record_move(table_, old_row.key, writer_.get_row_key());
+  return true;
 }
 
 bool RowEditor::delete_row(const StoredRow& row) {
@@ -192,6 +206,7 @@ bool RowEditor::write_with_foreign_keys(absl::FunctionRef<bool()> write,
   const bool is_ignore = execution_.plan().is_ignore;
   txn::Transaction& transaction = writer_.transaction();
   const std::uint64_t mark = transaction.get_write_mark();
+  const std::size_t move_count = moved_rows_ != nullptr ? moved_rows_->get_move_count() : 0;
   const bool is_written = write();
   std::optional<SqlError> violation;
   try {
@@ -202,6 +217,7 @@ bool RowEditor::write_with_foreign_keys(absl::FunctionRef<bool()> write,
   }
   if (violation) {
     get_or_throw(transaction.undo_writes(mark));
+    if (moved_rows_ != nullptr) moved_rows_->undo_moves(move_count);
     report(*violation);
   }
 

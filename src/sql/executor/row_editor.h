@@ -66,6 +66,8 @@ class RowEditor {
 
  private:
   Value get_current_timestamp(const Type& type) const;
+  bool is_violated(const CheckRule& check);
+  void report_violation(const CheckRule& check);
   Value replace_null(const ColumnDefinition& column);
   // Runs `write`, then enforces foreign keys if it returns true. Returns whether the row stays.
   bool write_with_foreign_keys(absl::FunctionRef<bool()> write, std::span<const Value> old_row,
@@ -77,6 +79,7 @@ class RowEditor {
   const std::vector<ColumnDefinition>& columns_;
   const std::span<Value> row_;
   TableWriter writer_;
+  MovedRows* const moved_rows_;
   std::unique_ptr<ForeignKeyEnforcer> foreign_keys_;
   std::uint64_t row_number_ = 0;
   bool rejects_nulls_ = false;

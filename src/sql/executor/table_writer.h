@@ -48,6 +48,8 @@ class TableWriter {
   // Returns the values of the index in `row`, for a message.
   std::string format_key(std::uint32_t index_position, std::span<const Value> row) const;
   SqlError make_duplicate_error(const Conflict& conflict, std::span<const Value> row) const;
+  // The key of the latest written row.
+  std::string_view get_row_key() const { return row_key_; }
   const Table& table() const { return table_; }
   txn::Transaction& transaction() { return transaction_; }
 

@@ -12,23 +12,26 @@ constexpr std::uint32_t kMaxNodeCount = 16'000'000;
 }  // namespace
 
 Expression::Expression(ExpressionKind kind, Type type, ExpressionList arguments,
-                       Volatility volatility)
+                       Volatility volatility, std::size_t nested_depth)
     : kind_(kind),
       volatility_(volatility),
       type_(std::move(type)),
       arguments_(std::move(arguments)) {
   type_.is_zerofill = type_.is_zerofill && kind == ExpressionKind::kColumn;
   type_.prints_value_digits = type_.prints_value_digits && kind != ExpressionKind::kOther;
+  std::uint64_t node_count = 1;
   for (const ExpressionPtr& argument : arguments_) {
     volatility_ = std::max(volatility_, argument->volatility_);
-    depth_ = std::max<std::uint16_t>(depth_, argument->depth_ + 1);
-    node_count_ += argument->node_count_;
-    if (depth_ > kMaxDepth || node_count_ > kMaxNodeCount) {
-      throw_error(ErrorNumber::kNestingTooDeep,
-                  "Expression too complex: the limits are {} levels and {} nodes", kMaxDepth,
-                  kMaxNodeCount);
-    }
+    nested_depth = std::max(nested_depth, argument->get_depth());
+    node_count += argument->node_count_;
   }
+  if (nested_depth >= kMaxDepth || node_count > kMaxNodeCount) {
+    throw_error(ErrorNumber::kNestingTooDeep,
+                "Expression too complex: the limits are {} levels and {} nodes", kMaxDepth,
+                kMaxNodeCount);
+  }
+  depth_ = static_cast<std::uint16_t>(nested_depth + 1);
+  node_count_ = static_cast<std::uint32_t>(node_count);
 }
 
 }  // namespace tenantdb::sql

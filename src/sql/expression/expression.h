@@ -83,6 +83,7 @@ class Expression {
     return !value.is_null() && to_boolean(value, type_, context);
   }
 
+  std::size_t get_depth() const { return depth_; }
   ExpressionKind kind() const { return kind_; }
   const Type& type() const { return type_; }
   const ExpressionList& arguments() const { return arguments_; }
@@ -91,8 +92,9 @@ class Expression {
 
  protected:
   // Throws error 1436 when the tree would be too deep for a fiber's stack, or too large.
+  // `nested_depth` is the depth of what the node owns besides its arguments.
   Expression(ExpressionKind kind, Type type, ExpressionList arguments = {},
-             Volatility volatility = Volatility::kPerStatement);
+             Volatility volatility = Volatility::kPerStatement, std::size_t nested_depth = 0);
 
  private:
   ExpressionKind kind_;

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include "sql/expression/function_tables.h"
+#include "sql/preemption.h"
 #include "sql/types/ascii.h"
 
 namespace tenantdb::sql {
@@ -69,6 +70,7 @@ ExpressionPtr ExpressionFactory::make_literal(Value value) const {
 }
 
 ExpressionPtr ExpressionFactory::make_literal(Value value, Type type) const {
+  admit_input(value.get_external_bytes().size());
   return std::make_shared<LiteralExpression>(value, std::move(type));
 }
 

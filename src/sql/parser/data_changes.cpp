@@ -195,7 +195,6 @@ ast::Statement& parse_delete(TokenStream& tokens) {
   tokens.reject_any({"PARTITION"});
   auto& table = tokens.create<ast::NamedTable>();
   table.name = targets.front();
-  table.alias = parse_table_alias(tokens);
   deletion.tables = &table;
   deletion.where = parse_where(tokens);
   deletion.order_by = parse_order_by(tokens);

@@ -73,6 +73,10 @@ std::string_view get_cast_keyword(const ast::DataType& type) {
 }  // namespace
 
 void TreePrinter::write_expression(const ast::Expression& expression, Precedence minimum) {
+  const ResolvedNames* names = options_.resolved_names;
+  if (names != nullptr && names->repeated_expressions.contains(&expression)) {
+    return write_expression(*names->repeated_expressions.at(&expression), minimum);
+  }
   const bool needs_parentheses = get_precedence(expression) < minimum;
   text_ += needs_parentheses ? "(" : "";
   write_node(expression);
@@ -186,6 +190,9 @@ void TreePrinter::write_column(const ast::Column& column) {
   if (options_.map_column) {
     text_ += quote_identifier(options_.map_column(column));
     return;
+  }
+  if (options_.resolved_names != nullptr && options_.resolved_names->columns.contains(&column)) {
+    return write_resolved_column(options_.resolved_names->columns.at(&column));
   }
   write_qualifier(column.table);
   text_ += quote_identifier(column.name);
@@ -303,7 +310,13 @@ void TreePrinter::write_call(const ast::Call& call) {
   text_ += ')';
   if (call.window != nullptr) {
     text_ += " over ";
-    write_window(*call.window);
+    const ast::Window& window = *call.window;
+    if (!window.base_name.empty() && window.partition_by.empty() && window.order_by.empty() &&
+        window.frame_unit == ast::Window::FrameUnit::kNone) {
+      text_ += quote_identifier(window.base_name);  // In parentheses, it could not have a frame.
+    } else {
+      write_window(window);
+    }
   }
 }
 
@@ -318,6 +331,8 @@ void TreePrinter::write_cast(const ast::Cast& cast) {
   }
   if (!type.character_set.empty()) {
     text_ += " charset " + quote_identifier(type.character_set);
+  } else if (options_.cast_charset && type.collation.empty() && get_cast_keyword(type) == "char") {
+    text_ += " charset " + quote_identifier(get_charset_name(*options_.cast_charset));
   }
   if (!type.collation.empty()) {
     text_ += " collate " + quote_identifier(type.collation);
@@ -335,6 +350,7 @@ void TreePrinter::write_subquery(const ast::Subquery& subquery) {
                                subquery.type == Type::kAny ? "any" : "all");
   }
   text_ += subquery.type == Type::kExists ? "exists(" : "(";
+  if (subquery.type == Type::kExists) exists_query_ = subquery.query;
   write_query(*subquery.query);
   text_ += ')';
 }

@@ -4,9 +4,11 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
+
+#include <optional>
 
 #include "sql/parser/ast.h"
+#include "sql/parser/resolved_names.h"
 #include "sql/types/charset.h"
 
 // Writes syntax trees as UTF-8 text in the default dialect, in MariaDB's style, for the catalog.
@@ -25,8 +27,11 @@ struct PrintOptions {
   std::function<std::string(const ast::Column&)> map_column;
   // If set, is called with each call and each subquery.
   std::function<void(const ast::Expression&)> inspect;
-  // If set, returns the columns to write for a star in a query's own select lists.
-  std::function<std::vector<ast::Column>(const ast::Select&, const ast::Star&)> expand_star;
+  // If set, stars are expanded, USING and NATURAL become ON, and each column of a table is
+  // qualified by an unambiguous alias.
+  const ResolvedNames* resolved_names = nullptr;
+  // If set, is written in each cast to CHAR that names no character set.
+  std::optional<Charset> cast_charset;
 };
 
 std::string print_expression(const ast::Expression& expression, const PrintOptions& options = {});

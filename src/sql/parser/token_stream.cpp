@@ -15,6 +15,15 @@ namespace {
 
 constexpr std::size_t kErrorContextBytes = 80;
 constexpr std::uint32_t kTokensPerYield = 2048;
+// A plan copies a name for each column and each use. Stored names have lower limits of their own.
+constexpr std::size_t kMaxIdentifierBytes = 4096;
+
+void check_identifier_length(const Token& token) {
+  if (token.text.size() > kMaxIdentifierBytes) {
+    throw_error(ErrorNumber::kIdentifierTooLong, "An identifier has {} bytes; the limit is {}",
+                token.text.size(), kMaxIdentifierBytes);
+  }
+}
 
 [[noreturn]] void throw_nesting_error() {
   throw_error(ErrorNumber::kNestingTooDeep, "The statement is nested more than {} levels deep",
@@ -103,6 +112,7 @@ std::string_view TokenStream::read_identifier() {
   if (!is_at_identifier()) {
     throw_syntax_error();
   }
+  check_identifier_length(token_);
   if (token_.text.find('\0') != std::string_view::npos) {
     throw_error(ErrorNumber::kInvalidCharacterString, "An identifier cannot contain a NUL byte");
   }
@@ -127,6 +137,7 @@ std::string_view TokenStream::read_user_variable() {
   if (token_.type != TokenType::kUserVariable) {
     throw_syntax_error();
   }
+  check_identifier_length(token_);
   return to_utf8(read_contents());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -20,9 +21,10 @@ class TreePrinter {
   // Adds parentheses if the expression binds more loosely than `minimum`.
   void write_expression(const ast::Expression& expression,
                         grammar::Precedence minimum = grammar::Precedence::kOr);
-  // `is_outermost` holds for the queries whose select lists make up the result.
-  void write_query(const ast::Query& query, bool is_outermost = false,
-                   std::span<const std::string> column_names = {});
+  void write_query(const ast::Query& query, std::span<const std::string> column_names = {});
+  // If the written text has ambiguous aliases, or common tables that hide a table, chooses other
+  // names for them, clears the text and returns true.
+  bool rename_conflicting_tables();
 
  private:
   template <typename Items, typename WriteItem>
@@ -52,21 +54,28 @@ class TreePrinter {
   // query_printer.cpp
   void write_names(ast::List<std::string_view> names);
   void write_qualifier(const ast::TableName& table);
+  void write_alias(const ast::TableReference& table);
+  void write_resolved_column(const ResolvedNames::Column& column);
+  void write_common_table_name(const ast::CommonTable& table);
   void write_order(std::string_view keywords, ast::List<ast::OrderItem> items);
   void write_limit(const ast::Limit& limit);
-  void write_select_items(const ast::Select& select, bool is_outermost,
-                          std::span<const std::string> column_names);
-  void write_select(const ast::Select& select, bool is_outermost,
-                    std::span<const std::string> column_names);
-  void write_set_operation(const ast::SetOperation& operation, bool is_outermost,
+  void write_select_items(const ast::Select& select, std::span<const std::string> column_names);
+  void write_select(const ast::Select& select, std::span<const std::string> column_names);
+  void write_set_operation(const ast::SetOperation& operation,
                            std::span<const std::string> column_names);
+  void write_values(const ast::Values& values);
   void write_table(const ast::TableReference& table);
   void write_named_table(const ast::NamedTable& table);
   void write_join(const ast::Join& join);
 
   const PrintOptions& options_;
   std::string text_;
-  std::vector<std::string_view> common_table_names_;  // Those in scope.
+  std::vector<const ast::CommonTable*> common_tables_;  // Those in scope.
+  // A new name is empty until rename_conflicting_tables().
+  std::map<const ast::CommonTable*, std::string> new_common_table_names_;
+  std::map<const ast::TableReference*, std::string> new_aliases_;
+  std::vector<std::string*> new_names_;       // The values of both maps, in the order of the text.
+  const ast::Query* exists_query_ = nullptr;  // The operand of the latest EXISTS.
 };
 
 }  // namespace tenantdb::sql

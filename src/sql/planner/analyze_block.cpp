@@ -5,6 +5,7 @@
 #include "sql/planner/analyzer.h"
 #include "sql/planner/nodes.h"
 #include "sql/planner/pushdown.h"
+#include "sql/preemption.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -172,7 +173,8 @@ bool ignores_duplicate_rows(const QueryBlock& block) {
 
 }  // namespace
 
-void analyze_block(QueryBlock& block, const ExpressionFactory& factory, StateId& state_count) {
+void analyze_block(QueryBlock& block, const ExpressionFactory& factory, Plan& plan) {
+  pass_preemption_point();
   // Walks the pipeline backwards, to find what is still needed after each buffering operator.
   SlotUse use;
   use.add(block.outputs);
@@ -214,8 +216,8 @@ void analyze_block(QueryBlock& block, const ExpressionFactory& factory, StateId&
   block.join.ignores_duplicate_rows = ignores_duplicate_rows(block);
   choose_desired_order(block);
   analyze_join(block.join, result_slots, factory);
-  push_down_conditions(block.join, factory, state_count);
-  add_extremum_joins(block, result_slots, factory, state_count);
+  push_down_conditions(block.join, factory, plan);
+  add_extremum_joins(block, result_slots, factory, plan.state_count);
 }
 
 }  // namespace tenantdb::sql

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sql/expression/factory.h"
+#include "sql/planner/plan.h"
 #include "sql/planner/query.h"
 
 // The part of planning that depends only on the statement and on table definitions, and that a
@@ -13,7 +14,7 @@ void analyze_join(Join& join, const SlotList& result_slots, const ExpressionFact
 
 // Sets the block's slot lists, chooses the order that it asks of its join, and analyzes
 // the join. Requires: every other member is final.
-void analyze_block(QueryBlock& block, const ExpressionFactory& factory, StateId& state_count);
+void analyze_block(QueryBlock& block, const ExpressionFactory& factory, Plan& plan);
 
 // Copies the sources and conditions. The copy must be analyzed.
 Join copy_join(const Join& join, StateId state);

@@ -7,6 +7,8 @@
 #include <span>
 #include <utility>
 
+#include "base/fiber.h"
+#include "sql/error.h"
 #include "sql/planner/plan.h"
 
 // The expression nodes that refer to a plan's slots, parameters and queries.
@@ -17,8 +19,15 @@ class StatementHost;
 // What those nodes and the optimizer need from the running statement.
 class PlanContext : public EvaluationContext {
  public:
-  // Call for each unit of work, to let other fibers run and to notice KILL and timeouts.
+  // Call for each unit of work, to let other fibers run and to notice KILL and timeouts. Throws
+  // error 1436 beyond kMaxStackBytes: an operator's consumer runs on top of the operator's frames,
+  // so the height of the plan does not bound the stack.
   void poll() {
+    if (stack_start_ - get_frame_address() > kMaxStackBytes) [[unlikely]] {
+      throw_error(ErrorNumber::kNestingTooDeep,
+                  "The statement's nested queries need more than {} bytes of stack",
+                  kMaxStackBytes);
+    }
     if (--poll_countdown_ == 0 || ticks.has_advanced()) [[unlikely]] {
       poll_countdown_ = kPollInterval;
       session->check_interrupt();
@@ -50,6 +59,14 @@ class PlanContext : public EvaluationContext {
 
  private:
   static constexpr std::uint32_t kPollInterval = 256;
+  // The rest of the stack is for one expression and the storage engine.
+  static constexpr std::intptr_t kMaxStackBytes = kFiberStackBytes * 3 / 8;
+
+  static std::intptr_t get_frame_address() {
+    return reinterpret_cast<std::intptr_t>(__builtin_frame_address(0));
+  }
+
+  const std::intptr_t stack_start_ = get_frame_address();
 
   std::uint32_t poll_countdown_ = kPollInterval;
 };
@@ -92,8 +109,8 @@ class ParameterNode final : public Expression {
 
 class SubqueryNode final : public Expression {
  public:
-  SubqueryNode(Subquery subquery, Type type, Volatility volatility)
-      : Expression(ExpressionKind::kSubquery, std::move(type), {}, volatility),
+  SubqueryNode(Subquery subquery, Type type, Volatility volatility, std::size_t nested_depth)
+      : Expression(ExpressionKind::kSubquery, std::move(type), {}, volatility, nested_depth),
         subquery_(std::move(subquery)) {}
 
   Value evaluate(EvaluationContext& context) const override {
@@ -108,7 +125,8 @@ class SubqueryNode final : public Expression {
 class MatchNode final : public Expression {
  public:
   explicit MatchNode(FulltextSearch search)
-      : Expression(ExpressionKind::kMatch, make_floating_type(), {}, Volatility::kPerRow),
+      : Expression(ExpressionKind::kMatch, make_floating_type(), {}, Volatility::kPerRow,
+                   search.pattern->get_depth()),
         search_(std::move(search)) {}
 
   Value evaluate(EvaluationContext& context) const override {

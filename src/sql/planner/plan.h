@@ -30,6 +30,7 @@ struct TableReference {
   std::uint8_t access = 0;  // TableAccess bits.
   ReadLock lock = ReadLock::kNone;
   txn::LockWait wait = txn::LockWait::kWait;
+  bool is_in_materialized_table = false;
 };
 
 // What a `?` marker or a literal of the statement must be for a cached plan to apply.
@@ -121,6 +122,8 @@ struct InsertPlan {
   // The query's outputs after `columns` hold these slots, for `on_duplicate_key`.
   SlotList carried_slots;
   bool reads_target = false;  // All input must be read before the first row is written.
+  // A subquery of VALUES reads the target under an alias, and so sees the earlier rows.
+  bool reads_aliased_target = false;
 
   bool is_replace = false;
   std::vector<ColumnAssignment> on_duplicate_key;
@@ -128,9 +131,9 @@ struct InsertPlan {
   Returning returning;
 };
 
-// UPDATE or DELETE. If `is_buffered`, `block` yields, for each target, the row key and the values
-// of the assignments, and no row changes until it has ended. Otherwise it yields the key and the
-// stored bytes of each row of the only target, and assignments apply from left to right.
+// UPDATE or DELETE. If `is_buffered`, `block` yields each target's row key and then the slots that
+// the assignments read, and no row changes until it has ended. Otherwise it yields the key and the
+// stored bytes of each row of the only target.
 struct ModifyPlan {
   struct Target {
     WriteTarget target;
@@ -139,6 +142,7 @@ struct ModifyPlan {
 
   bool is_delete = false;
   bool is_buffered = false;
+  bool has_sequential_assignments = false;  // Each reads the values that the earlier ones assigned.
   std::shared_ptr<QueryBlock> block;
   std::vector<Target> targets;
   Returning returning;
@@ -161,7 +165,8 @@ struct Plan {
   std::vector<std::shared_ptr<QueryBlock>> blocks;  // Outermost first.
   std::uint32_t slot_count = 0;
   std::uint32_t state_count = 0;
-  std::size_t node_count = 0;  // A measure of the plan's size.
+  std::size_t node_count = 0;           // A measure of the plan's size.
+  std::size_t pushdown_node_count = 0;  // The nodes that condition pushdown has examined or copied.
 };
 
 }  // namespace tenantdb::sql

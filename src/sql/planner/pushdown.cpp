@@ -8,6 +8,10 @@
 namespace tenantdb::sql {
 namespace {
 
+// Each condition is copied into each operand of a set operation. Pushdown ends at this many nodes,
+// and the remaining conditions filter only the derived table's result.
+constexpr std::size_t kMaxPushdownNodeCount = 500'000;
+
 // A comparison of one of a derived table's columns with constants.
 struct ColumnCondition {
   std::string_view operator_name;
@@ -65,26 +69,28 @@ bool can_filter_before(const QueryBlock& block, const Expression& output) {
 }
 
 void push_into_query(Query& query, const std::vector<ColumnCondition>& conditions,
-                     const ExpressionFactory& factory, StateId& state_count) {
+                     const ExpressionFactory& factory, Plan& plan) {
   if (query.kind == Query::Kind::kSetOperation) {
-    push_into_query(*static_cast<SetOperation&>(query).left, conditions, factory, state_count);
-    push_into_query(*static_cast<SetOperation&>(query).right, conditions, factory, state_count);
+    push_into_query(*static_cast<SetOperation&>(query).left, conditions, factory, plan);
+    push_into_query(*static_cast<SetOperation&>(query).right, conditions, factory, plan);
   }
   if (query.kind != Query::Kind::kBlock) return;
   auto& block = static_cast<QueryBlock&>(query);
   const std::size_t previous_count = block.join.nest.conditions.size();
-  for (ColumnCondition condition : conditions) {
+  for (const ColumnCondition& condition : conditions) {
+    plan.pushdown_node_count += condition.arguments.size();
+    if (plan.pushdown_node_count > kMaxPushdownNodeCount) break;
     const ExpressionPtr& output = block.outputs[condition.column];
     if (!can_filter_before(block, *output) ||
         !have_same_definition(output->type(), condition.arguments.front()->type())) {
       continue;
     }
-    condition.arguments.front() = output;
+    ExpressionList arguments = condition.arguments;
+    arguments.front() = output;
     add_conditions(block.join.nest,
-                   factory.make_call(condition.operator_name, condition.arguments));
+                   factory.make_call(condition.operator_name, std::move(arguments)));
   }
-  if (block.join.nest.conditions.size() != previous_count)
-    analyze_block(block, factory, state_count);
+  if (block.join.nest.conditions.size() != previous_count) analyze_block(block, factory, plan);
 }
 
 // The copy shares the block's slots, since only one of the two runs at a time.
@@ -102,7 +108,7 @@ std::shared_ptr<QueryBlock> copy_grouped_block(const QueryBlock& block, StateId 
   return copy;
 }
 
-void add_probe_query(Source& source, const ExpressionFactory& factory, StateId& state_count) {
+void add_probe_query(Source& source, const ExpressionFactory& factory, Plan& plan) {
   if (source.probe_query || source.query->is_correlated() ||
       source.query->kind != Query::Kind::kBlock)
     return;
@@ -116,9 +122,9 @@ void add_probe_query(Source& source, const ExpressionFactory& factory, StateId& 
     if (!can_filter_before(block, *output) ||
         !have_same_definition(output->type(), key.build->type()))
       continue;
-    const auto copy = copy_grouped_block(block, state_count++);
+    const auto copy = copy_grouped_block(block, plan.state_count++);
     add_conditions(copy->join.nest, factory.make_call("=", {output, key.probe}));
-    analyze_block(*copy, factory, state_count);
+    analyze_block(*copy, factory, plan);
     source.probe_query = copy;
     source.probe_sources = key.required_sources;
     return;
@@ -126,7 +132,7 @@ void add_probe_query(Source& source, const ExpressionFactory& factory, StateId& 
 }
 
 void push_nest_conditions(Join& join, JoinNest& nest, const ExpressionFactory& factory,
-                          StateId& state_count) {
+                          Plan& plan) {
   for (const std::uint32_t index : nest.sources) {
     Source& source = join.sources[index];
     if (!source.query) continue;
@@ -138,16 +144,16 @@ void push_nest_conditions(Join& join, JoinNest& nest, const ExpressionFactory& f
         conditions.push_back(std::move(*match));
       }
     }
-    push_into_query(*source.query, conditions, factory, state_count);
-    add_probe_query(source, factory, state_count);
+    push_into_query(*source.query, conditions, factory, plan);
+    add_probe_query(source, factory, plan);
   }
-  for (JoinNest& inner : nest.outer_joins) push_nest_conditions(join, inner, factory, state_count);
+  for (JoinNest& inner : nest.outer_joins) push_nest_conditions(join, inner, factory, plan);
 }
 
 }  // namespace
 
-void push_down_conditions(Join& join, const ExpressionFactory& factory, StateId& state_count) {
-  push_nest_conditions(join, join.nest, factory, state_count);
+void push_down_conditions(Join& join, const ExpressionFactory& factory, Plan& plan) {
+  push_nest_conditions(join, join.nest, factory, plan);
 }
 
 }  // namespace tenantdb::sql

@@ -27,6 +27,7 @@ struct Query {
   std::vector<ResultColumn> columns;
   SlotList outer_slots;  // The slots of enclosing queries that it reads; sorted.
   bool is_volatile = false;
+  std::size_t depth = 0;  // Of a subquery: its levels, with those of the aliases that it reads.
 
   // Whether two runs within one statement can differ.
   bool is_correlated() const { return is_volatile || !outer_slots.empty(); }

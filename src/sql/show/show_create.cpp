@@ -173,6 +173,23 @@ class TableFormatter {
   const char quote_;
 };
 
+// Empty if the aliases in the view's query are the names of its columns.
+std::string format_view_columns(const TableDefinition& view) {
+  Arena arena;
+  const ast::Query* query = &parse_query(view.view.query_text, arena);
+  while (const auto* operation = query->try_as<ast::SetOperation>()) query = operation->left;
+  const auto* select = query->try_as<ast::Select>();
+  const auto has_name = [](const ast::SelectItem& item, const ColumnDefinition& column) {
+    return item.alias == column.name;
+  };
+  if (select != nullptr && std::ranges::equal(select->items, view.columns, has_name)) return "";
+  std::string text;
+  for (const ColumnDefinition& column : view.columns) {
+    text += (text.empty() ? " (" : ",") + quote_identifier(column.name);
+  }
+  return text + ")";
+}
+
 }  // namespace
 
 std::string format_create_table(SessionContext& context, const Table& table) {
@@ -193,11 +210,13 @@ std::string format_create_view(SessionContext& context, const Table& view) {
           ? ""
           : fmt::format(" WITH {} CHECK OPTION",
                         kCheckOptionNames[static_cast<std::size_t>(definition.check_option)]);
-  return fmt::format("CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY {} VIEW {} AS {}{}",
-                     quote_identifier(definer.substr(0, separator)),
-                     quote_identifier(definer.substr(separator + 1)),
-                     definition.has_invoker_rights ? "INVOKER" : "DEFINER",
-                     quote_identifier(view.definition->name), definition.query_text, check_clause);
+  return fmt::format(
+      "CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY {} VIEW {} AS {}{}",
+      quote_identifier(definer.substr(0, separator)),
+      quote_identifier(definer.substr(separator + 1)),
+      definition.has_invoker_rights ? "INVOKER" : "DEFINER",
+      quote_identifier(view.definition->name) + format_view_columns(*view.definition),
+      definition.query_text, check_clause);
 }
 
 std::string format_create_database(const Database& database, bool if_not_exists) {

@@ -1,0 +1,52 @@
+CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_unicode_ci, n INT);
+CREATE TABLE u (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb3_bin);
+INSERT INTO t VALUES (1, 'a', 1), (2, 'a', 100), (3, 'b', 5);
+INSERT INTO u VALUES (1, 'x'), (2, 'X');
+-- A window's key prefers an alias to a column.
+SELECT name, SUM(n) AS n, RANK() OVER (ORDER BY n DESC) r FROM t GROUP BY name;
+SELECT RANK() OVER (ORDER BY n) r, -n AS n FROM t;
+SELECT id, COUNT(*) OVER w c, id % 2 AS name FROM t WINDOW w AS (PARTITION BY name);
+SELECT -n AS n, RANK() OVER (ORDER BY n + 0) r, RANK() OVER (ORDER BY t.n) s FROM t;
+SELECT id AS n, RANK() OVER (ORDER BY n) r FROM t;
+SELECT LENGTH(u.name) AS name, COUNT(*) FROM t LEFT JOIN u USING (id) GROUP BY name;
+-- Assignments keep their order when ORDER BY names an item.
+SET @x = 0;
+SELECT @x := n AS p, @x * 2 AS q FROM t ORDER BY p;
+SELECT @x := n AS p, @x * 2 AS q FROM t ORDER BY q;
+-- A volatile operand has one value.
+SELECT COUNT(*) FROM t WHERE (FLOOR(RAND(1) * 3), 1) IN ((0, 1), (1, 1), (2, 1));
+SET @x = 0;
+SELECT (@x := @x + 1, id) IN ((2, 2), (1, 1), (3, 3)) AS found FROM t;
+SELECT SUM(r = r) FROM (SELECT RANDOM_BYTES(8) r FROM t) d;
+-- Parameters.
+PREPARE s FROM 'SELECT -id, n FROM t ORDER BY ?, id';
+EXECUTE s USING 1;
+EXECUTE s USING 2;
+EXECUTE s USING 3;
+EXECUTE s USING 0;
+EXECUTE s USING -1;
+PREPARE s FROM 'SELECT -id, -n FROM t ORDER BY ?, id LIMIT 1';
+EXECUTE s USING 1;
+EXECUTE s USING 2;
+EXECUTE s USING '2';
+EXECUTE s USING NULL;
+EXECUTE IMMEDIATE 'SELECT name, COUNT(*) FROM t GROUP BY ?' USING 1;
+PREPARE s FROM 'SELECT id FROM t WHERE name = ? COLLATE utf8mb4_bin';
+EXECUTE s USING 'A';
+EXECUTE s USING 'a';
+EXECUTE s USING NULL;
+-- A derived table's column keeps its coercibility.
+SELECT t.id FROM (SELECT 'A' k UNION ALL SELECT 'c') d JOIN t ON name = k;
+SELECT u.id FROM (SELECT 'x' k UNION SELECT 'c') d JOIN u ON name = k;
+SELECT COERCIBILITY(a), COERCIBILITY(b), COERCIBILITY(c), COERCIBILITY(e), COERCIBILITY(f) FROM (SELECT 'a' a, 'b' COLLATE utf8mb4_bin b, CONCAT(id) c, USER() e, name f FROM t LIMIT 1) d;
+SELECT COERCIBILITY(a), COERCIBILITY(b), COERCIBILITY(c), COERCIBILITY(e) FROM (SELECT 'a' a, 'b' COLLATE utf8mb4_bin b, 1 c, NULL e UNION SELECT name, 'c', 'd', 'e' FROM t) d;
+WITH RECURSIVE r (k, i) AS (SELECT 'a', 1 UNION SELECT k, i + 1 FROM r WHERE i < 2) SELECT COERCIBILITY(k) FROM r;
+-- FOUND_ROWS() after a query that feeds a table.
+CREATE TABLE f SELECT SQL_CALC_FOUND_ROWS id FROM t ORDER BY id LIMIT 1;
+SELECT FOUND_ROWS();
+INSERT INTO f SELECT SQL_CALC_FOUND_ROWS id FROM t UNION ALL SELECT id FROM u LIMIT 1;
+SELECT FOUND_ROWS();
+INSERT INTO f SELECT id FROM u;
+SELECT FOUND_ROWS();
+INSERT INTO f SELECT id FROM t UNION ALL SELECT id FROM u;
+SELECT FOUND_ROWS();
