@@ -44,9 +44,18 @@ enum class LockWait : std::uint8_t {
   kSkipLocked,  // Treat a key that another transaction has locked as absent.
 };
 
+// The keys that a locking cursor locks. Except under kAllKeys, its user locks the keys that it
+// needs.
+enum class ScanLocking : std::uint8_t {
+  kAllKeys,
+  kContendedKeys,  // Those for which it has to wait.
+  kNoKeys,         // It reads the newest committed version of a locked key.
+};
+
 struct ReadOptions {
   LockMode lock = LockMode::kNone;
   LockWait wait = LockWait::kWait;
+  ScanLocking scan_locking = ScanLocking::kAllKeys;
 };
 
 // Each key lock implies kIntentionShared or kIntentionExclusive on its space.
@@ -63,7 +72,7 @@ struct TransactionOptions {
   Isolation isolation = Isolation::kRepeatableRead;
   // An autocommit statement. A move does not carry it: after kNotOwner, begin a new transaction.
   bool is_single_statement = false;
-  // The session-long transaction of the same session, if it has one. They never block each other.
+  // That of another transaction of the same session, if it has one. They never block each other.
   std::optional<TransactionId> lock_group;
   // The only session that may resume it after a move.
   SessionId session_id{};
@@ -115,6 +124,8 @@ struct StatementOptions {
   LockWaitState* lock_wait = nullptr;
   StatementInputs* inputs = nullptr;
   TimePoint deadline = kNoDeadline;  // A wait for a snapshot's history then fails with kCancelled.
+  // Replaces `lock_timeout` for lock_space() and for the keys of catalogs.
+  std::optional<Duration> metadata_lock_timeout;
 };
 
 // The account's limits, which the caller passes with each commit.
@@ -174,6 +185,7 @@ class Transaction {
   virtual ~Transaction() = default;
 
   virtual TransactionId get_id() const = 0;
+  virtual TransactionId get_lock_group() const = 0;
   virtual bool has_writes() const = 0;
   // Whether it has a snapshot that later statements will read too.
   virtual bool has_lasting_snapshot() const = 0;
@@ -182,8 +194,8 @@ class Transaction {
 
   // Checks ownership. Suspends while the account is fenced.
   virtual Result<void> begin_statement(const StatementOptions& options) = 0;
-  // Keeps the statement's writes. Waits until all commits that its locking reads saw are durable,
-  // so call it, or one of the next three, before replying.
+  // Keeps the statement's writes. Waits until the commits that its locking reads saw, and those of
+  // its locks' previous holders, are visible. Call it, or one of the next three, before replying.
   virtual Result<void> end_statement() = 0;
   // Proves that no newer owner existed when this transaction's reads began. A new snapshot does so
   // by itself, as does the end of a statement that keeps no write. After a write the commit is the
@@ -198,7 +210,8 @@ class Transaction {
   virtual Result<void> commit(const CommitLimits& limits = {}, OptionalValue outcome = {}) = 0;
   virtual Result<void> rollback() = 0;
 
-  // Names are compared bytewise. An unknown name is kNotFound. Locks survive a partial rollback.
+  // Names are compared bytewise. An unknown name is kNotFound. A partial rollback releases only the
+  // kMetadata locks that were taken after the savepoint.
   virtual Result<void> set_savepoint(std::string_view name) = 0;
   virtual Result<void> rollback_to_savepoint(std::string_view name) = 0;
   virtual Result<void> release_savepoint(std::string_view name) = 0;
@@ -273,6 +286,10 @@ class Transaction {
                                   LockWait wait = LockWait::kWait) = 0;
   // UNLOCK TABLES. Requires: the transaction holds no key locks.
   virtual Result<void> unlock_spaces() = 0;
+  virtual Result<void> unlock_space(Space space) = 0;
+  // Until this statement ends, other sessions wait in this call for the same space, and in
+  // issue_counter_values() and raise_counter(). A move does not carry this lock.
+  virtual Result<void> acquire_statement_lock(Space space) = 0;
 
   // GET_LOCK: exclusive, recursive and private to the account. `holder_tag`, such as a connection
   // identifier, is what get_named_lock_holder() returns.

@@ -124,7 +124,9 @@ class LocalTransactionManager final : public TransactionManager,
     if (!shared_.gate.is_fenced()) {
       return make_not_owner_error();
     }
-    return get_exporter().export_transactions(get_catalog_version(), force);
+    // The destination also gets the commits that are not visible here yet.
+    return get_exporter().export_transactions(
+        shared_.catalog_versions.get_version(shared_.engine.get_staged_sequence()), force);
   }
 
   Result<void> import_transactions(std::string_view exported, Duration age) override {

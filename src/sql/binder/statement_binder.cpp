@@ -1,5 +1,6 @@
 #include "sql/binder/statement_binder.h"
 
+#include "sql/planner/input_locks.h"
 #include "sql/preemption.h"
 
 namespace tenantdb::sql {
@@ -47,6 +48,7 @@ void StatementBinder::bind_statement(const ast::Statement& statement) {
     } else {
       plan_.body = bind_delete(statement.as<ast::DeleteStatement>());
     }
+    resolve_input_locks(plan_);
   }
 }
 
@@ -59,6 +61,7 @@ SelectPlan StatementBinder::bind_select_statement(const ast::Query& query) {
 ExpressionPtr StatementBinder::bind_standalone_expression(const ast::Expression& expression) {
   Scope scope{.clause = Clause::kAssignment};
   pins_literals_ = true;
+  default_lock_ = ReadLock::kShared;
   return bind(expression, scope);
 }
 

@@ -23,19 +23,19 @@ txn::SpaceLockMode get_space_lock_mode(txn::LockMode row_lock) {
                                                : txn::SpaceLockMode::kMetadata;
 }
 
-// A space that was created after the snapshot would look empty in it.
-void check_table_in_snapshot(const Table& table, txn::Transaction& transaction) {
-  const TablePtr earlier =
-      CatalogStore(transaction, txn::LockMode::kNone)
-          .find_table({table.database_name, table.database}, table.definition->name);
-  const auto existed = [&](SpaceId space) {
-    return std::ranges::count(earlier->index_spaces, space) != 0;
+// The table as the snapshot has it, under any name, or null.
+TablePtr find_table_in_snapshot(const Table& table, txn::Transaction& transaction) {
+  CatalogStore store(transaction, txn::LockMode::kNone);
+  const Database database{table.database_name, table.database};
+  const auto has_same_rows = [&](const TablePtr& other) {
+    return other != nullptr && other->row_space == table.row_space;
   };
-  if (!earlier || earlier->row_space != table.row_space ||
-      !std::ranges::all_of(table.index_spaces, existed)) {
-    throw_error(ErrorNumber::kTableDefinitionChanged,
-                "Table definition has changed, please retry transaction");
+  if (TablePtr named = store.find_table(database, table.definition->name); has_same_rows(named)) {
+    return named;
   }
+  const std::vector<TablePtr> tables = store.list_tables(database);
+  const auto renamed = std::ranges::find_if(tables, has_same_rows);
+  return renamed == tables.end() ? nullptr : *renamed;
 }
 
 }  // namespace
@@ -56,35 +56,38 @@ bool resolve_tables(const Plan& plan, const StatementContext& context, TableReso
 
 bool lock_tables(const Plan& plan, const TableList& tables, const StatementContext& context,
                  TableResolver& resolver) {
-  const auto reads_snapshot = [&](std::size_t index) {
-    return is_shared_base_table(*tables[index]) &&
-           get_lock_mode(plan.tables[index], context) == txn::LockMode::kNone;
-  };
   if (plan.lock_timeout_seconds) context.host.set_lock_timeout(*plan.lock_timeout_seconds);
   txn::Transaction* transaction = nullptr;
-  bool needs_snapshot = false;
+  bool locks_rows = false;
   for (std::size_t index = 0; index < tables.size(); ++index) {
     if (!is_shared_base_table(*tables[index])) continue;
     if (transaction == nullptr) transaction = &context.host.get_transaction();
     const TableReference& reference = plan.tables[index];
-    const bool may_wait = reference.wait != txn::LockWait::kNoWait;
+    const txn::LockMode row_lock = get_lock_mode(reference, context);
     get_or_throw(transaction->lock_space(tables[index]->get_row_space(),
-                                         get_space_lock_mode(get_lock_mode(reference, context)),
-                                         may_wait ? txn::LockWait::kWait : txn::LockWait::kNoWait));
-    needs_snapshot |= reads_snapshot(index);
+                                         get_space_lock_mode(row_lock), reference.wait));
+    locks_rows |= row_lock != txn::LockMode::kNone;
   }
   if (transaction == nullptr && std::ranges::any_of(tables, is_view_entry)) {
     context.host.confirm_ownership();
   }
   if (!resolver.is_current()) return false;
-  // The locks keep these tables as they are, so a newer snapshot is as good as a current one.
-  if (needs_snapshot &&
-      get_or_throw(transaction->acquire_snapshot()) < resolver.get_cache().version()) {
-    for (std::size_t index = 0; index < tables.size(); ++index) {
-      if (reads_snapshot(index)) check_table_in_snapshot(*tables[index], *transaction);
-    }
-  }
+  if (transaction != nullptr && !locks_rows) get_or_throw(transaction->acquire_snapshot());
   return true;
+}
+
+void open_snapshot(const Table& table, txn::Space space, Execution& execution) {
+  if (table.is_temporary()) return;
+  txn::Transaction& transaction = execution.get_transaction(table);
+  // Its lock keeps the table as it is, so a newer snapshot is as good as a current one.
+  if (get_or_throw(transaction.acquire_snapshot()) >= execution.resolver().get_cache().version())
+    return;
+  const TablePtr earlier = find_table_in_snapshot(table, transaction);
+  if (earlier == nullptr ||
+      (space.id != table.row_space && std::ranges::count(earlier->index_spaces, space.id) == 0)) {
+    throw_error(ErrorNumber::kTableDefinitionChanged,
+                "Table definition has changed, please retry transaction");
+  }
 }
 
 }  // namespace tenantdb::sql

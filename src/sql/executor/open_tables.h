@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "sql/executor/execution.h"
 #include "sql/executor/table_resolver.h"
 #include "sql/planner/plan.h"
 
@@ -15,9 +16,13 @@ using TableList = absl::InlinedVector<const Table*, 8>;
 bool resolve_tables(const Plan& plan, const StatementContext& context, TableResolver& resolver,
                     TableList& tables);
 
-// Locks the tables against DDL, and takes the snapshot if the plan reads one. Returns false if the
+// Locks the tables against DDL, and takes the snapshot if no row is locked. Returns false if the
 // catalog has changed meanwhile; the caller must then refresh the resolver and start again.
 bool lock_tables(const Plan& plan, const TableList& tables, const StatementContext& context,
                  TableResolver& resolver);
+
+// Call before reading `space` of `table` without locks. Takes the snapshot unless there is one, and
+// throws error 1412 if the space was created after it, and so would look empty.
+void open_snapshot(const Table& table, txn::Space space, Execution& execution);
 
 }  // namespace tenantdb::sql

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/open_tables.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -134,6 +135,8 @@ std::unique_ptr<txn::Cursor> open_corrected_cursor(const Table& table, std::uint
 std::unique_ptr<txn::Cursor> open_index_cursor(const Table& table, std::uint32_t index,
                                                txn::KeyRange range, txn::ReadOptions options,
                                                Execution& execution) {
+  if (options.lock == txn::LockMode::kNone)
+    open_snapshot(table, table.get_index_space(index), execution);
   if (auto cursor = open_corrected_cursor(table, index, options, execution)) {
     cursor->reset(range);
     return cursor;

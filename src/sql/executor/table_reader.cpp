@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "sql/executor/fulltext/result.h"
+#include "sql/executor/open_tables.h"
 #include "sql/executor/stale_entries.h"
+#include "sql/planner/input_locks.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -56,6 +58,9 @@ void TableReader::skip_duplicates() {
 
 bool TableReader::read_rows(Continuation consume) {
   const RowScope scope(execution_);
+  if (options_.lock == txn::LockMode::kNone && !std::exchange(is_snapshot_open_, true)) {
+    open_snapshot(table_, space_, execution_);
+  }
   if (path_.intersected_index != nullptr && !intersected_entries_) hash_intersected_index();
   switch (path_.method) {
     case AccessPath::Method::kScan:
@@ -96,10 +101,17 @@ bool TableReader::locks_only_matches() const {
          std::ranges::count(step_.filters, Volatility::kPerCall, &Expression::volatility) == 0;
 }
 
-// InnoDB's semi-consistent read: under READ COMMITTED, a table scan locks a row only if its
-// committed version matches. The join then tests the locked, newest version again.
+// Under READ COMMITTED, a table scan locks a row only if it matches or had to be waited for. The
+// join then tests the locked version again. As in InnoDB's semi-consistent read, an UPDATE of one
+// table waits only for rows whose committed version matches.
 bool TableReader::scan_and_lock_matches(Continuation consume) {
-  const auto cursor = transaction_.open_cursor(space_, {}, path_.direction);
+  txn::ReadOptions options = options_;
+  options.scan_locking =
+      is_single_table_update(execution_.plan()) &&
+              (execution_.plan().tables[source_.table].access & kAccessUpdate) != 0
+          ? txn::ScanLocking::kNoKeys
+          : txn::ScanLocking::kContendedKeys;
+  const auto cursor = transaction_.open_cursor(space_, {}, path_.direction, options);
   while (get_or_throw(cursor->next())) {
     const RowScope scope(execution_);
     execution_.poll();

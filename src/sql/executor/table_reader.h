@@ -58,6 +58,7 @@ class TableReader {
   std::string& entry_buffer_;
   std::string& row_buffer_;
   std::unique_ptr<txn::Cursor> cursor_;
+  bool is_snapshot_open_ = false;
   bool is_cursor_corrected_ = false;     // See stale_entries.h.
   std::size_t distinct_part_count_ = 0;  // The index parts that hold the used columns, or 0.
   IndexRangeList ranges_;

@@ -1,5 +1,7 @@
 #include "txn/transaction/local_transaction.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "txn/transaction/cursors.h"
@@ -21,14 +23,22 @@ bool is_temporary(Space space) {
   return space.database == kTemporaryDatabase;
 }
 
+// A space that holds no data, and whose lock is the statement lock of `space`.
+Space get_statement_lock_space(Space space) {
+  return {DatabaseId{to_number(space.database) | 0x80000000U}, space.id};
+}
+
 }  // namespace
 
 LocalTransaction::LocalTransaction(SharedState& shared, TransactionId id,
                                    const TransactionOptions& options)
     : shared_(shared), id_(id), options_(options), writes_(shared.write_sets) {
   ++shared_.open_count;
-  locks_.group = options.lock_group.value_or(id);
-  locks_.loop_index = shared.write_sets.runtime.get_current_loop_index();
+  const std::size_t loop_index = shared.write_sets.runtime.get_current_loop_index();
+  for (LockOwner* const owner : {&locks_, &statement_locks_, &counter_lock_}) {
+    owner->group = options.lock_group.value_or(id);
+    owner->loop_index = loop_index;
+  }
   if (is_carried()) {
     const std::lock_guard guard(shared_.carried_lock);
     is_registered_ = shared_.carried.emplace(id, this).second;
@@ -84,7 +94,17 @@ Result<void> LocalTransaction::confirm_reads() {
   return {};
 }
 
+Result<void> LocalTransaction::wait_for_dependencies() {
+  add_dependency(locks_.dependency);
+  if (dependency_ > shared_.engine.get_published_sequence() &&
+      !shared_.pipeline.wait_until_applied(dependency_).ok()) {
+    return make_not_owner_error();
+  }
+  return {};
+}
+
 Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
+  shared_.locks.unlock_all(statement_locks_);
   if (!keeps_writes) {
     TDB_TRY(confirm_reads());
   }
@@ -92,10 +112,7 @@ Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
   if (options_.isolation == Isolation::kReadCommitted) {
     read_view_.reset();
   }
-  if (dependency_ > shared_.engine.get_published_sequence() &&
-      !shared_.pipeline.wait_until_applied(dependency_).ok()) {
-    return make_not_owner_error();
-  }
+  TDB_TRY(wait_for_dependencies());
   if (!statement_named_locks_.empty() || !statement_releases_.empty() ||
       !replayed_releases_.empty()) {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
@@ -109,8 +126,8 @@ Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
 Result<void> LocalTransaction::end_statement() {
   const std::uint64_t written_bytes = writes_.get_mark() - completed_writes_.end;
   TDB_TRY(finish_statement(/*keeps_writes=*/written_bytes > 0));
-  if (written_bytes > 0) {
-    TDB_ASSIGN(const bool is_compacted, compact_writes());
+  TDB_ASSIGN(const bool is_compacted, compact_writes());
+  if (written_bytes > 0 || is_compacted) {
     if (writes_.get_mark() >= kMinThrottledBytes) {
       shared_.export_throttle.record_writes(written_bytes);
     }
@@ -127,8 +144,10 @@ Result<bool> LocalTransaction::compact_writes() {
     return false;
   }
   TDB_ASSIGN(const Effects effects, load_effects());
-  writes_.compact([&](const KeyChange& change) { return effects.is_needed(change); });
-  return true;
+  return writes_.compact([&](const KeyChange& change) {
+    // A write that has restored the newest version still hides the snapshot's version.
+    return effects.is_needed(change) || (has_lasting_snapshot() && change.before == change.after);
+  });
 }
 
 void LocalTransaction::complete_writes(std::optional<WriteSet::Mark> rollback_mark,
@@ -170,7 +189,7 @@ Result<void> LocalTransaction::set_savepoint(std::string_view name) {
                       kMaxSavepointCount);
   }
   complete_writes();
-  savepoints_.push_back({std::string(name), writes_.get_mark()});
+  savepoints_.push_back({std::string(name), writes_.get_mark(), savepoint_metadata_locks_.size()});
   return {};
 }
 
@@ -178,6 +197,10 @@ Result<void> LocalTransaction::rollback_to_savepoint(std::string_view name) {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   TDB_ASSIGN(const auto savepoint, find_savepoint(name));
   complete_writes(savepoint->mark);
+  for (; savepoint_metadata_locks_.size() > savepoint->metadata_lock_count;
+       savepoint_metadata_locks_.pop_back()) {
+    shared_.locks.unlock_space(locks_, savepoint_metadata_locks_.back(), SpaceLockMode::kMetadata);
+  }
   savepoints_.erase(savepoint + 1, savepoints_.end());
   return {};
 }
@@ -234,6 +257,7 @@ Result<Sequence> LocalTransaction::acquire_snapshot() {
 }
 
 Result<void> LocalTransaction::create_read_view() {
+  TDB_TRY(wait_for_dependencies());
   Gate::Entry entry;
   if (carries_snapshot()) {
     TDB_ASSIGN(entry, begin_change());
@@ -312,7 +336,12 @@ Result<LockOutcome> LocalTransaction::lock_scan_step(Space space, KeyRange passe
                                                      std::optional<std::string_view> key,
                                                      ReadOptions options) {
   require_confirmation();
-  const ScanStep step{passed, key, options.lock, options_.isolation == Isolation::kRepeatableRead};
+  if (options.scan_locking == ScanLocking::kNoKeys) {
+    TDB_TRY(shared_.gate.pass());
+    return LockOutcome::kLocked;
+  }
+  const ScanStep step{passed, key, options.lock, options_.isolation == Isolation::kRepeatableRead,
+                      options.scan_locking == ScanLocking::kAllKeys};
   TDB_ASSIGN(const LockOutcome outcome,
              shared_.locks.lock_scan_step(locks_, space, step, {options.wait, statement_}));
   TDB_TRY(shared_.gate.pass());
@@ -352,6 +381,8 @@ Result<void> LocalTransaction::write(Space space, std::string_view key, Optional
     } else {
       TDB_TRY(shared_.locks.lock_insert(locks_, space, key, options));
     }
+  } else if (before) {
+    writes_.note_obsolete_bytes(2 * (kSpacePrefixBytes + key.size() + before->size()));
   }
   if (space.is_catalog()) [[unlikely]] {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
@@ -387,6 +418,11 @@ Result<Space> LocalTransaction::create_space(DatabaseId database) {
 
 Result<void> LocalTransaction::drop_space(Space space) {
   TDB_TRY(lock_space(space, SpaceLockMode::kExclusive, LockWait::kWait));
+  if (is_temporary(space)) {
+    engine::OwnedKeyRange range;
+    assign_engine_range(range, space, {});
+    TDB_TRY(writes_.note_obsolete_range(range.view()));
+  }
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   has_effects_ = true;
   changes_catalog_ |= !is_temporary(space);
@@ -429,6 +465,8 @@ Result<std::uint64_t> LocalTransaction::advance_counter(Space space, std::uint64
 
 Result<std::uint64_t> LocalTransaction::issue_counter_values(Space space, std::uint64_t count,
                                                              std::uint64_t max_value) {
+  TDB_TRY(lock_statement_space(counter_lock_, space, SpaceLockMode::kMetadata));
+  const absl::Cleanup unlock_counter = [this] { shared_.locks.unlock_all(counter_lock_); };
   // Inside the Gate, so that a move carries a counter that covers every recorded range.
   set_idle(false);
   TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
@@ -467,6 +505,8 @@ Result<std::uint64_t> LocalTransaction::issue_counter_values(Space space, std::u
 }
 
 Result<void> LocalTransaction::raise_counter(Space space, std::uint64_t minimum) {
+  TDB_TRY(lock_statement_space(counter_lock_, space, SpaceLockMode::kMetadata));
+  const absl::Cleanup unlock_counter = [this] { shared_.locks.unlock_all(counter_lock_); };
   TDB_TRY(change_counter(space, minimum, 0));
   return {};
 }
@@ -475,13 +515,38 @@ Result<void> LocalTransaction::lock_space(Space space, SpaceLockMode mode, LockW
   if (is_temporary(space)) {
     return {};
   }
+  const bool follows_savepoint =
+      !savepoints_.empty() && mode == SpaceLockMode::kMetadata && !locks_.holds_lock(space);
   TDB_TRY(shared_.locks.lock_space(locks_, space, mode, {wait, statement_}));
-  // Writers release their locks before they are visible. After LOCK TABLES, plain reads must agree.
+  if (follows_savepoint) {
+    TDB_ASSIGN(const Gate::Entry entry, begin_change());
+    savepoint_metadata_locks_.push_back(space);
+  }
   if (mode >= SpaceLockMode::kShared) {
     require_confirmation();
-    add_dependency(get_latest_sequence());
   }
   return shared_.gate.pass();
+}
+
+Result<void> LocalTransaction::lock_statement_space(LockOwner& owner, Space space,
+                                                    SpaceLockMode mode) {
+  if (is_temporary(space)) {
+    return {};
+  }
+  LockWaitOptions options{.statement = statement_};
+  options.statement.metadata_lock_timeout.reset();
+  return shared_.locks.lock_space(owner, get_statement_lock_space(space), mode, options);
+}
+
+Result<void> LocalTransaction::acquire_statement_lock(Space space) {
+  TDB_TRY(lock_statement_space(statement_locks_, space, SpaceLockMode::kExclusive));
+  return shared_.gate.pass();
+}
+
+Result<void> LocalTransaction::unlock_space(Space space) {
+  TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  shared_.locks.unlock_space(locks_, space, SpaceLockMode::kExclusive);
+  return {};
 }
 
 Result<void> LocalTransaction::unlock_spaces() {

@@ -50,6 +50,7 @@ class LocalTransaction final : public Transaction {
   SessionId get_session_id() const { return options_.session_id; }
 
   TransactionId get_id() const override { return id_; }
+  TransactionId get_lock_group() const override { return locks_.group; }
   bool has_writes() const override { return writes_.get_mark() > 0; }
   bool has_lasting_snapshot() const override { return read_view_ && carries_snapshot(); }
   std::uint64_t get_write_mark() const override { return writes_.get_mark(); }
@@ -92,6 +93,8 @@ class LocalTransaction final : public Transaction {
 
   Result<void> lock_space(Space space, SpaceLockMode mode, LockWait wait) override;
   Result<void> unlock_spaces() override;
+  Result<void> unlock_space(Space space) override;
+  Result<void> acquire_statement_lock(Space space) override;
   Result<void> acquire_named_lock(std::string_view name, std::uint64_t holder_tag,
                                   Duration timeout) override;
   Result<bool> release_named_lock(std::string_view name) override;
@@ -120,6 +123,7 @@ class LocalTransaction final : public Transaction {
   struct Savepoint {
     std::string name;
     WriteSet::Mark mark;
+    std::size_t metadata_lock_count;  // Of `savepoint_metadata_locks_`.
   };
 
   bool is_carried() const { return !options_.is_single_statement; }
@@ -135,6 +139,9 @@ class LocalTransaction final : public Transaction {
   Counters& get_counters(Space space);
   Result<std::uint64_t> change_counter(Space space, std::uint64_t minimum, std::uint64_t count);
   Result<std::uint32_t> allocate_identifier(DatabaseId database, std::uint64_t minimum);
+  Result<void> lock_statement_space(LockOwner& owner, Space space, SpaceLockMode mode);
+  // Waits until the commits that it has read or whose locks it has got are visible.
+  Result<void> wait_for_dependencies();
   Result<void> create_read_view();
   void set_view_in_use(bool is_in_use);
   void set_idle(bool is_idle);
@@ -158,7 +165,8 @@ class LocalTransaction final : public Transaction {
                                    OptionalValue outcome);
   void notify_watchers(const Effects& effects);
   void stop_being_carried();
-  void release_resources();
+  // `pending_commit` is this transaction's, if it is not visible yet.
+  void release_resources(Sequence pending_commit = {});
 
   std::shared_ptr<void> account_reference_;
   std::shared_ptr<void> manager_reference_;
@@ -172,6 +180,8 @@ class LocalTransaction final : public Transaction {
   bool has_unconfirmed_reads_ = false;  // Of this statement or an earlier one.
   std::string engine_key_;
   LockOwner locks_;
+  LockOwner statement_locks_;
+  LockOwner counter_lock_;  // Excludes others' statement locks during one change of a counter.
   SpinLock view_lock_;
   bool is_view_in_use_ = false;  // Changes under `view_lock_`.
   // Changes under `view_lock_`. While it is set, the exported members and the locks are constant.
@@ -188,6 +198,8 @@ class LocalTransaction final : public Transaction {
   bool has_effects_ = false;      // May have; see Effects.
   bool changes_catalog_ = false;  // May change.
   std::vector<Savepoint> savepoints_;
+  // The kMetadata locks that were taken while a savepoint existed, in order.
+  std::vector<Space> savepoint_metadata_locks_;
   absl::btree_set<Space> changed_counters_;
   Counters temporary_counters_{nullptr};
   absl::btree_map<std::string, std::uint64_t> named_lock_counts_;

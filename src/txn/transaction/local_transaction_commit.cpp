@@ -78,7 +78,7 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits, Option
   notify_watchers(effects);
   // Locking reads see a staged commit, so the next writer of a hot row need not wait for the sync.
   if (!writes_.is_spilled() && !changes_catalog_) {
-    release_resources();
+    release_resources(sequence);
   }
   enforce_snapshot_budget(shared_);
   TDB_TRY(shared_.pipeline.wait_until_applied(sequence));
@@ -154,9 +154,10 @@ void LocalTransaction::stop_being_carried() {
   }
 }
 
-void LocalTransaction::release_resources() {
+void LocalTransaction::release_resources(Sequence pending_commit) {
   stop_being_carried();
-  shared_.locks.unlock_all(locks_);
+  shared_.locks.unlock_all(locks_, pending_commit);
+  shared_.locks.unlock_all(statement_locks_);
   read_view_.reset();
   completed_writes_ = {};
   writes_.roll_back_to(0);

@@ -67,10 +67,14 @@ bool LocalTransaction::capture_delta(const CaptureOptions& options,
 void LocalTransaction::export_state(carried::State& output) {
   output.set_has_effects(has_effects_);
   output.set_changes_catalog(changes_catalog_);
-  for (const auto& [name, mark] : savepoints_) {
+  for (const auto& [name, mark, metadata_lock_count] : savepoints_) {
     carried::State::Savepoint& savepoint = *output.add_savepoints();
     savepoint.set_name(name);
     savepoint.set_write_mark(mark);
+    savepoint.set_metadata_lock_count(metadata_lock_count);
+  }
+  for (const Space space : savepoint_metadata_locks_) {
+    output.add_savepoint_metadata_locks(pack_space(space));
   }
   for (const Space space : changed_counters_) {
     output.add_changed_counters(pack_space(space));
@@ -124,7 +128,12 @@ void LocalTransaction::import_state(const carried::State& input) {
   has_effects_ = input.has_effects();
   changes_catalog_ = input.changes_catalog();
   for (const auto& savepoint : input.savepoints()) {
-    savepoints_.push_back({savepoint.name(), savepoint.write_mark()});
+    savepoints_.push_back(
+        {savepoint.name(), savepoint.write_mark(), savepoint.metadata_lock_count()});
+  }
+  savepoint_metadata_locks_.clear();
+  for (const std::uint64_t space : input.savepoint_metadata_locks()) {
+    savepoint_metadata_locks_.push_back(unpack_space(space));
   }
   for (const std::uint64_t space : input.changed_counters()) {
     changed_counters_.insert(unpack_space(space));

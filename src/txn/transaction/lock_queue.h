@@ -29,6 +29,8 @@ constexpr ModeSet to_mode_set(SpaceLockMode mode) {
 
 // Accompanies kExclusive on a key that its holder has inserted.
 inline constexpr ModeSet kInsertedFlag = 1U << 7;
+// Accompanies a mode on a space that stands for its holder's key locks.
+inline constexpr ModeSet kEscalatedFlag = 1U << 6;
 
 // The modes that conflict with `mode`.
 ModeSet get_conflicts(SpaceLockMode mode);
@@ -45,6 +47,7 @@ struct LockRequest {
   // Its group holds the lock in another mode. It overtakes the queue, which may be waiting for it.
   bool is_upgrade = false;
   bool is_granted = false;
+  bool is_deadlock_victim = false;
   int overtaken_count = 0;
   ConditionVariable wakeup;
 };
@@ -62,6 +65,7 @@ class LockQueue {
   bool has_waiters() const { return !waiters_.empty(); }
   std::span<const Holder> get_holders() const { return holders_; }
   ModeSet get_modes(const LockOwner& owner) const;
+  bool conflicts_with_holders(TransactionId group, SpaceLockMode mode) const;
 
   bool try_acquire(LockOwner& owner, SpaceLockMode mode);
   // Adds `modes` without checking for conflicts.
@@ -80,7 +84,6 @@ class LockQueue {
 
  private:
   bool is_held_by(TransactionId group) const;
-  bool conflicts_with_holders(TransactionId group, SpaceLockMode mode) const;
   void grant_waiters();
 
   absl::InlinedVector<Holder, 1> holders_;

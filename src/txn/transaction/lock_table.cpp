@@ -143,6 +143,41 @@ std::optional<std::string> find_inserted_key(const SpaceLocks& locks, KeyRange r
   return std::nullopt;
 }
 
+SpaceLockMode get_key_mode(LockMode mode) {
+  return mode == LockMode::kShared ? SpaceLockMode::kShared : SpaceLockMode::kExclusive;
+}
+
+bool is_key_contended(const SpaceLocks& locks, std::string_view key, TransactionId group,
+                      LockMode mode) {
+  const auto entry = locks.keys.find(key);
+  return entry != locks.keys.end() &&
+         entry->second.conflicts_with_holders(group, get_key_mode(mode));
+}
+
+SpaceLockMode get_intention_mode(LockMode mode) {
+  return mode == LockMode::kShared ? SpaceLockMode::kIntentionShared
+                                   : SpaceLockMode::kIntentionExclusive;
+}
+
+LockWaitOptions apply_metadata_timeout(LockWaitOptions options) {
+  options.statement.lock_timeout =
+      options.statement.metadata_lock_timeout.value_or(options.statement.lock_timeout);
+  return options;
+}
+
+void add_dependency(LockOwner& owner, const EarlyReleases::Slot& slot, bool is_exclusive) {
+  owner.dependency = std::max(owner.dependency, slot.get_dependency(is_exclusive));
+}
+
+// A schema change that has excluded writers, and now waits for readers. As a deadlock's victim it
+// would copy its table again, only to meet the next reader that has become a writer.
+bool is_finishing_schema_change(const LockRequest& request) {
+  return request.mode == SpaceLockMode::kExclusive &&
+         std::ranges::any_of(request.owner.spaces, [&](const HeldSpace& held) {
+           return &held.locks->queue == request.queue && covers(held.modes, SpaceLockMode::kUpdate);
+         });
+}
+
 }  // namespace
 
 LockTable::LockTable(Runtime& runtime, std::size_t escalation_count, MemoryBudget& memory_budget)
@@ -161,8 +196,25 @@ Result<void> LockTable::lock_space(LockOwner& owner, Space space, SpaceLockMode 
     return {};
   }
   Guard guard(lock_);
-  TDB_TRY(acquire_space(guard, owner, space, mode, options));
+  if (mode >= SpaceLockMode::kShared || !conflicts_with_escalation(owner, space, mode)) [[likely]] {
+    TDB_TRY(acquire_space(guard, owner, space, mode, apply_metadata_timeout(options)));
+    return {};
+  }
+  const bool skips_keys = options.wait == LockWait::kSkipLocked;
+  TDB_TRY(
+      acquire_space(guard, owner, space, skips_keys ? SpaceLockMode::kMetadata : mode, options));
   return {};
+}
+
+bool LockTable::conflicts_with_escalation(const LockOwner& owner, Space space,
+                                          SpaceLockMode mode) const {
+  const auto locks = spaces_.find(space);
+  return locks != spaces_.end() &&
+         std::ranges::any_of(
+             locks->second->queue.get_holders(), [&](const LockQueue::Holder& holder) {
+               return (holder.modes & kEscalatedFlag) != 0 && holder.group != owner.group &&
+                      (holder.modes & get_conflicts(mode)) != 0;
+             });
 }
 
 Result<LockOutcome> LockTable::lock_key(LockOwner& owner, Space space, std::string_view key,
@@ -173,6 +225,10 @@ Result<LockOutcome> LockTable::lock_key(LockOwner& owner, Space space, std::stri
     return LockOutcome::kLocked;
   }
   Guard guard(lock_);
+  if (options.wait == LockWait::kSkipLocked &&
+      conflicts_with_escalation(owner, space, get_intention_mode(mode))) {
+    return LockOutcome::kSkipped;
+  }
   TDB_ASSIGN(HeldSpace * held, prepare_key_locking(guard, owner, space, mode, options));
   if (held == nullptr) {
     return LockOutcome::kLocked;
@@ -198,6 +254,7 @@ Result<void> LockTable::lock_insert(LockOwner& owner, Space space, std::string_v
     std::erase(locks.insert_waiters, &request);
     TDB_TRY(status);
   }
+  add_dependency(owner, early_releases_.get_gap_slot(space), /*is_exclusive=*/true);
   if (const auto entry = locks.keys.find(key);
       (entry->second.get_modes(owner) & kInsertedFlag) == 0) {
     entry->second.grant(owner, kInsertedFlag);
@@ -209,22 +266,35 @@ Result<void> LockTable::lock_insert(LockOwner& owner, Space space, std::string_v
 Result<LockOutcome> LockTable::lock_scan_step(LockOwner& owner, Space space, const ScanStep& step,
                                               const LockWaitOptions& options) {
   Guard guard(lock_);
+  const bool skips_locked = options.wait == LockWait::kSkipLocked;
+  if (skips_locked && conflicts_with_escalation(owner, space, get_intention_mode(step.mode))) {
+    return LockOutcome::kSkipped;
+  }
   TDB_ASSIGN(HeldSpace * held, prepare_key_locking(guard, owner, space, step.mode, options));
   if (held == nullptr) {
     return LockOutcome::kLocked;
   }
-  const bool skips_locked = options.wait == LockWait::kSkipLocked;
   if (const auto key = find_inserted_key(*held->locks, step.passed, owner.group);
       key && !skips_locked) {
     return acquire_key(guard, owner, *held, *key, step.mode, options);
   }
   LockOutcome outcome = LockOutcome::kLocked;
-  if (step.key) {
+  if (step.key && (step.locks_uncontended_key ||
+                   is_key_contended(*held->locks, *step.key, owner.group, step.mode))) {
     TDB_ASSIGN(outcome, acquire_key(guard, owner, *held, *step.key, step.mode, options));
   }
-  if (outcome == LockOutcome::kLocked && step.locks_gap && !skips_locked &&
-      step.passed.is_below_upper(step.passed.lower)) {
-    add_gap(owner, *held, step.passed);
+  if (outcome == LockOutcome::kLocked && step.locks_gap) {
+    // As in InnoDB, a key that is skipped takes the gap before it along.
+    std::string lower;
+    KeyRange gap = step.passed;
+    while (const auto key =
+               skips_locked ? find_inserted_key(*held->locks, gap, owner.group) : std::nullopt) {
+      lower = *key + '\0';
+      gap.lower = lower;
+    }
+    if (gap.is_below_upper(gap.lower)) {
+      add_gap(owner, *held, gap);
+    }
   }
   return outcome;
 }
@@ -281,24 +351,39 @@ Result<HeldSpace*> LockTable::acquire_space(Guard& guard, LockOwner& owner, Spac
     held = &owner.spaces.emplace_back(HeldSpace{&locks});
   }
   held->modes |= to_mode_set(mode);
+  if (mode != SpaceLockMode::kMetadata && space.database != kTemporaryDatabase) {
+    add_dependency(owner, early_releases_.get_space_slot(), mode >= SpaceLockMode::kShared);
+  }
   return held;
+}
+
+// A wait could close a cycle that the key locks do not, so it is the last resort.
+Result<void> LockTable::escalate_locks(Guard& guard, LockOwner& owner, HeldSpace& held,
+                                       SpaceLockMode mode, const LockWaitOptions& options) {
+  TDB_PROBE("txn.lock_escalation");
+  const bool may_wait = held.weight >= kForcedEscalationFactor * escalation_count_ &&
+                        memory_budget_.should_spill_early();
+  if (!may_wait && !held.locks->queue.try_acquire(owner, mode)) {
+    return {};
+  }
+  const Result<HeldSpace*> result = acquire_space(guard, owner, held.locks->space, mode, options);
+  if (!result.ok()) {
+    return result.has_error(ErrorCode::kDeadlock) ? Result<void>() : result.error();
+  }
+  held.modes |= kEscalatedFlag;
+  held.locks->queue.grant(owner, kEscalatedFlag);
+  return {};
 }
 
 Result<HeldSpace*> LockTable::prepare_key_locking(Guard& guard, LockOwner& owner, Space space,
                                                   LockMode mode, const LockWaitOptions& options) {
-  const bool is_shared = mode == LockMode::kShared;
-  const auto intention =
-      is_shared ? SpaceLockMode::kIntentionShared : SpaceLockMode::kIntentionExclusive;
-  const auto whole = is_shared ? SpaceLockMode::kShared : SpaceLockMode::kUpdate;
-  TDB_ASSIGN(HeldSpace * held, acquire_space(guard, owner, space, intention, options));
+  const auto whole = mode == LockMode::kShared ? SpaceLockMode::kShared : SpaceLockMode::kUpdate;
+  TDB_ASSIGN(HeldSpace * held,
+             acquire_space(guard, owner, space, get_intention_mode(mode),
+                           space.is_catalog() ? apply_metadata_timeout(options) : options));
   if (held->weight >= escalation_count_ && !covers(held->modes, whole) &&
       space.database != kTemporaryDatabase) {
-    TDB_PROBE("txn.lock_escalation");
-    if (held->weight >= kForcedEscalationFactor * escalation_count_) {
-      TDB_TRY(acquire_space(guard, owner, space, whole, options));
-    } else if (held->locks->queue.try_acquire(owner, whole)) {
-      held->modes |= to_mode_set(whole);
-    }
+    TDB_TRY(escalate_locks(guard, owner, *held, whole, options));
   }
   if (covers(held->modes, whole)) {
     return nullptr;
@@ -312,11 +397,16 @@ Result<LockOutcome> LockTable::acquire_key(Guard& guard, LockOwner& owner, HeldS
                                            std::string_view key, LockMode mode,
                                            const LockWaitOptions& options) {
   const auto entry = find_or_add_key(*held.locks, key);
+  const Space space = held.locks->space;
   LockQueue& queue = entry->second;
   const ModeSet previous_modes = queue.get_modes(owner);
   const bool is_shared = mode == LockMode::kShared;
-  Result<LockOutcome> outcome = acquire(
-      guard, queue, owner, is_shared ? SpaceLockMode::kShared : SpaceLockMode::kExclusive, options);
+  Result<LockOutcome> outcome =
+      acquire(guard, queue, owner, get_key_mode(mode),
+              space.is_catalog() ? apply_metadata_timeout(options) : options);
+  if (queue.get_modes(owner) != previous_modes && space.database != kTemporaryDatabase) {
+    add_dependency(owner, early_releases_.get_key_slot(space, key), !is_shared);
+  }
   if (queue.get_modes(owner) == previous_modes) {
     if (queue.is_unused()) {
       held.locks->keys.erase(entry);
@@ -354,9 +444,12 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
   if (options.wait == LockWait::kNoWait || timeout <= Duration::zero()) {
     return Error{ErrorCode::kLockTimeout, "another transaction holds the lock"};
   }
-  if (would_deadlock(request)) {
+  const auto report_deadlock = [this] {
     ++deadlock_count_;
     return Error{ErrorCode::kDeadlock, "deadlock found when trying to get a lock"};
+  };
+  if (!resolve_deadlocks(request)) {
+    return report_deadlock();
   }
   ++wait_count_;
   waiting_groups_[request.owner.group] = &request;
@@ -376,6 +469,9 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
     if (request.is_granted || is_closed_) {
       return request.is_granted ? Result<void>() : make_not_owner_error();
     }
+    if (request.is_deadlock_victim) {
+      return report_deadlock();
+    }
     if (options.statement.is_cancelled()) {
       return Error{ErrorCode::kCancelled, "lock wait was cancelled"};
     }
@@ -389,8 +485,19 @@ Result<void> LockTable::wait_for_grant(Guard& guard, LockRequest& request,
   }
 }
 
+bool LockTable::resolve_deadlocks(const LockRequest& request) {
+  while (LockRequest* const waiter = find_cycle(request)) {
+    if (!is_finishing_schema_change(request)) {
+      return false;
+    }
+    waiter->is_deadlock_victim = true;
+    waiter->wakeup.notify_one();
+  }
+  return true;
+}
+
 // Only a new wait can close a cycle, so a search from each new request finds them all.
-bool LockTable::would_deadlock(const LockRequest& request) const {
+LockRequest* LockTable::find_cycle(const LockRequest& request) const {
   std::vector<TransactionId> pending;
   const auto append_blockers = [&](const LockRequest& waiter) {
     if (waiter.queue != nullptr) {
@@ -405,16 +512,18 @@ bool LockTable::would_deadlock(const LockRequest& request) const {
   for (append_blockers(request); !pending.empty();) {
     const TransactionId group = pending.back();
     pending.pop_back();
-    if (group == request.owner.group) {
-      return true;
-    }
     const auto waiter = waiting_groups_.find(group);
-    if (waiter != waiting_groups_.end() && !waiter->second->is_granted &&
-        visited.insert(group).second) {
-      append_blockers(*waiter->second);
+    if (waiter == waiting_groups_.end() || waiter->second->is_granted ||
+        waiter->second->is_deadlock_victim || !visited.insert(group).second) {
+      continue;
+    }
+    const std::size_t earlier_count = pending.size();
+    append_blockers(*waiter->second);
+    if (std::ranges::count(std::span(pending).subspan(earlier_count), request.owner.group) > 0) {
+      return waiter->second;
     }
   }
-  return false;
+  return nullptr;
 }
 
 void LockTable::release_key(const LockOwner& owner, const LockOwner::HeldKey& held) {
@@ -458,14 +567,18 @@ void LockTable::unlock_key(LockOwner& owner, Space space, std::string_view key) 
   owner.export_progress.reset();
 }
 
+void LockTable::release_transferred_lock(LockOwner& owner, Space space) {
+  const auto locks = spaces_.find(space);
+  if (locks != spaces_.end() && locks->second->queue.get_modes(owner) != 0 &&
+      find_held_space(owner, space) == nullptr) {
+    release_space(owner, {locks->second.get()});
+  }
+}
+
 void LockTable::release_metadata_locks(LockOwner& owner) {
   for (const Space space : metadata_locks_.release_all(owner)) {
     const Guard guard(lock_);
-    const auto locks = spaces_.find(space);
-    if (locks != spaces_.end() && locks->second->queue.get_modes(owner) != 0 &&
-        find_held_space(owner, space) == nullptr) {
-      release_space(owner, {locks->second.get()});
-    }
+    release_transferred_lock(owner, space);
   }
 }
 
@@ -481,17 +594,33 @@ void LockTable::unlock_unused_spaces(LockOwner& owner) {
   owner.export_progress.reset();
 }
 
-void LockTable::unlock_all(LockOwner& owner) {
+void LockTable::unlock_space(LockOwner& owner, Space space, SpaceLockMode max_mode) {
+  const Guard guard(lock_);
+  const HeldSpace* const held = find_held_space(owner, space);
+  if (held != nullptr && (held->weight > 0 || held->modes >= 2 * to_mode_set(max_mode))) {
+    return;
+  }
+  metadata_locks_.release_lock(owner, space);
+  if (held != nullptr) {
+    release_space(owner, *held);
+    owner.spaces.erase(held);
+  } else {
+    release_transferred_lock(owner, space);
+  }
+  owner.export_progress.reset();
+}
+
+void LockTable::unlock_all(LockOwner& owner, Sequence commit) {
   release_metadata_locks(owner);
   if (owner.spaces.empty()) {
     return;
   }
-  while (!release_some_locks(owner)) {
+  while (!release_some_locks(owner, commit)) {
     yield_if_due();
   }
 }
 
-bool LockTable::release_some_locks(LockOwner& owner) {
+bool LockTable::release_some_locks(LockOwner& owner, Sequence commit) {
   const WakeBatch batch;
   const Guard guard(lock_);
   owner.export_progress.reset();
@@ -499,9 +628,20 @@ bool LockTable::release_some_locks(LockOwner& owner) {
     if (++count > kKeysPerRelease) {
       return false;
     }
-    release_key(owner, owner.keys.back());
+    const LockOwner::HeldKey& held = owner.keys.back();
+    const auto& [key, queue] = *held.entry;
+    early_releases_.get_key_slot(held.locks->space, key)
+        .record_release(commit,
+                        (queue.get_modes(owner) & to_mode_set(SpaceLockMode::kExclusive)) != 0);
+    release_key(owner, held);
   }
   for (const HeldSpace& held : owner.spaces) {
+    early_releases_.get_space_slot().record_release(commit,
+                                                    covers(held.modes, SpaceLockMode::kShared));
+    if (std::ranges::count(held.locks->gaps, &owner, &GapSet::owner) > 0) {
+      early_releases_.get_gap_slot(held.locks->space)
+          .record_release(commit, /*is_exclusive=*/false);
+    }
     release_space(owner, held);
   }
   owner.spaces.clear();

@@ -20,6 +20,7 @@
 #include "base/runtime.h"
 #include "base/sync.h"
 #include "txn/transaction.h"
+#include "txn/transaction/early_releases.h"
 #include "txn/transaction/lock_queue.h"
 #include "txn/transaction/memory_budget.h"
 #include "txn/transaction/metadata_locks.h"
@@ -75,6 +76,12 @@ struct LockOwner {
     });
   }
 
+  bool holds_lock(Space space) const {
+    return std::ranges::count(metadata.spaces, space) > 0 ||
+           std::ranges::any_of(
+               spaces, [space](const HeldSpace& held) { return held.locks->space == space; });
+  }
+
   TransactionId group{};       // Owners in one group never conflict, and wait one at a time.
   std::size_t loop_index = 0;  // Where it probably runs.
   std::atomic<std::uint64_t> tag = 0;
@@ -82,6 +89,7 @@ struct LockOwner {
   absl::InlinedVector<HeldSpace, 4> spaces;
   absl::InlinedVector<HeldKey, 4> keys;
   std::size_t weight = 0;  // The sum over `spaces`.
+  Sequence dependency{};   // Covers the commits of its locks' previous holders.
   MemoryBudget::Charge memory_charge;
   std::unique_ptr<ExportProgress> export_progress;  // Any release of a lock resets it.
 };
@@ -97,6 +105,7 @@ struct ScanStep {
   std::optional<std::string_view> key;  // nullopt at the end of the scan.
   LockMode mode = LockMode::kShared;
   bool locks_gap = false;
+  bool locks_uncontended_key = true;
 };
 
 enum class LockOutcome : std::uint8_t {
@@ -110,8 +119,8 @@ struct LockExport {
   bool is_complete = true;
 };
 
-// The space, key and gap locks of one account. Waiters are served nearly in FIFO order. A request
-// that would close a cycle of waits fails with kDeadlock. Thread-safe.
+// The space, key and gap locks of one account. Waiters are served nearly in FIFO order. In a cycle
+// of waits, one request fails with kDeadlock. Thread-safe.
 class LockTable {
  public:
   LockTable(Runtime& runtime, std::size_t escalation_count, MemoryBudget& memory_budget);
@@ -131,7 +140,10 @@ class LockTable {
   void unlock_key(LockOwner& owner, Space space, std::string_view key);
   // Releases the space locks under which `owner` holds no key or gap lock.
   void unlock_unused_spaces(LockOwner& owner);
-  void unlock_all(LockOwner& owner);
+  // Does nothing if `owner` holds key or gap locks in `space`, or a mode above `max_mode`.
+  void unlock_space(LockOwner& owner, Space space, SpaceLockMode max_mode);
+  // `commit` is the owner's, if it is not visible yet. It becomes the next holders' dependency.
+  void unlock_all(LockOwner& owner, Sequence commit = {});
   // The tag of an owner that holds `key`.
   std::optional<std::uint64_t> find_holder_tag(Space space, std::string_view key);
 
@@ -154,7 +166,7 @@ class LockTable {
 
   void release_metadata_locks(LockOwner& owner);
   // Returns whether all are released.
-  bool release_some_locks(LockOwner& owner);
+  bool release_some_locks(LockOwner& owner, Sequence commit);
 
   // The remaining functions require `lock_`.
   SpaceLocks& get_space_locks(Space space);
@@ -172,9 +184,18 @@ class LockTable {
   Result<LockOutcome> acquire(Guard& guard, LockQueue& queue, LockOwner& owner, SpaceLockMode mode,
                               const LockWaitOptions& options);
   Result<void> wait_for_grant(Guard& guard, LockRequest& request, const LockWaitOptions& options);
-  bool would_deadlock(const LockRequest& request) const;
+  // Returns false if `request` closes a cycle of waits and is the victim.
+  bool resolve_deadlocks(const LockRequest& request);
+  // Returns the request that waits for the group of `request` in a cycle, or null.
+  LockRequest* find_cycle(const LockRequest& request) const;
+  // Whether another group's escalated key locks conflict with the intention lock `mode`.
+  bool conflicts_with_escalation(const LockOwner& owner, Space space, SpaceLockMode mode) const;
+  Result<void> escalate_locks(Guard& guard, LockOwner& owner, LockOwner::HeldSpace& held,
+                              SpaceLockMode mode, const LockWaitOptions& options);
   void release_key(const LockOwner& owner, const LockOwner::HeldKey& held);
   void release_space(LockOwner& owner, const LockOwner::HeldSpace& held);
+  // Releases a kMetadata lock that begin_exclusive() has moved into the queue, if there is one.
+  void release_transferred_lock(LockOwner& owner, Space space);
   void begin_exclusive(SpaceLocks& locks);
   LockOwner::HeldSpace& import_space(LockOwner& owner, Space space, ModeSet modes);
 
@@ -188,6 +209,7 @@ class LockTable {
   // Taken before the locks in `metadata_locks_`.
   SpinLock lock_;
   bool is_closed_ = false;
+  EarlyReleases early_releases_;
   absl::flat_hash_map<Space, std::unique_ptr<SpaceLocks>> spaces_;
   std::vector<std::unique_ptr<SpaceLocks>> spare_spaces_;
   absl::btree_map<TransactionId, LockRequest*> waiting_groups_;

@@ -37,6 +37,16 @@ MetadataLocks::Spaces MetadataLocks::release_all(LockOwner& owner) {
   return std::exchange(held.has_transferred_lock, false) ? spaces : Spaces();
 }
 
+void MetadataLocks::release_lock(LockOwner& owner, Space space) {
+  Spaces& spaces = owner.metadata.spaces;
+  Shard& shard = get_shard(owner);
+  const std::lock_guard guard(shard.lock);
+  spaces.erase(std::remove(spaces.begin(), spaces.end(), space), spaces.end());
+  if (spaces.empty()) {
+    std::erase(shard.owners, &owner);
+  }
+}
+
 MetadataLocks::Spaces MetadataLocks::list_spaces(const LockOwner& owner) {
   const std::lock_guard guard(get_shard(owner).lock);
   return owner.metadata.spaces;

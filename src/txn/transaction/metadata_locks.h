@@ -32,6 +32,8 @@ class MetadataLocks {
   bool try_acquire(LockOwner& owner, Space space);
   // Returns the spaces in whose queues `owner` may still be a holder.
   Spaces release_all(LockOwner& owner);
+  // `owner` may still be a holder in the queue of `space`.
+  void release_lock(LockOwner& owner, Space space);
   // For tasks other than the owner's.
   Spaces list_spaces(const LockOwner& owner);
 

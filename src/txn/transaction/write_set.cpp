@@ -141,22 +141,60 @@ void WriteSet::roll_back_to(Mark mark) {
   update_memory_charge();
 }
 
+Result<void> WriteSet::note_obsolete_range(KeyRange range) {
+  WriteSetCursor cursor;
+  cursor.reset(view_, range, Direction::kForward);
+  while (true) {
+    TDB_ASSIGN(const bool has_change, cursor.next());
+    if (!has_change) {
+      return {};
+    }
+    const KeyChange& change = cursor.get_change();
+    note_obsolete_bytes(change.engine_key.size() + change.after.value_or("").size());
+    yield_if_due();
+  }
+}
+
 bool WriteSet::should_compact() const {
-  return !is_spilled() && view_.memtable != nullptr &&
+  if (is_spilled()) {
+    return obsolete_bytes_ > view_.end / 4;
+  }
+  return view_.memtable != nullptr &&
          view_.memtable->get_allocated_bytes() >
              std::max(2 * compacted_bytes_, environment_.limits.write_set_memory_bytes / 8);
 }
 
-void WriteSet::compact(absl::FunctionRef<bool(const KeyChange&)> is_needed) {
+Result<void> WriteSet::copy_changes(const View& source,
+                                    absl::FunctionRef<bool(const KeyChange&)> is_needed) {
   WriteSetCursor cursor;
-  cursor.reset(std::exchange(view_, {}), {}, Direction::kForward);
-  while (cursor.next().value()) {
+  cursor.reset(source, {}, Direction::kForward);
+  while (true) {
+    TDB_ASSIGN(const bool has_change, cursor.next());
+    if (!has_change) {
+      return {};
+    }
     if (const KeyChange& change = cursor.get_change(); is_needed(change)) {
       add_to_memtable(change.engine_key, change.before, change.after);
+      if (source.runs != nullptr && should_spill()) {
+        TDB_TRY(spill());
+      }
     }
+    yield_if_due();
   }
+}
+
+bool WriteSet::compact(absl::FunctionRef<bool(const KeyChange&)> is_needed) {
+  obsolete_bytes_ = 0;
+  WriteSet copy(environment_);
+  copy.set_hash_seed(hash_seed_);
+  if (!copy.copy_changes(view_, is_needed).ok()) {
+    return false;
+  }
+  view_ = std::move(copy.view_);
+  file_ = std::move(copy.file_);
   compacted_bytes_ = view_.memtable ? view_.memtable->get_allocated_bytes() : 0;
   update_memory_charge();
+  return true;
 }
 
 Result<void> WriteSet::import_update(const carried::Update& update) {

@@ -82,11 +82,14 @@ class WriteSet {
   Result<bool> has_write_after(std::string_view key, Mark mark) const;
   void roll_back_to(Mark mark);
 
-  // Whether the memtable has grown enough since the last compaction to repay another.
+  // Both note writes that a compaction would remove. Only they make a spilled write set compact.
+  void note_obsolete_bytes(std::uint64_t byte_count) { obsolete_bytes_ += byte_count; }
+  Result<void> note_obsolete_range(KeyRange range);
+  // Whether enough has changed since the last compaction to repay another.
   bool should_compact() const;
-  // Replaces the writes with the net changes that `is_needed` accepts. Invalidates all marks.
-  // Requires: should_compact().
-  void compact(absl::FunctionRef<bool(const KeyChange&)> is_needed);
+  // Replaces the writes with the net changes that `is_needed` accepts, which invalidates all marks.
+  // Returns false, and keeps the writes, if a spill file cannot be read or written.
+  bool compact(absl::FunctionRef<bool(const KeyChange&)> is_needed);
 
   // A copy on another server needs the same seed, since the runs' filters depend on it.
   std::uint64_t get_hash_seed() const { return hash_seed_; }
@@ -105,6 +108,8 @@ class WriteSet {
   Result<LastWrite> find_last_write(const View& view, std::string_view key,
                                     std::vector<char>& block) const;
   void add_to_memtable(std::string_view key, Image before, Image after);
+  Result<void> copy_changes(const View& source,
+                            absl::FunctionRef<bool(const KeyChange&)> is_needed);
   bool should_spill() const;
   Result<void> spill();
   // Creates `file_`, and checks that it may grow.
@@ -118,6 +123,7 @@ class WriteSet {
   View view_;
   std::shared_ptr<SpillFile> file_;
   std::size_t compacted_bytes_ = 0;
+  std::uint64_t obsolete_bytes_ = 0;
   std::string images_;
   MemoryBudget::Charge memory_charge_;
 };

@@ -180,5 +180,15 @@ TEST_F(LockingTest, ConcurrentCountThenInsertIsSerializable) {
   EXPECT_EQ(counts.size(), kRowCount);
 }
 
+TEST_F(LockingTest, LargeDisjointTransactionsDoNotWaitForEachOther) {
+  const std::array transactions{begin(), begin()};
+  for (std::size_t index = 0; index < 20 * limits_.lock_escalation_count; ++index) {
+    Transaction& transaction = *transactions[index % 2];
+    transaction.begin_statement({.lock_timeout = Duration::zero()}).value();
+    ASSERT_TRUE(write(transaction, std::to_string(index), "1").ok()) << index;
+    transaction.end_statement().value();
+  }
+}
+
 }  // namespace
 }  // namespace tenantdb::txn
