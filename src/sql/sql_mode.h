@@ -34,6 +34,11 @@ struct SqlMode {
     kNoEngineSubstitution = 1ULL << 30,
   };
 
+  // The flags that decide what a text means, as opposed to how a statement runs.
+  static constexpr std::uint64_t kSyntaxFlags = kRealAsFloat | kPipesAsConcat | kAnsiQuotes |
+                                                kIgnoreSpace | kNoBackslashEscapes |
+                                                kHighNotPrecedence;
+
   std::uint64_t flags =
       kStrictTransTables | kErrorForDivisionByZero | kNoAutoCreateUser | kNoEngineSubstitution;
 

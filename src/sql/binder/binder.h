@@ -35,8 +35,8 @@ ExpressionPtr bind_expression(const ast::Expression& expression, const BindInput
 WriteTarget bind_write_target(const TableDefinitionPtr& definition, const BindInput& input,
                               Plan& plan);
 
-// Converts a literal or a parameter to the character set of the connection.
+// Converts a literal, or the text of a `?` marker, to the character set of the connection.
 std::string_view convert_client_text(std::string_view text, const StatementContext& context,
-                                     Arena& arena);
+                                     Arena& arena, bool is_marker = false);
 
 }  // namespace tenantdb::sql

@@ -6,6 +6,7 @@
 #include "sql/error.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
+#include "sql/planner/nodes.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -81,6 +82,46 @@ void add_dependent_columns(const TableDefinition& definition, std::set<std::uint
       if (columns.contains(input)) columns.insert(index);
     }
   }
+}
+
+std::vector<GeneratedColumn> plan_generated_columns(const TableDefinition& definition,
+                                                    const WriteTarget& target) {
+  const auto reads_any = [&](std::uint32_t column, const std::set<std::uint32_t>& inputs) {
+    return std::ranges::any_of(list_slots(*target.column_expressions[column]), [&](Slot slot) {
+      return inputs.contains(slot - target.first_slot);
+    });
+  };
+  std::set<std::uint32_t> pending;
+  for (std::uint32_t column = 0; column < definition.columns.size(); ++column) {
+    if (definition.columns[column].is_generated()) pending.insert(column);
+  }
+  if (pending.empty()) return {};
+
+  std::vector<GeneratedColumn> result;
+  std::set<std::uint32_t> id_dependents;
+  if (target.auto_increment_column) id_dependents.insert(*target.auto_increment_column);
+  while (!pending.empty()) {
+    const auto ready = std::ranges::find_if(
+        pending, [&](std::uint32_t column) { return !reads_any(column, pending); });
+    const std::uint32_t column = ready != pending.end() ? *ready : *pending.begin();
+    pending.erase(column);
+    result.push_back({.column = column, .reads_auto_increment = reads_any(column, id_dependents)});
+    if (result.back().reads_auto_increment) id_dependents.insert(column);
+  }
+
+  std::set<std::uint32_t> enforced;
+  const auto enforce_slot = [&](Slot slot) { enforced.insert(slot - target.first_slot); };
+  for (const CheckRule& check : target.checks) visit_slots(*check.condition, enforce_slot);
+  for (const IndexDefinition& index : definition.indexes) {
+    for (const KeyPart& part : index.parts) enforced.insert(part.column_index);
+  }
+  for (auto entry = result.rbegin(); entry != result.rend(); ++entry) {
+    entry->ignores_warnings =
+        !definition.columns[entry->column].is_declared_stored && !enforced.contains(entry->column);
+    if (!entry->ignores_warnings)
+      visit_slots(*target.column_expressions[entry->column], enforce_slot);
+  }
+  return result;
 }
 
 std::set<std::uint32_t> list_volatile_columns(const TableDefinition& definition) {

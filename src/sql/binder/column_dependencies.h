@@ -6,6 +6,7 @@
 
 #include "sql/catalog/definitions.h"
 #include "sql/parser/ast_expression.h"
+#include "sql/planner/plan.h"
 
 // Finds what a table's checks and generated columns depend on. An empty text is no expression.
 namespace tenantdb::sql {
@@ -24,6 +25,9 @@ std::set<std::uint32_t> list_used_columns(const std::string& text,
 // Adds to `columns` the generated columns that depend on them, directly or not.
 void add_dependent_columns(const TableDefinition& definition, std::set<std::uint32_t>& columns);
 
+// Requires: the other members of `target` are set.
+std::vector<GeneratedColumn> plan_generated_columns(const TableDefinition& definition,
+                                                    const WriteTarget& target);
 // Returns the generated columns that are not deterministic or that follow lc_time_names.
 std::set<std::uint32_t> list_volatile_columns(const TableDefinition& definition);
 // Returns the volatile columns, and those whose values depend on the time zone.

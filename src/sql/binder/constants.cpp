@@ -151,20 +151,22 @@ ExpressionPtr StatementBinder::bind_parameter(std::size_t index) {
   const Value value = input_.parameters[index];
   if (pins_literals_ || !plan_.is_cacheable) {
     rule.is_pinned = true;
-    return factory_.make_literal(value, get_parameter_type(value));
+    return factory_.make_literal(value, get_parameter_type(value, index < plan_.marker_count));
   }
   rule.is_bound = true;
   return std::make_shared<ParameterNode>(static_cast<std::uint32_t>(index),
-                                         make_general_type(value), rule);
+                                         make_general_type(value, index < plan_.marker_count),
+                                         rule);
 }
 
-Type StatementBinder::get_parameter_type(Value value) const {
+Type StatementBinder::get_parameter_type(Value value, bool is_marker) const {
   return get_literal_type(value, value.is_blob() ? get_bin_collation(Charset::kBinary)
+                                 : is_marker     ? *context_.parameter_collation
                                                  : *context_.typing.connection_collation);
 }
 
-Type StatementBinder::make_general_type(Value value) const {
-  const Type exact = get_parameter_type(value);
+Type StatementBinder::make_general_type(Value value, bool is_marker) const {
+  const Type exact = get_parameter_type(value, is_marker);
   Type type = exact;
   if (value.is_integral()) {
     type = make_integer_type(TypeId::kBigInt, exact.is_unsigned);
@@ -260,7 +262,9 @@ Type StatementBinder::make_cast_type(const ast::DataType& type) const {
       return make_string(get_bin_collation(Charset::kBinary));
     case ast::TypeName::kChar:
     case ast::TypeName::kVarChar: {
-      const Collation& connection = *context_.typing.connection_collation;
+      const Collation& connection = text_.view_scope.is_in_view
+                                        ? *text_.literal_collation
+                                        : *factory_.options().connection_collation;
       const Collation& collation = type.character_set.empty()
                                        ? connection
                                        : get_default_collation(get_charset(type.character_set));
@@ -279,9 +283,10 @@ std::string StatementBinder::convert_to_utf8(std::string_view client_text) {
 }
 
 std::string_view convert_client_text(std::string_view text, const StatementContext& context,
-                                     Arena& arena) {
-  const Charset from = context.client_charset;
-  const Charset to = context.typing.connection_collation->charset;
+                                     Arena& arena, bool is_marker) {
+  const Charset from = is_marker ? context.parameter_charset : context.client_charset;
+  const Charset to =
+      (is_marker ? context.parameter_collation : context.typing.connection_collation)->charset;
   if (from == to || from == Charset::kBinary) return text;
   return convert_charset(text, from, to, arena).text;
 }

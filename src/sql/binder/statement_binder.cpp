@@ -1,7 +1,6 @@
 #include "sql/binder/statement_binder.h"
 
 #include "sql/planner/input_locks.h"
-#include "sql/preemption.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -12,7 +11,7 @@ constexpr std::size_t kMaxExpandedNodeCount = 200'000;
 constexpr std::size_t kMaxNodeCount = 2'000'000;
 // Bounds the recursion through expressions, queries and views together.
 constexpr std::size_t kMaxDepth = 600;
-constexpr std::size_t kNodesPerYield = 1024;
+constexpr std::size_t kNodesPerYield = 128;
 
 }  // namespace
 
@@ -109,7 +108,8 @@ void StatementBinder::count_nodes(std::size_t count) {
     throw_error(ErrorNumber::kOutOfMemory, "The statement expands to more than {} expressions",
                 limit);
   }
-  if (previous_count / kNodesPerYield != plan_.node_count / kNodesPerYield) pass_preemption_point();
+  if (previous_count / kNodesPerYield != plan_.node_count / kNodesPerYield)
+    context_.session.check_interrupt();
 }
 
 ScopedValue<std::size_t> StatementBinder::descend(std::size_t weight) {

@@ -114,9 +114,9 @@ class StatementBinder {
   ExpressionPtr bind_literal(const ast::Literal& literal);
   ExpressionPtr bind_string_literal(const ast::Literal& literal);
   ExpressionPtr bind_parameter(std::size_t index);
-  Type get_parameter_type(Value value) const;
+  Type get_parameter_type(Value value, bool is_marker = false) const;
   // A type that fits every value of the same kind and scale.
-  Type make_general_type(Value value) const;
+  Type make_general_type(Value value, bool is_marker = false) const;
   ExpressionPtr bind_user_variable(const ast::UserVariable& variable, Scope& scope);
   ExpressionPtr bind_system_variable(const ast::SystemVariable& variable);
   Type make_cast_type(const ast::DataType& type) const;
@@ -181,6 +181,9 @@ class StatementBinder {
   Source& add_source(Source source, const JoinContext& join);
 
   // virtual_columns.cpp
+  // Binds a check, a default or a generated column alike for every session.
+  ExpressionPtr bind_table_expression(const std::string& text, const TableDefinition& definition,
+                                      const Relation& relation);
   // Makes the VIRTUAL columns of `table` that depend on the session read their expressions.
   void recompute_virtual_columns(NamedTable& table, const Source& source, bool is_nullable);
 
@@ -275,7 +278,7 @@ class StatementBinder {
   const BindInput& input_;
   const StatementContext& context_;
   Plan& plan_;
-  const ExpressionFactory factory_;
+  ExpressionFactory factory_;
   Arena arena_;  // For the syntax trees of stored text.
 
   TextContext text_;

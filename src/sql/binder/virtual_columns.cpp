@@ -20,6 +20,30 @@ Value convert_to_column(const Arguments& arguments) {
 
 }  // namespace
 
+ExpressionPtr StatementBinder::bind_table_expression(const std::string& text,
+                                                     const TableDefinition& definition,
+                                                     const Relation& relation) {
+  const auto bind_with_collation = [&](const Collation& collation) {
+    TypingOptions options{.connection_collation = &collation,
+                          .sql_mode = context_.typing.sql_mode,
+                          .has_time_zone_transitions = context_.typing.has_time_zone_transitions};
+    options.sql_mode.flags &= ~SqlMode::kSyntaxFlags;
+    const ScopedValue factory(factory_, ExpressionFactory(options));
+    const ScopedValue stored_text(text_, {.is_stored = true});
+    Scope scope{.relation = &relation, .clause = Clause::kAssignment};
+    return bind(parse_expression(text, arena_), scope);
+  };
+  try {
+    return bind_with_collation(get_default_collation(Charset::kUtf8mb4));
+  } catch (const SqlError& error) {
+    if (error.number() < ErrorNumber::kIllegalMixOfTwoCollations ||
+        error.number() > ErrorNumber::kIllegalMixOfCollations)
+      throw;
+  }
+  // A cast to CHAR is compared with a column, so it can only have meant the table's collation.
+  return bind_with_collation(*definition.collation);
+}
+
 void StatementBinder::recompute_virtual_columns(NamedTable& table, const Source& source,
                                                 bool is_nullable) {
   for (const std::uint32_t index : list_session_dependent_columns(*source.definition)) {
@@ -28,11 +52,8 @@ void StatementBinder::recompute_virtual_columns(NamedTable& table, const Source&
         definition.is_index_expression()) {
       continue;
     }
-    const ScopedValue stored_text(text_, {.is_stored = true});
-    const Relation relation = make_relation(table);
-    Scope scope{.relation = &relation, .clause = Clause::kAssignment};
-    const ast::Expression& syntax = parse_expression(definition.generated_expression, arena_);
-    ExpressionList arguments = {bind(syntax, scope)};
+    ExpressionList arguments = {bind_table_expression(definition.generated_expression,
+                                                      *source.definition, make_relation(table))};
     // The key of a row that an outer join has added is NULL, which makes the function NULL.
     if (is_nullable) {
       arguments.insert(arguments.begin(),

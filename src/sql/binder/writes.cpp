@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/binder/column_dependencies.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
@@ -39,9 +40,7 @@ WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot fir
   const auto bind_text = [&](const std::string& text) -> ExpressionPtr {
     if (text.empty()) return nullptr;
     if (!relation) relation = make_relation(name_table_columns(reference, first_slot, true));
-    const ScopedValue stored_text(text_, {.is_stored = true});
-    Scope scope{.relation = &*relation, .clause = Clause::kAssignment};
-    return bind(parse_expression(text, arena_), scope);
+    return bind_table_expression(text, *definition, *relation);
   };
   for (const ColumnDefinition& column : definition->columns) {
     const bool has_default_expression = column.default_kind == DefaultKind::kExpression;
@@ -57,6 +56,7 @@ WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot fir
   for (const CheckDefinition& check : definition->checks) {
     target.checks.push_back({check.name, bind_text(check.expression)});
   }
+  target.generated_columns = plan_generated_columns(*definition, target);
   return target;
 }
 

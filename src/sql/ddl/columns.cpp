@@ -200,6 +200,15 @@ const ColumnDefinition* find_source_column(SessionContext& context, const Result
 
 }  // namespace
 
+const Collation& resolve_character_set_clause(const ast::CharacterSetClause& clause,
+                                              const Collation& current, const Collation& parent) {
+  const Collation& inherited =
+      clause.has_default_character_set ? get_default_collation(parent.charset)
+      : clause.has_default_collation   ? get_default_collation(current.charset)
+                                       : current;
+  return resolve_collation(clause.character_set, clause.collation, inherited);
+}
+
 std::string make_json_check(std::string_view column_name) {
   return fmt::format("json_valid({})", quote_identifier(column_name));
 }
@@ -219,10 +228,14 @@ std::string print_table_expression(SessionContext& context, const ast::Expressio
                   "Function or expression '{}' cannot be used in a table's definition", node.text);
     }
   };
+  // A stored cast without a character set means utf8mb4.
+  const Charset charset = context.make_statement_context().typing.connection_collation->charset;
   return print_expression(
-      expression, {.literal_charset = context.get_variables().client_charset,
-                   .map_column = [](const ast::Column& column) { return std::string(column.name); },
-                   .inspect = validate_node});
+      expression,
+      {.literal_charset = context.get_dialect().charset,
+       .map_column = [](const ast::Column& column) { return std::string(column.name); },
+       .inspect = validate_node,
+       .cast_charset = charset == Charset::kUtf8mb4 ? std::nullopt : std::optional(charset)});
 }
 
 std::string print_generated_expression(SessionContext& context, const ast::Expression& expression) {
@@ -315,7 +328,9 @@ ColumnDefinition make_column(SessionContext& context, const ResultColumn& result
     type =
         make_string_type_for_length(*type.collation, type.length).with_nullable(type.is_nullable);
   }
-  add_json_check(column);
+  // As in MariaDB, the result of a query has no check, which the type JSON would imply.
+  if (type.id == TypeId::kJson)
+    type = make_string_type(TypeId::kLongText, *type.collation).with_nullable(type.is_nullable);
   return column;
 }
 

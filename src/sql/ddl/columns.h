@@ -34,4 +34,8 @@ std::uint64_t get_stored_size(const Type& type);
 // As print_table_expression(), for a value that is stored and so must not follow lc_time_names.
 std::string print_generated_expression(SessionContext& context, const ast::Expression& expression);
 
+// CHARACTER SET DEFAULT means that of `parent`: the database of a table, or the server.
+const Collation& resolve_character_set_clause(const ast::CharacterSetClause& clause,
+                                              const Collation& current, const Collation& parent);
+
 }  // namespace tenantdb::sql

@@ -1,4 +1,5 @@
 #include "sql/catalog/stored_form.h"
+#include "sql/ddl/columns.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/names.h"
 #include "sql/ddl/statements.h"
@@ -71,8 +72,8 @@ void alter_database(SessionContext& context, const ast::AlterDatabase& statement
   if (!database) {
     throw_error(ErrorNumber::kUnknownDatabase, "Unknown database '{}'", name);
   }
-  database->collation = &resolve_collation(statement.defaults.character_set,
-                                           statement.defaults.collation, *database->collation);
+  database->collation = &resolve_character_set_clause(statement.defaults, *database->collation,
+                                                      *context.get_variables().server_collation);
   store_database(change, *database);
 }
 

@@ -280,7 +280,7 @@ void SchemaChange::transfer_table_locks(const Table& old_table, const Table* new
 
 void SchemaChange::commit(const ExecutionResult& result) {
   if (!annotations_.empty()) {
-    const Charset charset = context_.get_variables().client_charset;
+    const Charset charset = context_.get_dialect().charset;
     const std::string_view text =
         convert_charset(statement_text_, is_code_page(charset) ? charset : Charset::kBinary,
                         Charset::kUtf8mb4, context_.get_arena())

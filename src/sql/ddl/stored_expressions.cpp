@@ -7,18 +7,70 @@
 
 namespace tenantdb::sql {
 
+namespace {
+
+// Whether a stored value, an index or a check depends on the column's value at the time of a write.
+bool is_stored_or_checked(const TableDefinition& definition, std::uint32_t index) {
+  const auto uses_column = [&](const std::string& text) {
+    return list_used_columns(text, definition).contains(index);
+  };
+  const auto has_column = [index](const IndexDefinition& key) {
+    return std::ranges::count(key.parts, index, &KeyPart::column_index) != 0;
+  };
+  const ColumnDefinition& column = definition.columns[index];
+  return column.is_declared_stored ||
+         (column.is_generated() && std::ranges::any_of(definition.indexes, has_column)) ||
+         std::ranges::any_of(definition.checks, uses_column, &CheckDefinition::expression) ||
+         std::ranges::any_of(definition.columns, uses_column, &ColumnDefinition::check_expression);
+}
+
+std::optional<SqlError> find_evaluation_order_error(const TableDefinition& definition) {
+  const std::vector<ColumnDefinition>& columns = definition.columns;
+  const auto make_id_error = [&](std::uint32_t index) {
+    return SqlError(ErrorNumber::kExpressionNotAllowed,
+                    fmt::format("Column '{}' depends on AUTO_INCREMENT and cannot be used by a "
+                                "stored or indexed expression, a default or a check",
+                                columns[index].name));
+  };
+  for (std::uint32_t index = 0; index < columns.size(); ++index) {
+    const ColumnDefinition& column = columns[index];
+    const bool is_default = !column.is_generated();
+    for (const std::uint32_t input : list_used_columns(
+             is_default ? column.default_expression : column.generated_expression, definition)) {
+      if (is_default && columns[input].is_auto_increment) return make_id_error(input);
+      // Defaults are evaluated first, then generated columns, both in column order.
+      const bool is_later =
+          columns[input].is_generated()
+              ? is_default || input >= index
+              : is_default && input >= index &&
+                    (input == index || columns[input].default_kind > DefaultKind::kValue);
+      if (is_later) {
+        return SqlError(
+            ErrorNumber::kUninitializedColumnReference,
+            fmt::format("The expression of column '{}' reads column '{}', which is computed later",
+                        column.name, columns[input].name));
+      }
+    }
+  }
+  std::set<std::uint32_t> id_dependents;
+  if (const auto index = definition.find_auto_increment_column()) id_dependents.insert(*index);
+  add_dependent_columns(definition, id_dependents);
+  for (const std::uint32_t index : id_dependents) {
+    if (is_stored_or_checked(definition, index)) return make_id_error(index);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void validate_evaluation_order(const TableDefinition& definition, const TableDefinition& original) {
+  const std::optional<SqlError> error = find_evaluation_order_error(definition);
+  if (error && !find_evaluation_order_error(original)) throw SqlError(*error);
+}
+
 void validate_volatile_columns(const TableDefinition& definition) {
   for (const std::uint32_t index : list_volatile_columns(definition)) {
-    const auto uses_column = [&](const std::string& text) {
-      return list_used_columns(text, definition).contains(index);
-    };
-    const auto has_column = [index](const IndexDefinition& key) {
-      return std::ranges::count(key.parts, index, &KeyPart::column_index) != 0;
-    };
-    if (definition.columns[index].is_declared_stored ||
-        std::ranges::any_of(definition.indexes, has_column) ||
-        std::ranges::any_of(definition.checks, uses_column, &CheckDefinition::expression) ||
-        std::ranges::any_of(definition.columns, uses_column, &ColumnDefinition::check_expression)) {
+    if (is_stored_or_checked(definition, index)) {
       throw_error(ErrorNumber::kExpressionNotAllowed,
                   "Generated column '{}' depends on the clock or the session and cannot be stored, "
                   "indexed or checked",

@@ -71,8 +71,15 @@ void TableEditor::apply_options(const ast::TableOptions& options) {
     validate_comment(*options.comment, definition_.name, kMaxTableCommentLength);
     definition_.comment = *options.comment;
   }
-  definition_.collation = &resolve_collation(options.defaults.character_set,
-                                             options.defaults.collation, *definition_.collation);
+  apply_character_set(options.defaults);
+}
+
+void TableEditor::apply_character_set(const ast::CharacterSetClause& clause) {
+  const Database* database = clause.has_default_character_set
+                                 ? context_.get_catalog().find_database(database_name_)
+                                 : nullptr;
+  definition_.collation = &resolve_character_set_clause(
+      clause, *definition_.collation, *(database ? database->collation : definition_.collation));
 }
 
 void TableEditor::report_missing(const Change& change, std::string_view kind) {
@@ -201,8 +208,22 @@ std::string TableEditor::rename_columns(const std::string& text) const {
              : print_expression(parse_expression(text, arena), {.map_column = get_current_name});
 }
 
+bool TableEditor::has_changed_input(const std::string& text) const {
+  return std::ranges::any_of(list_used_columns(text, original_), [this](std::uint32_t input) {
+    const std::optional<std::uint32_t> index = find_current_column(input);
+    if (!index) return true;
+    const Type& old_type = original_.columns[input].type;
+    const Type& type = definition_.columns[*index].type;
+    // A longer string type has the same values, whereas a number's width can show in a result.
+    return !type.is_string() &&
+           (!have_same_definition(old_type, type) || old_type.is_zerofill != type.is_zerofill ||
+            old_type.length != type.length);
+  });
+}
+
 void TableEditor::rename_in_expressions() {
   for (CheckDefinition& check : definition_.checks) {
+    draft_.has_new_expressions |= has_changed_input(check.expression);
     check.expression = rename_columns(check.expression);
   }
   for (std::size_t index = 0; index < definition_.columns.size(); ++index) {
@@ -218,6 +239,9 @@ void TableEditor::rename_in_expressions() {
         column.default_expression = rename_columns(column.default_expression);
       }
     }
+    draft_.has_new_expressions |=
+        (column.is_generated() && has_changed_input(old_column.generated_expression)) ||
+        (!column.check_expression.empty() && has_changed_input(old_column.check_expression));
     // As in MariaDB, the implicit check of a new JSON column does not apply to its implicit
     // default.
     const bool is_unfilled_json = !source && column.default_kind == DefaultKind::kNone &&
@@ -239,9 +263,7 @@ void TableEditor::apply_column_changes(const ast::TableOptions& options,
   const auto conversion =
       std::ranges::find(changes, Change::Type::kConvertCharacterSet, &Change::type);
   if (conversion != changes.end()) {
-    definition_.collation =
-        &resolve_collation(conversion->character_set.character_set,
-                           conversion->character_set.collation, *definition_.collation);
+    apply_character_set(conversion->character_set);
   }
   for (const Change& change : changes) {
     apply_removal(change);

@@ -55,6 +55,9 @@ class TableEditor {
   void rename_in_expressions();
   // Returns `text` with the current names of the original columns.
   std::string rename_columns(const std::string& text) const;
+  // Whether a name in `text`, an original expression, now means another column or another type.
+  bool has_changed_input(const std::string& text) const;
+  void apply_character_set(const ast::CharacterSetClause& clause);
   void validate_columns() const;
   void report_missing(const ast::TableChange& change, std::string_view kind);
 

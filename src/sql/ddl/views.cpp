@@ -124,7 +124,7 @@ TableDefinition make_view_definition(SessionContext& context, const ast::CreateV
     column_names.push_back(column.name);
   }
   if (uses_replaced_name(description, definition)) column_names.clear();
-  const PrintOptions options{.literal_charset = context.get_variables().client_charset,
+  const PrintOptions options{.literal_charset = context.get_dialect().charset,
                              .own_database = name.database,
                              .default_database = context.get_default_database(),
                              .resolved_names = &description.names};
@@ -139,7 +139,7 @@ TableDefinition make_view_definition(SessionContext& context, const ast::CreateV
     definition.view.check_option =
         statement.is_check_local ? CheckOption::kLocal : CheckOption::kCascaded;
   }
-  if (const Collation* collation = context.get_variables().connection_collation;
+  if (const Collation* collation = context.make_statement_context().typing.connection_collation;
       collation->charset != Charset::kBinary) {
     definition.collation = collation;
   }

@@ -65,6 +65,7 @@ std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
   const auto generated = static_cast<std::uint64_t>(std::exchange(next_, next_ + increment_));
   value = column_.type.is_integer() ? make_integer_value(generated, column_.type.is_unsigned)
                                     : Value::from_double(static_cast<double>(generated));
+  editor_.propagate_generated_id();
   return generated;
 }
 

@@ -39,16 +39,16 @@ struct Executor::Preparation {
       : context(statement), resolver(statement, qualifier) {
     Arena& arena = workspace->statement_arena;
     parameters = arena.create_array<Value>(markers.size() + literals.size());
-    const auto convert = [&](std::string_view text) {
-      return Value::from_string(convert_client_text(text, context, arena));
+    const auto convert = [&](std::string_view text, bool is_marker) {
+      return Value::from_string(convert_client_text(text, context, arena, is_marker));
     };
     Value* next = std::ranges::transform(markers, parameters.data(), [&](Value value) {
                     const bool is_text = value.kind() == ValueKind::kString && !value.is_blob();
-                    return is_text ? convert(value.as_string()) : value;
+                    return is_text ? convert(value.as_string(), true) : value;
                   }).out;
     std::ranges::transform(literals, next, [&](const LiteralToken& literal) {
       return literal.type == ast::LiteralType::kString
-                 ? convert(literal.value)
+                 ? convert(literal.value, false)
                  : parse_numeric_literal(literal.value, arena);
     });
   }

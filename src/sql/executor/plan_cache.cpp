@@ -48,9 +48,9 @@ PlanCache& PlanCache::get_for_thread() {
 }
 
 PlanCache::Settings PlanCache::get_settings(const StatementContext& context) {
-  return {context.typing.connection_collation, context.typing.sql_mode,
-          context.typing.division_scale_increment, context.client_charset,
-          context.typing.has_time_zone_transitions};
+  return {context.typing.connection_collation,      context.typing.sql_mode,
+          context.typing.division_scale_increment,  context.client_charset,
+          context.typing.has_time_zone_transitions, context.parameter_collation};
 }
 
 PlanCache::PlanList PlanCache::find_plans(const NormalizedStatement& statement,

@@ -47,6 +47,7 @@ class PlanCache {
     int division_scale_increment;
     Charset client_charset;
     bool has_time_zone_transitions;
+    const Collation* parameter_collation;
 
     bool operator==(const Settings&) const = default;
   };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/executor/moved_rows.h"
+#include "sql/scoped_value.h"
 #include "sql/storage_error.h"
 #include "sql/types/comparison.h"
 
@@ -99,13 +100,28 @@ Value RowEditor::get_current_timestamp(const Type& type) const {
                                 execution_);
 }
 
+void RowEditor::compute_generated_column(const GeneratedColumn& generated) {
+  Diagnostics ignored_warnings;
+  const ScopedValue diagnostics(execution_.diagnostics, generated.ignores_warnings
+                                                            ? &ignored_warnings
+                                                            : execution_.diagnostics);
+  const ScopedValue strictness(execution_.are_warnings_errors,
+                               execution_.are_warnings_errors && !generated.ignores_warnings);
+  const Expression& expression = *target_.column_expressions[generated.column];
+  const ColumnDefinition& column = columns_[generated.column];
+  row_[generated.column] =
+      convert_for_assignment(expression.evaluate(execution_), expression.type(), column.type,
+                             {column.name, row_number_}, execution_);
+}
+
 void RowEditor::compute_generated_columns() {
-  for (std::size_t index = 0; index < columns_.size(); ++index) {
-    const ExpressionPtr& expression = target_.column_expressions[index];
-    if (!expression || !columns_[index].is_generated()) continue;
-    row_[index] = convert_for_assignment(expression->evaluate(execution_), expression->type(),
-                                         columns_[index].type, {columns_[index].name, row_number_},
-                                         execution_);
+  for (const GeneratedColumn& generated : target_.generated_columns)
+    compute_generated_column(generated);
+}
+
+void RowEditor::propagate_generated_id() {
+  for (const GeneratedColumn& generated : target_.generated_columns) {
+    if (generated.reads_auto_increment) compute_generated_column(generated);
   }
 }
 

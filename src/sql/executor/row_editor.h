@@ -43,6 +43,8 @@ class RowEditor {
   void assign(const ColumnAssignment& assignment);
 
   void compute_generated_columns();
+  // Recomputes the columns that read the auto-increment column, after its value is generated.
+  void propagate_generated_id();
   // Returns the first check that the row violates, or null.
   const CheckRule* find_violated_check();
   // Does both. Returns false if IGNORE skips the row for a CHECK.
@@ -68,6 +70,7 @@ class RowEditor {
   Value get_current_timestamp(const Type& type) const;
   bool is_violated(const CheckRule& check);
   void report_violation(const CheckRule& check);
+  void compute_generated_column(const GeneratedColumn& generated);
   Value replace_null(const ColumnDefinition& column);
   // Runs `write`, then enforces foreign keys if it returns true. Returns whether the row stays.
   bool write_with_foreign_keys(absl::FunctionRef<bool()> write, std::span<const Value> old_row,

@@ -84,8 +84,12 @@ struct StatementContext {
 
   std::string_view database;  // Empty if none is selected.
   TypingOptions typing;
-  Dialect dialect;  // Must follow from typing.sql_mode.
-  Charset client_charset = Charset::kUtf8mb4;
+  Dialect dialect;                             // Must follow from typing.sql_mode.
+  Charset client_charset = Charset::kUtf8mb4;  // Of the statement's text.
+  // A `?` marker's text arrives in the first and is converted to the second. They follow SET NAMES,
+  // whereas a prepared statement's own text keeps the settings of its preparation.
+  Charset parameter_charset = client_charset;
+  const Collation* parameter_collation = typing.connection_collation;
   const Collation* result_collation = nullptr;
   std::int64_t start_time = 0;  // In microseconds since 1970.
 

@@ -11,6 +11,9 @@ namespace tenantdb::sql::ast {
 struct CharacterSetClause {
   std::string_view character_set;
   std::string_view collation;
+  // The keyword DEFAULT stands in place of the name.
+  bool has_default_character_set = false;
+  bool has_default_collation = false;
 };
 
 struct CreateDatabase : NodeOf<Statement, StatementKind::kCreateDatabase> {

@@ -367,7 +367,10 @@ bool try_parse_character_set_option(TokenStream& tokens, ast::CharacterSetClause
   if (is_collation || accept_character_set_keyword(tokens)) {
     tokens.accept("=");
     std::string_view& name = is_collation ? clause.collation : clause.character_set;
-    name = tokens.accept("DEFAULT") ? std::string_view() : tokens.read_name();
+    bool& is_default =
+        is_collation ? clause.has_default_collation : clause.has_default_character_set;
+    is_default = tokens.accept("DEFAULT");
+    name = is_default ? std::string_view() : tokens.read_name();
     return true;
   }
   if (has_default) {

@@ -60,6 +60,13 @@ struct CheckRule {
   bool is_of_view = false;  // WITH CHECK OPTION, which NULL violates too.
 };
 
+struct GeneratedColumn {
+  std::uint32_t column = 0;
+  // It is VIRTUAL, and no index, check or STORED column depends on it, so it cannot reject a row.
+  bool ignores_warnings = false;
+  bool reads_auto_increment = false;
+};
+
 // A table that a statement writes. Its expressions read the new row, which starts at `first_slot`.
 struct WriteTarget {
   std::uint32_t table = 0;  // An index into Plan::tables.
@@ -67,7 +74,8 @@ struct WriteTarget {
   // Per column: its default or generating expression, or null.
   ExpressionList column_expressions;
   std::vector<CheckRule> checks;
-  RowDecoder decoder;  // Of all columns.
+  std::vector<GeneratedColumn> generated_columns;  // Each follows those that it reads.
+  RowDecoder decoder;                              // Of all columns.
   std::optional<std::uint32_t> auto_increment_column;
 };
 

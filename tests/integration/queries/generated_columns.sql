@@ -1,0 +1,86 @@
+-- A VIRTUAL column reads the generated id; nothing else may read it.
+CREATE TABLE a (id INT AUTO_INCREMENT PRIMARY KEY, n INT, v INT AS (id * 10) VIRTUAL, w INT AS (v + 1) VIRTUAL);
+INSERT INTO a (n) VALUES (1), (2);
+INSERT INTO a (n) SELECT 3;
+SELECT * FROM a;
+ALTER TABLE a ADD x INT AS (id) STORED;
+ALTER TABLE a ADD x INT AS (v) STORED;
+ALTER TABLE a ADD x INT DEFAULT (id);
+ALTER TABLE a ADD CHECK (n <> id);
+ALTER TABLE a ADD CHECK (n <> v);
+ALTER TABLE a ADD INDEX (v);
+CREATE TABLE b (id INT, v INT AS (id * 10) VIRTUAL);
+INSERT INTO b (id) VALUES (NULL), (NULL);
+ALTER TABLE b MODIFY id INT AUTO_INCREMENT PRIMARY KEY;
+SELECT * FROM b;
+-- An expression cannot read a column that is computed later.
+CREATE TABLE c1 (a INT, b INT AS (c) STORED, c INT AS (a) STORED);
+CREATE TABLE c2 (a INT, b INT AS (b + 1));
+CREATE TABLE c3 (a INT DEFAULT (b), b INT DEFAULT (1 + c), c INT);
+CREATE TABLE c4 (a INT DEFAULT (b), c INT, b INT AS (c));
+CREATE TABLE c5 (a INT DEFAULT (a));
+CREATE TABLE c6 (c INT, b INT AS (c) STORED, v INT AS (c), a INT DEFAULT (b), d INT DEFAULT (v));
+CREATE TABLE c7 (a INT AS (b), b INT DEFAULT (c + 1), c INT DEFAULT 4);
+CREATE TABLE c8 (a INT DEFAULT (b > 0), g INT AS (b > 0), b DATETIME DEFAULT NOW());
+-- A changed input recomputes the column.
+CREATE TABLE d (id INT PRIMARY KEY, p INT, q INT, s INT AS (p + 1) STORED, v INT AS (p * 2), z INT(3) ZEROFILL, t CHAR(9) AS (CONCAT(z)));
+INSERT INTO d (id, p, q, z) VALUES (1, 1, 50, 5);
+ALTER TABLE d DROP p, CHANGE q p INT;
+SELECT * FROM d;
+ALTER TABLE d DROP s, DROP p, ADD p INT DEFAULT 3;
+ALTER TABLE d MODIFY z INT(6) ZEROFILL;
+SELECT * FROM d;
+-- The writer's session does not change an expression.
+CREATE TABLE e (n INT, s VARCHAR(9), g VARCHAR(9) AS (CAST(s AS CHAR)) STORED, h DOUBLE AS (CONCAT(n / 3)) STORED, CHECK (CAST(s AS CHAR) <> 'root'), CHECK (s <> CAST(n AS CHAR)));
+CREATE VIEW ev AS SELECT HEX(CAST(s AS CHAR)) x, COLLATION(CONCAT(n)) c, HEX(GROUP_CONCAT(n, s SEPARATOR 'é')) g FROM e;
+INSERT INTO e (n, s) VALUES (1, 'Иван'), (2, 'Иван');
+SET collation_connection = latin1_swedish_ci;
+UPDATE e SET n = n + 1;
+SELECT * FROM ev;
+SET collation_connection = utf8mb4_bin, div_precision_increment = 1;
+INSERT INTO e (n, s) VALUES (4, 'ROOT');
+SET collation_connection = utf8mb4_unicode_ci;
+INSERT INTO e (n, s) VALUES (5, 'x');
+SELECT * FROM e;
+SET NAMES utf8mb4, div_precision_increment = DEFAULT;
+-- Only a stored or indexed column can reject a row.
+CREATE TABLE f (a INT, b INT, v TINYINT AS (a / b));
+INSERT INTO f (a, b) VALUES (1, 0), (1000, 1);
+SELECT @@warning_count;
+UPDATE f SET a = a + 1;
+SELECT * FROM f;
+CREATE TABLE g (a INT, b INT, v TINYINT AS (a / b), w INT AS (v), KEY (w));
+INSERT INTO g (a, b) VALUES (1, 0);
+INSERT INTO g (a, b) VALUES (1000, 1);
+CREATE TABLE h (a INT, b INT, v TINYINT AS (a / b), CHECK (v > 0));
+INSERT INTO h (a, b) VALUES (1000, 1);
+CREATE TABLE i (a INT, b INT, v TINYINT AS (a / b), s INT AS (v) STORED);
+INSERT INTO i (a, b) VALUES (1000, 1);
+-- CREATE TABLE ... SELECT gives a computed column no check.
+CREATE TABLE j (d JSON);
+INSERT INTO j VALUES ('{"k": "v"}');
+CREATE TABLE k SELECT d, JSON_EXTRACT(d, '$.k') x, COALESCE(d) y FROM j;
+UPDATE k SET x = JSON_UNQUOTE(x);
+UPDATE k SET y = 'v';
+UPDATE k SET d = 'v';
+CREATE TABLE l SELECT * FROM (SELECT d FROM j) q;
+UPDATE l SET d = 'v';
+-- DEFAULT is the database's character set.
+ALTER DATABASE $DATABASE COLLATE utf8mb4_unicode_ci;
+CREATE TABLE m (s CHAR(1)) COLLATE latin1_bin;
+INSERT INTO m VALUES ('a');
+ALTER TABLE m COLLATE DEFAULT, ADD r CHAR(1);
+ALTER TABLE m DEFAULT CHARACTER SET DEFAULT, ADD t CHAR(1);
+SELECT COLLATION(s), COLLATION(r), COLLATION(t) FROM m;
+ALTER TABLE m CHARACTER SET latin1;
+ALTER TABLE m CONVERT TO CHARACTER SET DEFAULT;
+SELECT COLLATION(s) FROM m;
+ALTER TABLE m CONVERT TO CHARACTER SET DEFAULT COLLATE DEFAULT;
+SELECT COLLATION(s) FROM m;
+ALTER TABLE m CONVERT TO CHARACTER SET latin1 COLLATE DEFAULT;
+SELECT COLLATION(s) FROM m;
+ALTER DATABASE $DATABASE COLLATE latin2_bin;
+ALTER DATABASE $DATABASE COLLATE DEFAULT;
+SELECT @@collation_database;
+ALTER DATABASE $DATABASE CHARACTER SET DEFAULT;
+SELECT @@collation_database = @@collation_server;
