@@ -45,7 +45,15 @@ Result<std::string> generate_password() {
 
 }  // namespace
 
+Result<void> validate_password_option(const std::optional<std::string>& option) {
+  if (option == "") {
+    return make_error(ErrorCode::kInvalidArgument, "--password is empty");
+  }
+  return {};
+}
+
 Result<ChosenPassword> choose_password(const std::optional<std::string>& option) {
+  TDB_TRY(validate_password_option(option));
   if (option) {
     return ChosenPassword{*option};
   }

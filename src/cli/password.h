@@ -17,4 +17,7 @@ struct ChosenPassword {
 // lines, such as the list of names that a shell loop is reading.
 Result<ChosenPassword> choose_password(const std::optional<std::string>& option);
 
+// Refuses an empty password, with which the login would need none.
+Result<void> validate_password_option(const std::optional<std::string>& option);
+
 }  // namespace tenantdb::cli

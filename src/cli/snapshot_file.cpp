@@ -35,14 +35,12 @@ Result<bool> continues_snapshot(const ClusterClient& cluster, const cluster::Acc
   if (account.id == manifest.account_id) {
     return true;
   }
-  const std::uint64_t sequence = to_number(manifest.head.sequence);
-  TDB_ASSIGN(const OwnerResponse status, cluster.call_owner(account.name, {"account/show"}));
-  if (server::get_number(status.body, "sequence") < sequence) {
-    return false;
-  }
-  TDB_ASSIGN(const OwnerResponse head,
-             cluster.call_owner(account.name, {"history/hash", {{"sequence", sequence}}}));
-  return server::get_text(head.body, "hash") == fmt::format("{:016x}", manifest.head.hash);
+  const boost::json::object parameters = {{"snapshot_account_id", to_number(manifest.account_id)},
+                                          {"sequence", to_number(manifest.head.sequence)},
+                                          {"hash", manifest.head.hash}};
+  TDB_ASSIGN(const OwnerResponse response,
+             cluster.call_owner(account.name, {"snapshot/match", parameters}));
+  return server::get_flag(response.body, "is_match");
 }
 
 }  // namespace tenantdb::cli

@@ -4,6 +4,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <memory>
 #include <random>
 
@@ -153,6 +154,21 @@ Result<Issuer> parse_issuer(const Credentials& authority) {
   return Issuer{std::move(certificate), std::move(key)};
 }
 
+using RevocationList = Owned<X509_CRL, X509_CRL_free>;
+
+// A file has two lists while the authority is being replaced.
+Result<std::vector<RevocationList>> parse_revocation_lists(const std::string& text) {
+  constexpr std::string_view kMarker = "BEGIN X509 CRL";
+  const Buffer input = open_text(text);
+  std::vector<RevocationList> lists;
+  for (std::size_t offset = text.find(kMarker); offset != text.npos;
+       offset = text.find(kMarker, offset + 1)) {
+    lists.emplace_back(PEM_read_bio_X509_CRL(input.get(), nullptr, nullptr, nullptr));
+    TDB_TRY(check_openssl(lists.back() != nullptr, "read the revocation list"));
+  }
+  return lists;
+}
+
 Result<void> add_revoked_entry(X509_CRL* list, const Issuer& issuer, X509* certificate) {
   TDB_TRY(check_openssl(X509_verify(certificate, issuer.key.get()) == 1,
                         "revoke a certificate of another authority"));
@@ -184,11 +200,16 @@ Result<std::string> extend_revocation_list(const Credentials& authority,
                                            const std::string& previous_list,
                                            const std::string& certificate) {
   TDB_ASSIGN(const Issuer issuer, parse_issuer(authority));
-  const Owned<X509_CRL, X509_CRL_free> list(
-      previous_list.empty()
-          ? X509_CRL_new()
-          : PEM_read_bio_X509_CRL(open_text(previous_list).get(), nullptr, nullptr, nullptr));
-  TDB_TRY(check_openssl(list != nullptr, "read the revocation list"));
+  TDB_ASSIGN(std::vector<RevocationList> lists, parse_revocation_lists(previous_list));
+  if (previous_list.empty()) {
+    lists.emplace_back(X509_CRL_new());
+  }
+  const auto own_list = std::ranges::find_if(lists, [&](const RevocationList& candidate) {
+    return previous_list.empty() || X509_CRL_verify(candidate.get(), issuer.key.get()) == 1;
+  });
+  TDB_TRY(
+      check_openssl(own_list != lists.end() && *own_list, "find the authority's revocation list"));
+  const RevocationList& list = *own_list;
   if (!certificate.empty()) {
     TDB_ASSIGN(const Certificate revoked, parse_certificate(certificate));
     TDB_TRY(add_revoked_entry(list.get(), issuer, revoked.get()));
@@ -200,9 +221,12 @@ Result<std::string> extend_revocation_list(const Credentials& authority,
                             X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(signer)) &&
                             X509_CRL_set1_lastUpdate(list.get(), update_time.get()) == 1 &&
                             X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(signer)) == 1 &&
-                            X509_CRL_sign(list.get(), issuer.key.get(), EVP_sha256()) > 0 &&
-                            PEM_write_bio_X509_CRL(text.get(), list.get()) == 1,
+                            X509_CRL_sign(list.get(), issuer.key.get(), EVP_sha256()) > 0,
                         "sign the revocation list"));
+  for (const RevocationList& entry : lists) {
+    TDB_TRY(check_openssl(PEM_write_bio_X509_CRL(text.get(), entry.get()) == 1,
+                          "write the revocation list"));
+  }
   return get_text(text);
 }
 

@@ -38,6 +38,11 @@ struct Credentials {
   std::chrono::days password_lifetime{0};  // Zero is unlimited.
   WallTime password_change_time;
 
+  void replace_password(const PasswordHash& hash, WallTime now) {
+    password_hash = hash;
+    is_password_expired = false;
+    password_change_time = now;
+  }
   bool has_password_expired(WallTime now) const {
     return is_password_expired ||
            (password_lifetime.count() != 0 && now - password_change_time >= password_lifetime);
@@ -64,7 +69,9 @@ struct AccountLimits {
 
 // Cached.
 Result<AccountLimits> get_account_limits(txn::TransactionManager& transactions);
-Result<void> set_account_limits(txn::TransactionManager& transactions, const AccountLimits& limits);
+// Reads, changes and writes the limits in one transaction.
+Result<void> change_account_limits(txn::TransactionManager& transactions,
+                                   absl::FunctionRef<void(AccountLimits&)> change);
 
 struct DatabaseName {
   DatabaseId id{};

@@ -66,9 +66,6 @@ Result<void> run_kill(Context& context, const AccessOptions& options) {
 }
 
 Result<void> run_password(Context& context, const AccessOptions& options) {
-  if (options.password == "") {
-    return make_error(ErrorCode::kInvalidArgument, "--password is empty");
-  }
   TDB_ASSIGN(const ChosenPassword password, choose_password(options.password));
   const std::string login_name = options.login_name.value_or(options.name);
   const json::object parameters = {{"login", login_name}, {"password", password.text}};

@@ -20,6 +20,28 @@ Duration convert_to_time_limit(std::uint64_t milliseconds) {
   return milliseconds > kMaxMilliseconds ? Duration::max() : Duration(milliseconds * 1ms);
 }
 
+// Returns the resulting limits.
+json::object update_limits(const json::object& parameters, sql::AccountLimits& limits) {
+  std::optional<std::uint64_t> statement_time_ms;
+  if (limits.max_statement_time) {
+    statement_time_ms = limits.max_statement_time == Duration::max()
+                            ? UINT64_MAX
+                            : *limits.max_statement_time / 1ms;
+  }
+  json::object result;
+  for (const auto& [key, limit] : {std::pair("connections", &limits.max_connections),
+                                   {"statement_time_ms", &statement_time_ms},
+                                   {"query_memory_bytes", &limits.max_query_memory_bytes},
+                                   {"storage_bytes", &limits.max_storage_bytes},
+                                   {"commits_per_second", &limits.max_commits_per_second}}) {
+    update_limit(parameters, key, *limit);
+    result[key] = *limit == UINT64_MAX ? json::value("unlimited") : encode_optional(*limit);
+  }
+  limits.max_statement_time =
+      statement_time_ms ? std::optional(convert_to_time_limit(*statement_time_ms)) : std::nullopt;
+  return result;
+}
+
 }  // namespace
 
 Result<json::array> describe_databases(const txn::AccountContents& contents,
@@ -78,27 +100,15 @@ OperationResult update_account_limits(const ServerParts& server, Request& reques
   const json::object& parameters = request.get_parameters();
   TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, get_text(parameters, "account")));
   TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
-  TDB_ASSIGN(sql::AccountLimits limits, sql::get_account_limits(*transactions));
-  std::optional<std::uint64_t> statement_time_ms;
-  if (limits.max_statement_time) {
-    statement_time_ms = limits.max_statement_time == Duration::max()
-                            ? UINT64_MAX
-                            : *limits.max_statement_time / 1ms;
+  if (parameters.size() == 1) {
+    TDB_ASSIGN(sql::AccountLimits limits, sql::get_account_limits(*transactions));
+    TDB_TRY(transactions->check_ownership());
+    return update_limits(parameters, limits);
   }
   json::object result;
-  for (const auto& [key, limit] : {std::pair("connections", &limits.max_connections),
-                                   {"statement_time_ms", &statement_time_ms},
-                                   {"query_memory_bytes", &limits.max_query_memory_bytes},
-                                   {"storage_bytes", &limits.max_storage_bytes},
-                                   {"commits_per_second", &limits.max_commits_per_second}}) {
-    update_limit(parameters, key, *limit);
-    result[key] = *limit == UINT64_MAX ? json::value("unlimited") : encode_optional(*limit);
-  }
-  if (parameters.size() > 1) {
-    limits.max_statement_time =
-        statement_time_ms ? std::optional(convert_to_time_limit(*statement_time_ms)) : std::nullopt;
-    TDB_TRY(sql::set_account_limits(*transactions, limits));
-  }
+  TDB_TRY(sql::change_account_limits(*transactions, [&](sql::AccountLimits& limits) {
+    result = update_limits(parameters, limits);
+  }));
   return result;
 }
 

@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "base/log.h"
+#include "base/task_group.h"
 #include "server/history/operations.h"
 
 namespace tenantdb::server {
@@ -13,6 +14,8 @@ struct Operation {
   std::string_view name;
   OperationResult (*run)(const ServerParts&, Request&);
   bool is_logged = false;
+  // Keeps long computations and system calls off the event loops that serve clients.
+  bool needs_thread = false;
 };
 
 constexpr Operation kOperations[] = {
@@ -25,12 +28,12 @@ constexpr Operation kOperations[] = {
     {"account/record", read_record},
     {"account/recover", recover_account, true},
     {"account/restore", restore_account, true},
-    {"account/restore_in_place", restore_in_place, true},
+    {"account/restore_in_place", restore_in_place, true, true},
     {"account/resume", resume_account, true},
     {"account/sessions", list_sessions},
     {"account/show", show_account},
     {"account/suspend", suspend_account, true},
-    {"account/verify", verify_copy, true},
+    {"account/verify", verify_copy, true, true},
     {"copies/list", list_copies},
     {"directory/rejoin", rejoin_cluster, true},
     {"directory/survey", survey_disk, true},
@@ -38,7 +41,7 @@ constexpr Operation kOperations[] = {
     {"history/head", get_history_head},
     {"log/discard", discard_change_logs, true},
     {"log/find", find_change_log},
-    {"log/read", export_change_log},
+    {"log/read", export_change_log, false, true},
     {"move/cancel", cancel_move, true},
     {"move/list", list_moves},
     {"move/start", start_move, true},
@@ -47,8 +50,17 @@ constexpr Operation kOperations[] = {
     {"server/drain", set_draining, true},
     {"server/peers", list_peers},
     {"snapshot/create", export_snapshot, true},
+    {"snapshot/match", match_snapshot},
     {"standby/move", move_standby, true},
 };
+
+OperationResult catch_invalid_parameters(absl::FunctionRef<OperationResult()> function) {
+  try {
+    return function();
+  } catch (const std::invalid_argument& error) {
+    return Error{ErrorCode::kInvalidArgument, error.what()};
+  }
+}
 
 OperationResult read_and_run(net::HttpExchange& exchange,
                              const std::function<OperationResult(Request&)>& operation) {
@@ -63,11 +75,21 @@ OperationResult read_and_run(net::HttpExchange& exchange,
                       exchange.get_method());
   }
   TDB_ASSIGN(Request request, Request::read(exchange));
-  try {
-    return operation(request);
-  } catch (const std::invalid_argument& error) {
-    return Error{ErrorCode::kInvalidArgument, error.what()};
+  return catch_invalid_parameters([&] { return operation(request); });
+}
+
+OperationResult dispatch_operation(const Operation& operation, const ServerParts& server,
+                                   Request& request) {
+  if (!operation.needs_thread) {
+    return operation.run(server, request);
   }
+  OperationResult result = json::object();
+  TaskGroup worker(server.runtime);
+  worker.spawn_thread("admin", [&] {
+    result = catch_invalid_parameters([&] { return operation.run(server, request); });
+  });
+  worker.join();
+  return result;
 }
 
 }  // namespace
@@ -90,7 +112,7 @@ OperationResult run_operation(const ServerParts& server, std::string_view target
   for (const Operation& operation : kOperations) {
     if (target.starts_with(kOperationPrefix) &&
         target.substr(kOperationPrefix.size()) == operation.name) {
-      OperationResult result = operation.run(server, request);
+      OperationResult result = dispatch_operation(operation, server, request);
       if (operation.is_logged) {  // Other parameters may be passwords.
         log_info("admin request: operation={} account={} result={}", operation.name,
                  find_text(request.get_parameters(), "account").value_or("-"),

@@ -1,12 +1,11 @@
 #include <algorithm>
-#include <map>
 
-#include "base/task_group.h"
 #include "server/history/commit_feed.h"
 #include "server/history/operations.h"
 #include "server/history/restore_point.h"
 #include "server/history/uploaded_snapshot.h"
 #include "server/units.h"
+#include "sql/inspect/counter_history.h"
 #include "sql/inspect/database_restore.h"
 #include "txn/replay.h"
 
@@ -31,10 +30,13 @@ class InPlaceRestore {
     }
     TDB_TRY(find_retained_range());
     TDB_TRY(choose_target());
+    if (upload_ && (find_text(parameters_, "to_time") || find_number(parameters_, "to_sequence"))) {
+      TDB_TRY(check_history_continues(account_, manifest_.head));
+    }
     TDB_TRY(upload_ ? replay_onto_snapshot() : reconstruct_from_history());
     const sql::RestoreSource source{
         target_, replay_->get_snapshot(), std::move(missing_spaces_), [this](txn::Space space) {
-          return std::max(later_counters_[space], replay_->get_counter(space));
+          return std::max(later_counters_.get_counter(space), replay_->get_counter(space));
         }};
     TDB_ASSIGN(const Sequence undo_sequence,
                sql::restore_databases(server_.runtime, account_, source,
@@ -48,12 +50,9 @@ class InPlaceRestore {
  private:
   Result<void> receive_snapshot() {
     TDB_ASSIGN(manifest_, upload_.emplace(server_).receive_files(request_));
-    if (manifest_.account_id == record_.id) {
-      return {};
-    }
-    // An account that was restored from the snapshot has its history under another identifier.
-    if (const auto head = account_.find_head(manifest_.head.sequence);
-        !head || *head != manifest_.head) {
+    TDB_ASSIGN(const bool is_own,
+               is_snapshot_of(record_.id, account_, manifest_.account_id, manifest_.head));
+    if (!is_own) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the snapshot belongs to another account: snapshot_account={}",
                         manifest_.account_name);
@@ -143,14 +142,14 @@ class InPlaceRestore {
         if (record.header.is_fragment()) {
           continue;
         }
+        TDB_TRY(account_.visit_expanded(
+            record, [this](const auto& part) { return later_counters_.add_record(part); }));
         TDB_TRY(record.visit_mutations([&](const changelog::Mutation& mutation) {
           const txn::Space space{record.header.database, mutation.kind == Kind::kDropDatabase
                                                              ? txn::kCatalogSpace
                                                              : mutation.space};
           if (mutation.is_drop()) {
             dropped_spaces.insert(space);
-          } else if (mutation.kind == Kind::kRaiseCounter) {
-            later_counters_[space] = std::max(later_counters_[space], mutation.counter);
           }
           return Result<void>();
         }));
@@ -190,7 +189,7 @@ class InPlaceRestore {
   WallTime end_time_;
   Sequence target_{};
   std::set<txn::Space> missing_spaces_;
-  std::map<txn::Space, std::uint64_t> later_counters_;
+  sql::CounterHistory later_counters_;
 };
 
 }  // namespace
@@ -198,17 +197,7 @@ class InPlaceRestore {
 OperationResult restore_in_place(const ServerParts& server, Request& request) {
   TDB_ASSIGN(const LocalCopy copy,
              get_owned_copy(server, get_text(request.get_parameters(), "account")));
-  OperationResult result = json::object();
-  TaskGroup restorer(server.runtime);
-  restorer.spawn_thread("restore", [&] {
-    try {
-      result = InPlaceRestore(server, request, copy).run();
-    } catch (const std::invalid_argument& error) {  // A parameter is missing or of another type.
-      result = Error{ErrorCode::kInvalidArgument, error.what()};
-    }
-  });
-  restorer.join();
-  return result;
+  return InPlaceRestore(server, request, copy).run();
 }
 
 }  // namespace tenantdb::server

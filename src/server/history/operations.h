@@ -23,6 +23,7 @@ OperationResult restore_in_place(const ServerParts& server, Request& request);
 OperationResult verify_copy(const ServerParts& server, Request& request);
 // Returns the hash that identifies this copy's history up to a sequence.
 OperationResult find_history_hash(const ServerParts& server, Request& request);
+OperationResult match_snapshot(const ServerParts& server, Request& request);
 // Returns the sequence and the hash of the last commit that this server's copy has applied.
 OperationResult get_history_head(const ServerParts& server, Request& request);
 

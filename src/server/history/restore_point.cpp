@@ -2,6 +2,7 @@
 
 #include "server/history/commit_feed.h"
 #include "server/units.h"
+#include "sql/inspect/restore_origin.h"
 #include "sql/inspect/restored_logins.h"
 
 namespace tenantdb::server {
@@ -9,6 +10,21 @@ namespace {
 
 // Successive owners' clocks may differ by this much without either being wrong.
 constexpr Duration kMaxClockSkew = 1s;
+
+// The hash of the last commit that retention has removed is still in its successor.
+Result<std::uint64_t> find_commit_hash(txn::Account& account, Sequence sequence) {
+  const Result<changelog::Head> head = account.find_head(sequence);
+  if (head.has_error(ErrorCode::kNotFound)) {
+    TDB_ASSIGN(const auto stream, account.open_stream(sequence, txn::StreamEnd::kApplied));
+    std::string records;
+    TDB_TRY(stream->read_records(records, 1));
+    if (std::string_view rest = records; !rest.empty()) {
+      return changelog::take_record(rest).header.previous_hash;
+    }
+  }
+  TDB_TRY(head);
+  return head->hash;
+}
 
 }  // namespace
 
@@ -54,6 +70,30 @@ Error RestorePointSearch::make_clock_error(Commit earlier, Commit later) const {
                     "and sequence={} has {}; choose a commit with `log show` and --to-sequence",
                     format_time(target_time_), to_number(earlier.sequence),
                     format_time(earlier.time), to_number(later.sequence), format_time(later.time));
+}
+
+Result<bool> is_snapshot_of(AccountId account_id, txn::Account& account, AccountId snapshot_account,
+                            changelog::Head head) {
+  if (account_id == snapshot_account) {
+    return true;
+  }
+  const Result<changelog::Head> own_head = account.find_head(head.sequence);
+  if (own_head.has_error(ErrorCode::kNotFound)) {
+    return sql::is_restored_from(account, snapshot_account, head.sequence);
+  }
+  TDB_TRY(own_head);
+  return *own_head == head;
+}
+
+Result<void> check_history_continues(txn::Account& account, changelog::Head head) {
+  TDB_ASSIGN(const std::uint64_t hash, find_commit_hash(account, head.sequence));
+  if (hash != head.hash) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the snapshot has commits that the account has abandoned: sequence={}; use "
+                      "an earlier snapshot, or restore this one alone",
+                      to_number(head.sequence));
+  }
+  return {};
 }
 
 Result<Sequence> find_sequence_at(Runtime& runtime, const Request& request, txn::Account* account,

@@ -35,6 +35,13 @@ class RestorePointSearch {
   std::optional<Commit> first_excluded_;
 };
 
+// Whether a snapshot of `snapshot_account` at `head` shows `account`, or one that it was restored
+// from.
+Result<bool> is_snapshot_of(AccountId account_id, txn::Account& account, AccountId snapshot_account,
+                            changelog::Head head);
+// Fails if `account` has another commit at `head.sequence`, as after `account recover`.
+Result<void> check_history_continues(txn::Account& account, changelog::Head head);
+
 // Searches the commits of `account` after `start`. Those through `end.sequence` must be applied,
 // and include all up to `end.time`. `account` is null if no change log continues `start`.
 Result<Sequence> find_sequence_at(Runtime& runtime, const Request& request, txn::Account* account,

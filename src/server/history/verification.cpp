@@ -4,6 +4,7 @@
 #include "base/task_group.h"
 #include "server/history/commit_feed.h"
 #include "server/history/operations.h"
+#include "server/history/restore_point.h"
 #include "server/history/uploaded_snapshot.h"
 #include "sql/inspect.h"
 #include "txn/replay.h"
@@ -189,15 +190,8 @@ OperationResult verify_copy(const ServerParts& server, Request& request) {
   if (const std::optional<Error> reason = copy.account->get_quarantine_reason()) {
     return make_error(ErrorCode::kCorruption, "the copy is quarantined: {}", reason->message);
   }
-  // A thread of its own keeps minutes of computation off the event loops that serve clients.
-  OperationResult result = json::object();
-  TaskGroup verifier(server.runtime);
-  verifier.spawn_thread("verify",
-                        [&, has_snapshot = get_flag(request.get_parameters(), "has_snapshot")] {
-                          result = Verification(server, request, std::move(copy)).run(has_snapshot);
-                        });
-  verifier.join();
-  return result;
+  return Verification(server, request, std::move(copy))
+      .run(get_flag(request.get_parameters(), "has_snapshot"));
 }
 
 OperationResult get_history_head(const ServerParts& server, Request& request) {
@@ -215,6 +209,17 @@ OperationResult find_history_hash(const ServerParts& server, Request& request) {
   TDB_TRY(copy.account->wait_until_applied(sequence, server.runtime.now() + kOperationTimeout));
   TDB_ASSIGN(const changelog::Head head, copy.account->find_head(sequence));
   return json::object{{"hash", fmt::format("{:016x}", head.hash)}};
+}
+
+OperationResult match_snapshot(const ServerParts& server, Request& request) {
+  const json::object& parameters = request.get_parameters();
+  TDB_ASSIGN(const LocalCopy copy, get_owned_copy(server, get_text(parameters, "account")));
+  TDB_ASSIGN(const bool is_match,
+             is_snapshot_of(
+                 copy.status.record.id, *copy.account,
+                 AccountId{get_number(parameters, "snapshot_account_id")},
+                 {Sequence{get_number(parameters, "sequence")}, get_number(parameters, "hash")}));
+  return json::object{{"is_match", is_match}};
 }
 
 }  // namespace tenantdb::server

@@ -60,9 +60,7 @@ Result<void> set_login_password(txn::TransactionManager& transactions, std::stri
               ErrorCode::kNotFound, "the account has no such login: name={}", login_name)));
         }
         for (Login& login : logins) {
-          login.credentials.password_hash = password_hash;
-          login.credentials.is_password_expired = false;
-          login.credentials.password_change_time = now;
+          login.credentials.replace_password(password_hash, now);
         }
         store.put_logins(login_name, logins);
       });

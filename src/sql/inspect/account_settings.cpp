@@ -53,10 +53,13 @@ Result<AccountLimits> get_account_limits(txn::TransactionManager& transactions) 
   return catch_errors([&] { return get_cached_limits(*CatalogCache::get_current(transactions)); });
 }
 
-Result<void> set_account_limits(txn::TransactionManager& transactions,
-                                const AccountLimits& limits) {
-  return change_system_database(transactions, "SET ACCOUNT LIMITS",
-                                [&limits](LoginStore& store) { store.put_limits(limits); });
+Result<void> change_account_limits(txn::TransactionManager& transactions,
+                                   absl::FunctionRef<void(AccountLimits&)> change) {
+  return change_system_database(transactions, "SET ACCOUNT LIMITS", [change](LoginStore& store) {
+    AccountLimits limits = store.get_limits();
+    change(limits);
+    store.put_limits(limits);
+  });
 }
 
 }  // namespace tenantdb::sql

@@ -197,8 +197,9 @@ class RestoreAttempt {
                                                         : create_table(*table.source, database));
       }
     }
-    raise_counter({database.id, kRowIdCounterSpace},
-                  source_.get_counter({pair.source->id, kRowIdCounterSpace}));
+    counters_.emplace_back(txn::Space{database.id, kRowIdCounterSpace},
+                           source_.get_counter({pair.source->id, kRowIdCounterSpace}));
+    raise_counters(transaction_.get_write_mark() != write_mark);
     if (options_.database_name) {
       require_independent_database(database);
     }
@@ -258,10 +259,11 @@ class RestoreAttempt {
     for (std::size_t index = 0; index < target_spaces.size(); ++index) {
       replace_keys(target_spaces[index], open_cursor(source_.snapshot, source_spaces[index]).get());
     }
-    raise_counter(target.get_row_space(), source_.get_counter(pair.source->get_row_space()));
+    counters_.emplace_back(target.get_row_space(),
+                           source_.get_counter(pair.source->get_row_space()));
     if (pair.live && pair.live->definition->find_auto_increment_column()) {
-      raise_counter(target.get_row_space(),
-                    get_or_throw(transaction_.get_counter(pair.live->get_row_space())));
+      counters_.emplace_back(target.get_row_space(),
+                             get_or_throw(transaction_.get_counter(pair.live->get_row_space())));
     }
   }
 
@@ -288,10 +290,13 @@ class RestoreAttempt {
     }
   }
 
-  // Leaves a sufficient counter alone, so that an unchanged database gets no change log record.
-  void raise_counter(txn::Space space, std::uint64_t minimum) {
-    if (minimum > get_or_throw(transaction_.get_counter(space))) {
-      get_or_throw(transaction_.raise_counter(space, minimum));
+  // A counter's value may come from a statement that never committed, so restored rows always store
+  // it. An unchanged database with sufficient counters gets no change log record.
+  void raise_counters(bool is_database_changed) {
+    for (const auto& [space, minimum] : std::exchange(counters_, {})) {
+      if (minimum > (is_database_changed ? 0 : get_or_throw(transaction_.get_counter(space)))) {
+        get_or_throw(transaction_.raise_counter(space, minimum));
+      }
     }
   }
 
@@ -309,6 +314,7 @@ class RestoreAttempt {
   std::map<txn::Space, int>& deadlock_counts_;
   std::map<std::string, DatabasePair> databases_;
   engine::Snapshot live_snapshot_;
+  std::vector<std::pair<txn::Space, std::uint64_t>> counters_;  // Minima in the current database.
   std::uint64_t compared_key_count_ = 0;
 };
 

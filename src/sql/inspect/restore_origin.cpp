@@ -1,0 +1,53 @@
+#include "sql/inspect/restore_origin.h"
+
+#include <algorithm>
+
+#include "sql/inspect/catch_errors.h"
+
+namespace tenantdb::sql {
+namespace {
+
+constexpr txn::Space kSystemSpace{kSystemDatabase, txn::kCatalogSpace};
+constexpr std::string_view kOriginKey = "o";
+
+stored::RestoreOrigin decode_origin(std::optional<std::string_view> bytes) {
+  stored::RestoreOrigin origin;
+  if (!origin.ParseFromString(std::string(bytes.value_or("")))) {
+    throw_error(ErrorNumber::kStorageError, "The account's restore origin is damaged");
+  }
+  return origin;
+}
+
+std::optional<std::string_view> lock_entry(txn::Transaction& transaction, std::string& buffer) {
+  return get_or_throw(
+      transaction.get(kSystemSpace, kOriginKey, buffer, {.lock = txn::LockMode::kExclusive}));
+}
+
+}  // namespace
+
+stored::RestoreOrigin lock_restore_origin(txn::Transaction& transaction) {
+  std::string buffer;
+  return decode_origin(lock_entry(transaction, buffer));
+}
+
+void put_restore_origin(txn::Transaction& transaction, const stored::RestoreOrigin& origin) {
+  std::string buffer;
+  get_or_throw(transaction.write(kSystemSpace, kOriginKey, lock_entry(transaction, buffer),
+                                 origin.SerializeAsString()));
+}
+
+Result<bool> is_restored_from(txn::Account& account, AccountId ancestor, Sequence sequence) {
+  TDB_ASSIGN(const engine::Snapshot snapshot, account.get_snapshot());
+  std::string key;
+  txn::append_engine_key(key, kSystemSpace, kOriginKey);
+  std::string buffer;
+  TDB_ASSIGN(const engine::Snapshot::Lookup lookup, snapshot.get(key, buffer));
+  return catch_errors([&] {
+    return std::ranges::any_of(decode_origin(lookup.value).ancestors(), [&](const auto& entry) {
+      return entry.account_id() == to_number(ancestor) &&
+             entry.last_shared_sequence() >= to_number(sequence);
+    });
+  });
+}
+
+}  // namespace tenantdb::sql

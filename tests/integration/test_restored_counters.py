@@ -1,0 +1,36 @@
+"""An in-place restore leaves no counter below a value that the table has used."""
+
+import pytest
+
+
+def restore_in_place(account, sequence):
+    account.cluster.run("restore", account.name, "--in-place", "--to-sequence", sequence)
+
+
+def test_counters_raised_by_a_rollback_are_stored_with_restored_rows(make_cluster):
+    cluster = make_cluster(server_count=1)
+    account = cluster.create_account()
+    schema = ["CREATE DATABASE shop", "CREATE TABLE shop.events (n INT)"]
+    account.execute(*schema, "INSERT INTO shop.events VALUES (1), (2)")
+    sequence = account.get_status()["sequence"]
+    account.execute("DROP DATABASE shop", *schema,
+                    "BEGIN", "INSERT INTO shop.events VALUES (7), (8), (9)", "ROLLBACK")
+    restore_in_place(account, sequence)
+    cluster.servers[0].restart()
+    account.execute("INSERT INTO shop.events VALUES (3)")
+    assert account.execute("SELECT n FROM shop.events ORDER BY n") == [(1,), (2,), (3,)]
+    account.verify()
+
+
+@pytest.mark.parametrize("changes", [
+    ["ALTER TABLE a MODIFY n TEXT", "RENAME TABLE a TO b"],
+    ["RENAME TABLE a TO b", "ALTER TABLE b MODIFY n TEXT", "ALTER TABLE b MODIFY n INT"],
+    ["ALTER TABLE a MODIFY n TEXT, RENAME TO b"],
+])
+def test_auto_increment_follows_a_copied_table(account, changes):
+    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.a (id SERIAL, n INT)",
+                    "INSERT INTO shop.a VALUES ()")
+    sequence = account.get_status()["sequence"]
+    account.execute(*changes, "INSERT INTO b VALUES (5000, 1)", "DROP TABLE b", database="shop")
+    restore_in_place(account, sequence)
+    assert account.execute("INSERT INTO shop.a VALUES ()", "SELECT LAST_INSERT_ID()")[0][0] > 5000
