@@ -1,9 +1,10 @@
 """Administration commands beside each other, beside clients, and with unsafe input."""
 
+import re
+
 import pytest
 
 from harness import CommandError, run_tenantdb
-from harness.isolation import IsolationChecker
 
 
 def test_concurrent_limit_changes_all_take_effect(account):
@@ -25,11 +26,14 @@ def test_empty_password_is_refused(cluster):
 def test_log_show_of_large_row_blocks_no_event_loop(make_cluster):
     cluster = make_cluster(server_count=1)
     account = cluster.create_account()
-    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.files (body LONGBLOB)",
-                    "INSERT INTO shop.files VALUES (REPEAT('a', 40000000))")
-    checker = IsolationChecker(cluster.servers[0], max_uncharged_bytes=1 << 30)
+    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.files (n INT, body LONGBLOB)",
+                    "INSERT INTO shop.files VALUES (0, REPEAT('a', 48000000))",
+                    "UPDATE shop.files SET n = 1")
+    log_length = len(cluster.servers[0].read_log())
     assert len(cluster.run("log", "show", f"{account.name}/shop", "--json").stdout) > 80_000_000
-    checker.require_no_violation()
+    log = cluster.servers[0].read_log()[log_length:]
+    cpu_times_ms = re.findall(r"long event loop iteration: .*cpu_ms=([\d.]+)", log)
+    assert max(map(float, cpu_times_ms), default=0) < 300
 
 
 def test_revocation_keeps_the_other_authoritys_list(tmp_path):

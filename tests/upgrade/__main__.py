@@ -1,6 +1,7 @@
 """Archives a crashed cluster and a snapshot file of the build that TENANTDB_BUILD names.
 
 Usage, for a release that changes a format: python3 -m upgrade upgrade/COMMIT.tar.xz
+With a name that ends in "-history-fetch.tar.xz", a new owner of f901cce is still fetching history.
 """
 
 import json
@@ -42,12 +43,20 @@ def write_rows(account, label):
     )
 
 
-def write_cluster(cluster):
+def start_history_fetch(account):
+    cluster = account.cluster
+    cluster.spawn("move", account.name, "--to", "s0")
+    wait_until(lambda: "move completed" in cluster.servers[1].read_log())
+    (degraded,) = cluster.run_json("status")["degraded_accounts"]
+    assert degraded["problem"] == "missing_history"
+
+
+def write_cluster(cluster, fetches_history):
     """Leaves some commits in the accounts' files and later ones only in the WALs."""
     cluster.start()
     accounts = [cluster.create_account(name, "s0", PASSWORD) for name in ACCOUNT_NAMES]
     for account in accounts:
-        wait_until(lambda: account.get_status()["standby"])
+        wait_until(lambda: fetches_history or account.get_status()["standby"])
         account.execute(
             *SCHEMA, f"GRANT SELECT ON shop.* TO {account.name}_web IDENTIFIED BY '{PASSWORD}'")
         cluster.run("account", "limits", account.name, "--connections", 77)
@@ -56,13 +65,17 @@ def write_cluster(cluster):
     cluster.run("snapshot", "create", accounts[0].name, "--output", cluster.directory / "snapshot")
     expected = {"snapshot": read_tables(accounts[0])}
     cluster.stop()
+    for server in cluster.servers if fetches_history else []:
+        server.configure({"moves.transfer_rate": "4MiB"})
     cluster.start()
     for account in accounts:
-        wait_until(lambda: account.get_status()["standby"])
+        wait_until(lambda: fetches_history or account.get_status()["standby"])
         write_rows(account, "unflushed")
         expected[account.name] = {"tables": read_tables(account), "history": read_history(account)}
     connection = accounts[0].connect(autocommit=False)
     query_rows(connection, "DELETE FROM shop.customers")
+    if fetches_history:
+        start_history_fetch(accounts[1])
     cluster.stop(force=True)
     (cluster.directory / "expected.json").write_text(json.dumps(expected))
 
@@ -70,9 +83,11 @@ def write_cluster(cluster):
 def main():
     # The archived records name these ports, so they lie outside the range that tests use.
     ports.BASE_PORTS = range(9900, 9901)
+    fetches_history = sys.argv[1].endswith("-history-fetch.tar.xz")
+    copies = 1 if fetches_history else 2
     with tempfile.TemporaryDirectory() as directory:
-        with closing(Cluster(Path(directory) / "cluster", server_count=2)) as cluster:
-            write_cluster(cluster)
+        with closing(Cluster(Path(directory) / "cluster", 2, copies)) as cluster:
+            write_cluster(cluster, fetches_history)
         with tarfile.open(sys.argv[1], "w:xz") as archive:
             for name in ["s0/data", "s1/data", "etcd0/data", "snapshot", "expected.json"]:
                 archive.add(
