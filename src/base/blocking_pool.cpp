@@ -18,6 +18,34 @@ struct BlockingPool::Job {
   Event done;
 };
 
+// The task of a worker's thread, which tells the pool when it parks.
+class BlockingPool::WorkerTask final : public Task {
+ public:
+  explicit WorkerTask(BlockingPool& pool) : pool_(pool) {}
+
+  bool park(TimePoint deadline) override {
+    bool needs_worker = false;
+    {
+      const std::lock_guard guard(pool_.mutex_);
+      needs_worker = ++pool_.parked_count_ == pool_.worker_count_ && pool_.reserve_worker();
+    }
+    if (needs_worker) {
+      pool_.start_worker();
+    }
+    const bool was_unparked = thread_.park(deadline);
+    const std::lock_guard guard(pool_.mutex_);
+    --pool_.parked_count_;
+    return was_unparked;
+  }
+  void unpark() override { thread_.unpark(); }
+  void yield() override { thread_.yield(); }
+  void yield_if_due() override { thread_.yield_if_due(); }
+
+ private:
+  BlockingPool& pool_;
+  Task& thread_ = get_current_task();
+};
+
 BlockingPool::~BlockingPool() {
   {
     const std::lock_guard guard(mutex_);
@@ -39,13 +67,12 @@ void BlockingPool::execute(absl::FunctionRef<void()> function) {
     if (!idle_workers_.empty()) {
       idle_workers_.back()->notify_one();
       idle_workers_.pop_back();
-    } else if (worker_count_ < max_worker_count_) {
-      ++worker_count_;
-      needs_worker = true;
+    } else {
+      needs_worker = reserve_worker();
     }
   }
   if (needs_worker) {
-    std::thread(workers_.track_task([this] { run_worker(); })).detach();
+    start_worker();
   }
   job.done.wait();
   if (job.exception) {
@@ -53,16 +80,30 @@ void BlockingPool::execute(absl::FunctionRef<void()> function) {
   }
 }
 
+bool BlockingPool::reserve_worker() {
+  const bool is_needed =
+      !jobs_.empty() && (worker_count_ < max_worker_count_ || parked_count_ == worker_count_);
+  worker_count_ += is_needed ? 1 : 0;
+  return is_needed;
+}
+
+void BlockingPool::start_worker() {
+  std::thread(workers_.track_task([this] { run_worker(); })).detach();
+}
+
 void BlockingPool::run_worker() {
   set_up_thread(thread_kind_ == ThreadKind::kLongRequest ? "long request" : "blocking",
                 thread_kind_);
+  WorkerTask task(*this);
   while (Job* job = wait_for_job()) {
+    set_current_task(&task);
     restart_time_slice();
     try {
       job->function();
     } catch (...) {
       job->exception = std::current_exception();
     }
+    set_current_task(nullptr);
     job->done.set();
   }
 }

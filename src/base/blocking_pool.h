@@ -13,7 +13,9 @@
 
 namespace tenantdb {
 
-// Threads for work that blocks. They start on demand and end when idle.
+// Threads for work that blocks. They start on demand and end when idle. A job may wait for a task
+// that needs the pool too, so the pool exceeds `max_worker_count` while all of its workers are
+// parked.
 class BlockingPool {
  public:
   explicit BlockingPool(ThreadKind thread_kind, std::size_t max_worker_count = 256)
@@ -26,7 +28,11 @@ class BlockingPool {
 
  private:
   struct Job;
+  class WorkerTask;
 
+  // Returns whether the caller must start a worker for the queued jobs.
+  bool reserve_worker() TDB_REQUIRES(mutex_);
+  void start_worker();
   void run_worker();
   // Returns nullptr when the worker is to end.
   Job* wait_for_job();
@@ -37,6 +43,7 @@ class BlockingPool {
   std::deque<Job*> jobs_ TDB_GUARDED_BY(mutex_);
   std::vector<ConditionVariable*> idle_workers_;  // A stack, so that surplus workers stay idle.
   std::size_t worker_count_ TDB_GUARDED_BY(mutex_) = 0;
+  std::size_t parked_count_ TDB_GUARDED_BY(mutex_) = 0;  // Of workers inside a job.
   bool is_stopping_ TDB_GUARDED_BY(mutex_) = false;
   TaskCounter workers_;
 };

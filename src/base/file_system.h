@@ -96,6 +96,8 @@ class FileSystem {
   // Removes a file or an empty directory.
   virtual Result<void> remove_path(const std::string& path) = 0;
   virtual Result<DiskSpace> get_disk_space(const std::string& path) = 0;
+  // Returns the absolute path of an existing entry, without symbolic links, "." or "..".
+  virtual Result<std::string> resolve_path(const std::string& path) { return path; }
   // File::read_at() with IoPriority::kBulk, also for a file that clients read.
   virtual Result<std::size_t> read_in_background(File& file, std::uint64_t offset,
                                                  std::span<char> buffer) {

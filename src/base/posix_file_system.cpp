@@ -223,6 +223,15 @@ class PosixFileSystem final : public FileSystem {
     return check_return_value(std::remove(path.c_str()), "remove", path);
   }
 
+  Result<std::string> resolve_path(const std::string& path) override {
+    std::error_code error;
+    std::string resolved_path = std::filesystem::canonical(path, error);
+    if (error) {
+      return make_io_error("realpath", path, error.value());
+    }
+    return resolved_path;
+  }
+
   Result<DiskSpace> get_disk_space(const std::string& path) override {
     struct statvfs status {};
     TDB_TRY(check_return_value(statvfs(path.c_str(), &status), "statvfs", path));

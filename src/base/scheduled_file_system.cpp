@@ -123,6 +123,9 @@ class ScheduledFileSystem final : public FileSystem {
   Result<void> link_file(const std::string& old_path, const std::string& new_path) override {
     return base_.link_file(old_path, new_path);
   }
+  Result<std::string> resolve_path(const std::string& path) override {
+    return base_.resolve_path(path);
+  }
   Result<DiskSpace> get_disk_space(const std::string& path) override {
     return base_.get_disk_space(path);
   }

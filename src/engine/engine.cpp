@@ -6,6 +6,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "base/sync.h"
 #include "engine/generation.h"
@@ -33,22 +34,6 @@ class MemtableWriter final : public Writer {
   const std::uint64_t hash_seed_;
 };
 
-// Returns whether `directory` holds a RocksDB database. Blocks.
-Result<bool> has_database(FileSystem& file_system, const std::string& directory) {
-  const Result<std::vector<std::string>> names = file_system.list_directory(directory);
-  if (names.has_error(ErrorCode::kNotFound)) {
-    return false;
-  }
-  TDB_TRY(names);
-  if (std::ranges::count(*names, "CURRENT") > 0) {
-    return true;
-  }
-  if (std::ranges::any_of(*names, [](const std::string& name) { return name.ends_with(".sst"); })) {
-    return make_error(ErrorCode::kCorruption, "file is missing: path={}/CURRENT", directory);
-  }
-  return false;
-}
-
 class LayeredEngine final : public Engine {
  public:
   LayeredEngine(SharedResources& resources, std::string directory)
@@ -71,9 +56,10 @@ class LayeredEngine final : public Engine {
     Generation::Layers layers{.active = std::make_shared<Memtable>(),
                               .cache_owner = resources_.row_cache.create_owner(),
                               .read_recorder = read_recorder_};
-    TDB_ASSIGN(const bool has_data, has_database(resources_.file_system, directory_));
-    if (has_data) {
-      TDB_ASSIGN(instance_, Instance::open(resources_, directory_, Instance::Mode::kReadOnly));
+    TDB_TRY(manifest_->load_files(resources_.file_system, directory_));
+    if (manifest_->get_manifest()) {
+      TDB_ASSIGN(instance_,
+                 Instance::open(resources_, directory_, Instance::Mode::kReadOnly, manifest_));
       TDB_ASSIGN(FlushedState state, instance_->read_state());
       layers.disk_sequence = state.sequence;
       metadata_ = std::move(state.metadata);
@@ -192,23 +178,26 @@ class LayeredEngine final : public Engine {
 
   Result<void> resume_compaction() override {
     const std::lock_guard guard(flush_mutex_);
-    const bool is_due =
-        instance_ != nullptr && instance_->get_level0_file_count() >= kLevel0CompactionFileCount;
-    if (!is_due || was_opened_for_writing_) {
+    if (instance_ == nullptr || instance_->is_writable()) {
       return {};
     }
-    TDB_TRY(ensure_writable());
-    // Reads through the read-only instance would go on searching the replaced files.
-    Generation::Layers layers = generation_->layers;
-    layers.disk = std::make_shared<DiskSnapshot>(instance_);
-    resources_.runtime.run_blocking([&] { install_generation(std::move(layers)); });
-    return {};
+    TDB_ASSIGN(const bool has_unlisted_files,
+               resources_.runtime.run_blocking([&] { return instance_->has_unlisted_files(); }));
+    const bool is_due =
+        has_unlisted_files || instance_->get_level0_file_count() >= kLevel0CompactionFileCount;
+    return is_due ? replace_instance() : Result<void>();
   }
 
   void reclaim_space(std::uint64_t live_bytes) override {
     const std::lock_guard guard(flush_mutex_);
-    if (instance_ != nullptr) {
-      resources_.runtime.run_blocking([&] { instance_->reclaim_space(live_bytes); });
+    if (instance_ == nullptr) {
+      return;
+    }
+    const auto reclaim = [&] { instance_->reclaim_space(live_bytes); };
+    resources_.runtime.run_blocking(reclaim);
+    // The next flush repeats and reports a failure.
+    if (instance_->is_compaction_retry_due() && replace_instance().ok()) {
+      resources_.runtime.run_blocking(reclaim);
     }
   }
 
@@ -234,6 +223,7 @@ class LayeredEngine final : public Engine {
     if (instance_ == nullptr) {
       return {};
     }
+    TDB_TRY(repair_manifest());
     // Files are verified by name, and an instance that has failed does not know which are live.
     if (was_opened_for_writing_) {
       TDB_TRY(ensure_writable());
@@ -342,6 +332,7 @@ class LayeredEngine final : public Engine {
 
   Result<void> flush_memtable(Sequence through, std::string_view metadata,
                               std::span<const std::string> prepared_paths) {
+    TDB_TRY(repair_manifest());
     TDB_TRY(ensure_writable());
     freeze_memtable(through);
     Result<void> status = resources_.runtime.run_blocking(
@@ -426,6 +417,38 @@ class LayeredEngine final : public Engine {
     return std::make_shared<const DiskSnapshot>(instance_);
   }
 
+  // Rewrites CURRENT and the MANIFEST from memory, if they are damaged or unreadable.
+  Result<void> repair_manifest() {
+    const auto compare = [&] {
+      return manifest_->compare_files(resources_.file_system, directory_);
+    };
+    if (instance_ == nullptr || resources_.runtime.run_blocking(compare).ok()) {
+      return {};
+    }
+    instance_->retire();  // A compaction may have been replacing the MANIFEST.
+    if (const Result<void> result = resources_.runtime.run_blocking(compare); !result.ok()) {
+      TDB_PROBE("engine.manifest_repaired");
+      log_error("rewriting the MANIFEST from memory: {}", result.error().message);
+    }
+    return replace_instance();
+  }
+
+  // Also moves reads to the new instance, because the old one keeps replaced files open.
+  Result<void> replace_instance() {
+    instance_->retire();
+    TDB_TRY(ensure_writable());
+    return resources_.runtime.run_blocking([&]() -> Result<void> {
+      TDB_ASSIGN(const FlushedState state, instance_->read_state());
+      // A failed flush may have taken effect.
+      if (state.sequence == flushed_sequence_) {
+        Generation::Layers layers = generation_->layers;
+        layers.disk = std::make_shared<DiskSnapshot>(instance_);
+        install_generation(std::move(layers));
+      }
+      return {};
+    });
+  }
+
   Result<void> ensure_writable() {
     if (instance_ != nullptr) {
       if (instance_->is_writable()) {
@@ -436,13 +459,15 @@ class LayeredEngine final : public Engine {
     }
     was_opened_for_writing_ = true;
     return resources_.runtime.run_blocking([&]() -> Result<void> {
-      TDB_ASSIGN(instance_, Instance::open(resources_, directory_, Instance::Mode::kWritable));
+      TDB_ASSIGN(instance_,
+                 Instance::open(resources_, directory_, Instance::Mode::kWritable, manifest_));
       return {};
     });
   }
 
   SharedResources& resources_;
   const std::string directory_;
+  const std::shared_ptr<ManifestCache> manifest_ = std::make_shared<ManifestCache>();
   const std::shared_ptr<ReadRecorder> read_recorder_ = std::make_shared<ReadRecorder>();
 
   // Lock order: `flush_mutex_`, `write_lock_`, `generation_lock_`. Replacing `generation_` takes
@@ -471,6 +496,10 @@ Result<std::unique_ptr<Engine>> Engine::open(Environment& environment, std::stri
   auto engine = std::make_unique<LayeredEngine>(resources, std::move(directory));
   TDB_TRY(resources.runtime.run_blocking([&] { return engine->load(); }));
   return engine;
+}
+
+bool is_sst_file_name(std::string_view name) {
+  return name.ends_with(".sst") || name.ends_with(kStagingSuffix);
 }
 
 Result<void> verify_sst_file(Environment& environment, const std::string& directory,

@@ -59,7 +59,8 @@ using FileFilter = absl::FunctionRef<bool(std::string_view name)>;
 class Engine {
  public:
   // Opens `directory`, or starts empty if it holds no data; its parent must exist. Writes and
-  // syncs nothing. The caller ensures that no other Engine has the directory open.
+  // syncs nothing. The caller ensures that no other Engine has the directory open. A damaged
+  // MANIFEST can give the state of an earlier flush, so the caller checks the state before any use.
   static Result<std::unique_ptr<Engine>> open(Environment& environment, std::string directory);
   // Waits for background work and discards unflushed commits. Suspends.
   virtual ~Engine() = default;
@@ -99,7 +100,8 @@ class Engine {
   virtual std::size_t get_backlog_file_count() const = 0;
   // Whether a compaction is running or queued.
   virtual bool is_compacting() const = 0;
-  // Starts to compact the level 0 that open() has found, which otherwise waits for a flush.
+  // Does what otherwise waits for a flush: starts to compact the level 0 that open() has found, and
+  // removes the files of flushes and compactions that a crash has interrupted.
   virtual Result<void> resume_compaction() = 0;
   // Starts to compact erased keys away, if the files hold much more than `live_bytes`, the size of
   // the flushed keys and values. That waits for the snapshots which can still read them.
@@ -109,14 +111,16 @@ class Engine {
   // copies of the small files. The directory, or a copy of it, opens as an Engine.
   virtual Result<SnapshotFiles> create_snapshot_files(const std::string& output_directory) = 0;
   // Reads every block of the SST files from disk, except of those that `is_verified` accepts.
-  // kCorruption names the damaged file.
+  // kCorruption names the damaged file. A damaged CURRENT or MANIFEST is rewritten from memory.
   virtual Result<void> verify_files(FileFilter is_verified) = 0;
   Result<void> verify_files() {
     return verify_files([](std::string_view) { return false; });
   }
 };
 
-// The same for one SST file in a `directory` that is not open. Blocks.
+// Whether `name` is that of an SST file, finished or not.
+bool is_sst_file_name(std::string_view name);
+// As Engine::verify_files(), for one SST file in a `directory` that is not open. Blocks.
 Result<void> verify_sst_file(Environment& environment, const std::string& directory,
                              const std::string& name);
 

@@ -51,6 +51,10 @@ Environment::Environment(Runtime& runtime, FileSystem& file_system,
 
 Environment::~Environment() = default;
 
+void Environment::set_compaction_budget(CompactionBudget& budget) {
+  resources_->compaction_budget = &budget;
+}
+
 EnvironmentStatistics Environment::get_statistics() const {
   return {.memtable_bytes = resources_->unflushed_bytes,
           .block_cache_bytes = resources_->block_cache->GetUsage(),

@@ -11,6 +11,18 @@ namespace tenantdb::engine {
 
 struct SharedResources;
 
+// Lends disk space to running compactions, and recalls it when other writers need it. Thread-safe.
+class CompactionBudget {
+ public:
+  // Negative if the compactions must stop and remove their output.
+  virtual std::int64_t get_spare_compaction_bytes() const = 0;
+  // Counts output that is being written or, if negative, that of a compaction which has ended.
+  virtual void add_compaction_bytes(std::int64_t byte_count) = 0;
+
+ protected:
+  ~CompactionBudget() = default;
+};
+
 struct EnvironmentOptions {
   std::size_t block_cache_bytes = std::size_t{512} << 20;
   std::size_t row_cache_bytes = std::size_t{256} << 20;
@@ -37,6 +49,8 @@ class Environment {
   Environment(Runtime& runtime, FileSystem& file_system, const EnvironmentOptions& options = {});
   ~Environment();
 
+  // Without one, compactions are unlimited. Requires: no engine is open.
+  void set_compaction_budget(CompactionBudget& budget);
   EnvironmentStatistics get_statistics() const;
   SharedResources& get_resources() { return *resources_; }
 

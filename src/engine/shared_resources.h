@@ -43,6 +43,7 @@ struct SharedResources {
   FileSystem& file_system;
   const EnvironmentOptions options;
   const std::uint64_t hash_seed;
+  CompactionBudget* compaction_budget = nullptr;
   // Of instances whose get_backlog_file_count() is not 0. Every commit reads it.
   std::atomic<int> backlogged_instance_count = 0;
 

@@ -153,6 +153,9 @@ class Store {
   virtual Result<std::unique_ptr<DiskReservation>> reserve_disk(std::uint64_t byte_count,
                                                                 std::uint64_t file_count) = 0;
 
+  // Applies the checks of Account::install_snapshot() to the files in `directory`, and changes
+  // none. Damage that affects only the change logs is the result's value.
+  virtual Result<std::optional<Error>> verify_snapshot(const std::string& directory, Head head) = 0;
   // Starts a replay (txn/replay.h) in scratch space, from a directory with a snapshot's files,
   // which it does not change, or from the empty account if `snapshot_directory` is empty. `source`
   // supplies the writes of staged commits, and must outlive the result.

@@ -84,6 +84,11 @@ class Scanner {
       ++index_;
       offset_ = 0;
     }
+    // Segments become durable in the order of their indexes.
+    if (!indexes.empty() && indexes.back() > index_ &&
+        !std::ranges::binary_search(indexes, index_)) {
+      return make_damage_error("the segment is missing");
+    }
     for (const std::uint64_t index : indexes) {
       if (index > index_) {
         TDB_TRY(check_segment_is_unused(index));

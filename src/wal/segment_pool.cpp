@@ -21,6 +21,10 @@ std::string get_segment_path(const WalOptions& options, std::uint64_t index) {
   return fmt::format("{}/{:012}{}", options.directory, index, kSegmentSuffix);
 }
 
+bool is_wal_file_name(std::string_view name) {
+  return name.ends_with(kSegmentSuffix) || name.ends_with(".tmp");
+}
+
 Result<std::vector<std::uint64_t>> list_segments(FileSystem& file_system,
                                                  const WalOptions& options) {
   TDB_ASSIGN(const auto names, file_system.list_directory(options.directory));
@@ -86,7 +90,7 @@ auto SegmentPool::run_with_descriptor(auto operation) {
   }
 }
 
-Result<std::unique_ptr<File>> SegmentPool::acquire_segment(std::uint64_t index) {
+Result<std::unique_ptr<File>> SegmentPool::acquire_segment(std::uint64_t index, bool is_unused) {
   {
     std::unique_lock lock(mutex_);
     active_index_ = index;
@@ -96,7 +100,10 @@ Result<std::unique_ptr<File>> SegmentPool::acquire_segment(std::uint64_t index) 
       return make_error(ErrorCode::kCancelled, "the WAL has stopped: segment_index={}", index);
     }
   }
-  return run_with_descriptor([&] {
+  return run_with_descriptor([&]() -> Result<std::unique_ptr<File>> {
+    if (is_unused) {
+      TDB_TRY(restore_segment(index));
+    }
     return open_segment_file(file_system_, get_segment_path(options_, index), OpenMode::kWrite);
   });
 }
@@ -133,7 +140,7 @@ void SegmentPool::run_maintenance() {
 
     Result<void> result;
     if (!has_released) {
-      result = create_segment(new_index);
+      result = create_segment(new_index, "segment.tmp");
     } else if (adds_segment) {
       TDB_PROBE("wal.segment_recycled");
       result = file_system_.rename_path(first_path, get_segment_path(options_, new_index));
@@ -154,6 +161,10 @@ void SegmentPool::run_maintenance() {
       first_index_ += has_released ? 1 : 0;
       end_index_ += adds_segment ? 1 : 0;
       changed_.notify_all();
+    } else if (has_released && !result.has_error(ErrorCode::kNoSpace)) {
+      // The next start removes the file, if it exists.
+      log_warning("cannot reuse a WAL segment: {}", result.error().message);
+      ++first_index_;
     } else {
       log_warning("cannot prepare a WAL segment, will retry: {}", result.error().message);
       changed_.wait_until(lock, runtime_.now() + kRetryInterval,
@@ -162,8 +173,19 @@ void SegmentPool::run_maintenance() {
   }
 }
 
-Result<void> SegmentPool::create_segment(std::uint64_t index) {
-  const std::string temporary_path = options_.directory + "/segment.tmp";
+Result<void> SegmentPool::restore_segment(std::uint64_t index) {
+  const std::string path = get_segment_path(options_, index);
+  const Result<FileStatus> status = file_system_.get_status(path);
+  if (status.ok() ? status->size >= options_.segment_bytes
+                  : !status.has_error(ErrorCode::kNotFound)) {
+    return {};
+  }
+  log_warning("replacing a spare WAL segment that is missing or truncated: path={}", path);
+  return create_segment(index, "replacement.tmp");
+}
+
+Result<void> SegmentPool::create_segment(std::uint64_t index, const char* temporary_name) {
+  const std::string temporary_path = options_.directory + "/" + temporary_name;
   if (Result<void> written = write_zeros(temporary_path); !written.ok()) {
     TDB_TRY(remove_tree(file_system_, temporary_path));
     return written;

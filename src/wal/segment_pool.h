@@ -15,6 +15,8 @@
 namespace tenantdb::wal {
 
 std::string get_segment_path(const WalOptions& options, std::uint64_t index);
+// Whether the WAL creates a file of this name in its directory.
+bool is_wal_file_name(std::string_view name);
 // Ascending.
 Result<std::vector<std::uint64_t>> list_segments(FileSystem& file_system,
                                                  const WalOptions& options);
@@ -34,7 +36,7 @@ class SegmentPool {
   ~SegmentPool() { stop(); }
 
   // Opens the segment for writing. Waits until it exists, also while the disk is full. Blocks.
-  Result<std::unique_ptr<File>> acquire_segment(std::uint64_t index);
+  Result<std::unique_ptr<File>> acquire_segment(std::uint64_t index, bool is_unused);
   // Recycles or removes the segments below `index`, in the background.
   void release_before(std::uint64_t index);
   void stop();
@@ -43,7 +45,9 @@ class SegmentPool {
   // Repeats `operation` for as long as the process has no free file descriptor.
   auto run_with_descriptor(auto operation);
   void run_maintenance();
-  Result<void> create_segment(std::uint64_t index);
+  Result<void> create_segment(std::uint64_t index, const char* temporary_name);
+  // Replaces an unused segment that has been removed or truncated since it was prepared.
+  Result<void> restore_segment(std::uint64_t index);
   Result<void> write_zeros(const std::string& path);
 
   Runtime& runtime_;

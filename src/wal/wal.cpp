@@ -179,7 +179,8 @@ Result<void> Wal::write_entries(std::string_view entries) {
 Result<void> Wal::write_group(std::string_view payload, bool is_continuation) {
   const std::uint64_t segment_offset = end_offset_ % options_.segment_bytes;
   if (segment_ == nullptr || segment_offset == 0) {
-    TDB_ASSIGN(segment_, segments_->acquire_segment(end_offset_ / options_.segment_bytes));
+    TDB_ASSIGN(segment_, segments_->acquire_segment(end_offset_ / options_.segment_bytes,
+                                                    segment_offset == 0));
   }
   if (!buffer_.has_value()) {
     buffer_.emplace(kMaxGroupBytes);

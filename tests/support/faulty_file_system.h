@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -10,8 +11,8 @@
 
 namespace tenantdb {
 
-// The POSIX file system, with failing syncs and a chosen amount of free space. The simulator has
-// the model of power loss.
+// The POSIX file system, with failing reads and syncs and a chosen amount of free space. The
+// simulator has the model of power loss.
 class FaultyFileSystem final : public FileSystem {
  public:
   // Syncs of files whose path contains `path_part` fail, and lose what was written since the file
@@ -20,6 +21,12 @@ class FaultyFileSystem final : public FileSystem {
     const std::lock_guard guard(mutex_);
     failing_path_part_ = std::move(path_part);
     failure_code_ = code;
+  }
+  // `hook` runs before each read and each get_status(), and may block or fail it.
+  using ReadHook = std::function<Result<void>(const std::string& path)>;
+  void set_read_hook(ReadHook hook) {
+    const std::lock_guard guard(mutex_);
+    read_hook_ = std::move(hook);
   }
   void set_disk_space(std::optional<DiskSpace> space) {
     const std::lock_guard guard(mutex_);
@@ -31,7 +38,10 @@ class FaultyFileSystem final : public FileSystem {
     TDB_ASSIGN(auto file, base_.open_file(path, options));
     return std::make_unique<FaultyFile>(*this, std::move(file), path);
   }
-  Result<FileStatus> get_status(const std::string& path) override { return base_.get_status(path); }
+  Result<FileStatus> get_status(const std::string& path) override {
+    TDB_TRY(run_read_hook(path));
+    return base_.get_status(path);
+  }
   Result<std::vector<std::string>> list_directory(const std::string& path) override {
     return base_.list_directory(path);
   }
@@ -48,6 +58,9 @@ class FaultyFileSystem final : public FileSystem {
     return base_.link_file(old_path, new_path);
   }
   Result<void> remove_path(const std::string& path) override { return base_.remove_path(path); }
+  Result<std::string> resolve_path(const std::string& path) override {
+    return base_.resolve_path(path);
+  }
   Result<DiskSpace> get_disk_space(const std::string& path) override {
     const std::lock_guard guard(mutex_);
     return disk_space_.has_value() ? *disk_space_ : base_.get_disk_space(path);
@@ -63,6 +76,7 @@ class FaultyFileSystem final : public FileSystem {
           opened_size_(file_->get_size().value()) {}
 
     Result<std::size_t> read_at(std::uint64_t offset, std::span<char> buffer) override {
+      TDB_TRY(owner_.run_read_hook(path_));
       return file_->read_at(offset, buffer);
     }
     Result<void> write_at(std::uint64_t offset, std::string_view data) override {
@@ -91,6 +105,13 @@ class FaultyFileSystem final : public FileSystem {
     const std::uint64_t opened_size_;
   };
 
+  Result<void> run_read_hook(const std::string& path) {
+    std::unique_lock lock(mutex_);
+    const ReadHook hook = read_hook_;
+    lock.unlock();
+    return hook ? hook(path) : Result<void>();
+  }
+
   Result<void> check_sync_fault(const std::string& path) {
     const std::lock_guard guard(mutex_);
     if (!failing_path_part_.empty() && path.find(failing_path_part_) != std::string::npos) {
@@ -105,6 +126,7 @@ class FaultyFileSystem final : public FileSystem {
   std::string failing_path_part_;
   ErrorCode failure_code_ = ErrorCode::kIoError;
   std::optional<DiskSpace> disk_space_;
+  ReadHook read_hook_;
 };
 
 }  // namespace tenantdb

@@ -77,12 +77,16 @@ Result<void> run_snapshot(Context& context, const SnapshotOptions& options) {
   TDB_TRY(file_system.sync_directory(get_parent_path(path)));
 
   const server::SnapshotManifest& manifest = snapshot.manifest;
+  if (manifest.log_damage) {
+    print_diagnostic("The snapshot has all data, but no change logs: " + *manifest.log_damage);
+  }
   print_contents(context,
                  {{"account", manifest.account_name},
                   {"path", path},
                   {"bytes", manifest.get_total_bytes()},
                   {"sequence", to_number(manifest.head.sequence)},
                   {"time", server::format_time(manifest.time)},
+                  {"log_damage", encode_optional(manifest.log_damage)},
                   {"databases", manifest.databases}},
                  "Wrote " + path);
   return {};
@@ -214,6 +218,10 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
   TDB_ASSIGN(json::object result,
              send_restore(*cluster, source, {"account/restore", parameters, snapshot.file.get()}));
   result["name"] = options.name;
+  if (const auto log_damage = server::find_text(result, "log_damage")) {
+    print_diagnostic("The account has all data, but no history from before the snapshot: " +
+                     *log_damage);
+  }
   print_contents(context, result,
                  fmt::format("Restored {} on {}", options.name, get_text(result, "server")));
   if (const json::array& logins = result.at("logins").as_array();

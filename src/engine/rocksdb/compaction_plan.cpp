@@ -1,6 +1,7 @@
 #include "engine/rocksdb/compaction_plan.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace tenantdb::engine {
 namespace {
@@ -70,17 +71,24 @@ bool has_reclaimable_space(std::span<const SstSummary> files, std::uint64_t live
 
 std::optional<CompactionPlan> plan_reclamation(std::span<const SstSummary> files,
                                                std::uint64_t oldest_snapshot_sequence) {
-  const SstSummary* highest = nullptr;
+  // Files with many erasures go first, from the top. The others go from the bottom, because from
+  // the top each flush would rewrite every level.
+  const auto get_priority = [](const SstSummary& file) {
+    return std::tuple(file.has_many_erasures, file.has_many_erasures ? -file.level : file.level,
+                      file.max_sequence);
+  };
+  const SstSummary* input = nullptr;
   for (const SstSummary& file : files) {
-    if (file.has_many_erasures && file.max_sequence <= oldest_snapshot_sequence &&
-        (highest == nullptr || file.level < highest->level)) {
-      highest = &file;
+    if ((file.has_many_erasures || file.level < kLastLevel) &&
+        file.max_sequence <= oldest_snapshot_sequence &&
+        (input == nullptr || get_priority(file) > get_priority(*input))) {
+      input = &file;
     }
   }
-  if (highest == nullptr) {
+  if (input == nullptr) {
     return std::nullopt;
   }
-  return CompactionPlan{{highest->name}, find_next_level(files, highest->level)};
+  return CompactionPlan{{input->name}, find_next_level(files, input->level)};
 }
 
 }  // namespace tenantdb::engine

@@ -35,8 +35,8 @@ std::optional<CompactionPlan> plan_level0_merge(std::span<const SstSummary> file
 bool has_reclaimable_space(std::span<const SstSummary> files, std::uint64_t live_bytes,
                            std::uint64_t sst_file_bytes);
 
-// Moves tombstones into the next level, where they meet what they erase. It skips those that a
-// snapshot at `oldest_snapshot_sequence` does not see.
+// Moves tombstones and new values into the next level, where they meet what they replace. It skips
+// those that a snapshot at `oldest_snapshot_sequence` does not see.
 std::optional<CompactionPlan> plan_reclamation(std::span<const SstSummary> files,
                                                std::uint64_t oldest_snapshot_sequence);
 

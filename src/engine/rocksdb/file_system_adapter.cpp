@@ -1,11 +1,13 @@
 #include "engine/rocksdb/file_system_adapter.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "base/log.h"
 #include "base/page_cache_reader.h"
+#include "engine/engine.h"
 #include "engine/rocksdb/sst_tail.h"
 
 namespace tenantdb::engine {
@@ -57,6 +59,18 @@ IOStatus record_outcome(const Result<T>& result, FileAccessState& state) {
   return to_status(result);
 }
 
+// For an operation that changes what CURRENT and the MANIFEST say.
+IOStatus record_manifest_outcome(const Result<void>& result, FileAccessState& state) {
+  if (!result.ok()) {
+    state.has_manifest_error = true;
+  }
+  return record_outcome(result, state);
+}
+
+std::string_view get_file_name(std::string_view path) {
+  return path.substr(path.rfind('/') + 1);
+}
+
 struct OpenFile {
   IOStatus read(std::uint64_t offset, std::span<char> buffer, Slice* slice) const {
     return finish_read(file->read_at(offset, buffer), buffer.data(), slice);
@@ -91,72 +105,122 @@ class SequentialFile final : public rocksdb::FSSequentialFile {
   std::uint64_t offset_ = 0;
 };
 
-class RandomAccessFile : public rocksdb::FSRandomAccessFile {
+class MemoryFile final : public rocksdb::FSSequentialFile {
  public:
-  explicit RandomAccessFile(OpenFile file)
-      : file_(std::move(file)), page_cache_(dynamic_cast<PageCacheReader*>(file_.file.get())) {}
+  explicit MemoryFile(std::string contents) : contents_(std::move(contents)) {}
 
-  IOStatus Read(uint64_t offset, size_t size, const IOOptions&, Slice* slice, char* scratch,
+  IOStatus Read(size_t size, const IOOptions&, Slice* slice, char* scratch,
+                IODebugContext*) override {
+    *slice = Slice(scratch, contents_.copy(scratch, size, offset_));
+    return Skip(size);
+  }
+  IOStatus Skip(uint64_t byte_count) override {
+    offset_ += std::min(byte_count, contents_.size() - offset_);
+    return IOStatus::OK();
+  }
+
+ private:
+  const std::string contents_;
+  std::size_t offset_ = 0;
+};
+
+class SstFile : public rocksdb::FSRandomAccessFile {
+ public:
+  SstFile(OpenFile file, FileSystem& file_system, std::string path)
+      : file_(std::move(file)),
+        page_cache_(dynamic_cast<PageCacheReader*>(file_.file.get())),
+        file_system_(file_system),
+        path_(std::move(path)) {}
+
+  // Must succeed before the first read.
+  virtual IOStatus prepare_reads() {
+    const Result<std::uint64_t> size = file_.file->get_size();
+    size_ = size.ok() ? *size : 0;
+    const Result<void> checked = size.ok() ? check_sst_tail(*file_.file, path_) : size.error();
+    return checked.has_error(ErrorCode::kCorruption) ? to_status(checked)
+                                                     : record_outcome(checked, file_.state);
+  }
+
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, Slice* slice, char* scratch,
                 IODebugContext*) const override {
-    if (read_mode == ReadMode::kBlocking) {
-      return file_.read(offset, {scratch, size}, slice);
+    if (read_mode != ReadMode::kBlocking) {
+      const bool is_read = read_mode == ReadMode::kNonBlocking && page_cache_ != nullptr &&
+                           size <= kMaxNonBlockingReadBytes &&
+                           page_cache_->try_read_at(offset, {scratch, size});
+      *slice = Slice(scratch, is_read ? size : 0);
+      return is_read ? IOStatus::OK() : refuse_read();
     }
-    const bool is_read = read_mode == ReadMode::kNonBlocking && page_cache_ != nullptr &&
-                         size <= kMaxNonBlockingReadBytes &&
-                         page_cache_->try_read_at(offset, {scratch, size});
-    *slice = Slice(scratch, is_read ? size : 0);
-    return is_read ? IOStatus::OK() : refuse_read();
-  }
-
- protected:
-  OpenFile file_;
-
- private:
-  PageCacheReader* const page_cache_;  // May be null.
-};
-
-class SstFile final : public RandomAccessFile {
- public:
-  SstFile(OpenFile file, FileSystem& file_system)
-      : RandomAccessFile(std::move(file)), file_system_(file_system) {}
-
-  // Compactions and verification set a priority. They hold none of RocksDB's locks while they read.
-  IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, Slice* slice, char* scratch,
-                IODebugContext* context) const override {
-    if (options.rate_limiter_priority == rocksdb::Env::IO_TOTAL) {
-      return RandomAccessFile::Read(offset, size, options, slice, scratch, context);
-    }
-    return file_.finish_read(file_system_.read_in_background(*file_.file, offset, {scratch, size}),
-                             scratch, slice);
-  }
-
- private:
-  FileSystem& file_system_;
-};
-
-// After a failed read of the file that it ingests, RocksDB 7.8 dereferences an invalid iterator.
-// The file has just been written, so such a read fails only on a broken machine.
-class StagingFile final : public RandomAccessFile {
- public:
-  StagingFile(OpenFile file, Runtime& runtime)
-      : RandomAccessFile(std::move(file)), runtime_(runtime) {}
-
-  IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, Slice* slice, char* scratch,
-                IODebugContext* context) const override {
-    IOStatus status = RandomAccessFile::Read(offset, size, options, slice, scratch, context);
-    if (!status.ok()) {
-      runtime_.fail_process("cannot read back a new SST file: " + status.ToString());
+    // Compactions and verification set a priority, and hold none of RocksDB's locks.
+    IOStatus status = file_.finish_read(
+        options.rate_limiter_priority == rocksdb::Env::IO_TOTAL
+            ? file_.file->read_at(offset, {scratch, size})
+            : file_system_.read_in_background(*file_.file, offset, {scratch, size}),
+        scratch, slice);
+    // RocksDB's read-ahead fails an assertion if a short read is not at the expected end.
+    if (status.ok() && slice->size() < size && offset + slice->size() < size_) {
+      *slice = Slice();
+      return IOStatus::Corruption(
+          fmt::format("an SST file is truncated: path={} expected_size={}", path_, size_));
     }
     return status;
   }
 
  private:
-  Runtime& runtime_;
+  OpenFile file_;
+  PageCacheReader* const page_cache_;  // May be null.
+  FileSystem& file_system_;
+  const std::string path_;
+  std::uint64_t size_ = 0;
+};
+
+// See FileAccessState::staging_read_ranges.
+class StagingFile final : public SstFile {
+ public:
+  StagingFile(OpenFile file, FileSystem& file_system, std::string path,
+              std::vector<ByteRange>& read_ranges)
+      : SstFile(std::move(file), file_system, std::move(path)), read_ranges_(read_ranges) {}
+
+  IOStatus prepare_reads() override {
+    IOStatus status = SstFile::prepare_reads();
+    for (const auto [offset, size] : read_ranges_) {
+      if (status.ok() && find_loaded_bytes(offset, size) == nullptr) {
+        std::string& bytes = loaded_ranges_.emplace_back(offset, std::string(size, '\0')).second;
+        Slice slice;
+        status = SstFile::Read(offset, size, {}, &slice, bytes.data(), nullptr);
+      }
+    }
+    return status;
+  }
+
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, Slice* slice, char* scratch,
+                IODebugContext* context) const override {
+    if (const char* bytes = find_loaded_bytes(offset, size)) {
+      std::copy_n(bytes, size, scratch);
+      *slice = Slice(scratch, size);
+      return IOStatus::OK();
+    }
+    IOStatus status = SstFile::Read(offset, size, options, slice, scratch, context);
+    read_ranges_.push_back({offset, slice->size()});
+    return status;
+  }
+
+ private:
+  const char* find_loaded_bytes(std::uint64_t offset, std::size_t size) const {
+    for (const auto& [start, bytes] : loaded_ranges_) {
+      if (start <= offset && offset + size <= start + bytes.size()) {
+        return bytes.data() + (offset - start);
+      }
+    }
+    return nullptr;
+  }
+
+  std::vector<ByteRange>& read_ranges_;
+  std::vector<std::pair<std::uint64_t, std::string>> loaded_ranges_;
 };
 
 class WritableFile : public rocksdb::FSWritableFile {
  public:
-  explicit WritableFile(OpenFile file) : file_(std::move(file.file)), state_(file.state) {}
+  explicit WritableFile(OpenFile file) : state_(file.state), file_(std::move(file.file)) {}
 
   using FSWritableFile::Append;
   IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
@@ -165,19 +229,53 @@ class WritableFile : public rocksdb::FSWritableFile {
     }
     const Result<void> result = file_->write_at(size_, data.ToStringView());
     size_ += data.size();
-    return record_outcome(result, state_);
+    return report_outcome(result);
   }
   IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
   IOStatus Sync(const IOOptions&, IODebugContext*) override {
-    return record_outcome(file_->sync(), state_);
+    return report_outcome(file_->sync());
   }
   IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
   uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return size_; }
 
+ protected:
+  virtual IOStatus report_outcome(const Result<void>& result) {
+    return record_outcome(result, state_);
+  }
+
+  FileAccessState& state_;
+
  private:
   std::unique_ptr<File> file_;
-  FileAccessState& state_;
   std::uint64_t size_ = 0;
+};
+
+class ManifestFile final : public WritableFile {
+ public:
+  ManifestFile(OpenFile file, std::string_view name) : WritableFile(std::move(file)), name_(name) {
+    state_.manifest->begin_manifest(name_);
+  }
+
+  using WritableFile::Append;
+  IOStatus Append(const Slice& data, const IOOptions& options, IODebugContext* context) override {
+    unsynced_records_ += data.ToStringView();
+    return WritableFile::Append(data, options, context);
+  }
+  IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
+    IOStatus status = WritableFile::Sync(options, context);
+    if (status.ok()) {
+      state_.manifest->add_synced_records(name_, std::exchange(unsynced_records_, {}));
+    }
+    return status;
+  }
+
+ private:
+  IOStatus report_outcome(const Result<void>& result) override {
+    return record_manifest_outcome(result, state_);
+  }
+
+  const std::string name_;
+  std::string unsynced_records_;
 };
 
 // RocksDB 7.8 fails an assertion if it cannot write a compaction's output that has no keys. The
@@ -189,6 +287,7 @@ class CompactionOutputFile final : public WritableFile {
   using WritableFile::WritableFile;
 
   IOStatus Append(const Slice& data, const IOOptions& options, IODebugContext* context) override {
+    state_.on_compaction_write(data.size());
     WritableFile::Append(data, options, context).PermitUncheckedError();
     return IOStatus::OK();
   }
@@ -217,7 +316,7 @@ class Directory final : public rocksdb::FSDirectory {
       : file_system_(file_system), path_(std::move(path)), state_(state) {}
 
   IOStatus Fsync(const IOOptions&, IODebugContext*) override {
-    return record_outcome(file_system_.sync_directory(path_), state_);
+    return record_manifest_outcome(file_system_.sync_directory(path_), state_);
   }
   IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
 
@@ -237,15 +336,26 @@ IoPriority get_write_priority(std::string_view path) {
 
 class FileSystemAdapter final : public rocksdb::FileSystem {
  public:
-  FileSystemAdapter(Runtime& runtime, tenantdb::FileSystem& file_system, FileAccessState& state)
-      : runtime_(runtime), file_system_(file_system), state_(state) {}
+  FileSystemAdapter(tenantdb::FileSystem& file_system, FileAccessState& state)
+      : file_system_(file_system), state_(state) {}
 
   const char* Name() const override { return "TenantdbFileSystem"; }
 
   IOStatus NewSequentialFile(const std::string& path, const FileOptions&,
                              std::unique_ptr<rocksdb::FSSequentialFile>* file,
                              IODebugContext*) override {
-    return open_file<SequentialFile>(path, OpenMode::kRead, *file);
+    const std::string_view name = get_file_name(path);
+    if (name != kCurrentFileName && !name.starts_with(kManifestPrefix)) {
+      return open_file<SequentialFile>(path, OpenMode::kRead, *file);
+    }
+    std::optional<Manifest> manifest = state_.manifest->get_manifest();
+    if (!manifest) {
+      return IOStatus::PathNotFound(path);
+    }
+    *file = std::make_unique<MemoryFile>(name == kCurrentFileName
+                                             ? manifest->get_current_file_contents()
+                                             : std::move(manifest->records));
+    return IOStatus::OK();
   }
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
@@ -253,26 +363,26 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
     if (read_mode != ReadMode::kBlocking) {
       return refuse_read();
     }
-    if (path.ends_with(kStagingSuffix)) {
-      return open_file<StagingFile>(path, OpenMode::kRead, *file, runtime_);
+    // RocksDB opens other files this way only to test its options, and never reads them.
+    if (!is_sst_file_name(path)) {
+      return IOStatus::OK();
     }
-    if (!path.ends_with(".sst")) {
-      return open_file<RandomAccessFile>(path, OpenMode::kRead, *file);
+    std::unique_ptr<SstFile> sst;
+    IOStatus status = path.ends_with(kStagingSuffix)
+                          ? open_file<StagingFile>(path, OpenMode::kRead, sst, file_system_, path,
+                                                   state_.staging_read_ranges[path])
+                          : open_file<SstFile>(path, OpenMode::kRead, sst, file_system_, path);
+    if (status.ok()) {
+      status = sst->prepare_reads();
     }
-    Result<std::unique_ptr<File>> sst = file_system_.open_file(path, {.reads_ahead = false});
-    if (!sst.ok()) {
-      return to_status(sst);
-    }
-    const Result<void> checked = check_sst_tail(**sst, path);
-    *file = std::make_unique<SstFile>(OpenFile{std::move(*sst), state_}, file_system_);
-    return checked.has_error(ErrorCode::kCorruption) ? to_status(checked)
-                                                     : record_outcome(checked, state_);
+    *file = std::move(sst);
+    return status;
   }
   // ReopenWritableFile stays unsupported: ingestion would use it to sync a synced file again.
   IOStatus NewWritableFile(const std::string& path, const FileOptions&,
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            IODebugContext*) override {
-    const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
+    const std::string_view name = get_file_name(path);
     if (name.ends_with(".log")) {
       *file = std::make_unique<DiscardedFile>();
       return IOStatus::OK();
@@ -280,8 +390,12 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
     if (state_.is_read_only || name.starts_with("OPTIONS-")) {
       return refuse(path);
     }
-    return name.ends_with(".sst")
-               ? open_file<CompactionOutputFile>(path, OpenMode::kTruncate, *file)
+    if (name.ends_with(".sst")) {
+      state_.compaction_output_names.emplace_back(name);
+      return open_file<CompactionOutputFile>(path, OpenMode::kTruncate, *file);
+    }
+    return name.starts_with(kManifestPrefix)
+               ? open_file<ManifestFile>(path, OpenMode::kTruncate, *file, name)
                : open_file<WritableFile>(path, OpenMode::kTruncate, *file);
   }
   IOStatus NewDirectory(const std::string& path, const IOOptions&,
@@ -292,20 +406,27 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
   }
 
   IOStatus FileExists(const std::string& path, const IOOptions&, IODebugContext*) override {
+    if (get_file_name(path) == kCurrentFileName) {
+      return state_.manifest->get_manifest() ? IOStatus::OK() : IOStatus::NotFound();
+    }
     const Result<FileStatus> status = file_system_.get_status(path);
-    return status.has_error(ErrorCode::kNotFound) ? IOStatus::NotFound() : to_status(status);
+    return status.has_error(ErrorCode::kNotFound) ? IOStatus::NotFound()
+                                                  : record_outcome(status, state_);
   }
   IOStatus GetChildren(const std::string& path, const IOOptions&, std::vector<std::string>* names,
                        IODebugContext*) override {
     Result<std::vector<std::string>> listing = file_system_.list_directory(path);
     *names = listing.ok() ? std::move(*listing) : std::vector<std::string>();
-    return listing.has_error(ErrorCode::kNotFound) ? IOStatus::NotFound() : to_status(listing);
+    return listing.has_error(ErrorCode::kNotFound) ? IOStatus::NotFound()
+                                                   : record_outcome(listing, state_);
   }
   IOStatus GetFileSize(const std::string& path, const IOOptions&, uint64_t* size,
                        IODebugContext*) override {
     const Result<FileStatus> status = file_system_.get_status(path);
     *size = status.ok() ? status->size : 0;
-    return to_status(status);
+    // RocksDB reports every error of this call as damage.
+    return status.has_error(ErrorCode::kNotFound) ? to_status(status)
+                                                  : record_outcome(status, state_);
   }
   IOStatus IsDirectory(const std::string& path, const IOOptions&, bool* is_directory,
                        IODebugContext*) override {
@@ -327,11 +448,17 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
     if (state_.is_read_only) {
       return refuse(new_path);
     }
+    if (get_file_name(new_path) != kCurrentFileName) {
+      return to_status(file_system_.rename_path(old_path, new_path));
+    }
     // RocksDB does not make a new MANIFEST's directory entry durable before CURRENT names it.
-    const Result<void> synced = new_path.ends_with("/CURRENT")
-                                    ? file_system_.sync_directory(get_parent_path(new_path))
-                                    : Result<void>();
-    return to_status(synced.ok() ? file_system_.rename_path(old_path, new_path) : synced);
+    const Result<void> synced = file_system_.sync_directory(get_parent_path(new_path));
+    const Result<void> renamed =
+        synced.ok() ? file_system_.rename_path(old_path, new_path) : synced;
+    if (renamed.ok()) {
+      state_.manifest->switch_manifest();
+    }
+    return record_manifest_outcome(renamed, state_);
   }
   IOStatus LinkFile(const std::string& old_path, const std::string& new_path, const IOOptions&,
                     IODebugContext*) override {
@@ -376,14 +503,14 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
     Result<std::unique_ptr<File>> file = file_system_.open_file(
         path,
         {.mode = mode,
-         .priority = mode == OpenMode::kRead ? IoPriority::kImmediate : get_write_priority(path)});
+         .priority = mode == OpenMode::kRead ? IoPriority::kImmediate : get_write_priority(path),
+         .reads_ahead = false});
     if (file.ok()) {
       adapter = std::make_unique<Adapter>(OpenFile{std::move(*file), state_}, arguments...);
     }
     return to_status(file);
   }
 
-  Runtime& runtime_;
   tenantdb::FileSystem& file_system_;
   FileAccessState& state_;
   rocksdb::FileLock lock_;
@@ -391,10 +518,9 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
 
 }  // namespace
 
-std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(Runtime& runtime,
-                                                              FileSystem& file_system,
+std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(FileSystem& file_system,
                                                               FileAccessState& state) {
-  return std::make_shared<FileSystemAdapter>(runtime, file_system, state);
+  return std::make_shared<FileSystemAdapter>(file_system, state);
 }
 
 NonBlockingReadScope::NonBlockingReadScope() {

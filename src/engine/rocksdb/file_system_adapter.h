@@ -4,15 +4,24 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "base/file_system.h"
-#include "base/runtime.h"
+#include "engine/rocksdb/manifest_cache.h"
 
 namespace tenantdb::engine {
 
 // Ends the name of an SST file that is being written for ingestion.
 inline constexpr std::string_view kStagingSuffix = ".staging";
+
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::size_t size = 0;
+};
 
 // RocksDB mishandles some I/O errors. It deletes an ingested file after a failed MANIFEST sync,
 // although the record may reach the disk; and it ignores a failed read of an ingested file's first
@@ -21,12 +30,22 @@ inline constexpr std::string_view kStagingSuffix = ".staging";
 struct FileAccessState {
   std::atomic<bool> is_read_only = false;
   std::atomic<std::uint64_t> error_count = 0;
+  // After such an error, the MANIFEST on disk may list files that the instance does not.
+  std::atomic<bool> has_manifest_error = false;
+  std::shared_ptr<ManifestCache> manifest;  // Null if the instance is never opened.
+
+  // Used by the running compaction only.
+  std::vector<std::string> compaction_output_names;
+  std::function<void(std::size_t byte_count)> on_compaction_write;
+
+  // What the first reader of each staging file has read, by path. Opening the file again loads
+  // these ranges, so that reads within them cannot fail. Used by the running ingestion only.
+  std::map<std::string, std::vector<ByteRange>> staging_read_ranges;
 };
 
 // Presents `file_system` to one RocksDB instance. It holds no descriptors for locks or directories,
 // and omits the files that an instance without a WAL does not need.
-std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(Runtime& runtime,
-                                                              FileSystem& file_system,
+std::shared_ptr<rocksdb::FileSystem> make_file_system_adapter(FileSystem& file_system,
                                                               FileAccessState& state);
 
 // While it exists, this thread's SST reads fail instead of waiting for the disk. Such a failure

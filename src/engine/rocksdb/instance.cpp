@@ -29,6 +29,11 @@ constexpr std::size_t kBacklogFileSizeDivisor = 64;
 // A step that passes more deleted keys than this continues outside the event loop.
 constexpr std::uint64_t kMaxSkippedKeys = 2000;
 
+// A compaction that lacked space is repeated once the spare space has grown, or the live data has
+// shrunk, by this fraction, or once level 0 has this many more files.
+constexpr int kRetrySizeDivisor = 16;
+constexpr std::size_t kRetryFileCount = 8;
+
 class NullLogger final : public rocksdb::Logger {
  public:
   NullLogger() : Logger(rocksdb::InfoLogLevel::HEADER_LEVEL) {}
@@ -100,8 +105,8 @@ rocksdb::Options make_options(const SharedResources& resources) {
   options.table_cache_numshardbits = 0;
   options.skip_stats_update_on_db_open = true;
   options.avoid_unnecessary_blocking_io = true;  // Readers leave deletions to the job queue.
-  options.max_manifest_file_size = std::uint64_t{1} << 20;
-  options.max_background_jobs = 2;  // One compaction at a time.
+  options.max_manifest_file_size = std::uint64_t{64} << 10;  // The ManifestCache holds it.
+  options.max_background_jobs = 2;                           // One compaction at a time.
   options.compaction_readahead_size = std::size_t{256} << 10;
   options.arena_block_size = 4096;  // The memtable stays empty.
   options.write_buffer_size = std::size_t{16} << 20;
@@ -158,10 +163,10 @@ Instance::Instance(SharedResources& resources, std::string directory, Mode mode)
     : resources_(resources),
       directory_(std::move(directory)),
       is_retired_(mode == Mode::kReadOnly),
-      files_{.is_read_only = is_retired_},
+      files_{.is_read_only = is_retired_,
+             .on_compaction_write = std::bind_front(&Instance::count_compaction_write, this)},
       jobs_(resources,
-            rocksdb::NewCompositeEnv(
-                make_file_system_adapter(resources.runtime, resources.file_system, files_)),
+            rocksdb::NewCompositeEnv(make_file_system_adapter(resources.file_system, files_)),
             std::bind_front(&Instance::run_compaction, this)),
       options_(make_options(resources)) {
   options_.env = &jobs_;
@@ -185,8 +190,10 @@ Result<void> Instance::get_damage() {
 }
 
 Result<std::shared_ptr<Instance>> Instance::open(SharedResources& resources,
-                                                 const std::string& directory, Mode mode) {
+                                                 const std::string& directory, Mode mode,
+                                                 std::shared_ptr<ManifestCache> manifest) {
   auto instance = std::make_shared<Instance>(resources, directory, mode);
+  instance->files_.manifest = std::move(manifest);
   TDB_TRY(instance->run_checked([&] {
     return mode == Mode::kReadOnly ? instance->open_read_only() : instance->open_writable();
   }));
@@ -278,6 +285,26 @@ void Instance::reclaim_space(std::uint64_t live_bytes) {
   }
 }
 
+bool Instance::is_compaction_retry_due() {
+  const std::lock_guard guard(lock_);
+  if (!cancelled_attempt_) {
+    return false;
+  }
+  const auto [output_bytes, live_bytes, level0_file_count] = *cancelled_attempt_;
+  return resources_.compaction_budget->get_spare_compaction_bytes() >
+             output_bytes + output_bytes / kRetrySizeDivisor ||
+         live_bytes_ < live_bytes - live_bytes / kRetrySizeDivisor ||
+         level0_file_count_ >= level0_file_count + kRetryFileCount;
+}
+
+Result<bool> Instance::has_unlisted_files() {
+  TDB_ASSIGN(const auto names, resources_.file_system.list_directory(directory_));
+  const std::set<std::string> live_names = list_live_names();
+  return std::ranges::any_of(names, [&](const std::string& name) {
+    return is_sst_file_name(name) && !live_names.contains(name);
+  });
+}
+
 void Instance::release_snapshot(const rocksdb::Snapshot* snapshot) {
   invalidate_iterators();
   db_->ReleaseSnapshot(snapshot);
@@ -294,15 +321,15 @@ std::optional<CompactionPlan> Instance::plan_compaction() {
   const std::vector<SstSummary> files = summarize_files(*db_);
   // Set before the snapshots are read, so that no release is missed.
   is_reclamation_due_ =
-      has_reclaimable_space(files, live_bytes_, resources_.options.sst_file_bytes) &&
-      std::ranges::any_of(files, &SstSummary::has_many_erasures);
-  std::optional<CompactionPlan> plan;
+      has_reclaimable_space(files, live_bytes_, resources_.options.sst_file_bytes);
+  // The merge goes first, because it needs little disk space.
+  std::optional<CompactionPlan> plan = plan_level0_merge(files, resources_.options.sst_file_bytes);
   if (std::uint64_t sequence = 0;
-      is_reclamation_due_ &&
+      !plan && is_reclamation_due_ &&
       db_->GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &sequence)) {
     plan = plan_reclamation(files, sequence);
   }
-  return plan ? plan : plan_level0_merge(files, resources_.options.sst_file_bytes);
+  return plan;
 }
 
 // RocksDB's job chooses its files only when it runs, and so after the planned compaction.
@@ -317,11 +344,51 @@ void Instance::run_compaction(absl::FunctionRef<void()> run_job) {
     }
     // The ErrorListener gets any I/O error or damage.
     status = db_->CompactFiles(options, plan->input_names, plan->output_level);
+    finish_compaction();
   }
   run_job();
-  handle_layout_change();
+  finish_compaction();
   if (status.ok() && plan_compaction()) {
     jobs_.request_compaction();
+  }
+}
+
+void Instance::count_compaction_write(std::size_t byte_count) {
+  CompactionBudget* budget = resources_.compaction_budget;
+  if (budget == nullptr) {
+    return;
+  }
+  if (attempt_.output_bytes == 0) {
+    attempt_ = {.live_bytes = live_bytes_, .level0_file_count = level0_file_count_};
+  }
+  attempt_.output_bytes += static_cast<std::int64_t>(byte_count);
+  budget->add_compaction_bytes(static_cast<std::int64_t>(byte_count));
+  if (budget->get_spare_compaction_bytes() >= 0) {
+    return;
+  }
+  if (const std::lock_guard guard(lock_); std::exchange(cancelled_attempt_, attempt_)) {
+    return;
+  }
+  TDB_PROBE("engine.compaction_cancelled");
+  log_warning("a compaction is postponed for lack of disk space: directory={} output_bytes={}",
+              directory_, attempt_.output_bytes);
+  // Unlike a failed write, this leaves the instance able to ingest.
+  rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/false);
+}
+
+// Removes the compaction's input or, if it has failed or was cancelled, its output.
+void Instance::finish_compaction() {
+  handle_layout_change();
+  jobs_.run_deletions();
+  const std::set<std::string> live_names = list_live_names();
+  for (const std::string& name : std::exchange(files_.compaction_output_names, {})) {
+    if (!live_names.contains(name) && !files_.has_manifest_error) {
+      // The next writable open removes what remains.
+      std::ignore = resources_.file_system.remove_path(directory_ + "/" + name);
+    }
+  }
+  if (attempt_.output_bytes > 0) {
+    resources_.compaction_budget->add_compaction_bytes(-std::exchange(attempt_.output_bytes, 0));
   }
 }
 
@@ -347,7 +414,23 @@ void Instance::handle_layout_change() {
   invalidate_iterators();
 }
 
+Result<void> Instance::read_boundary_keys(const std::string& path) {
+  rocksdb::SstFileReader reader(make_uncached_options());
+  TDB_TRY(check(reader.Open(path)));
+  const std::unique_ptr<rocksdb::Iterator> iterator(reader.NewIterator({}));
+  iterator->SeekToFirst();
+  TDB_TRY(check(iterator->status()));
+  iterator->SeekToLast();
+  return check(iterator->status());
+}
+
 Result<void> Instance::ingest_files(const std::vector<std::string>& paths) {
+  // RocksDB 7.8 dereferences an invalid iterator if it cannot read a file's last key. After these
+  // reads, it gets the same blocks from memory.
+  files_.staging_read_ranges.clear();
+  for (const std::string& path : paths) {
+    TDB_TRY(run_checked([&] { return read_boundary_keys(path); }));
+  }
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.failed_move_fall_back_to_copy = false;
@@ -394,36 +477,41 @@ Result<FlushedState> Instance::read_state() {
   return FlushedState{load_fixed<Sequence>(value.data()), value.substr(sizeof(Sequence))};
 }
 
-// VerifyChecksum() skips filter partitions, and takes index partitions from the block cache.
-// Opening the file with a cache of its own reads both from disk.
-Result<void> Instance::verify_file(const std::string& name) {
+rocksdb::Options Instance::make_uncached_options() const {
   rocksdb::BlockBasedTableOptions table_options = make_table_options(resources_);
   table_options.block_cache = rocksdb::NewLRUCache(/*capacity=*/0);
   table_options.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kAll;
   rocksdb::Options options = options_;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
-  rocksdb::SstFileReader reader(options);
+  return options;
+}
+
+// VerifyChecksum() skips filter partitions, and takes index partitions from the block cache.
+// Opening the file with a cache of its own reads both from disk.
+Result<void> Instance::verify_file(const std::string& name) {
+  rocksdb::SstFileReader reader(make_uncached_options());
   const rocksdb::Status status = reader.Open(directory_ + "/" + name);
   rocksdb::ReadOptions read_options;
-  read_options.readahead_size = options.compaction_readahead_size;
+  read_options.readahead_size = options_.compaction_readahead_size;
   read_options.rate_limiter_priority = rocksdb::Env::IO_LOW;
   return check(status.ok() ? reader.VerifyChecksum(read_options) : status);
 }
 
+std::set<std::string> Instance::list_live_names() {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  db_->GetLiveFilesMetaData(&files);
+  std::set<std::string> names;
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    names.insert(file.relative_filename);
+  }
+  return names;
+}
+
 Result<void> Instance::verify_files(FileFilter is_verified) {
-  const auto list_names = [this] {
-    std::vector<rocksdb::LiveFileMetaData> files;
-    db_->GetLiveFilesMetaData(&files);
-    std::set<std::string> names;
-    for (const rocksdb::LiveFileMetaData& file : files) {
-      names.insert(file.relative_filename);
-    }
-    return names;
-  };
-  for (const std::string& name : list_names()) {
+  for (const std::string& name : list_live_names()) {
     const Result<void> result = is_verified(name) ? Result<void>() : verify_file(name);
     // A compaction may have replaced the file meanwhile.
-    if (!result.ok() && list_names().contains(name)) {
+    if (!result.ok() && list_live_names().contains(name)) {
       return result.error();
     }
   }
@@ -444,21 +532,29 @@ Result<void> Instance::link_live_files(const std::string& output_directory,
   FileSystem& file_system = resources_.file_system;
   std::vector<std::string> suffixes;  // Each is a slash and a name.
   std::uint64_t manifest_size = 0;
-  TDB_TRY(check(db_->GetLiveFiles(suffixes, &manifest_size, /*flush_memtable=*/false)));
+  Manifest manifest;
+  // Between the two calls, a compaction may append to the MANIFEST or begin a new one.
+  while (std::ranges::count(suffixes, "/" + manifest.name) == 0) {
+    if (files_.has_manifest_error) {
+      return check(rocksdb::Status::IOError("cannot write the MANIFEST"));
+    }
+    TDB_TRY(check(db_->GetLiveFiles(suffixes, &manifest_size, /*flush_memtable=*/false)));
+    manifest = files_.manifest->get_manifest().value();
+  }
   for (const std::string& suffix : suffixes) {
     const std::string name = suffix.substr(1);
     if (name.ends_with(".sst")) {
+      std::uint64_t size = 0;
+      TDB_TRY(check(jobs_.GetFileSize(directory_ + suffix, &size)));
       TDB_TRY(file_system.link_file(directory_ + suffix, output_directory + suffix));
-      TDB_ASSIGN(const FileStatus status, file_system.get_status(output_directory + suffix));
-      files.push_back({name, status.size});
-    } else if (name.starts_with("MANIFEST-")) {
-      TDB_ASSIGN(std::string manifest, read_file(file_system, directory_ + suffix));
-      manifest.resize(manifest_size);  // A compaction may have appended to it since.
-      TDB_TRY(write_new_file(file_system, output_directory + suffix, manifest));
-      TDB_TRY(write_new_file(file_system, output_directory + "/CURRENT", name + "\n"));
-      files.push_back({name, manifest_size});
-      files.push_back({"CURRENT", name.size() + 1});
+      files.push_back({name, size});
     }
+  }
+  for (const auto& [name, contents] :
+       {std::pair(manifest.name, manifest.records.substr(0, manifest_size)),
+        std::pair(std::string(kCurrentFileName), manifest.get_current_file_contents())}) {
+    TDB_TRY(write_new_file(file_system, output_directory + "/" + name, contents));
+    files.push_back({name, contents.size()});
   }
   return {};
 }

@@ -5,6 +5,8 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,7 +50,8 @@ class Instance {
 
   // Blocks.
   static Result<std::shared_ptr<Instance>> open(SharedResources& resources,
-                                                const std::string& directory, Mode mode);
+                                                const std::string& directory, Mode mode,
+                                                std::shared_ptr<ManifestCache> manifest);
   Instance(SharedResources& resources, std::string directory, Mode mode);
   // Requires: the instance is read-only or retired.
   ~Instance();
@@ -84,6 +87,11 @@ class Instance {
 
   // See Engine::reclaim_space(). Blocks.
   void reclaim_space(std::uint64_t live_bytes);
+  // After a compaction has run out of disk space, the instance starts no other. Returns whether
+  // enough has changed since then for a new instance to try again.
+  bool is_compaction_retry_due();
+  // Whether the directory has SST or staging files that the MANIFEST does not list. Blocks.
+  Result<bool> has_unlisted_files();
   void release_snapshot(const rocksdb::Snapshot* snapshot);
 
   // Returns an iterator on `snapshot`, reusing one that `reader` has released if possible.
@@ -102,13 +110,26 @@ class Instance {
   Result<void> run_checked(absl::FunctionRef<Result<void>()> operation) const;
 
  private:
+  struct CompactionAttempt {
+    std::int64_t output_bytes = 0;
+    // At its start.
+    std::uint64_t live_bytes = 0;
+    std::size_t level0_file_count = 0;
+  };
+
+  // For a reader that takes every block from disk.
+  rocksdb::Options make_uncached_options() const;
+  Result<void> read_boundary_keys(const std::string& path);
+  std::set<std::string> list_live_names();
   Result<void> open_read_only();
   Result<void> open_writable();
   Result<void> link_live_files(const std::string& output_directory,
                                std::vector<SnapshotFile>& files);
-  // Both block.
+  // These three block.
   std::optional<CompactionPlan> plan_compaction();
   void run_compaction(absl::FunctionRef<void()> run_job);
+  void finish_compaction();
+  void count_compaction_write(std::size_t byte_count);
   void handle_layout_change();
   void set_backlog_file_count(std::size_t file_count);
   void handle_background_error(const rocksdb::Status& status);
@@ -123,12 +144,14 @@ class Instance {
   std::atomic<std::size_t> backlog_file_count_ = 0;
   std::atomic<std::uint64_t> live_bytes_ = std::numeric_limits<std::uint64_t>::max();
   std::atomic<bool> is_reclamation_due_ = false;
+  CompactionAttempt attempt_;  // Used by the running compaction only.
   JobQueue jobs_;
   rocksdb::Options options_;
   std::unique_ptr<rocksdb::DB> db_;
 
   SpinLock lock_;
   Result<void> damage_ TDB_GUARDED_BY(lock_);
+  std::optional<CompactionAttempt> cancelled_attempt_ TDB_GUARDED_BY(lock_);
   std::uint64_t layout_number_ TDB_GUARDED_BY(lock_) = 0;
   std::vector<std::unique_ptr<CachedIterator>> idle_iterators_ TDB_GUARDED_BY(lock_);
 };

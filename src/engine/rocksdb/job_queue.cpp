@@ -1,5 +1,6 @@
 #include "engine/rocksdb/job_queue.h"
 
+#include <algorithm>
 #include <mutex>
 #include <utility>
 
@@ -60,6 +61,20 @@ void JobQueue::run_first_job() {
   jobs_.pop_front();
   lock.unlock();
   job.function(job.argument);
+}
+
+void JobQueue::run_deletions() {
+  while (true) {
+    std::unique_lock lock(lock_);
+    const auto entry = std::ranges::find(jobs_, false, &Job::is_compaction);
+    if (entry == jobs_.end()) {
+      return;
+    }
+    const Job job = *entry;
+    jobs_.erase(entry);
+    lock.unlock();
+    job.function(job.argument);
+  }
 }
 
 void JobQueue::run_jobs() {

@@ -28,6 +28,9 @@ class JobQueue final : public rocksdb::EnvWrapper {
   void request_compaction();
   bool has_jobs();
 
+  // Runs the queued file deletions. Requires: the caller is the CompactionRunner.
+  void run_deletions();
+
   // Jobs are only queued until this call.
   void start();
   // Waits for the running job and starts no more.

@@ -16,7 +16,7 @@ struct ErrorKind {
 };
 
 // The first entry also stands for every code and name that is not listed.
-constexpr std::array<ErrorKind, 14> kErrorKinds = {{
+constexpr std::array<ErrorKind, 15> kErrorKinds = {{
     {ErrorCode::kInternal, "internal", 500},
     {ErrorCode::kInvalidArgument, "invalid_argument", 400},
     {ErrorCode::kPermissionDenied, "permission_denied", 403},
@@ -26,6 +26,7 @@ constexpr std::array<ErrorKind, 14> kErrorKinds = {{
     {ErrorCode::kNotOwner, "not_owner", 421},
     {ErrorCode::kResourceExhausted, "resource_exhausted", 429},
     {ErrorCode::kCorruption, "corruption", 500},
+    {ErrorCode::kIoError, "io_error", 500},
     {ErrorCode::kUnavailable, "unavailable", 503},
     {ErrorCode::kCancelled, "cancelled", 503},
     {ErrorCode::kTimeout, "timeout", 504},

@@ -80,12 +80,17 @@ class Restore {
   }
 
   Result<void> fill_copy(txn::Account& account) {
+    std::optional<txn::ToleratedDamage> log_damage;
     if (manifest_) {
       TDB_TRY(archive_.extract_files(server_.runtime, [&](const std::string& name) {
         return account.open_snapshot_file(name);
       }));
       reservation_.reset();
-      TDB_TRY(account.install_snapshot());
+      TDB_TRY(account.install_snapshot(/*tolerates_log_damage=*/true));
+      log_damage = account.get_tolerated_damage();
+      if (log_damage) {
+        TDB_TRY(account.discard_history());
+      }
     }
     if (feed_) {
       TDB_TRY(feed_->feed_commits(target_, [&](std::string_view records) -> Result<void> {
@@ -108,6 +113,9 @@ class Restore {
                {"sequence", to_number(contents.head.sequence)},
                {"time", format_time(contents.time)},
                {"databases", std::move(databases)}};
+    if (log_damage) {
+      result_["log_damage"] = manifest_->log_damage.value_or(log_damage->error.message);
+    }
     return {};
   }
 
@@ -166,18 +174,50 @@ class Restore {
   json::object result_;
 };
 
+struct VerifiedSnapshot {
+  std::unique_ptr<txn::FileSnapshot> files;
+  std::optional<std::string> log_damage;
+};
+
+// Omits the history if it is damaged.
+Result<VerifiedSnapshot> create_verified_snapshot(const ServerParts& server,
+                                                  txn::Account& account) {
+  VerifiedSnapshot snapshot;
+  for (const auto scope : {txn::SnapshotScope::kWithHistory, txn::SnapshotScope::kTablesOnly}) {
+    TDB_ASSIGN(snapshot.files, account.create_snapshot(scope));
+    const Result<std::optional<Error>> log_damage = server.store.verify_snapshot(
+        snapshot.files->get_directory(), snapshot.files->get_contents().head);
+    if (log_damage.ok() && (!*log_damage || snapshot.log_damage)) {
+      break;
+    }
+    // The snapshot links to the copy's files. Their check starts the copy's repair.
+    const Result<txn::AccountContents> copy_check = account.verify_contents();
+    if (!log_damage.ok()) {
+      return copy_check.ok() ? log_damage.error() : copy_check.error();
+    }
+    snapshot.log_damage = (copy_check.ok() ? **log_damage : copy_check.error()).message;
+  }
+  return snapshot;
+}
+
 }  // namespace
 
 OperationResult export_snapshot(const ServerParts& server, Request& request) {
   TDB_ASSIGN(const LocalCopy copy,
              get_owned_copy(server, get_text(request.get_parameters(), "account")));
-  TDB_ASSIGN(const auto snapshot, copy.account->create_snapshot());
+  const Result<VerifiedSnapshot> verified = create_verified_snapshot(server, *copy.account);
+  if (!verified.ok() && copy.account->get_quarantine_reason() && copy.status.record.standby) {
+    return Error{ErrorCode::kNotOwner, verified.error().message};  // The standby takes over.
+  }
+  TDB_TRY(verified);
+  const auto& [snapshot, log_damage] = *verified;
   const txn::AccountContents& contents = snapshot->get_contents();
   SnapshotManifest manifest{.account_name = copy.status.record.name,
                             .account_id = copy.status.record.id,
                             .head = contents.head,
                             .time = contents.time,
-                            .files = snapshot->get_files()};
+                            .files = snapshot->get_files(),
+                            .log_damage = log_damage};
   {
     TDB_ASSIGN(const engine::Snapshot names, copy.account->get_snapshot());
     TDB_ASSIGN(manifest.databases, describe_databases(contents, names));

@@ -50,13 +50,17 @@ std::string encode_manifest(const SnapshotManifest& manifest) {
   for (const txn::SnapshotFile& file : manifest.files) {
     files.push_back({{"name", file.name}, {"size", file.size}});
   }
-  return json::serialize(json::object{{"account", manifest.account_name},
-                                      {"account_id", to_number(manifest.account_id)},
-                                      {"sequence", to_number(manifest.head.sequence)},
-                                      {"hash", manifest.head.hash},
-                                      {"time", format_time(manifest.time)},
-                                      {"databases", manifest.databases},
-                                      {"files", std::move(files)}});
+  json::object object{{"account", manifest.account_name},
+                      {"account_id", to_number(manifest.account_id)},
+                      {"sequence", to_number(manifest.head.sequence)},
+                      {"hash", manifest.head.hash},
+                      {"time", format_time(manifest.time)},
+                      {"databases", manifest.databases},
+                      {"files", std::move(files)}};
+  if (manifest.log_damage) {
+    object["log_damage"] = *manifest.log_damage;
+  }
+  return json::serialize(object);
 }
 
 Result<SnapshotManifest> decode_manifest(std::string_view text) {
@@ -79,6 +83,7 @@ Result<SnapshotManifest> decode_manifest(std::string_view text) {
       }
       manifest.files.push_back({name, get_number(file.as_object(), "size")});
     }
+    manifest.log_damage = find_text(*object, "log_damage");
     return manifest;
   } catch (const std::logic_error& error) {
     return make_damage_error(error.what());

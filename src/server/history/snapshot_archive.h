@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,6 +22,8 @@ struct SnapshotManifest {
   WallTime time;          // Of the last commit.
   json::array databases;  // For people and scripts.
   std::vector<txn::SnapshotFile> files;
+  // If set, the change logs are omitted because of this error.
+  std::optional<std::string> log_damage;
 
   std::uint64_t get_total_bytes() const;
 };

@@ -22,6 +22,7 @@ Result<SnapshotManifest> UploadedSnapshot::receive_files(Request& request) {
         TDB_TRY(create_directories(server_.file_system, get_parent_path(path)));
         return server_.file_system.open_file(path, {OpenMode::kTruncate});
       }));
+  TDB_TRY(server_.store.verify_snapshot(directory_, manifest.head));
   return manifest;
 }
 

@@ -15,6 +15,7 @@ class UploadedSnapshot {
   UploadedSnapshot(const UploadedSnapshot&) = delete;
   ~UploadedSnapshot();
 
+  // Fails unless a restore would accept the files.
   Result<SnapshotManifest> receive_files(Request& request);
   const std::string& get_directory() const { return directory_; }
 

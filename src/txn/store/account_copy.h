@@ -32,6 +32,7 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   // Flushes and closes the copy if it has been unused for the idle timeout. One task calls it
   // periodically. Suspends.
   void close_if_idle();
+  Result<void> remove_unfinished_files() { return storage_manager_.remove_unfinished_files(); }
   // Writes the deletion to the WAL, and fails all later calls.
   void mark_deleted();
   // Returns whether the files of a deleted copy are closed. Suspends.

@@ -97,6 +97,18 @@ Result<std::shared_ptr<AccountStorage>> AccountStorage::open(StoreContext& conte
                                           snapshot_head);
 }
 
+Result<std::shared_ptr<AccountStorage>> AccountStorage::open_snapshot(StoreContext& context,
+                                                                      std::string directory,
+                                                                      Head head) {
+  TDB_ASSIGN(auto storage, open(context, std::move(directory), head));
+  if (storage->get_end().head != head) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the files are of another snapshot: sequence={} expected_sequence={}",
+                      to_number(storage->get_end().head.sequence), to_number(head.sequence));
+  }
+  return storage;
+}
+
 AccountStorage::AccountStorage(StoreContext& context, std::string directory,
                                std::unique_ptr<engine::Engine> engine,
                                std::unique_ptr<changelog::LogSet> logs, AccountState state,

@@ -50,6 +50,9 @@ class AccountStorage : public std::enable_shared_from_this<AccountStorage> {
   // may be so only in the page cache. Suspends, as does the destructor.
   static Result<std::shared_ptr<AccountStorage>> open(StoreContext& context, std::string directory,
                                                       Head flushed);
+  // As open(), for files that must end at exactly `head`.
+  static Result<std::shared_ptr<AccountStorage>> open_snapshot(StoreContext& context,
+                                                               std::string directory, Head head);
   AccountStorage(StoreContext& context, std::string directory,
                  std::unique_ptr<engine::Engine> engine, std::unique_ptr<changelog::LogSet> logs,
                  AccountState state, Head flushed, Head snapshot_head);

@@ -1,5 +1,7 @@
 #include "txn/store/commit_applier.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/resources/allocation_sampler.h"
@@ -49,8 +51,12 @@ void CommitApplier::apply_in_background() {
 void CommitApplier::run_background() {
   retry_while_healthy([this] {
     const auto apply = [this] { return apply_committed(true); };
-    return log_.get_unapplied_bytes() < kOwnThreadBytes ? apply()
-                                                        : context_.runtime.run_blocking(apply);
+    if (log_.get_unapplied_bytes() < kOwnThreadBytes) {
+      return apply();
+    }
+    context_.apply_thread_permits.acquire();
+    const absl::Cleanup release_permit = [this] { context_.apply_thread_permits.release(); };
+    return context_.runtime.run_blocking(apply);
   });
   log_.finish_applying();
 }

@@ -17,6 +17,8 @@ constexpr std::int64_t kMaxMarginInodes = 16'384;
 constexpr std::uint64_t kUnlimitedInodes = std::uint64_t{1} << 48;
 // Transfers leave this many margins free, or a tenth of the file system if that is less.
 constexpr std::uint64_t kHeadroomMarginCount = 16;
+// Compactions leave this fraction of the margin free.
+constexpr std::uint64_t kCompactionMarginDivisor = 4;
 // An account may start logs while this many times its own files remain usable.
 constexpr std::uint64_t kInodeShareDivisor = 4;
 
@@ -77,9 +79,22 @@ std::uint64_t DiskBudget::get_margin_bytes() const {
 std::int64_t DiskBudget::get_usable_bytes() const {
   const Lsn measured_lsn = measured_lsn_;
   const std::uint64_t wal_growth = to_number(wal_.get_durable_lsn()) - to_number(measured_lsn);
-  return available_bytes_ -
+  return available_bytes_ + compaction_bytes_ -
          static_cast<std::int64_t>(get_margin_bytes() + reserved_bytes_ + wal_growth +
                                    kCheckpointAmplification * get_wal_bytes_since_checkpoint());
+}
+
+std::int64_t DiskBudget::get_spare_compaction_bytes() const {
+  const std::uint64_t margin_bytes = get_margin_bytes();
+  return get_usable_bytes() - compaction_bytes_ +
+         static_cast<std::int64_t>(margin_bytes - margin_bytes / kCompactionMarginDivisor);
+}
+
+// The last measurement does not show the change. A compaction that succeeds frees at least as much
+// input as it has written.
+void DiskBudget::add_compaction_bytes(std::int64_t byte_count) {
+  available_bytes_ -= byte_count;
+  compaction_bytes_ += byte_count;
 }
 
 std::int64_t DiskBudget::get_margin_inodes() const {
@@ -139,10 +154,12 @@ Result<std::unique_ptr<DiskReservation>> DiskBudget::reserve_for_transfer(
   return std::make_unique<Reservation>(*this, byte_count, file_count);
 }
 
-Result<std::unique_ptr<DiskReservation>> DiskBudget::reserve(std::uint64_t byte_count) {
-  TDB_TRY(check_write(byte_count));
+Result<std::unique_ptr<DiskReservation>> DiskBudget::reserve(std::uint64_t byte_count,
+                                                             bool frees_space) {
+  TDB_TRY(check_write(byte_count, frees_space));
   auto reservation = std::make_unique<Reservation>(*this, byte_count);
-  TDB_TRY(check_write(0));  // A concurrent reservation may have passed the first check too.
+  // A concurrent reservation may have passed the first check too.
+  TDB_TRY(check_write(0, frees_space));
   return reservation;
 }
 

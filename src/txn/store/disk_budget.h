@@ -12,10 +12,10 @@
 
 namespace tenantdb::txn {
 
-// Decides whether the disk has bytes and inodes for a write. It keeps back a margin for compaction,
-// and room for the checkpoint that everything in the WAL will need. Thread-safe; a check writes no
-// memory.
-class DiskBudget {
+// Decides whether the disk has bytes and inodes for a write. It keeps back a margin, and room for
+// the checkpoint that everything in the WAL will need. The output of running compactions counts as
+// free, because they stop when it is needed. Thread-safe; a check writes no memory.
+class DiskBudget final : public engine::CompactionBudget {
  public:
   DiskBudget(const wal::Wal& wal, std::uint64_t min_free_bytes, Lsn checkpoint_lsn)
       : wal_(wal), min_free_bytes_(min_free_bytes), checkpoint_lsn_(checkpoint_lsn) {}
@@ -30,13 +30,16 @@ class DiskBudget {
   // Negative once the margin is in use.
   std::int64_t get_usable_bytes() const;
   std::int64_t get_usable_inodes() const;
+  std::int64_t get_spare_compaction_bytes() const override;
+  void add_compaction_bytes(std::int64_t byte_count) override;
 
   // A write that frees space may use half of the margin, so that customers can make room.
   Result<void> check_write(std::uint64_t byte_count, bool frees_space = false) const;
   // For a commit that starts a change log, in an account that has `account_file_count` log files.
   // The fewer inodes remain, the fewer an account may have, so no account can take the last ones.
   Result<void> check_new_log(std::uint64_t account_file_count) const;
-  Result<std::unique_ptr<DiskReservation>> reserve(std::uint64_t byte_count);
+  Result<std::unique_ptr<DiskReservation>> reserve(std::uint64_t byte_count,
+                                                   bool frees_space = false);
   // For data from elsewhere, which must leave headroom for the commits of the resident accounts.
   Result<std::unique_ptr<DiskReservation>> reserve_for_transfer(std::uint64_t byte_count,
                                                                 std::uint64_t file_count);
@@ -57,6 +60,7 @@ class DiskBudget {
   std::atomic<std::uint64_t> total_bytes_ = 0;
   std::atomic<std::int64_t> available_bytes_ = 0;
   std::atomic<std::uint64_t> reserved_bytes_ = 0;
+  std::atomic<std::int64_t> compaction_bytes_ = 0;
   std::atomic<std::int64_t> total_inodes_ = 0;
   std::atomic<std::int64_t> available_inodes_ = 0;
   std::atomic<std::int64_t> pending_file_count_ = 0;

@@ -256,7 +256,8 @@ Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history, Sn
   auto pin = pin_history(history, history.log.get_applied_head().sequence);
   ScratchSpace& scratch = history.context.scratch;
   const std::string directory = scratch.generate_path();
-  Result<AccountStorage::LinkedFiles> linked = storage->link_files(directory, scope);
+  Result<AccountStorage::LinkedFiles> linked =
+      history.storage_manager.report_corruption(storage->link_files(directory, scope));
   if (!linked.ok()) {
     scratch.queue_removal(directory);
     return linked.error();

@@ -132,7 +132,8 @@ Result<std::unique_ptr<StagedChanges>> Sequencer::stage_changes(const CommitRequ
   leave_loop_if_large(request.byte_count);
   TDB_ASSIGN(const CommitSummary summary, summarize_commit(request));
   TDB_TRY(storage_->prepare(summary, request.max_data_bytes));
-  auto reservation = context_.disk_budget.reserve(kStagingAmplification * summary.record_bytes);
+  auto reservation = context_.disk_budget.reserve(kStagingAmplification * summary.record_bytes,
+                                                  summary.frees_space());
   // Without staging, a commit that fits in memory can still make room on a nearly full disk.
   if (!summary.has_writes || (!reservation.ok() && !request.is_spilled && summary.frees_space())) {
     return nullptr;

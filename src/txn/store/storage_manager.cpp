@@ -30,6 +30,22 @@ bool is_snapshot_file_name(std::string_view name) {
          });
 }
 
+Result<std::uint64_t> count_sst_bytes(FileSystem& file_system, const std::string& directory) {
+  const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+  std::uint64_t byte_count = 0;
+  if (names.has_error(ErrorCode::kNotFound)) {
+    return byte_count;
+  }
+  TDB_TRY(names);
+  for (const std::string& name : *names) {
+    if (engine::is_sst_file_name(name)) {
+      TDB_ASSIGN(const FileStatus status, file_system.get_status(directory + "/" + name));
+      byte_count += status.size;
+    }
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 StorageManager::StorageManager(StoreContext& context, AccountLog& log, const CopyImage& image,
@@ -229,6 +245,21 @@ Result<void> StorageManager::discard_history() {
   return {};
 }
 
+Result<void> StorageManager::remove_unfinished_files() {
+  if (log_.is_awaiting_snapshot() || !log_.check_health().ok()) {
+    return {};
+  }
+  const Result<std::uint64_t> byte_count = context_.runtime.run_blocking([this] {
+    return count_sst_bytes(context_.file_system,
+                           fmt::format("{}/{}", directory_, kEngineDirectory));
+  });
+  if (byte_count.ok() && *byte_count == get_summary().engine_bytes) {
+    return {};
+  }
+  TDB_ASSIGN(const auto storage, open());
+  return report_corruption(storage->get_engine().resume_compaction());
+}
+
 bool StorageManager::is_retention_due() {
   return retention_.is_due(get_summary()) && log_.check_health().ok();
 }
@@ -300,12 +331,7 @@ Result<void> StorageManager::install_snapshot(bool tolerates_log_damage,
                                    {head, std::string(history_sources)});
     }));
   }
-  TDB_ASSIGN(auto storage, AccountStorage::open(context_, directory_, head));
-  if (storage->get_end().head != head) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the files are of another snapshot: sequence={} expected_sequence={}",
-                      to_number(storage->get_end().head.sequence), to_number(head.sequence));
-  }
+  TDB_ASSIGN(auto storage, AccountStorage::open_snapshot(context_, directory_, head));
   Result<void> engine_result;
   Result<void> log_result;
   const auto verified_sst_names = std::exchange(verified_sst_names_, {});

@@ -41,6 +41,9 @@ class StorageManager {
   bool is_retention_due();
   const Retention& get_retention() const { return retention_; }
   Result<void> discard_history();
+  // Removes the output of a flush or compaction that an earlier process did not finish. Opens the
+  // storage only if its files differ in size from the summary.
+  Result<void> remove_unfinished_files();
 
   Result<std::unique_ptr<File>> open_snapshot_file(std::string_view name);
   void verify_snapshot_file(std::string_view name);

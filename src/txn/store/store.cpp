@@ -61,6 +61,7 @@ class LocalStore final : public Store {
       }
       TDB_TRY(queue_unused_files(checkpoint, recovered));
       disk_budget_.emplace(*wal_, options_.min_free_bytes, checkpoint.lsn);
+      environment_.set_compaction_budget(*disk_budget_);
       return measure_disk();
     }));
     identity_ = {checkpoint.store_id, checkpoint.incarnation, wal_->get_durable_lsn()};
@@ -175,6 +176,17 @@ class LocalStore final : public Store {
     return disk_budget_->reserve_for_transfer(byte_count, file_count);
   }
 
+  Result<std::optional<Error>> verify_snapshot(const std::string& directory, Head head) override {
+    TDB_ASSIGN(const auto storage, AccountStorage::open_snapshot(*context_, directory, head));
+    TDB_TRY(storage->get_engine().verify_files());
+    const Result<void> log_result = storage->verify_logs();
+    if (log_result.has_error(ErrorCode::kCorruption) || log_result.has_error(ErrorCode::kIoError)) {
+      return std::optional(log_result.error());
+    }
+    TDB_TRY(log_result);
+    return std::nullopt;
+  }
+
   Result<std::unique_ptr<Replay>> open_replay(Account& source,
                                               const std::string& snapshot_directory) override {
     return open_scratch_replay(*context_, source, snapshot_directory);
@@ -285,6 +297,16 @@ class LocalStore final : public Store {
         runtime_.run_blocking([this] { scratch_.remove_queued(); });
       }
     });
+    tasks_.spawn(
+        "remove-unfinished",
+        [this] {
+          for (const std::shared_ptr<AccountCopy>& copy : copies_.list()) {
+            if (const Result<void> result = copy->remove_unfinished_files(); !result.ok()) {
+              log_warning("cannot remove unfinished SST files: {}", result.error().message);
+            }
+          }
+        },
+        Placement::kBulkLoop);
     repeat("close-idle",
            std::max(kMaintenanceInterval, options_.idle_timeout / kIdleChecksPerTimeout),
            Placement::kAnyLoop, [this] {

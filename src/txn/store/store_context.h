@@ -39,6 +39,8 @@ struct StoreContext {
   // The last commit of an account that has made no large one recently.
   std::atomic<TimePoint> small_commit_time{};
   LargeCommitPacer large_commit_pacer{options.large_commit_rate};
+  // Limits the blocking threads that redo and replay occupy, so that clients' reads get some.
+  Semaphore apply_thread_permits{64};
 
   // Suspends while checkpoints lag so far behind that recovery time and memory would be unbounded.
   // Large writes wait sooner, so that they cannot make the other accounts wait.

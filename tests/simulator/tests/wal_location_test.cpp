@@ -30,9 +30,10 @@ class WalLocationTest : public testing::Test {
     };
     Result<void> result = Error{ErrorCode::kCancelled, "the power has failed"};
     process.call("main", [&] {
-      const auto store = txn::Store::open(
-          process, *file_system_,
-          {.directory = "/data", .wal_directory = wal_directory, .wal_segment_bytes = 8192});
+      const auto store = txn::Store::open(process, *file_system_,
+                                          {.directory = "/data",
+                                           .wal_directory = wal_directory,
+                                           .wal_segment_bytes = segment_bytes_});
       disk_.on_change = nullptr;
       result = store.ok() ? Result<void>() : store.error();
       if (store.ok()) {
@@ -50,6 +51,7 @@ class WalLocationTest : public testing::Test {
   Disk& disk_ = *new Disk(scheduler_, {});
   const std::unique_ptr<FileSystem> file_system_ = make_file_system(disk_);
   std::uint64_t copy_count_ = 0;
+  std::uint64_t segment_bytes_ = 8192;
 };
 
 TEST_F(WalLocationTest, MovesTheWalDespiteAPowerLossAtAnyStep) {
@@ -62,6 +64,30 @@ TEST_F(WalLocationTest, MovesTheWalDespiteAPowerLossAtAnyStep) {
       EXPECT_EQ(read_file(*file_system_, "/data/wal-location")->substr(0, 6),
                 wal_directory.substr(0, 6));
     }
+  });
+}
+
+TEST_F(WalLocationTest, InterruptedMovesLeaveNoCopy) {
+  segment_bytes_ = 256 << 10;  // Each round lengthens the WAL, but not the move.
+  run_script([&] {
+    run_store("/first").value();
+    for (int crash_index = 1; !run_store("/second", crash_index).ok(); ++crash_index) {
+      ASSERT_LT(crash_index, 1000);
+      run_store("/first").value();
+      ASSERT_EQ(file_system_->list_directory("/first")->size(), 1) << crash_index;
+      ASSERT_EQ(file_system_->list_directory("/second")->size(), 0) << crash_index;
+    }
+  });
+}
+
+TEST_F(WalLocationTest, MovesTheWalIntoItsOwnDirectoryAndBack) {
+  run_script([&] {
+    for (const char* wal_directory : {"", "/data/wal", "/data/wal", "", "/first"}) {
+      run_store(wal_directory).value();
+    }
+    run_store(read_file(*file_system_, "/data/wal-location").value()).value();
+    EXPECT_TRUE(run_store("/data/spool").has_error(ErrorCode::kInvalidArgument));
+    EXPECT_TRUE(run_store("").ok());
   });
 }
 

@@ -31,6 +31,33 @@ TEST_F(CompactionTest, ReclaimsADroppedTableBeforeTheIdleAccountCloses) {
   EXPECT_TRUE(verify_history(server.get_store(), account).ok());
 }
 
+TEST_F(CompactionTest, ReclaimsADeletedRowAmongManyInsertedOnes) {
+  TestServer server(runtime_,
+                    [](StoreOptions& options) { options.engine.sst_file_bytes = 1 << 20; });
+  Account& account = server.create_owner();
+  commit_row(account, "large", make_incompressible_value(1'000'000)).value();
+  server.get_store().run_checkpoint().value();
+  commit_rows(account, "audit", 5);
+  run_transaction(account, [](Transaction& transaction) {
+    return write_row(transaction, kShop, "large", std::nullopt);
+  }).value();
+  server.get_store().run_checkpoint().value();
+  wait_until([&] { return account.get_statistics().engine_bytes < 100'000; });
+}
+
+TEST_F(CompactionTest, StartRemovesTheOutputOfAnInterruptedCompaction) {
+  TestServer server(runtime_);
+  commit_rows(server.create_owner(), "row", 3);
+  server.get_store().run_checkpoint().value();
+  server.crash();
+  const std::string live_path = server.find_files(".sst").at(0);
+  const std::string output_path = get_parent_path(live_path) + "/000099.sst";
+  std::filesystem::copy_file(live_path, output_path);
+  server.restart().value();
+  wait_until([&] { return !std::filesystem::exists(output_path); });
+  EXPECT_EQ(read_rows(server.restart_as_owner()).size(), 3);
+}
+
 TEST_F(CompactionTest, BacklogDelaysOnlyTheAccountThatCausesIt) {
   TestServer server(runtime_, [](StoreOptions& options) {
     options.engine.sst_file_bytes = 1 << 20;

@@ -42,6 +42,22 @@ TEST_F(DiskTest, ANearlyFullDiskRefusesOnlyWritesThatNeedSpace) {
   verify_history(server.get_store(), account).value();
 }
 
+TEST_F(DiskTest, ASpilledDeleteMayUseHalfOfTheMargin) {
+  TestServer server(runtime_, [](StoreOptions& options) {
+    options.transactions.write_set_memory_bytes = 64 << 10;
+  });
+  Account& account = server.create_owner();
+  commit_rows(account, "key", 10, 50'000);
+  set_available_bytes(server, 90 * kMebibyte);
+  run_transaction(account, [](Transaction& transaction) -> Result<void> {
+    for (int index = 0; index < 10; ++index) {
+      TDB_TRY(write_row(transaction, kShop, "key" + std::to_string(index), std::nullopt));
+    }
+    return {};
+  }).value();
+  EXPECT_TRUE(read_rows(account).empty());
+}
+
 TEST_F(DiskTest, ReservationsExcludeEachOther) {
   TestServer server(runtime_);
   set_available_bytes(server, 300 * kMebibyte);

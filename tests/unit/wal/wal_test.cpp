@@ -43,6 +43,12 @@ class WalTest : public testing::Test {
     wal_->sync().value();
   }
 
+  void wait_for_segment(std::uint64_t index) {
+    while (!file_system_.get_status(get_segment_path(options_, index)).ok()) {
+      runtime_.sleep_for(1ms);
+    }
+  }
+
   void damage_block(std::uint64_t block_index) {
     wal_.reset();
     const std::uint64_t offset = block_index * kBlockBytes + sizeof(GroupHeader);
@@ -169,6 +175,28 @@ TEST_F(WalTest, RefusesAMissingSegment) {
   wal_.reset();
   file_system_.remove_path(get_segment_path(options_, 1)).value();
   EXPECT_TRUE(reopen_wal().has_error(ErrorCode::kCorruption));
+}
+
+TEST_F(WalTest, RefusesAMissingLastSegment) {
+  write_entry(std::string(kSegmentBytes, 'x'));
+  wait_for_segment(2);
+  wal_.reset();
+  file_system_.remove_path(get_segment_path(options_, 1)).value();
+  EXPECT_TRUE(reopen_wal().has_error(ErrorCode::kCorruption));
+}
+
+TEST_F(WalTest, ContinuesWithoutAReleasedOrSpareSegment) {
+  write_entry(std::string(kSegmentBytes, 'x'));
+  wait_for_segment(2);
+  for (const std::uint64_t index : {0, 2}) {
+    file_system_.remove_path(get_segment_path(options_, index)).value();
+  }
+  start_ = wal_->get_durable_lsn();
+  wal_->release_before(start_);
+  const std::string large(4 * kSegmentBytes, 'y');
+  write_entry(large);
+  reopen_wal().value();
+  EXPECT_THAT(entries_, ElementsAre(large));
 }
 
 TEST_F(WalTest, NeverParsesRecycledSegments) {

@@ -1,0 +1,119 @@
+"""Snapshots of damaged copies, and snapshot files with damage under a valid checksum."""
+
+import ctypes
+import json
+from pathlib import Path
+from typing import Callable
+
+import pytest
+
+from harness import Account, Cluster, wait_until
+
+MakeCluster = Callable[..., Cluster]
+ROW_COUNT = 1024
+
+
+def create_orders(account: Account, snapshot_path: Path) -> Account:
+    """Also takes a snapshot, which flushes the account."""
+    account.execute(
+        "CREATE DATABASE shop", "USE shop",
+        "CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, note TEXT)",
+        "INSERT INTO orders (note) VALUES ('first')",
+        *["INSERT INTO orders (note) SELECT SHA2(RAND(), 512) FROM orders"] * 10,
+    )
+    account.cluster.run("snapshot", "create", account.name, "--output", snapshot_path)
+    return account
+
+
+def damage_largest_file(cluster: Cluster, pattern: str) -> None:
+    paths = cluster.get_server("s0").data_directory.glob(f"accounts/*/{pattern}")
+    with open(max(paths, key=lambda path: path.stat().st_size), "r+b") as file:
+        contents = file.read()
+        offset = file.seek(len(contents) // 2)
+        file.write(bytes([contents[offset] ^ 1]))
+
+
+def damage_archived_file(path: Path, name_prefix: str, size_fraction: float) -> None:
+    """Flips a bit in the largest such file of a snapshot, and recomputes the snapshot's hash."""
+    format_line, manifest_line, body = path.read_bytes()[:-8].split(b"\n", 2)
+    files = json.loads(manifest_line)["files"]
+    target = max(files, key=lambda file: (file["name"].startswith(name_prefix), file["size"]))
+    offset = sum(file["size"] for file in files[:files.index(target)])
+    damaged_body = bytearray(body)
+    damaged_body[offset + int((target["size"] - 1) * size_fraction)] ^= 1
+    contents = b"\n".join([format_line, manifest_line, damaged_body])
+    compute_hash = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    compute_hash.restype = ctypes.c_uint64
+    digest = compute_hash(contents, ctypes.c_size_t(len(contents)))
+    path.write_bytes(contents + digest.to_bytes(8, "little"))
+
+
+def count_orders(account: Account) -> int:
+    return int(account.execute("SELECT COUNT(note) FROM shop.orders")[0][0])
+
+
+def test_snapshot_of_a_damaged_owner_comes_from_the_standby(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(server_count=2)
+    account = create_orders(cluster.create_account(server="s0"), tmp_path / "first")
+    wait_until(lambda: account.get_status()["standby"])
+    damage_largest_file(cluster, "engine/*.sst")
+    cluster.run("snapshot", "create", account.name, "--output", tmp_path / "second")
+    cluster.run("restore", "copy", "--snapshot", tmp_path / "second", "--no-replay")
+    assert count_orders(Account(cluster, "copy", account.password)) == ROW_COUNT
+
+
+def test_snapshot_of_the_only_copy_fails_on_damaged_tables(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(server_count=1)
+    account = create_orders(cluster.create_account(), tmp_path / "first")
+    damage_largest_file(cluster, "engine/*.sst")
+    path = tmp_path / "second"
+    result = cluster.run("snapshot", "create", account.name, "--output", path, check=False)
+    assert result.returncode == 1 and ".sst" in result.stderr
+    assert not path.exists()
+
+
+def test_snapshot_omits_damaged_change_logs(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(server_count=1)
+    account = create_orders(cluster.create_account(), tmp_path / "first")
+    damage_largest_file(cluster, "log/*.log")
+    path = tmp_path / "second"
+    result = cluster.run("snapshot", "create", account.name, "--output", path)
+    assert "no change logs" in result.stderr
+    cluster.run("log", "discard", account.name, "--accept-history-loss")
+    cluster.run("verify", account.name, "--snapshot", path)
+    cluster.run("account", "drop", account.name)
+    cluster.run("restore", account.name, "--snapshot", path)
+    assert count_orders(account) == ROW_COUNT
+    assert account.verify()["match"]
+
+
+def test_restore_drops_damaged_change_logs(account: Account, tmp_path: Path) -> None:
+    path = tmp_path / "snapshot"
+    create_orders(account, path)
+    damage_archived_file(path, "log/", 0.5)
+    account.execute("INSERT INTO shop.orders (note) VALUES ('later')")
+    account.cluster.run("verify", account.name, "--snapshot", path)
+    copy = Account(account.cluster, f"{account.name}-copy", account.password)
+    assert "no history" in account.cluster.run("restore", copy.name, "--snapshot", path).stderr
+    assert count_orders(copy) == ROW_COUNT + 1
+    assert copy.verify()["match"]
+
+
+@pytest.mark.parametrize("name_prefix, size_fraction", [("engine/0", 0.5), ("engine/MANIFEST", 1)])
+def test_every_command_refuses_damaged_tables(
+    account: Account, tmp_path: Path, name_prefix: str, size_fraction: float
+) -> None:
+    path = tmp_path / "snapshot"
+    create_orders(account, path)
+    damage_archived_file(path, name_prefix, size_fraction)
+    for command in (
+        ["verify", account.name], ["restore", f"{account.name}-copy"],
+        ["restore", account.name, "--in-place"],
+    ):
+        result = account.cluster.run(*command, "--snapshot", path, check=False)
+        assert result.returncode == 1 and "engine" in result.stderr, command
+    assert count_orders(account) == ROW_COUNT
