@@ -59,6 +59,12 @@ std::string SocketAddress::to_string() const {
                                   : fmt::format("{}:{}", host.data(), port.data());
 }
 
+bool has_host_name(const std::string& address) {
+  const Result<HostAndPort> target = split_address(address);
+  return !address.starts_with(kUnixPrefix) && target.ok() &&
+         !look_up_host(*target, AI_NUMERICHOST).ok();
+}
+
 Result<std::vector<SocketAddress>> resolve_address(Runtime& runtime, const std::string& address) {
   if (address.starts_with(kUnixPrefix)) {
     return make_unix_address(std::string_view(address).substr(kUnixPrefix.size()));

@@ -22,6 +22,8 @@ struct SocketAddress {
   std::string to_string() const;
 };
 
+// False for a numeric, Unix or malformed address.
+bool has_host_name(const std::string& address);
 // Returns at least one address. A host name is looked up off the event loop.
 Result<std::vector<SocketAddress>> resolve_address(Runtime& runtime, const std::string& address);
 

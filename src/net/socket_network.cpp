@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "base/log.h"
+#include "net/host_cache.h"
 #include "net/polled_socket.h"
 #include "net/socket_address.h"
 
@@ -21,6 +22,9 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 // Bounds the retransmissions of outgoing connections. Linux also applies it in place of the
 // keepalive probe count, so it spans four probes.
 constexpr int kUnacknowledgedTimeoutMilliseconds = 30'000;
+// Each further address of a host is tried after this time, beside the earlier ones.
+constexpr Duration kConnectAttemptDelay = 100ms;
+constexpr Duration kConnectPollInterval = 5ms;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr rlim_t kMaxReservedDescriptorCount = 4096;
 
@@ -71,12 +75,20 @@ class SocketStream final : public Stream {
   SocketStream(SystemRuntime& runtime, Descriptor descriptor, const SocketAddress& peer)
       : socket_(runtime, std::move(descriptor)), peer_(peer) {}
 
-  Result<void> connect_to_peer(TimePoint deadline) {
+  Result<void> start_connection() {
     if (connect(socket_.get_descriptor(), peer_.get_pointer(), peer_.length) == 0) {
       return {};
     }
-    int error_number = errno;
-    if (error_number == EINPROGRESS) {
+    is_connecting_ = errno == EINPROGRESS;
+    const int error_number = errno;
+    return is_connecting_ ? Result<void>()
+                          : make_socket_error("connect", get_peer_address(), error_number);
+  }
+
+  // May be repeated after kTimeout.
+  Result<void> wait_until_connected(TimePoint deadline) {
+    int error_number = 0;
+    if (is_connecting_) {
       TDB_TRY(wait_for_edge(PolledSocket::kWrite, 0, deadline));
       socklen_t length = sizeof error_number;
       getsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_ERROR, &error_number, &length);
@@ -157,6 +169,7 @@ class SocketStream final : public Stream {
 
   PolledSocket socket_;
   const SocketAddress peer_;
+  bool is_connecting_ = false;
   bool has_reserved_descriptor_ = false;
   std::optional<std::uint64_t> drained_edge_count_;
 };
@@ -210,7 +223,7 @@ class SocketListener final : public Listener {
 
 class SocketNetwork final : public Network {
  public:
-  explicit SocketNetwork(SystemRuntime& runtime) : runtime_(runtime) {}
+  explicit SocketNetwork(SystemRuntime& runtime) : runtime_(runtime), hosts_(runtime) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
     TDB_ASSIGN(const auto candidates, resolve_address(runtime_, address));
@@ -230,23 +243,57 @@ class SocketNetwork final : public Network {
   }
 
   Result<std::unique_ptr<Stream>> connect(const std::string& address, TimePoint deadline) override {
-    TDB_ASSIGN(const auto candidates, resolve_address(runtime_, address));
-    for (std::size_t index = 0;; ++index) {
-      auto stream = connect_to_address(candidates[index], deadline);
-      if (stream.ok() || index + 1 == candidates.size()) {
-        return stream;
-      }
-    }
+    TDB_ASSIGN(const auto candidates, hosts_.resolve_address(address, deadline));
+    return candidates.size() == 1 ? connect_to_address(candidates.front(), deadline)
+                                  : connect_to_any(address, candidates, deadline);
   }
 
  private:
+  Result<std::unique_ptr<Stream>> connect_to_any(const std::string& address,
+                                                 const std::vector<SocketAddress>& candidates,
+                                                 TimePoint deadline) {
+    std::map<std::size_t, std::unique_ptr<SocketStream>> attempts;  // By index in `candidates`.
+    std::size_t started_count = 0;
+    TimePoint next_start_time;
+    Result<void> result;
+    do {
+      if (started_count < candidates.size() &&
+          (attempts.empty() || runtime_.now() >= next_start_time)) {
+        next_start_time = runtime_.now() + kConnectAttemptDelay;
+        if (auto stream = start_connection(candidates[started_count]); stream.ok()) {
+          attempts.emplace(started_count, std::move(*stream));
+        } else {
+          result = stream.error();
+        }
+        ++started_count;
+      }
+      for (auto attempt = attempts.begin(); attempt != attempts.end();) {
+        result = attempt->second->wait_until_connected(
+            std::min(deadline, runtime_.now() + kConnectPollInterval));
+        if (result.ok()) {
+          hosts_.prefer_candidate(address, candidates[attempt->first]);
+          return std::move(attempt->second);
+        }
+        attempt =
+            result.has_error(ErrorCode::kTimeout) ? std::next(attempt) : attempts.erase(attempt);
+      }
+    } while ((!attempts.empty() || started_count < candidates.size()) && runtime_.now() < deadline);
+    return result.error();
+  }
+
   Result<std::unique_ptr<Stream>> connect_to_address(const SocketAddress& peer,
                                                      TimePoint deadline) {
+    TDB_ASSIGN(auto stream, start_connection(peer));
+    TDB_TRY(stream->wait_until_connected(deadline));
+    return stream;
+  }
+
+  Result<std::unique_ptr<SocketStream>> start_connection(const SocketAddress& peer) {
     TDB_ASSIGN(Descriptor descriptor, create_socket(peer));
     set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_USER_TIMEOUT,
                       kUnacknowledgedTimeoutMilliseconds);
     auto stream = std::make_unique<SocketStream>(runtime_, std::move(descriptor), peer);
-    TDB_TRY(stream->connect_to_peer(deadline));
+    TDB_TRY(stream->start_connection());
     return stream;
   }
 
@@ -260,6 +307,7 @@ class SocketNetwork final : public Network {
   }
 
   SystemRuntime& runtime_;
+  HostCache hosts_;
 };
 
 }  // namespace
