@@ -141,6 +141,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       replica_service(replication, detector,
                       std::bind_front(&Implementation::handle_attach, this)) {
   routes.get_addresses().suggest_address(identity.name, identity.peer_address);
+  routes.set_silence_handler(std::bind_front(&ReplicaService::check_owner, &replica_service));
   rpc.register_stream_handler(kRecordHintMethod,
                               std::bind_front(&Implementation::handle_hint, this));
 }

@@ -20,7 +20,8 @@ PeerSelector::PeerSelector(Runtime& runtime, Directory& directory, ServerIdentit
                            ClusterOptions options)
     : runtime_(runtime), registry_(directory), identity_(std::move(identity)), options_(options) {}
 
-Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& excluded_servers) {
+Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& excluded_servers,
+                                              bool requires_other_zone) {
   const std::lock_guard guard(mutex_);
   TDB_TRY(refresh_successors());
   if (std::ranges::all_of(successors_, &ServerRecord::draining)) {
@@ -28,27 +29,31 @@ Result<std::string> PeerSelector::choose_peer(const std::vector<std::string>& ex
                       identity_.name);
   }
   const TimePoint now = runtime_.now();
-  std::erase_if(avoided_until_, [&](const auto& entry) { return entry.second <= now; });
-  std::vector<ServerRecord> servers = successors_;
-  std::erase_if(servers, [&](const ServerRecord& server) TDB_REQUIRES(mutex_) {
-    return avoided_until_.contains(server.identity.name) ||
-           std::ranges::count(excluded_servers, server.identity.name) != 0;
-  });
+  std::erase_if(failure_times_,
+                [&](const auto& entry) { return entry.second + kAvoidanceDuration <= now; });
   const WallTime wall_time = runtime_.get_wall_time();
-  std::optional<std::string> peer =
-      choose_server(select_peers(identity_.zone, servers, options_.peer_count, wall_time),
-                    wall_time, runtime_.generate_random());
-  if (!peer) {
-    return make_error(ErrorCode::kResourceExhausted,
-                      "the other servers are unreachable, full or draining: server={}",
-                      identity_.name);
+  for (const Duration avoidance_duration : {kAvoidanceDuration, options_.placement_interval}) {
+    std::vector<ServerRecord> servers = successors_;
+    std::erase_if(servers, [&](const ServerRecord& server) TDB_REQUIRES(mutex_) {
+      const auto failure = failure_times_.find(server.identity.name);
+      return (failure != failure_times_.end() && now < failure->second + avoidance_duration) ||
+             std::ranges::count(excluded_servers, server.identity.name) != 0 ||
+             (requires_other_zone && server.identity.zone == identity_.zone);
+    });
+    if (std::optional<std::string> peer =
+            choose_server(select_peers(identity_.zone, servers, options_.peer_count, wall_time),
+                          wall_time, runtime_.generate_random())) {
+      return std::move(*peer);
+    }
   }
-  return std::move(*peer);
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the other servers are unreachable, full or draining: server={}",
+                    identity_.name);
 }
 
 void PeerSelector::avoid_server(const std::string& server) {
   const std::lock_guard guard(mutex_);
-  avoided_until_[server] = runtime_.now() + kAvoidanceDuration;
+  failure_times_[server] = runtime_.now();
 }
 
 Result<std::vector<ServerRecord>> PeerSelector::list_peers() {
@@ -57,22 +62,25 @@ Result<std::vector<ServerRecord>> PeerSelector::list_peers() {
   return select_peers(identity_.zone, successors_, options_.peer_count, runtime_.get_wall_time());
 }
 
-Result<bool> PeerSelector::is_misplaced(const std::string& server, std::size_t link_count) {
+Result<StandbyPlacement> PeerSelector::review_standby(const std::string& server,
+                                                      std::size_t link_count) {
   TDB_ASSIGN(const std::vector<ServerRecord> peers, list_peers());
   const auto is_server = [&](const ServerRecord& peer) { return peer.identity.name == server; };
-  if (peers.empty() || std::ranges::any_of(peers, is_server)) {
-    return false;
+  const bool is_peer = std::ranges::any_of(peers, is_server);
+  if (!peers.empty() && !is_peer && link_count > kMaxLinksPerPeer * options_.peer_count) {
+    return StandbyPlacement::kNeedsPeer;
   }
-  if (link_count > kMaxLinksPerPeer * options_.peer_count) {
-    return true;
+  if (peers.empty() || peers.front().identity.zone == identity_.zone) {
+    return identity_.zone.empty() ? StandbyPlacement::kFinal : StandbyPlacement::kProvisional;
   }
-  if (peers.front().identity.zone == identity_.zone) {
-    return false;
+  if (is_peer) {
+    return StandbyPlacement::kFinal;
   }
   TDB_ASSIGN(const ServerRecord record,
              registry_.get_server(
                  server, runtime_.now() + registry_.get_timeout(options_.directory_timeout)));
-  return record.identity.zone == identity_.zone;
+  return record.identity.zone == identity_.zone ? StandbyPlacement::kNeedsOtherZone
+                                                : StandbyPlacement::kFinal;
 }
 
 Result<void> PeerSelector::refresh_successors() {

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "base/runtime.h"
 #include "base/sync.h"
+#include "cluster/directory/placement.h"
 #include "cluster/directory/records.h"
 #include "cluster/directory/registry.h"
 #include "cluster/options.h"
@@ -23,14 +24,16 @@ class PeerSelector {
 
   // Fails with kNotFound if every other server is draining or there is none, with
   // kResourceExhausted if no other server can take a copy now, or with a directory error.
-  Result<std::string> choose_peer(const std::vector<std::string>& excluded_servers);
+  Result<std::string> choose_peer(const std::vector<std::string>& excluded_servers,
+                                  bool requires_other_zone = false);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers();
-  // Keeps choose_peer() from returning `server` for a while.
+  // Makes choose_peer() prefer the other servers for a while. If none of them can take a copy,
+  // `server` is excluded only for ClusterOptions::placement_interval.
   void avoid_server(const std::string& server);
   // Whether a standby on `server` should be replaced by one on a peer: for a better zone, or
   // because this server replicates to too many servers (`link_count`).
-  Result<bool> is_misplaced(const std::string& server, std::size_t link_count);
+  Result<StandbyPlacement> review_standby(const std::string& server, std::size_t link_count);
 
  private:
   Result<void> refresh_successors() TDB_REQUIRES(mutex_);
@@ -43,7 +46,7 @@ class PeerSelector {
   std::vector<ServerRecord> successors_ TDB_GUARDED_BY(mutex_);
   Result<void> read_result_ TDB_GUARDED_BY(mutex_);
   TimePoint expiry_time_ TDB_GUARDED_BY(mutex_) = TimePoint::min();
-  std::map<std::string, TimePoint> avoided_until_ TDB_GUARDED_BY(mutex_);
+  std::map<std::string, TimePoint> failure_times_ TDB_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenantdb::cluster

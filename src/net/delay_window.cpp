@@ -42,7 +42,12 @@ void DelayWindow::record_acknowledgement(TimePoint now, std::uint64_t received_b
     last_round_trip_ = std::max<Duration>(now - write.time, 1us);
     min_round_trip_ = std::min(min_round_trip_, now - write.time);
     const Duration delay = now - write.time - min_round_trip_;
-    if (delay > kTargetDelay) {
+    if (delay > kTargetDelay && window_bytes_ == kMinWindowBytes &&
+        written_bytes_ - acknowledged_bytes_ <= kMinWindowBytes && write.time >= floor_time_) {
+      // This delay is not the connection's own queue, but a longer route or other traffic.
+      min_round_trip_ = now - write.time;
+    } else if (delay > kTargetDelay) {
+      floor_time_ = window_bytes_ > kMinWindowBytes ? now : floor_time_;
       window_bytes_ -= std::min(window_bytes_, byte_count / 2);
     } else if (is_window_used) {
       window_bytes_ += delay < kTargetDelay / 2 ? byte_count : byte_count / 16;

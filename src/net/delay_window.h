@@ -33,6 +33,7 @@ class DelayWindow {
   std::uint64_t acknowledged_bytes_ = 0;  // The end of a write.
   std::uint64_t window_bytes_ = 64 << 10;
   Duration last_round_trip_ = 1us;
+  TimePoint floor_time_;  // When the window last shrank.
   Duration min_round_trip_ = Duration::max();
 };
 

@@ -64,6 +64,7 @@ void Machine::start() {
 Result<void> Machine::open_server(Server& server) {
   TDB_ASSIGN(server.store, txn::Store::open(server.process, *server.file_system, scenario_.store));
   const cluster::ServerIdentity identity{.name = server_name_,
+                                         .zone = zone_,
                                          .peer_address = name_ + ":1",
                                          .data_directory = scenario_.store.directory};
   server.rpc = std::make_unique<net::RpcNode>(server.process, *server.network);

@@ -39,6 +39,7 @@ class Machine {
   const std::string& get_name() const { return name_; }
   // The name under which later processes register, in place of the host's.
   void set_server_name(std::string name) { server_name_ = std::move(name); }
+  void set_zone(std::string zone) { zone_ = std::move(zone); }
   Disk& get_disk() { return *disk_; }
   bool is_running() const { return server_ != nullptr; }
   bool is_ready() const { return is_ready_; }
@@ -79,6 +80,7 @@ class Machine {
 
   const std::string name_;
   std::string server_name_ = name_;
+  std::string zone_;
   const Scenario& scenario_;
   Scheduler& scheduler_;
   Fabric& fabric_;

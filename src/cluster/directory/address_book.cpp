@@ -93,6 +93,9 @@ Result<std::string> AddressBook::apply_entries(const std::string& server,
                                                const DirectoryEntry& registration,
                                                const DirectoryEntry& incarnation) {
   const Result<ServerRecord> record = decode_server(registration);
+  if (!record.ok() && incarnation.revision == kAbsent) {
+    return record.error();
+  }
   const Revision start_revision = decode_start_revision(incarnation);
   const std::lock_guard guard(mutex_);
   Entry& entry = entries_[server];

@@ -18,6 +18,13 @@ inline constexpr Duration kMaxRegistrationInterval = 20s;
 // It reads it at this interval, and so notices a directory that has lost data.
 inline constexpr Duration kRegistrationCheckInterval = 2s;
 
+enum class StandbyPlacement : std::uint8_t {
+  kFinal,
+  kProvisional,  // It stays for now, but another zone may become available.
+  kNeedsOtherZone,
+  kNeedsPeer,  // Its owner replicates to too many servers.
+};
+
 // Whether `server` is running, is not draining and has disk space for further copies.
 bool accepts_copies(const ServerRecord& server, WallTime now);
 

@@ -1,6 +1,7 @@
 #include "cluster/move/convergence.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tenantdb::cluster {
@@ -14,6 +15,10 @@ constexpr double kSlowDownFactor = 0.75;
 constexpr double kSpeedUpFactor = 1.05;
 constexpr double kTargetReplayShare = 0.45;
 constexpr double kMinRateLimit = 16 << 10;
+// A replica pauses for seconds while it builds a large commit's files. Limiting a slow writer then
+// gains nothing and stalls its clients, so such a limit must stay necessary for `kLowLimitDelay`.
+constexpr double kLowRateLimit = 1 << 20;
+constexpr Duration kLowLimitDelay = 10s;
 
 // Gateways need this long after the first probe, plus a handshake, to connect to the destination.
 constexpr Duration kWarmUpTime = 20ms;
@@ -28,45 +33,79 @@ constexpr Duration kMaxProbeInterval = 500ms;
 constexpr int kProbeIntervalFactor = 6;
 
 double get_distance(Sequence from, Sequence to) {
-  return to > from ? static_cast<double>(to_number(to) - to_number(from)) : 0;
+  return static_cast<double>(to_number(to)) - static_cast<double>(to_number(from));
 }
 
 }  // namespace
 
 void WriteThrottle::add_sample(const Sample& sample) {
-  if (window_start_ &&
-      window_start_->replica_applied.has_value() == sample.replica_applied.has_value()) {
+  const bool continues_window = window_start_ && window_start_->replica_applied.has_value() ==
+                                                     sample.replica_applied.has_value();
+  if (continues_window) {
     const bool awaits_report = sample.replica_applied && !sample.must_stop_tail_growth &&
                                sample.replica_applied == window_start_->replica_applied;
     if (sample.time - window_start_->time < (awaits_report ? kMaxWindow : kWindow)) {
       return;
     }
+  }
+  if (history_.empty() || sample.sequenced > history_.back().sequenced) {
+    history_.push_back(sample);
+  }
+  if (continues_window) {
     adjust_limit(*window_start_, sample);
+  }
+  while (history_.size() > 2 && history_[1].sequenced <= sample.replica_applied) {
+    history_.pop_front();
   }
   window_start_ = sample;
 }
 
+double WriteThrottle::estimate_bytes(Sequence sequence) const {
+  if (history_.size() < 2) {
+    return static_cast<double>(to_number(sequence));  // Without writes, only ratios matter.
+  }
+  const auto next = std::ranges::lower_bound(history_.begin() + 1, history_.end() - 1, sequence, {},
+                                             &Sample::sequenced);
+  const Sample& previous = *std::prev(next);
+  return std::lerp(static_cast<double>(previous.sequenced_bytes),
+                   static_cast<double>(next->sequenced_bytes),
+                   get_distance(previous.sequenced, sequence) /
+                       get_distance(previous.sequenced, next->sequenced));
+}
+
+// Rates are in bytes, since the replica may replay large commits while the account makes small
+// ones.
 void WriteThrottle::adjust_limit(const Sample& start, const Sample& end) {
   const double seconds = to_seconds(end.time - start.time);
-  const double write_rate = get_distance(start.sequenced, end.sequenced) / seconds;
   const double byte_rate =
       static_cast<double>(end.sequenced_bytes - start.sequenced_bytes) / seconds;
   double replay_rate = 0;
   bool is_outrunning = false;
   catch_up_time_.reset();
   if (end.replica_applied) {
-    replay_rate = get_distance(*start.replica_applied, *end.replica_applied) / seconds;
-    const double lag = get_distance(*end.replica_applied, end.sequenced);
-    is_outrunning = lag > 1 + write_rate * kAcceptableLagSeconds && replay_rate < 2 * write_rate;
-    if (replay_rate > write_rate) {
+    const double applied_bytes = estimate_bytes(*end.replica_applied);
+    replay_rate = std::max(0.0, applied_bytes - estimate_bytes(*start.replica_applied)) / seconds;
+    const double lag = std::max(0.0, estimate_bytes(end.sequenced) - applied_bytes);
+    is_outrunning = get_distance(*end.replica_applied, end.sequenced) > 1 &&
+                    lag > byte_rate * kAcceptableLagSeconds && replay_rate < 2 * byte_rate;
+    if (replay_rate > byte_rate) {
       catch_up_time_ = std::chrono::duration_cast<Duration>(
-          std::chrono::duration<double>(lag / (replay_rate - write_rate)));
+          std::chrono::duration<double>(lag / std::max(1.0, replay_rate - byte_rate)));
     }
   }
-  if (write_rate > 0 && (is_outrunning || end.must_stop_tail_growth)) {
+  outrun_time_ = is_outrunning ? std::min(outrun_time_, start.time) : kNoDeadline;
+  if (byte_rate > 0 && (is_outrunning || end.must_stop_tail_growth)) {
     const double target_factor =
-        end.must_stop_tail_growth ? 0 : kTargetReplayShare * replay_rate / write_rate;
-    rate_limit_ = std::max(kMinRateLimit, byte_rate * std::max(kSlowDownFactor, target_factor));
+        end.must_stop_tail_growth ? 0 : kTargetReplayShare * replay_rate / byte_rate;
+    const bool allows_low_limit = end.must_stop_tail_growth ||
+                                  end.time - outrun_time_ >= kLowLimitDelay ||
+                                  (rate_limit_ > 0 && rate_limit_ < kLowRateLimit);
+    // A window between two large commits has a low `byte_rate`, which says nothing of the writer.
+    rate_limit_ = std::max({kMinRateLimit, rate_limit_ * kSlowDownFactor,
+                            byte_rate * std::max(kSlowDownFactor, target_factor)});
+    if (rate_limit_ < kLowRateLimit && !allows_low_limit) {
+      rate_limit_ = 0;
+    }
   } else if (!end.must_stop_tail_growth) {
     // A limit that the writer no longer reaches is removed.
     rate_limit_ = rate_limit_ > 2 * byte_rate ? 0 : rate_limit_ * kSpeedUpFactor;

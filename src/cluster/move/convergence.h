@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 
 #include "base/ids.h"
@@ -31,9 +32,14 @@ class WriteThrottle {
 
  private:
   void adjust_limit(const Sample& start, const Sample& end);
+  // The `sequenced_bytes` at `sequence`, from the samples around it.
+  double estimate_bytes(Sequence sequence) const;
 
+  std::deque<Sample>
+      history_;  // The windows' ends, back to the replica's position. They ascend strictly.
   std::optional<Sample> window_start_;
   double rate_limit_ = 0;
+  TimePoint outrun_time_ = kNoDeadline;  // Since when the writer has outrun the replica.
   std::optional<Duration> catch_up_time_;
 };
 
@@ -44,6 +50,7 @@ class FenceTimer {
  public:
   // Returns whether to fence now.
   bool add_probe(TimePoint now, Duration latency, Duration link_round_trip);
+  TimePoint get_improvement_time() const { return improvement_time_; }
   // Slow probes are further apart, which spares a busy destination.
   TimePoint get_next_probe_time() const { return next_probe_time_; }
 

@@ -12,9 +12,12 @@ constexpr Duration kInitialBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
 // The backoff after a lifted fence grows to at most this multiple of its pause.
 constexpr int kMaxBackoffPerPause = 100;
-constexpr int kMaxCopyFailures = 3;
 // A tail below this size is not what exhausts the pinned-bytes budget.
 constexpr std::uint64_t kMinAbortedTailBytes = std::uint64_t{1} << 20;
+
+std::string describe_copy_failures(const Error& last_error) {
+  return fmt::format("the copy failed {} times: {}", kMaxCopyFailures, last_error.message);
+}
 
 }  // namespace
 
@@ -51,6 +54,9 @@ std::optional<std::string> Move::find_failure(TimePoint now, const ReplicaView& 
   if (destination.feed.is_peer_draining ||
       (destination.error && destination.error->code == ErrorCode::kPermissionDenied)) {
     return fmt::format("the destination is draining or stopping: server={}", status_.destination);
+  }
+  if (destination.has_failed_repeatedly) {
+    return describe_copy_failures(*destination.error);
   }
   const Duration timeout = options_.move_stall_timeout;
   if (destination.stall_duration > timeout || now - progress_time_ > timeout) {
@@ -105,9 +111,11 @@ Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed) {
     next_probe_time_ = now;
     return Step::kWait;
   }
-  progress_time_ = now;
   partial_probe_count_ = max_partial_probe_count_ = 0;
   has_converged_ = fence_timer_.add_probe(now, *feed.probe_latency, feed.round_trip);
+  if (has_converged_ || fence_timer_.get_improvement_time() == now) {
+    progress_time_ = now;
+  }
   next_probe_time_ = fence_timer_.get_next_probe_time();
   // A converged move that stays in this phase lacks only its destination's publication.
   delay_reason_ = has_converged_ ? "waiting for the directory"
@@ -132,7 +140,7 @@ void Move::record_pause(Duration pause) {
 
 void Move::record_copy_failure(const Error& error) {
   if (++copy_failure_count_ >= kMaxCopyFailures) {
-    failure_ = fmt::format("the copy failed {} times: {}", copy_failure_count_, error.message);
+    failure_ = describe_copy_failures(error);
   }
 }
 

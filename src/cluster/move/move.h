@@ -40,6 +40,7 @@ class Move {
   // ones.
   bool record_fence(TimePoint now);
   void record_pause(Duration pause);
+  void fail(std::string reason) { failure_ = failure_.value_or(std::move(reason)); }
   // Counts a copy that had to be started over. Too many fail the move.
   void record_copy_failure(const Error& error);
   // Postpones the next probe after a failed attempt, so that writes get most of the time.

@@ -51,6 +51,7 @@ CatchUp::CatchUp(ReplicationContext& context, txn::Account& account, const Accou
 
 Result<std::unique_ptr<txn::CommitStream>> CatchUp::run(AttachAction action, Sequence start) {
   if (action != AttachAction::kResumeSnapshot) {
+    progress_.initial_sequenced_bytes = account_.get_progress().sequenced_bytes;
     progress_.transfer.reset();
     progress_.snapshot_bytes.set_size(0);
   }
@@ -113,6 +114,9 @@ Result<TransferScheduler::Slot> CatchUp::admit_transfer(std::uint64_t byte_count
       observer_.report_phase(FeedPhase::kQueued, slot.error().message);
       TDB_TRY(streams_.sleep_for(Duration::zero()));
       continue;
+    }
+    if (!progress_.transfer) {
+      progress_.initial_sequenced_bytes = account_.get_progress().sequenced_bytes;
     }
     const Result<void> admission =
         progress_.transfer
@@ -219,7 +223,8 @@ Result<bool> CatchUp::send_records() {
 
   const bool is_at_end = byte_count < chunk_bytes_;
   const Duration latency = context_.runtime.now() - start_time;
-  min_latency_ = std::min(min_latency_, latency);
+  // The smallest chunk's latency is that of the round trip and the replica's sync, which may rise.
+  min_latency_ = chunk_bytes_ == kMinChunkBytes ? latency : std::min(min_latency_, latency);
   if (latency > min_latency_ + kChunkTime) {
     chunk_bytes_ = std::max(kMinChunkBytes, chunk_bytes_ / 2);
   } else if (!is_at_end) {
@@ -238,7 +243,8 @@ Result<void> CatchUp::call_replica(wire::CatchUpRequest& request, Duration timeo
   wire::CatchUpReply reply;
   TDB_TRY(receive_message(*control_stream_, reply, deadline));
   if (request.has_records()) {
-    observer_.report_replica(Sequence{reply.durable()}, Sequence{reply.applied()});
+    observer_.report_replica(Sequence{reply.durable()}, Sequence{reply.applied()},
+                             reply.unapplied_bytes());
   }
   return {};
 }

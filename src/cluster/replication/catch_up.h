@@ -31,6 +31,8 @@ struct CopyProgress {
   Mutex mutex;                                    // Held by the feed that is catching up.
   TransferScheduler::PinnedBytes snapshot_bytes;  // Outlives `transfer`.
   std::optional<SnapshotTransfer> transfer;       // Guarded by `mutex`. Until it is installed.
+  // The owner's Progress::sequenced_bytes when the copy began to pin its commits.
+  std::atomic<std::uint64_t> initial_sequenced_bytes = 0;
   std::atomic<std::uint64_t> copied_bytes = 0;
   std::atomic<std::uint64_t> total_bytes = 0;
   std::atomic<TransferPurpose> purpose = TransferPurpose::kPlacement;
@@ -45,7 +47,8 @@ class CatchUp {
   class Observer {
    public:
     virtual void report_phase(FeedPhase phase, std::string detail) = 0;
-    virtual void report_replica(Sequence durable, Sequence applied) = 0;
+    virtual void report_replica(Sequence durable, Sequence applied,
+                                std::uint64_t unapplied_bytes) = 0;
 
    protected:
     ~Observer() = default;

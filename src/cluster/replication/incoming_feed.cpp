@@ -15,6 +15,10 @@ constexpr Duration kSyncTimeout = 30s;
 // Well below the default of StoreOptions::idle_timeout.
 constexpr Duration kKeepOpenInterval = 5s;
 
+std::uint64_t get_unapplied_bytes(const txn::Progress& progress) {
+  return progress.sequenced_bytes - progress.applied_bytes;
+}
+
 }  // namespace
 
 IncomingFeed::IncomingFeed(ReplicationContext& context, std::shared_ptr<IncomingLink> link,
@@ -175,6 +179,7 @@ Result<void> IncomingFeed::start_following(Sequence owner_sequence) {
       current_sequence_ = owner_sequence;
       durable_ = std::max(durable_, progress.durable);
       applied_ = std::max(applied_, progress.applied);
+      unapplied_bytes_ = get_unapplied_bytes(progress);
     }
     link_->get_link().request_fill(*this);
     return Result<void>();
@@ -189,6 +194,7 @@ void IncomingFeed::on_progress(const txn::Progress& progress) {
   std::unique_lock lock(lock_);
   const bool has_durable_changed = std::exchange(durable_, progress.durable) != progress.durable;
   applied_ = progress.applied;
+  unapplied_bytes_ = get_unapplied_bytes(progress);
   lock.unlock();
   if (has_durable_changed || is_replay_report_due) {
     reported_applied_ = progress.applied;
@@ -200,6 +206,7 @@ bool IncomingFeed::fill_message(wire::FeedMessage& message) {
   const std::lock_guard guard(lock_);
   message.set_durable(to_number(durable_));
   message.set_applied(to_number(applied_));
+  message.set_unapplied_bytes(unapplied_bytes_);
   return true;
 }
 
@@ -300,6 +307,7 @@ Result<void> IncomingFeed::serve_catch_up(net::RpcStream& stream) {
       const txn::Progress progress = (*account)->get_progress();
       reply.set_durable(to_number(progress.durable));
       reply.set_applied(to_number(progress.applied));
+      reply.set_unapplied_bytes(get_unapplied_bytes(progress));
     }
     TDB_TRY(send_message(stream, reply));
   }

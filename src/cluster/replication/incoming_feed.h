@@ -100,6 +100,7 @@ class IncomingFeed final : public Link::Endpoint,
   std::vector<wire::FeedMessage> deferred_messages_ TDB_GUARDED_BY(lock_);
   Sequence durable_ TDB_GUARDED_BY(lock_){};
   Sequence applied_ TDB_GUARDED_BY(lock_){};
+  std::uint64_t unapplied_bytes_ TDB_GUARDED_BY(lock_) = 0;
   std::optional<Sequence> current_sequence_ TDB_GUARDED_BY(lock_);
   std::shared_ptr<txn::DiskReservation> reservation_ TDB_GUARDED_BY(lock_);
 };

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 10;
 // About half a second of replay.
 constexpr std::uint64_t kMaxBacklogCommits = 100'000;
+constexpr std::uint64_t kMaxBacklogBytes = std::uint64_t{64} << 20;
 
 }  // namespace
 
@@ -50,7 +51,7 @@ Result<void> OutgoingFeed::continue_handover() {
   const Sequence base = parameters_.base.sequence;
   TDB_ASSIGN(auto records, account_.open_stream(base, txn::StreamEnd::kSequenced));
   parameters_.quorum->record_acceptance(parameters_.replica.copy_id, get_id(), link_);
-  report_replica(base, base);
+  report_replica(base, base, 0);
   start_following(std::move(records));
   return {};
 }
@@ -193,7 +194,8 @@ void OutgoingFeed::handle_message(wire::FeedMessage& message) {
         Placement::kCurrentLoop);
   }
   if (message.has_durable()) {
-    report_replica(Sequence{message.durable()}, Sequence{message.applied()});
+    report_replica(Sequence{message.durable()}, Sequence{message.applied()},
+                   message.unapplied_bytes());
   }
   if (message.probe_passed() || message.has_refusal()) {
     {
@@ -219,7 +221,8 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
   }
   status_.round_trip = heartbeat.round_trip;
   const bool has_backlog =
-      to_number(status_.durable) > to_number(status_.applied) + kMaxBacklogCommits;
+      to_number(status_.durable) > to_number(status_.applied) + kMaxBacklogCommits ||
+      status_.backlog_bytes > kMaxBacklogBytes;
   const bool has_status_changed = status_.is_peer_draining != heartbeat.is_peer_draining ||
                                   status_.has_replay_backlog != has_backlog;
   status_.is_peer_draining = heartbeat.is_peer_draining;
@@ -262,11 +265,13 @@ void OutgoingFeed::report_phase(FeedPhase phase, std::string detail) {
   parameters_.notify_owner();
 }
 
-void OutgoingFeed::report_replica(Sequence durable, Sequence applied) {
+void OutgoingFeed::report_replica(Sequence durable, Sequence applied,
+                                  std::uint64_t unapplied_bytes) {
   parameters_.quorum->record_durable(parameters_.replica.copy_id, get_id(), durable);
   std::unique_lock lock(lock_);
   status_.durable = std::max(status_.durable, durable);
   status_.applied = std::max(status_.applied, applied);
+  status_.backlog_bytes = durable > get_successor(applied) ? unapplied_bytes : 0;
   if (watched_sequence_ && status_.durable >= *watched_sequence_) {
     watched_sequence_.reset();
     lock.unlock();
@@ -303,7 +308,7 @@ Result<void> OutgoingFeed::catch_up_replica(const wire::AttachReply& attach_repl
   } else if (action == AttachAction::kDiscardAfterCommitted) {
     start = replica.committed.sequence;
   }
-  report_replica(std::min(start, Sequence{attach_reply.durable()}), replica.committed.sequence);
+  report_replica(std::min(start, Sequence{attach_reply.durable()}), replica.committed.sequence, 0);
   CatchUp catch_up(context_, account_, parameters_.record, parameters_.replica, streams_,
                    *parameters_.progress, *this);
   TDB_ASSIGN(auto records, catch_up.run(action, start));

@@ -20,6 +20,7 @@ struct FeedStatus {
   std::optional<AttachAction> action;  // Once the logs have been compared.
   Sequence durable{};                  // On the replica, from kCatchingUp on.
   Sequence applied{};
+  std::uint64_t backlog_bytes = 0;  // Unapplied on the replica, unless that is a single commit.
   Duration round_trip{};
   bool is_peer_draining = false;
   bool has_replay_backlog = false;  // So long that it would delay a failover.
@@ -75,7 +76,7 @@ class OutgoingFeed final : public OutgoingEndpoint,
   void handle_heartbeat(const Heartbeat& heartbeat) override;
   void on_progress(const txn::Progress& progress) override;
   void report_phase(FeedPhase phase, std::string detail) override;
-  void report_replica(Sequence durable, Sequence applied) override;
+  void report_replica(Sequence durable, Sequence applied, std::uint64_t unapplied_bytes) override;
 
   Result<void> catch_up_replica(const wire::AttachReply& attach_reply);
   Result<void> continue_handover();

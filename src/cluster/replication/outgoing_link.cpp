@@ -8,6 +8,9 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr Duration kIdleTimeout = 10s;
+// A firewall may let established connections pass, and drop new ones.
+constexpr Duration kFallbackDelay = 300ms;
+constexpr Duration kFallbackDuration = 5s;
 
 }  // namespace
 
@@ -18,7 +21,21 @@ OutgoingLink::OutgoingLink(ReplicationContext& context, std::string server)
       channels_(context.runtime.get_loop_count()) {}
 
 std::optional<Duration> OutgoingLink::confirm_feed(FeedId id, TimePoint deadline) {
-  Channel& channel = channels_[context_.runtime.get_current_loop_index()];
+  if (const TimePoint now = context_.runtime.now(); now >= fallback_deadline_.load()) {
+    Request request;
+    send_request(channels_[context_.runtime.get_current_loop_index()], id, request,
+                 std::min(deadline, now + kFallbackDelay));
+    if (request.has_reply || context_.runtime.now() >= deadline) {
+      return request.lease;
+    }
+    fallback_deadline_ = now + kFallbackDuration;
+  }
+  Request request;
+  send_request(fallback_channel_, id, request, deadline);
+  return request.lease;
+}
+
+void OutgoingLink::send_request(Channel& channel, FeedId id, Request& request, TimePoint deadline) {
   std::unique_lock lock(channel.lock);
   if (!channel.stream) {
     lock.unlock();
@@ -27,9 +44,8 @@ std::optional<Duration> OutgoingLink::confirm_feed(FeedId id, TimePoint deadline
   }
   const std::shared_ptr<net::RpcStream> stream = channel.stream;
   if (!stream) {
-    return std::nullopt;
+    return;
   }
-  Request request;
   wire::Confirmation message;
   message.set_request_id(++channel.request_count);
   message.set_feed_id(to_number(id));
@@ -40,16 +56,16 @@ std::optional<Duration> OutgoingLink::confirm_feed(FeedId id, TimePoint deadline
     const std::lock_guard guard(channel.lock);
     channel.requests.erase(message.request_id());
   }
-  return request.lease;
 }
 
 void OutgoingLink::open_stream(Channel& channel) {
   if (has_failed()) {
     return;
   }
-  const std::shared_ptr<net::RpcStream> stream =
-      context_.rpc.open_stream(context_.addresses.find_address(server_).value(),
-                               net::Lane::kConfirmation, kConfirmationMethod);
+  const net::Lane lane =
+      &channel == &fallback_channel_ ? net::Lane::kReplication : net::Lane::kConfirmation;
+  const std::shared_ptr<net::RpcStream> stream = context_.rpc.open_stream(
+      context_.addresses.find_address(server_).value(), lane, kConfirmationMethod);
   wire::FeedAddress address;
   address.set_server(context_.identity.name);
   address.set_link_id(to_number(get_id()));
@@ -77,6 +93,7 @@ void OutgoingLink::receive_answers(Channel& channel, net::RpcStream& stream) {
         request.mapped()->lease =
             std::min(Duration(answer.lease_ns()), context_.options.read_lease);
       }
+      request.mapped()->has_reply = true;
       request.mapped()->answered.set();
     }
   }

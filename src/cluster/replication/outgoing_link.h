@@ -20,7 +20,8 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
 
   // Returns the read lease if the replica had the feed open at some time during the call. Each
   // event loop has its own stream, so the requests of one loop iteration share a write, wake no
-  // other thread and never queue behind records.
+  // other thread and never queue behind records. While those streams get no answer, the link's own
+  // connection carries the requests.
   std::optional<Duration> confirm_feed(FeedId id, TimePoint deadline);
   // Fails the waiting confirmations. Requires: the link has failed.
   void close_confirmation_streams();
@@ -28,6 +29,7 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
  private:
   struct Request {
     Event answered;
+    bool has_reply = false;
     std::optional<Duration> lease;
   };
 
@@ -40,6 +42,7 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
     absl::btree_map<std::uint64_t, Request*> requests TDB_GUARDED_BY(lock);
   };
 
+  void send_request(Channel& channel, FeedId id, Request& request, TimePoint deadline);
   // Does nothing if the link has failed, or if another task has opened the stream meanwhile.
   void open_stream(Channel& channel);
   void receive_answers(Channel& channel, net::RpcStream& stream);
@@ -47,6 +50,8 @@ class OutgoingLink : public Link, public std::enable_shared_from_this<OutgoingLi
   ReplicationContext& context_;
   const std::string server_;
   std::vector<Channel> channels_;  // By loop index.
+  Channel fallback_channel_;
+  std::atomic<TimePoint> fallback_deadline_ = TimePoint::min();
 };
 
 }  // namespace tenantdb::cluster

@@ -1,5 +1,8 @@
 #include "cluster/replication/replica_service.h"
 
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/directory/record_codec.h"
 #include "cluster/peer_protocol.h"
 
 namespace tenantdb::cluster {
@@ -7,6 +10,10 @@ namespace {
 
 // For the first message of a stream.
 constexpr Duration kReceiveTimeout = 10s;
+// Together far above a handshake under load. Attempts are counted, so that a pause of this process
+// uses up only one.
+constexpr Duration kPortProbeInterval = 100ms;
+constexpr int kPortProbeCount = 20;
 
 }  // namespace
 
@@ -44,6 +51,51 @@ void ReplicaService::stop() {
   }
 }
 
+void ReplicaService::check_owner(const std::string& server) {
+  const std::lock_guard guard(mutex_);
+  if (links_.contains(server) && checked_owners_.insert(server).second) {
+    context_.tasks.spawn(
+        "owner check", [this, server] { run_owner_check(server); }, Placement::kControlLoop);
+  }
+}
+
+void ReplicaService::run_owner_check(const std::string& server) {
+  const bool is_blocked = is_port_blocked(server);
+  std::unique_lock lock(mutex_);
+  if (const auto entry = links_.find(server); is_blocked && entry != links_.end()) {
+    const std::shared_ptr<IncomingLink> link = entry->second;
+    refused_owners_.insert(server);
+    lock.unlock();
+    TDB_PROBE("cluster.owner_port_blocked");
+    log_warning("an owner sends heartbeats, but accepts no connection: server={}", server);
+    link->get_link().fail({ErrorCode::kUnavailable, "the owner accepts no connection"});
+    // Long enough for a takeover, and too short for the owner to remove a standby that answers.
+    context_.runtime.sleep_for(
+        (context_.options.lease_duration + context_.options.get_feed_timeout()) / 2);
+    lock.lock();
+    refused_owners_.erase(server);
+  }
+  checked_owners_.erase(server);
+}
+
+bool ReplicaService::is_port_blocked(const std::string& server) {
+  std::unique_lock lock(mutex_);
+  const auto entry = links_.find(server);
+  const std::shared_ptr<IncomingLink> link = entry == links_.end() ? nullptr : entry->second;
+  lock.unlock();
+  const std::optional<std::string> address = context_.addresses.find_address(server);
+  for (int count = 0; count < kPortProbeCount; ++count) {
+    const TimePoint deadline = context_.runtime.now() + kPortProbeInterval;
+    if (!link || !address ||
+        context_.rpc.call(*address, net::Lane::kControl, kProbeMethod, server, deadline).ok() ||
+        link->get_link().wait_for_failure(deadline)) {
+      return false;
+    }
+  }
+  // Without the directory, no takeover could follow.
+  return context_.directory.read_entry(make_server_key(server)).ok();
+}
+
 Result<void> ReplicaService::serve_link(net::RpcStream& stream) {
   wire::LinkOpen open;
   TDB_TRY(receive_message(stream, open, context_.runtime.now() + kReceiveTimeout));
@@ -54,7 +106,8 @@ Result<void> ReplicaService::serve_link(net::RpcStream& stream) {
     TDB_TRY(link->admit_owner(context_.addresses));
   }
   std::unique_lock lock(mutex_);
-  if (!is_running_ || open.expected_server() != context_.identity.name) {
+  if (!is_running_ || open.expected_server() != context_.identity.name ||
+      refused_owners_.contains(open.server())) {
     return make_error(ErrorCode::kUnavailable, "not accepting links: server={} expected_server={}",
                       context_.identity.name, open.expected_server());
   }
@@ -63,6 +116,8 @@ Result<void> ReplicaService::serve_link(net::RpcStream& stream) {
   if (previous_link) {
     previous_link->get_link().fail({ErrorCode::kUnavailable, "the owner opened a new link"});
   }
+  // A probe of the owner must not wait for the first lookup of its host name.
+  context_.rpc.warm_up(open.address(), net::Lane::kControl);
 
   link->get_link().serve_stream(stream, [&](wire::FeedMessage& message) {
     if (message.has_attach()) {

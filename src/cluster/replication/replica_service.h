@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "base/sync.h"
@@ -28,7 +29,14 @@ class ReplicaService {
   void start();
   void stop();
 
+  // Call it when a router cannot reach `server`. An owner's heartbeats use its own connections, so
+  // they continue although its port is blocked. If this server cannot reach that port either, it
+  // ends the link, which leads to the usual takeover. Never suspends.
+  void check_owner(const std::string& server);
+
  private:
+  void run_owner_check(const std::string& server);
+  bool is_port_blocked(const std::string& server);
   Result<void> serve_link(net::RpcStream& stream);
   Result<void> serve_heartbeats(net::RpcStream& stream);
   // Returns only with the error that ends the link.
@@ -46,6 +54,8 @@ class ReplicaService {
   const AttachHandler handle_attach_;
   ThreadMutex mutex_;
   std::map<std::string, std::shared_ptr<IncomingLink>> links_ TDB_GUARDED_BY(mutex_);
+  std::set<std::string> checked_owners_ TDB_GUARDED_BY(mutex_);  // Each has a task.
+  std::set<std::string> refused_owners_ TDB_GUARDED_BY(mutex_);
   bool is_running_ TDB_GUARDED_BY(mutex_) = false;
 };
 

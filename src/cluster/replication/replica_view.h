@@ -8,6 +8,10 @@
 
 namespace tenantdb::cluster {
 
+// The failed attempts to fill one server's copy after which a move fails, or a standby goes
+// elsewhere.
+inline constexpr int kMaxCopyFailures = 3;
+
 enum class ReplicaState : std::uint8_t {
   kAbsent,    // The record has none.
   kJoining,   // It is attaching, being copied or catching up.
@@ -27,6 +31,8 @@ struct ReplicaView {
   bool has_earlier_commits = false;
   // The error that ended the previous feed, until a later one has got further.
   std::optional<Error> error;
+  // `error` is the last of several I/O errors or damaged transfers since it last followed.
+  bool has_failed_repeatedly = false;
   // What it waits for or why it fails; empty while it makes progress.
   std::string delay_reason;
   // The time since it last followed, made progress, or waited in a queue.

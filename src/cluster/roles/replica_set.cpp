@@ -32,6 +32,8 @@ TimePoint ReplicaSet::update_feeds(const AccountRecord& record, bool is_owner_cu
   for (const CopyLocation& location : locations) {
     auto entry = trackers_.find(location.server);
     if (entry == trackers_.end() || entry->second.get_location() != location) {
+      const int failure_count =
+          entry == trackers_.end() ? 0 : entry->second.get_copy_failure_count();
       const bool has_failed_copy = trackers_.erase(location.server) > 0;
       const OutgoingFeed::Parameters parameters{
           .replica = location,
@@ -42,7 +44,7 @@ TimePoint ReplicaSet::update_feeds(const AccountRecord& record, bool is_owner_cu
           .notify_owner = wake_};
       entry = trackers_.try_emplace(location.server, context_, parameters).first;
       if (has_failed_copy) {
-        entry->second.forbid_history_replay();
+        entry->second.inherit_copy_failures(failure_count);
       }
     }
     ReplicaTracker& tracker = entry->second;

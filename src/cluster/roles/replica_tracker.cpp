@@ -11,6 +11,7 @@ constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kSampleInterval = 100ms;
 // A candidate is ready once making commits wait for it, or failing over to it, costs little.
 constexpr std::uint64_t kMaxReadyLagCommits = 2048;
+constexpr std::uint64_t kMaxReadyBacklogBytes = std::uint64_t{32} << 20;
 
 // The replica is alive, and the next feed may well succeed.
 bool is_transient(const Error& error) {
@@ -55,6 +56,10 @@ TimePoint ReplicaTracker::update(const AccountRecord& record, bool is_owner_curr
     if (error_ && error_->code != ErrorCode::kCorruption) {
       error_.reset();
     }
+  }
+  // A move keeps its transfer until it times out.
+  if (!feed_ && !is_destination_ && get_stall_duration() > context_.get_options().rebuild_delay) {
+    release_transfer();
   }
   const bool lacks_standby = !record.standby && context_.get_options().copy_count > 1;
   parameters_.progress->purpose =
@@ -102,6 +107,7 @@ void ReplicaTracker::poll_feed() {
   if (is_following || previous.phase == FeedPhase::kFollowing) {
     following_time_ = progress_time_ = now;
     has_followed_ = true;
+    copy_failure_count_ = 0;
   }
   const bool has_advanced = std::exchange(observed_copied_bytes_, copied_bytes) != copied_bytes;
   if (is_following || has_advanced) {
@@ -110,12 +116,14 @@ void ReplicaTracker::poll_feed() {
   }
   if (status_.phase == FeedPhase::kFailed) {
     error_ = status_.error;
+    copy_failure_count_ +=
+        error_->code == ErrorCode::kIoError || error_->code == ErrorCode::kCorruption ? 1 : 0;
     close_feed();
     const bool is_standby = parameters_.record.standby == parameters_.replica;
     retry_time_ = now + (is_standby || is_transient(*error_) ? context_.get_options().retry_interval
                                                              : retry_delay_);
     retry_delay_ = std::min(kMaxRetryDelay, 2 * retry_delay_);
-  } else if (status_.phase >= FeedPhase::kCopying && error_ &&
+  } else if (status_.phase == FeedPhase::kCopying && error_ &&
              error_->code != ErrorCode::kNoSpace) {
     error_.reset();
   }
@@ -131,6 +139,17 @@ void ReplicaTracker::close_feed() {
   }
 }
 
+void ReplicaTracker::release_transfer() {
+  if (parameters_.progress->snapshot_bytes.get_size() > 0) {
+    parameters_.progress = std::make_shared<CopyProgress>(context_.replication.transfers);
+    observed_copied_bytes_ = 0;
+  }
+}
+
+bool ReplicaTracker::has_failed_repeatedly() const {
+  return error_ && copy_failure_count_ >= kMaxCopyFailures;
+}
+
 void ReplicaTracker::sample_lag(TimePoint now) {
   const bool has_snapshot = parameters_.progress->snapshot_bytes.get_size() > 0;
   const bool is_replaying =
@@ -141,9 +160,14 @@ void ReplicaTracker::sample_lag(TimePoint now) {
     return;
   }
   txn::Account& account = *parameters_.account;
-  tail_bytes_.set_size(
-      status_.phase == FeedPhase::kFollowing ? 0 : account.get_statistics().pinned_bytes);
   const txn::Progress progress = account.get_progress();
+  // The account's pinned bytes include those of other readers, such as a verification.
+  const std::uint64_t new_bytes =
+      progress.sequenced_bytes -
+      std::min(progress.sequenced_bytes, parameters_.progress->initial_sequenced_bytes.load());
+  tail_bytes_.set_size(status_.phase == FeedPhase::kFollowing
+                           ? 0
+                           : std::min(new_bytes, account.get_statistics().pinned_bytes));
   throttle_.add_sample(
       {.time = now,
        .sequenced = progress.sequenced.sequence,
@@ -162,11 +186,16 @@ ReplicaState ReplicaTracker::get_state(bool is_standby) const {
   }
   if (status_.phase == FeedPhase::kFollowing) {
     const bool is_ready = status_.durable >= parameters_.base.sequence &&
-                          (is_standby || get_lag_commits() <= kMaxReadyLagCommits);
+                          (is_standby || (get_lag_commits() <= kMaxReadyLagCommits &&
+                                          status_.backlog_bytes <= kMaxReadyBacklogBytes));
     if (!is_standby && status_.is_peer_draining) {
       return ReplicaState::kLost;
     }
     return is_ready ? ReplicaState::kReady : ReplicaState::kJoining;
+  }
+  // The owner gets some time to choose another server before it copies to this one again.
+  if (!is_standby && has_failed_repeatedly() && get_stall_duration() <= options.rebuild_delay) {
+    return ReplicaState::kLost;
   }
   if (error_ && invalidates_copy(*error_)) {
     return ReplicaState::kUnusable;
@@ -208,6 +237,7 @@ ReplicaView ReplicaTracker::make_view(bool is_standby) const {
           .following_feed = feed != nullptr ? std::optional(feed->get_id()) : std::nullopt,
           .has_followed = has_followed_,
           .error = error_,
+          .has_failed_repeatedly = has_failed_repeatedly(),
           .delay_reason = error_
                               ? fmt::format("{}: {}", parameters_.replica.server, error_->message)
                               : status_.detail,

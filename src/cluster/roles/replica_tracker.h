@@ -32,14 +32,21 @@ class ReplicaTracker {
 
   // Gives a standby a full timeout from now.
   void restart_timeout() { following_time_ = context_.now(); }
-  // Makes the next copy start from a snapshot.
-  void forbid_history_replay() { parameters_.progress->may_replay_history = false; }
+  int get_copy_failure_count() const { return copy_failure_count_; }
+  // For the successor of a failed copy on the same server. It starts from a snapshot.
+  void inherit_copy_failures(int failure_count) {
+    copy_failure_count_ = failure_count;
+    parameters_.progress->may_replay_history = false;
+  }
 
  private:
   ReplicaState get_state(bool is_standby) const;
   Duration get_stall_duration() const { return context_.now() - progress_time_; }
   std::uint64_t get_lag_commits() const;
   void close_feed();
+  bool has_failed_repeatedly() const;
+  // Frees the snapshot and the history that an interrupted transfer pins.
+  void release_transfer();
   // Requires: the feed is not following.
   bool has_standby_failed() const;
   // Accounts for pinned bytes and feeds the throttle, while the replica is behind.
@@ -50,6 +57,7 @@ class ReplicaTracker {
   std::shared_ptr<OutgoingFeed> feed_;
   FeedStatus status_;
   std::optional<Error> error_;
+  int copy_failure_count_ = 0;
   bool has_followed_ = false;
   bool is_destination_ = false;
   TimePoint retry_time_;

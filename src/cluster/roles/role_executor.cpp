@@ -126,8 +126,9 @@ Departure RoleExecutor::find_departure() {
     return Departure::kByFailover;
   }
   const bool is_draining = context_.replication.is_draining;
-  if (!replicas_ || !(is_draining || has_worse_disk || context_.replication.is_handing_over ||
-                      copies_.get_replacement_reason())) {
+  const bool is_urgent =
+      has_worse_disk || context_.replication.is_handing_over || copies_.get_replacement_reason();
+  if (!replicas_ || !(is_draining || is_urgent)) {
     departure_time_.reset();
     return Departure::kNone;
   }
@@ -138,7 +139,8 @@ Departure RoleExecutor::find_departure() {
     observation_time_ = *departure_time_;
     return Departure::kNone;
   }
-  return is_draining ? Departure::kToAnyServer : Departure::kToStandby;
+  return is_draining && !(is_urgent && machine_.get_record().move) ? Departure::kToAnyServer
+                                                                   : Departure::kToStandby;
 }
 
 Result<void> RoleExecutor::refresh_record() {
@@ -233,20 +235,18 @@ void RoleExecutor::perform(const action::WriteRecord& action) {
 void RoleExecutor::perform(const action::ChooseServer& action) {
   std::vector<std::string> excluded_servers = context_.replication.disks.list_degraded_peers();
   std::ranges::copy(action.excluded_servers, std::back_inserter(excluded_servers));
-  start_request([&context = context_, excluded_servers]() -> Event {
-    return [server = context.peers.choose_peer(excluded_servers)](RoleMachine& machine) {
-      machine.handle_server_choice(server);
-    };
+  start_request([&context = context_, excluded_servers, action]() -> Event {
+    return [server = context.peers.choose_peer(excluded_servers, action.requires_other_zone)](
+               RoleMachine& machine) { machine.handle_server_choice(server); };
   });
 }
 
 void RoleExecutor::perform(const action::ReviewStandby& action) {
   start_request([&context = context_, action]() -> Event {
-    const Result<bool> result =
-        context.peers.is_misplaced(action.server, context.links.get_link_count());
-    return [is_misplaced = result.ok() && *result](RoleMachine& machine) {
-      machine.handle_standby_review(is_misplaced);
-    };
+    const Result<StandbyPlacement> result = context.peers.review_standby(
+        action.server, action.is_inherited ? context.links.get_link_count() : 0);
+    return [placement = result.ok() ? *result : StandbyPlacement::kProvisional](
+               RoleMachine& machine) { machine.handle_standby_review(placement); };
   });
 }
 

@@ -71,9 +71,11 @@ struct WriteRecord {
 };
 struct ChooseServer {  // handle_server_choice()
   std::vector<std::string> excluded_servers;
+  bool requires_other_zone = false;
 };
 struct ReviewStandby {  // handle_standby_review()
   std::string server;
+  bool is_inherited = false;  // Another owner has chosen it.
 };
 
 // These complete before the next action begins.

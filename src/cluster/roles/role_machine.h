@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "cluster/directory/placement.h"
 #include "cluster/move/move.h"
 #include "cluster/roles/replica_policy.h"
 #include "cluster/roles/role_io.h"
@@ -81,7 +82,7 @@ class RoleMachine {
 
   void handle_directory_reply(const Result<DirectoryReply>& reply);
   void handle_server_choice(const Result<std::string>& server);
-  void handle_standby_review(bool is_misplaced);
+  void handle_standby_review(StandbyPlacement placement);
   void handle_serving_result(const Result<void>& result);
   // The value is whether open transactions remain to be sent ahead.
   void handle_probe_result(const Result<bool>& result);
@@ -107,7 +108,8 @@ class RoleMachine {
     std::optional<CopyLocation> promoted_candidate;
     std::string chosen_server;  // This owner has placed a candidate there.
     std::optional<CopyLocation> reviewed_standby;
-    bool is_reviewed_standby_misplaced = false;
+    StandbyPlacement standby_placement = StandbyPlacement::kFinal;  // Of `reviewed_standby`.
+    TimePoint review_time = kNoDeadline;                            // When to review it again.
     TimePoint choice_time = TimePoint::min();  // No server is chosen before it.
     TimePoint start_time = TimePoint::min();   // Serving is not attempted before it.
     std::string last_error;
@@ -159,6 +161,9 @@ class RoleMachine {
   void move_away();
   void choose_server();
   void review_standby();
+  StandbyPlacement get_standby_placement() const;
+  // Requires: the standby has a view.
+  bool must_standby_leave() const;
 
   void write_move(const std::string& destination, RecordChange change);
   // Makes `move_` reflect the record, and reports a move that has ended.

@@ -20,6 +20,13 @@ void RoleMachine::advance_move() {
   if (destination == nullptr) {
     return;
   }
+  // The copy to a third server may take hours, and the standby can take the account now.
+  if (const ReplicaView* standby = find_standby();
+      input_.departure == Departure::kToStandby && standby != nullptr && standby != destination &&
+      standby->state == ReplicaState::kReady && !standby->feed.is_peer_draining &&
+      !move_->has_converged()) {
+    move_->fail("the source is stopping or degraded, and hands the account to its standby");
+  }
   const Move::Step step =
       move_->choose_step(input_.now, *destination, /*is_published=*/allows_handover(record_));
   wake_time_ = std::min(wake_time_, move_->get_wake_time());

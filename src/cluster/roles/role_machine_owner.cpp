@@ -86,6 +86,15 @@ const ReplicaView* RoleMachine::find_standby() const {
   return record_.standby ? find_replica(record_.standby->server) : nullptr;
 }
 
+bool RoleMachine::must_standby_leave() const {
+  return find_standby()->feed.is_peer_draining || input_.is_standby_degraded;
+}
+
+StandbyPlacement RoleMachine::get_standby_placement() const {
+  return ownership_->reviewed_standby == record_.standby ? ownership_->standby_placement
+                                                         : StandbyPlacement::kFinal;
+}
+
 OwnerView RoleMachine::make_owner_view() {
   OwnerView view{.copy_count = options_.copy_count,
                  .is_current = is_current_,
@@ -96,10 +105,9 @@ OwnerView RoleMachine::make_owner_view() {
   if (record_.standby) {
     const ReplicaView* standby = find_standby();
     view.standby = standby != nullptr ? standby->state : ReplicaState::kJoining;
-    view.is_standby_misplaced = view.standby == ReplicaState::kReady && !view.has_move &&
-                                (standby->feed.is_peer_draining || input_.is_standby_degraded ||
-                                 (ownership_->reviewed_standby == record_.standby &&
-                                  ownership_->is_reviewed_standby_misplaced));
+    view.is_standby_misplaced =
+        view.standby == ReplicaState::kReady && !view.has_move &&
+        (must_standby_leave() || get_standby_placement() >= StandbyPlacement::kNeedsOtherZone);
   }
   for (const CopyLocation& location : record_.candidates) {
     if (const ReplicaView* replica = find_replica(location.server)) {
@@ -157,7 +165,9 @@ void RoleMachine::apply_decision(const OwnerDecision& decision) {
       return renew_candidate(server);
     case OwnerAction::kRetireCandidate:
       emit(action::AvoidServer{server});
-      return write_record(retire_candidate(record_, server));
+      return write_record(retire_candidate(record_, server), RecordChange::kOther,
+                          fmt::format("removed a candidate: account={} server={}: {}", record_.name,
+                                      server, find_replica(server)->delay_reason));
     case OwnerAction::kBeginPromotion:
       // With the directory down, commits would depend on a candidate that cannot be removed.
       if (verify_directory()) {
@@ -192,7 +202,10 @@ void RoleMachine::move_away() {
 
 void RoleMachine::choose_server() {
   request_ = Request{};
-  emit(action::ChooseServer{get_copy_servers(record_)});
+  const bool requires_other_zone = get_standby_placement() == StandbyPlacement::kNeedsOtherZone &&
+                                   find_standby() != nullptr && !must_standby_leave() &&
+                                   input_.departure == Departure::kNone;
+  emit(action::ChooseServer{get_copy_servers(record_), requires_other_zone});
 }
 
 void RoleMachine::handle_server_choice(const Result<std::string>& server) {
@@ -237,22 +250,30 @@ std::optional<Result<void>> RoleMachine::advance_standby_move(const std::string&
   return std::nullopt;
 }
 
-// A standby that another owner has chosen may be a poor choice for this one.
+// A standby that another owner has chosen may be a poor choice for this one, and so may one that
+// was chosen while the other zones were down.
 void RoleMachine::review_standby() {
-  if (record_.standby && record_.standby != ownership_->reviewed_standby &&
-      record_.standby->server != ownership_->chosen_server && options_.copy_count > 1 &&
-      !record_.move && record_.candidates.empty() && can_write()) {
+  if (record_.standby && options_.copy_count > 1 && !record_.move && record_.candidates.empty() &&
+      (record_.standby != ownership_->reviewed_standby || check_timer(ownership_->review_time)) &&
+      can_write()) {
     ownership_->reviewed_standby = record_.standby;
-    ownership_->is_reviewed_standby_misplaced = false;
+    ownership_->standby_placement = StandbyPlacement::kFinal;
     request_ = Request{};
-    emit(action::ReviewStandby{record_.standby->server});
+    emit(action::ReviewStandby{record_.standby->server,
+                               record_.standby->server != ownership_->chosen_server});
   }
 }
 
-void RoleMachine::handle_standby_review(bool is_misplaced) {
+void RoleMachine::handle_standby_review(StandbyPlacement placement) {
+  constexpr Duration kReviewInterval = 30s;
   request_.reset();
   if (ownership_) {
-    ownership_->is_reviewed_standby_misplaced = is_misplaced;
+    ownership_->standby_placement = placement;
+    // All accounts are due together, and so share one read of the registrations.
+    ownership_->review_time =
+        placement == StandbyPlacement::kFinal
+            ? kNoDeadline
+            : input_.now + kReviewInterval - input_.now.time_since_epoch() % kReviewInterval;
   }
 }
 
@@ -275,11 +296,17 @@ std::string RoleMachine::describe_delay() const {
     return fmt::format("waiting to compare logs with the standby{}{}", reason.empty() ? "" : ": ",
                        reason);
   }
-  if (!ownership_ || (is_serving() && (record_.standby || options_.copy_count == 1))) {
+  if (!ownership_) {
     return "";
   }
   const ReplicaView* candidate =
       record_.candidates.empty() ? nullptr : find_replica(record_.candidates.back().server);
+  const ReplicaView* standby = find_standby();
+  const bool needs_new_copy = standby != nullptr ? standby->feed.is_peer_draining
+                                                 : input_.departure == Departure::kToAnyServer;
+  if (is_serving() && (record_.standby || options_.copy_count == 1) && !needs_new_copy) {
+    return "";
+  }
   return candidate != nullptr && !candidate->delay_reason.empty() ? candidate->delay_reason
                                                                   : ownership_->last_error;
 }

@@ -34,6 +34,8 @@ struct RoutingContext {
   RouteLookup& lookup;
   // In a server, receives each new placement of a local copy's account. It must not suspend.
   std::function<void(const AccountRecord&)> publish_record;
+  // In a server, receives the name of an owner that some router cannot reach. It must not suspend.
+  std::function<void(const std::string&)> report_silence = [](const std::string&) {};
 
   // The deadline of a directory read for a caller with `deadline`.
   TimePoint get_read_deadline(TimePoint deadline = kNoDeadline) const {

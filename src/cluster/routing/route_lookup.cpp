@@ -10,6 +10,10 @@ namespace tenantdb::cluster {
 namespace {
 
 constexpr Duration kQueryTimeout = 1s;
+// As a Source's relay, it stands for the ring successors. No server has this name.
+constexpr char kSuccessorRelay[] = "*";
+constexpr std::size_t kSuccessorCount = 3;
+constexpr Duration kSuccessorCacheDuration = 10s;
 
 }  // namespace
 
@@ -28,6 +32,10 @@ void RouteLookup::find_relay(const std::string& owner, const std::shared_ptr<Rou
   entry->set_unreachable(owner, true);
   for (const std::string& relay : entry->list_possible_relays()) {
     queue_lookup({owner, relay}, entry);
+  }
+  if (const std::optional<CopyLocation> standby = entry->get_record().standby;
+      !standby || standby->server == context_.local_server) {
+    queue_lookup({owner, kSuccessorRelay}, entry);
   }
 }
 
@@ -56,6 +64,10 @@ void RouteLookup::queue_lookup(const Source& source, const std::shared_ptr<Route
   const auto run_queries = [this, source] {
     for (Entries entries = take_batch(source); !entries.empty(); entries = take_batch(source)) {
       // Whoever still lacks an answer asks again.
+      if (source.relay == kSuccessorRelay) {
+        std::ignore = ask_through_successors(source.server, entries);
+        continue;
+      }
       const Result<void> result =
           source.server.empty() ? query_directory(entries) : query_server(source, entries);
       if (!source.relay.empty()) {
@@ -78,6 +90,27 @@ RouteLookup::Entries RouteLookup::take_batch(const Source& source) {
   return entries;
 }
 
+Result<void> RouteLookup::ask_through_successors(const std::string& owner, const Entries& entries) {
+  std::unique_lock lock(mutex_);
+  Successors& successors = successors_[owner];  // Only this source's task uses it.
+  lock.unlock();
+  if (context_.runtime.now() >= successors.expiry_time) {
+    TDB_ASSIGN(const auto servers, context_.registry.list_ring_successors(
+                                       owner, kSuccessorCount, context_.get_read_deadline()));
+    successors = {.expiry_time = context_.runtime.now() + kSuccessorCacheDuration};
+    for (const ServerRecord& server : servers) {
+      successors.servers.push_back(server.identity.name);
+    }
+    std::erase(successors.servers, context_.local_server);
+  }
+  for (const std::string& relay : successors.servers) {
+    for (const auto& [account_id, entry] : entries) {
+      queue_lookup({owner, relay}, entry);
+    }
+  }
+  return {};
+}
+
 Result<void> RouteLookup::query_server(const Source& source, const Entries& entries) {
   TDB_ASSIGN(const std::string address, context_.resolve_address(source.server, source.relay));
   wire::RouteQuery query;
@@ -85,6 +118,13 @@ Result<void> RouteLookup::query_server(const Source& source, const Entries& entr
     query.add_account_ids(to_number(account_id));
   }
   const TimePoint deadline = context_.runtime.now() + kQueryTimeout;
+  if (!source.relay.empty()) {
+    TDB_ASSIGN(const std::string relay_address, context_.resolve_address(source.relay, ""));
+    wire::RouteQuery request;
+    request.set_relay_target(source.server);
+    TDB_TRY(rpc_.call(relay_address, net::Lane::kControl, kRouteQueryMethod,
+                      request.SerializeAsString(), deadline));
+  }
   const auto stream = rpc_.open_stream(address, net::Lane::kControl, kRouteQueryMethod);
   TDB_TRY(send_message(*stream, query, deadline));
   wire::RouteAnswer answer;

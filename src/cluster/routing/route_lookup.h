@@ -28,7 +28,8 @@ class RouteLookup {
 
   // A server knows of a hand-over before the directory does.
   void ask_server(const std::string& server, const std::shared_ptr<RouteEntry>& entry);
-  // Asks `owner` through each of the entry's other servers. One that delivers becomes its relay.
+  // Asks `owner` through each of the entry's other servers, and without a standby among them
+  // through its ring successors. One that delivers becomes its relay.
   void find_relay(const std::string& owner, const std::shared_ptr<RouteEntry>& entry);
   // Reads the account's record and its owner's address.
   void read_directory(const std::shared_ptr<RouteEntry>& entry);
@@ -43,16 +44,23 @@ class RouteLookup {
   };
   using Entries = std::map<AccountId, std::shared_ptr<RouteEntry>>;
 
+  struct Successors {
+    std::vector<std::string> servers;
+    TimePoint expiry_time = TimePoint::min();
+  };
+
   void queue_lookup(const Source& source, const std::shared_ptr<RouteEntry>& entry);
   // Returns no entries, and removes the queue, if it is empty.
   Entries take_batch(const Source& source);
   Result<void> query_server(const Source& source, const Entries& entries);
+  Result<void> ask_through_successors(const std::string& owner, const Entries& entries);
   Result<void> query_directory(const Entries& entries);
 
   RoutingContext& context_;
   net::RpcNode& rpc_;
   ThreadMutex mutex_;
-  std::map<Source, Entries> queues_ TDB_GUARDED_BY(mutex_);  // Each has a task.
+  std::map<Source, Entries> queues_ TDB_GUARDED_BY(mutex_);              // Each has a task.
+  std::map<std::string, Successors> successors_ TDB_GUARDED_BY(mutex_);  // By owner.
   bool is_stopped_ TDB_GUARDED_BY(mutex_) = false;
   TaskGroup tasks_;
 };

@@ -57,6 +57,9 @@ Result<void> RoutePublisher::answer_query(net::RpcStream& stream) const {
   const TimePoint deadline = runtime_.now() + kSendTimeout;
   wire::RouteQuery query;
   TDB_TRY(receive_message(stream, query, deadline));
+  if (!query.relay_target().empty()) {
+    routes_.prepare_relay(query.relay_target());
+  }
   wire::RouteAnswer answer;
   for (const std::uint64_t account_id : query.account_ids()) {
     if (const std::shared_ptr<RouteEntry> entry = routes_.find_entry(AccountId{account_id})) {

@@ -148,6 +148,12 @@ std::shared_ptr<RouteEntry> RouteTable::find_entry(AccountId account_id) const {
   return entry == entries_.end() || entry->second->is_closed() ? nullptr : entry->second;
 }
 
+void RouteTable::prepare_relay(const std::string& server) {
+  if (addresses_.resolve_address(server, context_.get_read_deadline()).ok()) {
+    context_.report_silence(server);
+  }
+}
+
 void RouteTable::stop() {
   std::unique_lock lock(mutex_);
   is_stopped_ = true;

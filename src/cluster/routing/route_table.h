@@ -37,6 +37,12 @@ class RouteTable final : public Router {
   std::shared_ptr<RouteEntry> observe_record(const AccountRecord& record);
   // nullptr if the account is unknown or was dropped. Never suspends.
   std::shared_ptr<RouteEntry> find_entry(AccountId account_id) const;
+  // See RoutingContext::report_silence. Set it before the first lookup.
+  void set_silence_handler(std::function<void(const std::string&)> handler) {
+    context_.report_silence = std::move(handler);
+  }
+  // Lets this server relay to `server`, which another router cannot reach.
+  void prepare_relay(const std::string& server);
   AddressBook& get_addresses() { return addresses_; }
 
  private:

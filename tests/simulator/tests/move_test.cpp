@@ -299,5 +299,22 @@ TEST_P(MoveTest, DrainEmptiesTheServerAlsoAcrossItsRestart) {
   });
 }
 
+TEST(DrainTest, ContinuesSoonAfterTheOnlyPossiblePeerBecomesReachable) {
+  ScriptedCluster::run(make_scripted_scenario(3, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("a", "s0");
+    const std::string standby = cluster.get_record("a").standby->server;
+    const std::string peer = standby == "s1" ? "s2" : "s1";
+    cluster.fabric.block_link("s0", peer);
+    cluster
+        .call_node(standby,
+                   [](Node& node, TimePoint deadline) { return node.set_draining(true, deadline); })
+        .value();
+    ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_record("a").candidates.empty(); }));
+    ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_record("a").candidates.empty(); }));
+    cluster.fabric.unblock_all_links();
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.count_stored_copies(standby) == 0; }, 6s));
+  });
+}
+
 }  // namespace
 }  // namespace tenantdb::simulator

@@ -52,6 +52,10 @@ TEST(WriteThrottleTest, SlowsAFasterWriterGraduallyAndNoFurtherThanNeeded) {
   EXPECT_LT(outcome.max_drop_factor, 1.4);
 }
 
+TEST(WriteThrottleTest, SlowsASlowWriterThatKeepsOutrunningTheReplica) {
+  EXPECT_EQ(model_catch_up(1'000, 700, 1'000).lag_commits, 0);
+}
+
 TEST(WriteThrottleTest, DuringTheCopyOnlyScarceDiskSlowsTheWriter) {
   for (const bool must_stop_tail_growth : {false, true}) {
     WriteThrottle throttle;
@@ -62,6 +66,36 @@ TEST(WriteThrottleTest, DuringTheCopyOnlyScarceDiskSlowsTheWriter) {
                            .must_stop_tail_growth = must_stop_tail_growth});
     }
     EXPECT_EQ(throttle.get_rate_limit() > 0, must_stop_tail_growth);
+  }
+}
+
+TEST(WriteThrottleTest, AWindowOfSmallCommitsNeitherStartsNorCollapsesTheLimit) {
+  WriteThrottle throttle;
+  WriteThrottle::Sample sample{.replica_applied = Sequence{}};
+  throttle.add_sample(sample);
+  const auto add_window = [&](std::uint64_t byte_count) {
+    sample.time += 250ms;
+    sample.sequenced = Sequence{to_number(sample.sequenced) + 100};
+    sample.sequenced_bytes += byte_count;
+    sample.replica_applied = get_successor(*sample.replica_applied);
+    throttle.add_sample(sample);
+    return throttle.get_rate_limit();
+  };
+  EXPECT_EQ(add_window(30'000), 0);
+  EXPECT_EQ(add_window(4'000'000), 12'000'000);
+  EXPECT_EQ(add_window(30'000), 9'000'000);
+}
+
+TEST(WriteThrottleTest, SmallCommitsDoNotOutrunAReplayOfFewLargeOnes) {
+  WriteThrottle throttle;
+  throttle.add_sample({});
+  for (std::uint64_t second = 0; second < 10; ++second) {
+    // The replica pauses after 4 s.
+    throttle.add_sample({.time = TimePoint(10s + second * 1s),
+                         .sequenced = Sequence{200 + second * 500},
+                         .sequenced_bytes = 200'000'000 + second * 500'000,
+                         .replica_applied = Sequence{std::min<std::uint64_t>(second, 4) * 40}});
+    EXPECT_EQ(throttle.get_rate_limit(), 0);
   }
 }
 

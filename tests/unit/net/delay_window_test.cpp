@@ -48,5 +48,20 @@ INSTANTIATE_TEST_SUITE_P(Links, DelayWindowTest,
                          testing::Values(Link{1e6, 1ms}, Link{1e6, 30ms}, Link{1e8, 30ms},
                                          Link{1e9, 100us}));
 
+TEST(DelayWindowRecoveryTest, GrowsAgainAfterTheRoundTripHasRisen) {
+  DelayWindow window;
+  TimePoint now;
+  std::uint64_t written_bytes = 0;
+  for (int round_index = 0; round_index < 100; ++round_index) {
+    while (const std::size_t byte_count = window.get_allowance()) {
+      window.record_write(now, byte_count);
+      written_bytes += byte_count;
+    }
+    now += round_index < 10 ? 1ms : 50ms;
+    window.record_acknowledgement(now, written_bytes);
+  }
+  EXPECT_GT(window.get_bytes_per_second(), 5e6);
+}
+
 }  // namespace
 }  // namespace tenantdb::net
