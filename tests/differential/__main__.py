@@ -27,7 +27,8 @@ def start_servers(stack: ExitStack, directory: Path) -> tuple[Endpoint, Endpoint
     stack.callback(IsolationChecker(cluster.servers[0], max_cpu_ms=10).require_no_violation)
     account = cluster.create_account()
     return (Endpoint(mariadb.port, mariadb.user, mariadb.password),
-            Endpoint(cluster.servers[0].sql_port, account.name, account.password))
+            Endpoint(cluster.servers[0].sql_port, account.name, account.password,
+                     cluster.directory))
 
 
 def main() -> int:

@@ -1,6 +1,7 @@
 """The connections of one seed to one server."""
 
 from dataclasses import dataclass, replace
+from pathlib import Path
 from typing import Optional
 
 import pymysql
@@ -18,6 +19,7 @@ class Endpoint:
     port: int
     user: str
     password: str
+    cluster_directory: Optional[Path] = None  # Of tenantdb.
 
     def connect(self, database: Optional[str] = None) -> Connection:
         return open_connection(self.port, self.user, self.password, database, conv={},

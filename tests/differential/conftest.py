@@ -16,5 +16,5 @@ def oracle(mariadb: MariaDb) -> Endpoint:
 def subject(account: Account) -> Iterator[Endpoint]:
     server = account.cluster.get_server("s0")
     checker = IsolationChecker(server)
-    yield Endpoint(server.sql_port, account.name, account.password)
+    yield Endpoint(server.sql_port, account.name, account.password, account.cluster.directory)
     checker.require_no_violation()

@@ -12,6 +12,7 @@ from typing import Iterator, Optional
 from differential.arbiter import get_verdict, run_on_copy
 from differential.client import Client, Endpoint
 from differential.dumps import find_dump_differences
+from differential.integrity import find_integrity_errors
 from differential.known_differences import explain_difference
 from differential.outcome import Outcome, find_difference, run_statement
 from differential.prepared import run_prepared
@@ -130,9 +131,10 @@ class SeedRunner:
                                     else generate_statements(self._seed, scenarios)):
             self.report.dump_count += 1
             self.report.differences += [
-                Difference(self._seed, self.report.statement_counts.total(), "dump", step,
+                Difference(self._seed, self.report.statement_counts.total(), "final state", step,
                            description, NOT_ASKED)
-                for step, description in find_dump_differences(self._oracle, self._subject)]
+                for step, description in (*find_integrity_errors(self._subject),
+                                          *find_dump_differences(self._oracle, self._subject))]
         for scenario in scenarios:
             for statement in scenario.generate_teardown():
                 for client in (self._oracle, self._subject):
