@@ -192,6 +192,7 @@ enum class ErrorNumber : std::uint16_t {
   kReferencedColumnDrop = 1829,
   kForeignKeyColumnChange = 1832,
   kReferencedColumnChange = 1833,
+  kReferencedRowsDropped = 1834,
   kMalformedPacket = 1835,
   kAlterNotSupported = 1846,
   kExpressionNotAllowed = 1901,

@@ -1,7 +1,9 @@
 """Schema changes and LOCK TABLES beside other sessions. Each test also runs on MariaDB."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor, wait
 
+import pymysql
 import pytest
 
 from harness.background import run_in_background
@@ -60,3 +62,75 @@ def test_rollback_to_savepoint_releases_later_metadata_locks(tenant: Tenant) -> 
     drop = start_blocked_statement(tenant, tenant.connect(), "DROP TABLE archive")
     dump.commit()
     drop.result()
+
+
+def test_create_table_select_uses_the_definition_after_its_wait(tenant: Tenant) -> None:
+    holder = open_session(tenant, "BEGIN", "SELECT * FROM products")
+    statements = [
+        start_blocked_statement(tenant, tenant.connect(), statement) for statement in (
+            "ALTER TABLE products MODIFY price INT AFTER id",
+            "CREATE TABLE backup SELECT * FROM products",
+        )
+    ]
+    holder.commit()
+    for statement in statements:
+        statement.result()
+    assert tenant.execute("SELECT stock, price FROM backup") == [(10, 999)]
+
+
+def test_waiting_rename_precedes_waiting_writes(tenant: Tenant) -> None:
+    holder = open_session(tenant, "LOCK TABLES archive WRITE")
+    statements = [
+        start_blocked_statement(tenant, tenant.connect(), statement) for statement in (
+            "INSERT INTO archive (id) VALUES (2)",
+            "RENAME TABLE archive TO retired, products TO archive",
+            "INSERT INTO archive (id) VALUES (3)",
+        )
+    ]
+    query_rows(holder, "UNLOCK TABLES")
+    for statement in statements:
+        statement.result()
+    assert tenant.execute("SELECT id FROM archive ORDER BY id") == [(1,), (2,), (3,)]
+
+
+@pytest.mark.parametrize("statement", [
+    "CREATE OR REPLACE VIEW stocked AS SELECT 1", "DROP VIEW stocked",
+    "RENAME TABLE stocked TO available",
+])
+def test_view_change_waits_for_its_users(tenant: Tenant, statement: str) -> None:
+    reader = open_session(
+        tenant, "CREATE VIEW stocked AS SELECT id FROM products", "BEGIN", "SELECT * FROM stocked")
+    tenant.move()
+    change = start_blocked_statement(tenant, tenant.connect(), statement)
+    assert query_rows(reader, "SELECT id FROM stocked") == [(1,)]
+    reader.commit()
+    change.result()
+
+
+def test_checksum_table_reads_like_a_select(tenant: Tenant) -> None:
+    checksum = "CHECKSUM TABLE products"
+    initial_rows = tenant.execute(checksum)
+    reader = open_session(tenant, BEGIN_WITH_SNAPSHOT)
+    writer = open_session(tenant, "LOCK TABLES products WRITE", "UPDATE products SET stock = 0")
+    read = start_blocked_statement(tenant, reader, checksum)
+    query_rows(writer, "UNLOCK TABLES")
+    assert read.result() == initial_rows
+    query_rows(reader, "DELETE FROM products")
+    assert query_rows(reader, checksum)[0][1] == 0
+
+
+def test_renamed_child_still_protects_its_parent(tenant: Tenant) -> None:
+    holder = open_session(
+        tenant, "CREATE TABLE offers (id INT, FOREIGN KEY (id) REFERENCES products (id))",
+        "INSERT INTO offers VALUES (1)", "BEGIN", "INSERT INTO archive (id) VALUES (1)",
+    )
+    delete = start_blocked_statement(
+        tenant, tenant.connect(), "DELETE FROM products WHERE id IN (SELECT id FROM archive)")
+    with ThreadPoolExecutor(1) as executor:
+        # Only MariaDB makes it wait for the DELETE.
+        rename = executor.submit(tenant.execute, "RENAME TABLE offers TO deals")
+        wait([rename], timeout=1)
+        holder.commit()
+        rename.result()
+    with pytest.raises(pymysql.IntegrityError, match="1451"):
+        delete.result()

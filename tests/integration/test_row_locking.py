@@ -148,3 +148,48 @@ def test_restored_row_stays_visible_in_a_large_transaction(tenant: Tenant) -> No
     query_rows(writer, "UPDATE orders SET total = total + 1")
     query_rows(writer, "INSERT INTO files VALUES (REPEAT('x', 2000000))")
     assert query_rows(writer, "SELECT total FROM orders") == [(10,), (10,)]
+
+
+@pytest.mark.parametrize("query, is_locked", [
+    ("SELECT * FROM (SELECT * FROM orders) derived", False),
+    ("SELECT * FROM (SELECT SUM(total) FROM orders) derived", False),
+    ("WITH common AS (SELECT * FROM orders) SELECT * FROM common", False),
+    ("SELECT * FROM grouped_orders", False),
+    ("SELECT * FROM all_orders", True),
+    ("SELECT * FROM sorted_orders", True),
+])
+def test_locking_clause_reaches_only_merged_views(
+    tenant: Tenant, query: str, is_locked: bool
+) -> None:
+    with open_session(
+        tenant, "CREATE VIEW all_orders AS SELECT * FROM orders",
+        "CREATE VIEW sorted_orders AS SELECT * FROM orders ORDER BY total",
+        "CREATE VIEW grouped_orders AS SELECT total FROM orders GROUP BY total",
+        "BEGIN", f"{query} FOR UPDATE",
+    ):
+        free_rows = tenant.execute("SELECT * FROM orders FOR UPDATE SKIP LOCKED")
+        assert len(free_rows) == (0 if is_locked else 2)
+
+
+def test_insert_select_gets_consecutive_ids(tenant: Tenant) -> None:
+    holder = open_session(
+        tenant, "CREATE TABLE copies (id INT AUTO_INCREMENT PRIMARY KEY, total INT)",
+        "BEGIN", "SELECT * FROM orders WHERE id = 2 FOR UPDATE",
+    )
+    inserts = [
+        start_blocked_statement(tenant, tenant.connect(), f"INSERT INTO copies (total) {rows}")
+        for rows in ("SELECT total FROM orders", "VALUES (99)")
+    ]
+    holder.commit()
+    for insert in inserts:
+        insert.result()
+    assert tenant.execute("SELECT total FROM copies ORDER BY id") == [(0,), (7,), (99,)]
+
+
+@for_each_isolation
+def test_myisam_writes_that_read_run_one_at_a_time(tenant: Tenant, isolation: str) -> None:
+    tenant.execute("CREATE TABLE invoices (number INT, KEY (number)) ENGINE = MyISAM")
+    inserts = ["INSERT INTO invoices SELECT IFNULL(MAX(number), 0) + 1 FROM invoices"] * 50
+    with ThreadPoolExecutor(6) as executor:
+        list(executor.map(lambda _: tenant.execute(isolation, *inserts), range(6)))
+    assert tenant.execute("SELECT COUNT(DISTINCT number) FROM invoices") == [(300,)]

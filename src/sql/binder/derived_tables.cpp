@@ -47,6 +47,16 @@ bool can_merge(const ast::Select& select, bool is_nullable, bool is_target_view)
   });
 }
 
+// Whether MariaDB merges a view with this query, and so applies an outer locking clause to it.
+bool inherits_locking_clause(const ast::Query& query) {
+  const auto* select = query.try_as<ast::Select>();
+  return select != nullptr && !select->is_distinct && select->group_by.empty() && !select->having &&
+         !select->limit.row_count &&
+         std::ranges::none_of(select->items, [](const ast::SelectItem& item) {
+           return contains_node(*item.expression, is_aggregate_call);
+         });
+}
+
 ResultColumn describe_derived_column(const ResultColumn& inner, std::string_view alias) {
   ResultColumn column = inner;
   column.table = alias;
@@ -151,7 +161,7 @@ NamedTable& StatementBinder::bind_view(std::uint32_t reference_index, const Join
   NamedTable* table = nullptr;
   try {
     table = &bind_derived_table(parse_query(definition.view.query_text, arena_), reference.alias,
-                                nullptr, join);
+                                nullptr, join, /*is_view=*/true);
   } catch (const SqlError& error) {
     if (!is_view_error(error.number())) throw;
   }
@@ -275,7 +285,11 @@ QueryPtr StatementBinder::bind_recursive_query(const ast::CommonTable& table, Re
 }
 
 NamedTable& StatementBinder::bind_derived_table(const ast::Query& query, std::string_view alias,
-                                                Scope* outer, const JoinContext& join) {
+                                                Scope* outer, JoinContext join, bool is_view) {
+  if (!is_view || !inherits_locking_clause(query)) {
+    join.lock = default_lock_;
+    join.wait = txn::LockWait::kWait;
+  }
   const auto* select = query.try_as<ast::Select>();
   if (select != nullptr &&
       can_merge(*select, join.is_nullable, join.may_be_target && text_.is_stored)) {

@@ -202,7 +202,7 @@ class StatementBinder {
   QueryPtr bind_union_all(std::span<const ast::Query* const> operands, Scope* outer,
                           std::string_view role);
   NamedTable& bind_derived_table(const ast::Query& query, std::string_view alias, Scope* outer,
-                                 const JoinContext& join);
+                                 JoinContext join, bool is_view = false);
   NamedTable& merge_derived_table(const ast::Select& select, std::string_view alias, Scope* outer,
                                   const JoinContext& join);
   NamedTable& add_derived_source(const QueryPtr& query, std::string_view alias,

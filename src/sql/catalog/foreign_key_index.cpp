@@ -53,4 +53,15 @@ std::vector<std::uint32_t> find_parent_columns(const ForeignKeyDefinition& forei
   return columns;
 }
 
+bool are_types_compatible(const Type& child, const Type& parent) {
+  if (child.is_large_object() || parent.is_large_object()) {
+    return false;
+  }
+  if (child.is_string() && parent.is_string()) {
+    return child.collation == parent.collation;
+  }
+  return child.id == parent.id && child.is_unsigned == parent.is_unsigned &&
+         (child.id != TypeId::kDecimal || child.scale == parent.scale);
+}
+
 }  // namespace tenantdb::sql

@@ -31,4 +31,7 @@ std::optional<ForeignKeyIndex> find_foreign_key_index(const TableDefinition& def
 std::vector<std::uint32_t> find_parent_columns(const ForeignKeyDefinition& foreign_key,
                                                const TableDefinition& parent);
 
+// Whether a foreign key may link these types. Equal values of the two then have equal keys.
+bool are_types_compatible(const Type& child, const Type& parent);
+
 }  // namespace tenantdb::sql

@@ -120,8 +120,9 @@ class TableAlteration {
 
   bool changes_engine() const { return draft_.definition.engine != old_definition_.engine; }
 
-  // Returns the old index that has the same entries.
-  std::optional<std::size_t> find_equal_index(const IndexDefinition& index) const {
+  // Returns an old index that has the same entries, and whose space is not in `taken_spaces`.
+  std::optional<std::size_t> find_equal_index(const IndexDefinition& index,
+                                              std::span<const SpaceId> taken_spaces = {}) const {
     if (index.kind == IndexKind::kFulltext && changes_engine()) {
       return std::nullopt;
     }
@@ -133,6 +134,7 @@ class TableAlteration {
     for (std::size_t position = 0; position < old_definition_.indexes.size(); ++position) {
       const IndexDefinition& old_index = old_definition_.indexes[position];
       if (old_index.kind == index.kind &&
+          std::ranges::count(taken_spaces, old_table_->index_spaces[position]) == 0 &&
           std::ranges::equal(index.parts, old_index.parts, is_same_part)) {
         return position;
       }
@@ -240,9 +242,7 @@ class TableAlteration {
     std::vector<std::uint32_t> new_indexes;
     table_.index_spaces.assign(indexes.size(), txn::kCatalogSpace);
     for (std::uint32_t index = 0; index < indexes.size(); ++index) {
-      const std::optional<std::size_t> old_index = find_equal_index(indexes[index]);
-      if (old_index &&
-          std::ranges::count(table_.index_spaces, old_table_->index_spaces[*old_index]) == 0) {
+      if (const auto old_index = find_equal_index(indexes[index], table_.index_spaces)) {
         table_.index_spaces[index] = old_table_->index_spaces[*old_index];
       } else {
         new_indexes.push_back(index);

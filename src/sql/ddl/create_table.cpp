@@ -26,6 +26,10 @@ class TableCreation {
 
   ExecutionResult run() {
     validate_name(name_.name, "table", ErrorNumber::kWrongTableName);
+    if (!statement_.like_table.name.empty() &&
+        context_.resolve_table(statement_.like_table) == name_) {
+      throw_repeated_table(name_);
+    }
     const Database database = statement_.is_temporary ? open_temporary_database() : open_database();
     const TablePtr existing = statement_.is_temporary
                                   ? change_.find_temporary_table(name_)
@@ -104,7 +108,7 @@ class TableCreation {
     TableEditor editor(context_, name_.database, empty);
     editor.apply_column_changes(statement_.options, statement_.elements);
     if (statement_.query != nullptr) {
-      query_columns_ = context_.get_executor().describe(
+      query_columns_ = context_.get_executor().open_insert_source(
           *statement_.query, context_.make_statement_context(), parameters_, statement_.text);
       std::vector<ColumnDefinition> columns;
       for (const ResultColumn& column : query_columns_) {

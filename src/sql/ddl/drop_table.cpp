@@ -30,13 +30,17 @@ TablePtr find_table_to_drop(SchemaChange& change, const ast::DropTable& statemen
 }  // namespace
 
 void drop_tables(SessionContext& context, const ast::DropTable& statement) {
+  std::vector<QualifiedName> names;
+  std::set<QualifiedName> distinct_names;
+  for (const ast::TableName& name : statement.names) {
+    names.push_back(context.resolve_table(name));
+    if (!distinct_names.insert(names.back()).second) {
+      throw_repeated_table(names.back());
+    }
+  }
   SchemaChange change(context, statement);
   if (!statement.is_temporary) {
     change.get_transaction();
-  }
-  std::vector<QualifiedName> names;
-  for (const ast::TableName& name : statement.names) {
-    names.push_back(context.resolve_table(name));
   }
   std::vector<std::string> missing_names;
   for (const QualifiedName& name : names) {
@@ -46,8 +50,9 @@ void drop_tables(SessionContext& context, const ast::DropTable& statement) {
       continue;
     }
     if (!statement.is_view) {
-      require_unreferenced(change, *table, [&names](const QualifiedName& child) {
-        return std::ranges::count(names, child) != 0;
+      require_unreferenced(change, *table, [&](const QualifiedName& child) {
+        return distinct_names.contains(child) &&
+               !context.find_temporary_table(child.database, child.name);
       });
     }
     change.erase_table(*table);

@@ -9,17 +9,6 @@
 namespace tenantdb::sql {
 namespace {
 
-bool are_types_compatible(const Type& child, const Type& parent) {
-  if (child.is_large_object() || parent.is_large_object()) {
-    return false;
-  }
-  if (child.is_string() && parent.is_string()) {
-    return child.collation == parent.collation;
-  }
-  return child.id == parent.id && child.is_unsigned == parent.is_unsigned &&
-         (child.id != TypeId::kDecimal || child.scale == parent.scale);
-}
-
 // Returns what is wrong with the foreign key, or an empty string. `parent` may be null.
 std::string find_defect(const TableDefinition& child, const ForeignKeyDefinition& foreign_key,
                         const TableDefinition* parent) {
@@ -140,11 +129,14 @@ class ForeignKeyUpdate {
   }
 
   void follow_parent_columns(ForeignKeyDefinition& foreign_key) {
+    if (find_parent_columns(foreign_key, *old_table_.definition).empty()) {
+      return;
+    }
     std::vector<std::uint32_t> columns;
     for (std::string& name : foreign_key.parent_columns) {
       const std::optional<std::uint32_t> old_column = old_table_.definition->find_column(name);
       const auto match = std::ranges::find(draft_.source_columns, old_column);
-      if (!old_column || match == draft_.source_columns.end()) {
+      if (match == draft_.source_columns.end()) {
         throw_error(ErrorNumber::kReferencedColumnDrop,
                     "Cannot drop column '{}': needed in a foreign key constraint '{}'", name,
                     foreign_key.name);
@@ -155,18 +147,15 @@ class ForeignKeyUpdate {
     require_usable_columns(foreign_key, columns, ErrorNumber::kReferencedColumnChange);
   }
 
-  // With @@foreign_key_checks off, the two sides' types can be changed one after the other, and an
-  // index can be dropped before its replacement exists.
+  // With @@foreign_key_checks off, an index can be dropped before its replacement exists.
   void require_usable_columns(const ForeignKeyDefinition& foreign_key,
                               std::span<const std::uint32_t> columns, ErrorNumber number) {
-    if (!change_.get_context().get_variables().checks_foreign_keys) {
-      return;
-    }
     std::vector<std::uint32_t> old_columns;
     for (const std::uint32_t index : columns) {
       old_columns.push_back(*draft_.source_columns[index]);
     }
-    if (!find_foreign_key_index(draft_.definition, columns) &&
+    if (change_.get_context().get_variables().checks_foreign_keys &&
+        !find_foreign_key_index(draft_.definition, columns) &&
         find_foreign_key_index(*old_table_.definition, old_columns)) {
       throw_error(ErrorNumber::kDropIndexUsedByForeignKey,
                   "Cannot drop the index: needed in the foreign key constraint '{}'",
@@ -175,7 +164,8 @@ class ForeignKeyUpdate {
     for (const std::uint32_t index : columns) {
       const ColumnDefinition& column = draft_.definition.columns[index];
       const Type& old_type = old_table_.definition->columns[*draft_.source_columns[index]].type;
-      const bool is_kept = are_types_compatible(old_type, column.type) &&
+      const bool is_kept = (are_types_compatible(old_type, column.type) ||
+                            have_same_definition(old_type, column.type)) &&
                            is_widening(old_type.with_nullable(false), column.type);
       if (!is_kept) {
         throw_error(number, "Cannot change column '{}': used in a foreign key constraint '{}'",
@@ -272,7 +262,7 @@ void validate_waiting_children(SchemaChange& change, const Database& database,
   for (const QualifiedName& child_name :
        change.get_store().list_child_tables(database, name.name)) {
     const TablePtr child = change.lock_table(child_name);
-    if (child == nullptr) {
+    if (child == nullptr || !change.get_context().get_variables().checks_foreign_keys) {
       continue;
     }
     for (const ForeignKeyDefinition& foreign_key : child->definition->foreign_keys) {

@@ -9,8 +9,8 @@
 #include "sql/ddl/table_editor.h"
 
 // Keeps foreign keys well formed while tables are created, changed and dropped: whenever both
-// tables exist, the columns start an index on each side. A parent or an index may be missing, or a
-// type may have been changed, only if @@foreign_key_checks was off. Every function throws SqlError.
+// tables exist, the columns start an index on each side. A parent or an index may be missing, or
+// the types may differ, only if @@foreign_key_checks was off. Every function throws SqlError.
 namespace tenantdb::sql {
 
 // Of the names that unnamed foreign keys get.

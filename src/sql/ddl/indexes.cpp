@@ -96,19 +96,6 @@ void validate_parts(TableDefinition& definition, const IndexDefinition& index) {
   }
 }
 
-void remove_redundant_indexes(std::vector<IndexDefinition>& indexes) {
-  for (std::size_t position = indexes.size(); position-- > 0;) {
-    const IndexDefinition& candidate = indexes[position];
-    std::vector<std::uint32_t> columns(candidate.parts.size());
-    std::ranges::transform(candidate.parts, columns.begin(), &KeyPart::column_index);
-    if (candidate.is_implicit && std::ranges::any_of(indexes, [&](const IndexDefinition& other) {
-          return &other != &candidate && starts_with_columns(other, columns);
-        })) {
-      indexes.erase(indexes.begin() + static_cast<std::ptrdiff_t>(position));
-    }
-  }
-}
-
 void validate_index_names(const TableDefinition& definition) {
   for (const IndexDefinition& index : definition.indexes) {
     if (&definition.indexes[*definition.find_index(index.name)] == &index) {
@@ -160,6 +147,19 @@ std::string choose_index_name(const TableDefinition& definition, const std::stri
     name = fmt::format("{}_{}", base, suffix);
   }
   return name;
+}
+
+void remove_redundant_indexes(std::vector<IndexDefinition>& indexes) {
+  for (std::size_t position = indexes.size(); position-- > 0;) {
+    const IndexDefinition& candidate = indexes[position];
+    std::vector<std::uint32_t> columns(candidate.parts.size());
+    std::ranges::transform(candidate.parts, columns.begin(), &KeyPart::column_index);
+    if (candidate.is_implicit && std::ranges::any_of(indexes, [&](const IndexDefinition& other) {
+          return &other != &candidate && starts_with_columns(other, columns);
+        })) {
+      indexes.erase(indexes.begin() + static_cast<std::ptrdiff_t>(position));
+    }
+  }
 }
 
 void normalize_indexes(SessionContext& context, TableDefinition& definition) {

@@ -22,4 +22,7 @@ std::string choose_index_name(const TableDefinition& definition, const std::stri
 // does.
 void normalize_indexes(SessionContext& context, TableDefinition& definition);
 
+// Removes each index of a foreign key that another index can replace.
+void remove_redundant_indexes(std::vector<IndexDefinition>& indexes);
+
 }  // namespace tenantdb::sql

@@ -7,6 +7,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/ddl/row_check.h"
 #include "sql/ddl/statements.h"
+#include "sql/executor/open_tables.h"
 #include "sql/inspect/table_check.h"
 #include "sql/session/session_context.h"
 #include "sql/show/result_table.h"
@@ -33,16 +34,19 @@ class Maintenance {
   ResultTable& get_result() { return result_; }
 
   void process_table(const QualifiedName& name) {
-    const TablePtr table = find_table(name);
-    const bool is_base_table = table != nullptr && table->definition->kind == TableKind::kBase;
     const std::string label = name.database + '.' + name.name;
-    const auto scan = [this, &table](txn::Space space, EntryVisitor visit) {
-      scan_space(*table, space, visit);
-    };
     if (operation_ == Operation::kChecksum) {
-      result_.add_row({label, is_base_table ? Cell(compute_table_checksum(*table, scan)) : Cell()});
+      result_.add_row({label, compute_checksum(name)});
       return;
     }
+    const TablePtr table = find_table(name);
+    const bool is_base_table = table != nullptr && table->definition->kind == TableKind::kBase;
+    // Reads the snapshot from which the table's definition came.
+    const auto scan = [this, &table](txn::Space space, EntryVisitor visit) {
+      scan_space(table->is_temporary() ? context_.get_temporary_transaction()
+                                       : context_.get_catalog_transaction(),
+                 space, visit);
+    };
     const auto add_message = [&](std::string_view type, std::string_view text) {
       result_.add_row({label, kOperationNames[static_cast<std::size_t>(operation_)], type, text});
     };
@@ -86,10 +90,29 @@ class Maintenance {
     return database ? store.find_table(*database, name.name) : nullptr;
   }
 
-  // Reads the snapshot from which the table's definition came.
-  void scan_space(const Table& table, txn::Space space, EntryVisitor visit) {
-    txn::Transaction& transaction = table.is_temporary() ? context_.get_temporary_transaction()
-                                                         : context_.get_catalog_transaction();
+  // Reads the table as a SELECT does.
+  Cell compute_checksum(const QualifiedName& name) {
+    const Table* table = context_.find_temporary_table(name.database, name.name).get();
+    txn::Transaction& transaction =
+        table != nullptr ? context_.get_temporary_transaction() : context_.get_transaction();
+    const StatementContext statement_context = context_.make_statement_context();
+    TableResolver resolver(statement_context, {});
+    if (table == nullptr) {
+      context_.require_table_privileges(name.database, name.name, kSelectPrivilege);
+      table = lock_base_table(name.database, name.name, txn::SpaceLockMode::kMetadata, transaction,
+                              resolver);
+    }
+    if (table == nullptr) {
+      context_.confirm_ownership();
+      return {};
+    }
+    open_snapshot(*table, table->get_row_space(), transaction, resolver);
+    return compute_table_checksum(*table, [&](txn::Space space, EntryVisitor visit) {
+      scan_space(transaction, space, visit);
+    });
+  }
+
+  void scan_space(txn::Transaction& transaction, txn::Space space, EntryVisitor visit) {
     const std::unique_ptr<txn::Cursor> cursor = transaction.open_cursor(space, {});
     for (std::uint64_t count = 0; get_or_throw(cursor->next()); ++count) {
       visit(cursor->key(), cursor->value());

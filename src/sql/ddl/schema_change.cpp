@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "sql/catalog/lock_space.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/scoped_value.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
 namespace {
+
+// Each further database of a statement gets another copy of its text, all in one commit.
+constexpr std::size_t kMaxRepeatedTextBytes = std::size_t{32} << 20;
 
 bool is_base_table(const Table* table) {
   return table != nullptr && table->definition->kind == TableKind::kBase;
@@ -36,6 +40,10 @@ void throw_no_such_table(const QualifiedName& name) {
   throw_error(ErrorNumber::kNoSuchTable, "Table '{}.{}' doesn't exist", name.database, name.name);
 }
 
+void throw_repeated_table(const QualifiedName& name) {
+  throw_error(ErrorNumber::kDuplicateTableAlias, "Not unique table/alias: '{}'", name.name);
+}
+
 void require_base_table(const Table& table) {
   if (!is_base_table(&table)) {
     throw_error(ErrorNumber::kWrongObjectType, "'{}.{}' is not of type 'BASE TABLE'",
@@ -62,6 +70,9 @@ void assign_spaces(Table& table, std::vector<SpaceId> spaces) {
 SchemaChange::SchemaChange(SessionContext& context, const ast::Statement& statement)
     : context_(context),
       statement_text_(statement.text),
+      is_brief_(statement.kind == ast::StatementKind::kRenameTable ||
+                statement.kind == ast::StatementKind::kDropTable ||
+                statement.kind == ast::StatementKind::kTruncateTable),
       temporary_tables_(context.get_settings().temporary_tables),
       table_locks_(context.get_settings().table_locks) {}
 
@@ -99,15 +110,25 @@ TablePtr SchemaChange::find_temporary_table(const QualifiedName& name) const {
   return match != temporary_tables_.end() ? *match : nullptr;
 }
 
-// A session under LOCK TABLES may need the name, so its end is awaited first, holding nothing.
+// A session under LOCK TABLES may need the name, so its end is awaited first, holding nothing. A
+// brief statement waits with the lock that it needs, which is granted before those of waiting
+// writes.
 void SchemaChange::wait_for_lock_tables(const QualifiedName& name) {
-  get_transaction();
-  if (const Table* cached = context_.get_catalog().find_table(name.database, name.name);
-      is_base_table(cached)) {
-    context_.get_transactions().run_batch([cached](txn::Transaction& transaction) {
-      get_or_throw(transaction.lock_space(cached->get_row_space(), txn::SpaceLockMode::kMetadata));
-    });
+  txn::Transaction& statement_transaction = get_transaction();
+  const Table* cached = context_.get_catalog().find_table(name.database, name.name);
+  if (cached == nullptr) {
+    return;
   }
+  const txn::Space space = get_lock_space(*cached);
+  context_.get_transactions().run_batch([&](txn::Transaction& batch) {
+    Result<void> result =
+        batch.lock_space(space, txn::SpaceLockMode::kMetadata,
+                         is_brief_ ? txn::LockWait::kNoWait : txn::LockWait::kWait);
+    if (is_brief_ && result.has_error(ErrorCode::kLockTimeout)) {
+      result = statement_transaction.lock_space(space, txn::SpaceLockMode::kExclusive);
+    }
+    get_or_throw(std::move(result));
+  });
 }
 
 TablePtr SchemaChange::lock_name(const QualifiedName& name) {
@@ -208,6 +229,7 @@ void SchemaChange::drop_spaces(const Table& table, const Table* successor) {
   if (!table.is_temporary()) {
     const std::vector<SpaceId> pending = get_store().exchange_pending_spaces(table, {});
     spaces.insert(pending.begin(), pending.end());
+    replaced_tables_.insert(table.get_row_space());
   }
   if (successor != nullptr && successor->database == table.database) {
     spaces.erase(successor->row_space);
@@ -227,9 +249,9 @@ void SchemaChange::exclude_writers(const Table& table) {
 }
 
 void SchemaChange::exclude_readers(const Table& table) {
-  if (is_base_table(&table) && !table.is_temporary()) {
+  if (!table.is_temporary()) {
     get_or_throw(
-        get_transaction().lock_space(table.get_row_space(), txn::SpaceLockMode::kExclusive));
+        get_transaction().lock_space(get_lock_space(table), txn::SpaceLockMode::kExclusive));
   }
 }
 
@@ -272,10 +294,8 @@ void SchemaChange::transfer_table_locks(const Table& old_table, const Table* new
       lock.alias = lock.alias == old_name.name ? lock.table.name : lock.alias;
     }
   }
-  if (is_base_table(new_table)) {
-    get_or_throw(context_.get_transactions().get_session_transaction().lock_space(
-        new_table->get_row_space(), txn::SpaceLockMode::kExclusive));
-  }
+  get_or_throw(context_.get_transactions().get_session_transaction().lock_space(
+      get_lock_space(*new_table), txn::SpaceLockMode::kExclusive));
 }
 
 void SchemaChange::commit(const ExecutionResult& result) {
@@ -285,6 +305,12 @@ void SchemaChange::commit(const ExecutionResult& result) {
         convert_charset(statement_text_, is_code_page(charset) ? charset : Charset::kBinary,
                         Charset::kUtf8mb4, context_.get_arena())
             .text;
+    if ((annotations_.size() - 1) * text.size() > kMaxRepeatedTextBytes) {
+      throw_error(ErrorNumber::kUserLimitReached,
+                  "The statement is too long for the change logs of all its databases: "
+                  "statement_bytes={} database_count={} limit_bytes={}",
+                  text.size(), annotations_.size(), kMaxRepeatedTextBytes);
+    }
     for (auto& [database, annotation] : annotations_) {
       annotation.statement = text;
       get_or_throw(get_transaction().set_annotation(database, encode_annotation(annotation)));

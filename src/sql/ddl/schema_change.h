@@ -53,6 +53,10 @@ class SchemaChange {
   void allocate_spaces(Table& table);
   // Also drops its pending spaces (space_builder.h). Keeps those that `successor` uses.
   void drop_spaces(const Table& table, const Table* successor = nullptr);
+  // Whether drop_spaces() has already written this table's list of pending spaces.
+  bool has_replaced(const Table& table) const {
+    return replaced_tables_.contains(table.get_row_space());
+  }
   // Both wait for those that use the table, and keep new ones waiting. Readers include writers.
   void exclude_writers(const Table& table);
   void exclude_readers(const Table& table);
@@ -77,14 +81,18 @@ class SchemaChange {
 
   SessionContext& context_;
   std::string_view statement_text_;
+  // Whether the statement reads no rows, and so excludes readers only briefly.
+  const bool is_brief_;
   txn::Transaction* transaction_ = nullptr;
   std::map<DatabaseId, CommitAnnotation> annotations_;
   std::vector<TablePtr> temporary_tables_;
   std::vector<TableLock> table_locks_;
+  std::set<txn::Space> replaced_tables_;
   bool changes_session_ = false;
 };
 
 [[noreturn]] void throw_no_such_table(const QualifiedName& name);
+[[noreturn]] void throw_repeated_table(const QualifiedName& name);
 void require_base_table(const Table& table);
 QualifiedName get_qualified_name(const Table& table);
 std::size_t count_spaces(const TableDefinition& definition);

@@ -16,13 +16,15 @@ void replace_pending_spaces(txn::Transaction& transaction, const Table& table,
 
 }  // namespace
 
-// The rows of a table that enters another database must appear in that one's change log.
+// The rows of a table that enters another database must appear in that one's change log. A
+// batch must not write a catalog entry that the statement has written too.
 SpaceBuilder::SpaceBuilder(SchemaChange& change, const Table& source, const Table& target)
     : change_(change),
       transactions_(change.get_context().get_transactions()),
       source_(source),
       target_(target),
       is_batched_(!source.is_temporary() && source.database == target.database &&
+                  !change.has_replaced(source) &&
                   change.get_transaction().get_space_statistics(source.get_row_space()).byte_count >
                       kBatchBytes) {}
 

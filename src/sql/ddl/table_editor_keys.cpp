@@ -121,6 +121,12 @@ void TableEditor::add_index(const Change& change) {
             ? "functional_index"
             : definition_.columns[index.parts.front().column_index].name;
     const bool is_skipped = change.is_conditional && definition_.find_index(column_name);
+    if (!is_skipped) {
+      // An index that this one replaces leaves its name to it.
+      definition_.indexes.push_back(index);
+      remove_redundant_indexes(definition_.indexes);
+      definition_.indexes.pop_back();
+    }
     index.name = is_skipped ? column_name : choose_index_name(definition_, column_name);
   }
   if (change.is_conditional && definition_.find_index(index.name)) {

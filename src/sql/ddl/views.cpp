@@ -170,6 +170,7 @@ void create_view(SessionContext& context, const ast::CreateView& statement) {
                 name.name);
   }
   view.definition = intern_definition(make_view_definition(context, statement, name));
+  change.exclude_readers(view);
   change.put_table(view);
   change.commit();
 }

@@ -77,6 +77,10 @@ void AutoIncrement::reserve_values() {
                                  kMaxBatchSize);
   ++reservation_count_;
   TableWriter& writer = editor_.writer();
+  // A statement that reserves in several steps keeps its values consecutive.
+  if (row_count_ == 0) {
+    get_or_throw(writer.transaction().acquire_statement_lock(writer.table().get_row_space()));
+  }
   const std::uint64_t previous = get_or_throw(writer.transaction().issue_counter_values(
       writer.table().get_row_space(), value_count * increment_, get_maximum()));
   next_ = get_successor(previous);

@@ -18,14 +18,12 @@ using OrderUse = QueryBlock::OrderUse;
 class BlockRunner {
  public:
   BlockRunner(const QueryBlock& block, Execution& execution, RowConsumer consume,
-              std::uint64_t default_limit)
+              std::uint64_t limit)
       : block_(block),
         execution_(execution),
         consume_(consume),
         outputs_(execution.arena->create_array<Value>(block.outputs.size())),
         offset_(block.offset ? evaluate_row_count(*block.offset, execution) : 0) {
-    const std::uint64_t limit =
-        block.limit ? evaluate_row_count(*block.limit, execution) : default_limit;
     end_ = limit == 0 ? 0 : offset_ + std::min(limit, kNoRowLimit - offset_);
   }
 
@@ -133,7 +131,14 @@ bool has_ordered_groups(const QueryBlock& block, const JoinOrder& order) {
 BlockResult run_block(const QueryBlock& block, Execution& execution, RowConsumer consume,
                       std::uint64_t default_limit) {
   const RowScope scope(execution);
-  return BlockRunner(block, execution, consume, default_limit).run();
+  const std::uint64_t limit =
+      block.limit ? evaluate_row_count(*block.limit, execution) : default_limit;
+  return BlockRunner(block, execution, consume, limit).run();
+}
+
+void run_block_without_limit(const QueryBlock& block, Execution& execution, RowConsumer consume) {
+  const RowScope scope(execution);
+  BlockRunner(block, execution, consume, kNoRowLimit).run();
 }
 
 }  // namespace tenantdb::sql

@@ -17,6 +17,8 @@ struct BlockResult {
 // `default_limit` applies if the block has no LIMIT.
 BlockResult run_block(const QueryBlock& block, Execution& execution, RowConsumer consume,
                       std::uint64_t default_limit = kNoRowLimit);
+// Leaves the block's LIMIT to `consume`.
+void run_block_without_limit(const QueryBlock& block, Execution& execution, RowConsumer consume);
 
 // Whether the block needs to sort for its ORDER BY, given the order in which its join runs.
 bool needs_sort(const QueryBlock& block, const JoinOrder& order);

@@ -24,8 +24,10 @@ txn::LockMode get_lock_mode(const TableReference& reference, const StatementCont
     case ReadLock::kShared:
       return txn::LockMode::kShared;
     case ReadLock::kWriteInput:
-      return statement.isolation == txn::Isolation::kReadCommitted ? txn::LockMode::kNone
-                                                                   : txn::LockMode::kShared;
+      return statement.isolation == txn::Isolation::kReadCommitted &&
+                     reference.definition->engine == TableEngine::kInnoDb
+                 ? txn::LockMode::kNone
+                 : txn::LockMode::kShared;
     case ReadLock::kNone:
       break;
   }

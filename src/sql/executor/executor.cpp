@@ -249,6 +249,21 @@ std::vector<ResultColumn> Executor::describe(const ast::Query& query,
   return copy_result_columns(plan);
 }
 
+std::vector<ResultColumn> Executor::open_insert_source(const ast::Query& query,
+                                                       const StatementContext& context,
+                                                       std::span<const Value> parameters,
+                                                       std::string_view statement_text) {
+  Preparation preparation(context, parameters);
+  return copy_result_columns(*preparation.open([&] {
+    return preparation.bind_plan([&](Plan& plan) {
+      bind_query(query, preparation.make_bind_input(statement_text), plan);
+      for (TableReference& reference : plan.tables) {
+        reference.lock = std::max(reference.lock, ReadLock::kWriteInput);
+      }
+    });
+  }));
+}
+
 TypedValue Executor::evaluate(const ast::Expression& expression, std::span<const Value> parameters,
                               const StatementContext& context) {
   Preparation preparation(context, parameters);

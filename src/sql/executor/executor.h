@@ -71,6 +71,11 @@ class Executor {
                                      std::span<const Value> parameters = {},
                                      std::string_view statement_text = {},
                                      ResolvedNames* resolved_names = nullptr);
+  // Describes the query of an INSERT, and locks its tables so that the description stays true.
+  std::vector<ResultColumn> open_insert_source(const ast::Query& query,
+                                               const StatementContext& context,
+                                               std::span<const Value> parameters,
+                                               std::string_view statement_text);
 
   // For SET, DO and DEFAULT; may contain subqueries. The value is valid until the next call.
   TypedValue evaluate(const ast::Expression& expression, std::span<const Value> parameters,

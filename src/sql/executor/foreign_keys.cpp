@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "sql/catalog/foreign_key_index.h"
+#include "sql/executor/foreign_key_values.h"
+#include "sql/executor/open_tables.h"
 #include "sql/executor/standalone_editor.h"
 #include "sql/parser/printer.h"
 #include "sql/storage_error.h"
@@ -61,18 +63,27 @@ std::string describe_constraint(const Table& child, const ForeignKeyDefinition& 
 
 // One constraint, seen from this table towards the other.
 struct ForeignKeyEnforcer::Link {
+  const ForeignKeyEnforcer& enforcer;
   const ForeignKeyDefinition* foreign_key = nullptr;
   ColumnList own_columns;
   const Table* other = nullptr;
   std::optional<ForeignKeyIndex> other_index;
   std::unique_ptr<StandaloneEditor> child_editor;  // Created when a cascade reaches the child.
 
-  std::string make_key(std::span<const ForeignKeyIndex::Part> parts,
-                       std::span<const Value> row) const {
+  // Returns nullopt if the other table's columns cannot hold the row's values.
+  std::optional<std::string> make_key(std::span<const ForeignKeyIndex::Part> parts,
+                                      std::span<const Value> row) const {
     std::string key;
     for (const auto& [part, value_index] : parts) {
-      append_key_part(key, row[own_columns[value_index]],
-                      other->definition->columns[part.column_index].type, part);
+      const std::uint32_t column = own_columns[value_index];
+      const Type& own_type = enforcer.table_.definition->columns[column].type;
+      const Type& type = other->definition->columns[part.column_index].type;
+      const std::optional<Value> value =
+          are_types_compatible(own_type, type)
+              ? row[column]
+              : convert_foreign_key_value(row[column], own_type, type, enforcer.execution_);
+      if (!value) return std::nullopt;
+      append_key_part(key, *value, type, part);
     }
     return key;
   }
@@ -82,10 +93,11 @@ struct ForeignKeyEnforcer::Link {
   bool visit_other_rows(txn::Transaction& transaction, std::span<const Value> row,
                         txn::LockMode lock, absl::FunctionRef<bool(std::string_view)> visit) const {
     const IndexDefinition& index = other->definition->indexes[other_index->index];
-    const std::string row_key_prefix = make_key(other_index->primary_parts, row);
+    const auto index_key = make_key(other_index->index_parts, row);
+    const auto row_key_prefix = make_key(other_index->primary_parts, row);
+    if (!index_key || !row_key_prefix) return false;
     // Only the keys of an index that is not unique end with the row's key.
-    const std::string key =
-        make_key(other_index->index_parts, row) + (index.is_unique() ? "" : row_key_prefix);
+    const std::string key = *index_key + (index.is_unique() ? "" : *row_key_prefix);
     const std::string end = txn::get_prefix_end(key);
     const auto cursor =
         transaction.open_cursor(other->get_index_space(other_index->index), {key, end},
@@ -93,7 +105,7 @@ struct ForeignKeyEnforcer::Link {
     while (get_or_throw(cursor->next())) {
       const std::string_view row_key =
           index.kind == IndexKind::kPrimary ? cursor->key() : get_entry_row_key(cursor->value());
-      if (row_key.starts_with(row_key_prefix) && !visit(row_key)) return true;
+      if (row_key.starts_with(*row_key_prefix) && !visit(row_key)) return true;
     }
     return false;
   }
@@ -106,10 +118,10 @@ struct ForeignKeyEnforcer::Link {
                               [](std::string_view) { return false; });
     }
     std::string buffer;
-    return get_or_throw(transaction.get(other->get_index_space(other_index->index),
-                                        make_key(other_index->index_parts, row), buffer,
-                                        {.lock = txn::LockMode::kShared}))
-        .has_value();
+    const auto key = make_key(other_index->index_parts, row);
+    return key && get_or_throw(transaction.get(other->get_index_space(other_index->index), *key,
+                                               buffer, {.lock = txn::LockMode::kShared}))
+                      .has_value();
   }
 };
 
@@ -145,18 +157,9 @@ void ForeignKeyEnforcer::check_parent(const ForeignKeyDefinition& foreign_key, c
   check_parent(get_parent_link(foreign_key, &parent), row);
 }
 
-const Table* ForeignKeyEnforcer::open_table(std::string_view database, std::string_view name,
-                                            txn::SpaceLockMode mode) {
-  TableResolver& resolver = execution_.resolver();
-  while (true) {
-    const Table* table = resolver.get_cache().find_table(database, name);
-    if (table != nullptr && table->definition->kind != TableKind::kBase) table = nullptr;
-    if (table != nullptr) {
-      get_or_throw(execution_.get_transaction(*table).lock_space(table->get_row_space(), mode));
-    }
-    if (resolver.is_current()) return table;
-    resolver.refresh();
-  }
+const Table* ForeignKeyEnforcer::open_table(std::string_view database, std::string_view name) {
+  return lock_base_table(database, name, txn::SpaceLockMode::kIntentionShared,
+                         execution_.get_transaction(table_), execution_.resolver());
 }
 
 ForeignKeyEnforcer::Link& ForeignKeyEnforcer::get_parent_link(
@@ -166,10 +169,9 @@ ForeignKeyEnforcer::Link& ForeignKeyEnforcer::get_parent_link(
   }
   const std::string& database =
       foreign_key.parent_database.empty() ? table_.database_name : foreign_key.parent_database;
-  const Table* parent = known_parent != nullptr ? known_parent
-                                                : open_table(database, foreign_key.parent_table,
-                                                             txn::SpaceLockMode::kIntentionShared);
-  Link link{&foreign_key, foreign_key.column_indexes, parent};
+  const Table* parent =
+      known_parent != nullptr ? known_parent : open_table(database, foreign_key.parent_table);
+  Link link{*this, &foreign_key, foreign_key.column_indexes, parent};
   if (parent != nullptr) {
     link.other_index = find_foreign_key_index(
         *parent->definition, find_parent_columns(foreign_key, *parent->definition));
@@ -185,18 +187,33 @@ void ForeignKeyEnforcer::check_parent(Link& link, std::span<const Value> row) {
               describe_constraint(table_, *link.foreign_key));
 }
 
+// A child can be renamed until it is locked, so the list of names is read again after any DDL.
+std::vector<const Table*> ForeignKeyEnforcer::open_child_tables() {
+  std::vector<const Table*> children;
+  if (table_.child_tables.empty()) return children;
+  TableResolver& resolver = execution_.resolver();
+  for (CatalogCache* catalog = nullptr; catalog != &resolver.get_cache();) {
+    catalog = &resolver.get_cache();
+    children.clear();
+    // The statement's lock keeps this table in the catalog.
+    const Table& parent = *catalog->find_table(table_.database_name, table_.definition->name);
+    for (const QualifiedName& name : parent.child_tables) {
+      if (const Table* child = open_table(name.database, name.name)) children.push_back(child);
+    }
+  }
+  return children;
+}
+
 void ForeignKeyEnforcer::open_child_links() {
   std::vector<std::unique_ptr<Link>> links;
-  for (const QualifiedName& name : table_.child_tables) {
-    const Table* child = open_table(name.database, name.name, txn::SpaceLockMode::kIntentionShared);
-    if (child == nullptr) continue;
+  for (const Table* child : open_child_tables()) {
     for (const ForeignKeyDefinition& foreign_key : child->definition->foreign_keys) {
       const std::string& database =
-          foreign_key.parent_database.empty() ? name.database : foreign_key.parent_database;
+          foreign_key.parent_database.empty() ? child->database_name : foreign_key.parent_database;
       if (database != table_.database_name || foreign_key.parent_table != table_.definition->name) {
         continue;
       }
-      Link link{&foreign_key, find_parent_columns(foreign_key, *table_.definition), child,
+      Link link{*this, &foreign_key, find_parent_columns(foreign_key, *table_.definition), child,
                 find_foreign_key_index(*child->definition, foreign_key.column_indexes)};
       if (link.own_columns.empty()) continue;
       links.push_back(std::make_unique<Link>(std::move(link)));
@@ -258,14 +275,17 @@ void ForeignKeyEnforcer::change_child(Link& link, std::string_view row_key,
   for (std::size_t position = 0; position < link.own_columns.size(); ++position) {
     const std::uint32_t column = link.foreign_key->column_indexes[position];
     const Type& type = columns[column].type;
-    const Value value =
-        action == ReferentialAction::kCascade ? new_row[link.own_columns[position]] : Value();
-    const bool is_too_long = value.kind() == ValueKind::kString && !type.is_large_object() &&
-                             count_characters(value.as_string(), type.get_charset()) > type.length;
-    if (is_too_long || (value.is_null() && !type.is_nullable) || columns[column].is_generated()) {
+    const std::uint32_t own_column = link.own_columns[position];
+    const std::optional<Value> value =
+        action == ReferentialAction::kCascade && !new_row[own_column].is_null()
+            ? convert_foreign_key_value(new_row[own_column],
+                                        table_.definition->columns[own_column].type, type,
+                                        link.child_editor->get_execution())
+            : Value();
+    if (!value || (value->is_null() && !type.is_nullable) || columns[column].is_generated()) {
       throw_row_is_referenced(child, *link.foreign_key);
     }
-    row[column] = value;
+    row[column] = *value;
   }
   editor.replace_row(*stored);
 }

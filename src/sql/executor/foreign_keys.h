@@ -44,10 +44,10 @@ class ForeignKeyEnforcer {
  private:
   struct Link;
 
-  const Table* open_table(std::string_view database, std::string_view name,
-                          txn::SpaceLockMode mode);
+  const Table* open_table(std::string_view database, std::string_view name);
   Link& get_parent_link(const ForeignKeyDefinition& foreign_key, const Table* known_parent);
   void check_parent(Link& link, std::span<const Value> row);
+  std::vector<const Table*> open_child_tables();
   void open_child_links();
   void enforce_on_children(Link& link, std::span<const Value> old_row,
                            std::span<const Value> new_row);

@@ -22,6 +22,8 @@ class ModifyRunner {
       modify_buffered_rows();
     } else if (may_revisit_rows()) {
       modify_collected_rows();
+    } else if (plan_.is_delete && plan_.block->limit && may_cascade_into_target()) {
+      delete_rows_up_to_limit();
     } else {
       modify_scanned_rows();
     }
@@ -46,6 +48,24 @@ class ModifyRunner {
       return column.is_generated() || column.updates_to_current_timestamp ||
              std::ranges::count(entry.assignments, part.column_index, &ColumnAssignment::column) !=
                  0;
+    });
+  }
+
+  bool may_cascade_into_target() const {
+    const Table& table = execution_.get_table(plan_.targets.front().target.table);
+    return !table.child_tables.empty() &&
+           std::ranges::count(table.definition->foreign_keys, ReferentialAction::kCascade,
+                              &ForeignKeyDefinition::on_delete) != 0;
+  }
+
+  // A row that a cascade has deleted does not count towards LIMIT.
+  void delete_rows_up_to_limit() {
+    const std::uint64_t limit = evaluate_row_count(*plan_.block->limit, execution_);
+    if (limit == 0) return;
+    RowEditor editor(plan_.targets.front().target, execution_);
+    run_block_without_limit(*plan_.block, execution_, [&](std::span<const Value> found) {
+      modify_row_by_key(plan_.targets.front(), editor, found[0].as_string(), {});
+      return matched_count_ < limit;
     });
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/lock_space.h"
 #include "sql/executor/execution.h"
 #include "sql/storage_error.h"
 
@@ -38,6 +39,22 @@ TablePtr find_table_in_snapshot(const Table& table, txn::Transaction& transactio
   return renamed == tables.end() ? nullptr : *renamed;
 }
 
+// MariaDB locks whole tables of the other engines, so statements that compute a write to one from
+// rows of such tables run one at a time.
+void serialize_statement(const Plan& plan, const TableList& tables, txn::Transaction& transaction) {
+  absl::InlinedVector<txn::Space, 4> spaces;
+  bool is_write = false;
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const Table& table = *tables[index];
+    if (!is_shared_base_table(table) || table.definition->engine == TableEngine::kInnoDb) continue;
+    spaces.push_back(table.get_row_space());
+    is_write |= (plan.tables[index].access & ~kAccessSelect) != 0;
+  }
+  if (!is_write || spaces.size() < 2) return;
+  std::ranges::sort(spaces);
+  for (const txn::Space space : spaces) get_or_throw(transaction.acquire_statement_lock(space));
+}
+
 }  // namespace
 
 bool resolve_tables(const Plan& plan, const StatementContext& context, TableResolver& resolver,
@@ -58,30 +75,47 @@ bool lock_tables(const Plan& plan, const TableList& tables, const StatementConte
                  TableResolver& resolver) {
   if (plan.lock_timeout_seconds) context.host.set_lock_timeout(*plan.lock_timeout_seconds);
   txn::Transaction* transaction = nullptr;
+  bool has_base_table = false;
   bool locks_rows = false;
   for (std::size_t index = 0; index < tables.size(); ++index) {
-    if (!is_shared_base_table(*tables[index])) continue;
+    const bool is_base_table = is_shared_base_table(*tables[index]);
+    if (!is_base_table && !is_view_entry(tables[index])) continue;
     if (transaction == nullptr) transaction = &context.host.get_transaction();
     const TableReference& reference = plan.tables[index];
-    const txn::LockMode row_lock = get_lock_mode(reference, context);
-    get_or_throw(transaction->lock_space(tables[index]->get_row_space(),
+    const txn::LockMode row_lock =
+        is_base_table ? get_lock_mode(reference, context) : txn::LockMode::kNone;
+    get_or_throw(transaction->lock_space(get_lock_space(*tables[index]),
                                          get_space_lock_mode(row_lock), reference.wait));
+    has_base_table |= is_base_table;
     locks_rows |= row_lock != txn::LockMode::kNone;
   }
-  if (transaction == nullptr && std::ranges::any_of(tables, is_view_entry)) {
-    context.host.confirm_ownership();
-  }
+  if (transaction != nullptr && !has_base_table) context.host.confirm_ownership();
   if (!resolver.is_current()) return false;
-  if (transaction != nullptr && !locks_rows) get_or_throw(transaction->acquire_snapshot());
+  if (locks_rows) {
+    serialize_statement(plan, tables, *transaction);
+  } else if (has_base_table) {
+    get_or_throw(transaction->acquire_snapshot());
+  }
   return true;
 }
 
-void open_snapshot(const Table& table, txn::Space space, Execution& execution) {
+const Table* lock_base_table(std::string_view database, std::string_view name,
+                             txn::SpaceLockMode mode, txn::Transaction& transaction,
+                             TableResolver& resolver) {
+  while (true) {
+    const Table* table = resolver.get_cache().find_table(database, name);
+    if (table != nullptr && table->definition->kind != TableKind::kBase) table = nullptr;
+    if (table != nullptr) get_or_throw(transaction.lock_space(table->get_row_space(), mode));
+    if (resolver.is_current()) return table;
+    resolver.refresh();
+  }
+}
+
+void open_snapshot(const Table& table, txn::Space space, txn::Transaction& transaction,
+                   TableResolver& resolver) {
   if (table.is_temporary()) return;
-  txn::Transaction& transaction = execution.get_transaction(table);
   // Its lock keeps the table as it is, so a newer snapshot is as good as a current one.
-  if (get_or_throw(transaction.acquire_snapshot()) >= execution.resolver().get_cache().version())
-    return;
+  if (get_or_throw(transaction.acquire_snapshot()) >= resolver.get_cache().version()) return;
   const TablePtr earlier = find_table_in_snapshot(table, transaction);
   if (earlier == nullptr ||
       (space.id != table.row_space && std::ranges::count(earlier->index_spaces, space.id) == 0)) {

@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "sql/executor/execution.h"
 #include "sql/executor/table_resolver.h"
 #include "sql/planner/plan.h"
 
@@ -23,6 +22,12 @@ bool lock_tables(const Plan& plan, const TableList& tables, const StatementConte
 
 // Call before reading `space` of `table` without locks. Takes the snapshot unless there is one, and
 // throws error 1412 if the space was created after it, and so would look empty.
-void open_snapshot(const Table& table, txn::Space space, Execution& execution);
+void open_snapshot(const Table& table, txn::Space space, txn::Transaction& transaction,
+                   TableResolver& resolver);
+
+// Locks a table that no plan names, and refreshes `resolver`. Null if there is no such base table.
+const Table* lock_base_table(std::string_view database, std::string_view name,
+                             txn::SpaceLockMode mode, txn::Transaction& transaction,
+                             TableResolver& resolver);
 
 }  // namespace tenantdb::sql

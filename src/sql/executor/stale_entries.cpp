@@ -135,14 +135,16 @@ std::unique_ptr<txn::Cursor> open_corrected_cursor(const Table& table, std::uint
 std::unique_ptr<txn::Cursor> open_index_cursor(const Table& table, std::uint32_t index,
                                                txn::KeyRange range, txn::ReadOptions options,
                                                Execution& execution) {
-  if (options.lock == txn::LockMode::kNone)
-    open_snapshot(table, table.get_index_space(index), execution);
+  txn::Transaction& transaction = execution.get_transaction(table);
+  if (options.lock == txn::LockMode::kNone) {
+    open_snapshot(table, table.get_index_space(index), transaction, execution.resolver());
+  }
   if (auto cursor = open_corrected_cursor(table, index, options, execution)) {
     cursor->reset(range);
     return cursor;
   }
-  return execution.get_transaction(table).open_cursor(table.get_index_space(index), range,
-                                                      txn::Direction::kForward, options);
+  return transaction.open_cursor(table.get_index_space(index), range, txn::Direction::kForward,
+                                 options);
 }
 
 }  // namespace tenantdb::sql

@@ -68,8 +68,14 @@ class RowCopier {
       AutoIncrement(editor_, *auto_increment_column_, 1, execution_).fill_row(is_counter_new_);
     }
     if (const auto conflict = editor_.insert_row().conflict) {
-      if (execution_.plan().is_ignore) return false;
-      throw editor_.writer().make_duplicate_error(*conflict, editor_.row());
+      if (!execution_.plan().is_ignore)
+        throw editor_.writer().make_duplicate_error(*conflict, editor_.row());
+      const Table& table = editor_.writer().table();
+      if (table.child_tables.empty() || !execution_.statement().checks_foreign_keys) return false;
+      throw_error(
+          ErrorNumber::kReferencedRowsDropped,
+          "Cannot delete rows from '{}': a foreign key constraint of table '{}' references it",
+          table.definition->name, table.child_tables.front().name);
     }
     if (auto_increment_column_) editor_.raise_auto_increment();
     return true;

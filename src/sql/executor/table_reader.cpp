@@ -59,7 +59,7 @@ void TableReader::skip_duplicates() {
 bool TableReader::read_rows(Continuation consume) {
   const RowScope scope(execution_);
   if (options_.lock == txn::LockMode::kNone && !std::exchange(is_snapshot_open_, true)) {
-    open_snapshot(table_, space_, execution_);
+    open_snapshot(table_, space_, transaction_, execution_.resolver());
   }
   if (path_.intersected_index != nullptr && !intersected_entries_) hash_intersected_index();
   switch (path_.method) {

@@ -401,7 +401,7 @@ constexpr NamedValue kConstants[] = {
     {"have_symlink", "DISABLED"},
     {"hostname", "tenantdb"},
     {"init_connect", ""},
-    {"innodb_autoinc_lock_mode", "2"},
+    {"innodb_autoinc_lock_mode", "1"},
     {"innodb_buffer_pool_size", "134217728"},
     {"innodb_default_row_format", "dynamic"},
     {"innodb_file_per_table", "ON"},

@@ -98,9 +98,25 @@ void LockQueue::prefer_waiter_on_loop(std::size_t loop_index) {
   }
 }
 
+// As in MariaDB, DDL goes before the statements that wait for a table. Such a waiter must already
+// wait for every holder, because only new requests are searched for deadlocks.
+bool LockQueue::try_overtake(LockRequest& waiter) const {
+  return waiter.mode < SpaceLockMode::kShared && !waiter.is_upgrade &&
+         std::ranges::all_of(holders_,
+                             [&](const Holder& holder) {
+                               return (holder.modes & get_conflicts(waiter.mode)) != 0;
+                             }) &&
+         waiter.overtaken_count++ < kMaxOvertakenCount;
+}
+
 void LockQueue::add_waiter(LockRequest& request) {
   request.is_upgrade = is_held_by(request.owner.group);
-  waiters_.insert(request.is_upgrade ? waiters_.begin() : waiters_.end(), &request);
+  auto position = request.is_upgrade ? waiters_.begin() : waiters_.end();
+  while (request.mode == SpaceLockMode::kExclusive && position != waiters_.begin() &&
+         try_overtake(**std::prev(position))) {
+    --position;
+  }
+  waiters_.insert(position, &request);
 }
 
 void LockQueue::remove_waiter(LockRequest& request) {

@@ -84,10 +84,11 @@ class LockQueue {
 
  private:
   bool is_held_by(TransactionId group) const;
+  bool try_overtake(LockRequest& waiter) const;
   void grant_waiters();
 
   absl::InlinedVector<Holder, 1> holders_;
-  std::vector<LockRequest*> waiters_;  // Upgrades first, then in order of arrival.
+  std::vector<LockRequest*> waiters_;  // Upgrades first, then nearly in order of arrival.
 };
 
 // The ranges in one space into which only their owner's group may insert.
