@@ -17,6 +17,9 @@ foreach(suite ${suites})
   set_tests_properties(${suite} PROPERTIES TIMEOUT 900)
 endforeach()
 target_link_libraries(base_test PRIVATE ${TENANTDB_ALLOCATOR})
+# This suite injects a fault before each call of txn::Gate::enter().
+target_link_options(mysql_failover_test PRIVATE -Wl,--wrap=_ZN8tenantdb3txn4Gate5enterEv)
+target_sources(mysql_failover_test PRIVATE unit/txn_transaction/fixture.cpp)
 
 foreach(directory simulator model fuzz)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)

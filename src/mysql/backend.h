@@ -163,6 +163,9 @@ class Backend {
   virtual std::optional<std::string> update_state(SessionState& state) = 0;
   // Makes the running request, if there is one, fail. Callable from any task; never suspends.
   virtual void cancel_statement() = 0;
+  // Prepares for a replacement, which takes over the session's transactions if it reaches the same
+  // owner. Returns whether this backend must exist until then.
+  virtual bool prepare_replacement() = 0;
   // Makes a waiting request check its route at once. Callable from any task; never suspends.
   virtual void interrupt_wait() {}
   // Whether a kCheckOwnership should precede the next request.

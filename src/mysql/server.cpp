@@ -74,7 +74,7 @@ class Server::Implementation {
       listener.shut_down_streams();
     }
     while (context_.connection_count > 0) {
-      context_.registry.cancel_all_statements();
+      context_.registry.close_local_connections();
       context_.runtime.sleep_for(kDrainPollInterval);
     }
     listeners_.clear();

@@ -48,7 +48,7 @@ class Server {
   // Opens the listeners. Returns the bound addresses, in the order of the options.
   Result<std::vector<std::string>> start();
   // Stops accepting, and closes each client connection once it is idle outside a transaction. If
-  // any remain after `drain_timeout`, it closes them and cancels all statements. Call it before
+  // any remain after `drain_timeout`, it closes them and cancels their statements. Call it before
   // stopping the router and the RPC node; forwarded sessions are served until then.
   void stop();
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -10,6 +11,7 @@
 
 #include "base/result.h"
 #include "base/runtime.h"
+#include "sql/login_identity.h"
 #include "sql/result_sink.h"
 #include "sql/session_host.h"
 #include "sql/types/value.h"
@@ -38,6 +40,13 @@ struct SessionIdentity {
   bool reports_found_rows = false;  // CLIENT_FOUND_ROWS
   bool ignores_space = false;       // CLIENT_IGNORE_SPACE
   txn::SessionId session_id{};      // Unlike the 31-bit connection id, it is unique in practice.
+};
+
+// What the owner has established at a session's login.
+struct Authentication {
+  // If absent, the session takes the login that matches at its first statement.
+  std::optional<LoginIdentity> login;
+  std::uint64_t generation = 0;  // See sql/inspect/session_revocations.h.
 };
 
 enum class Outcome : std::uint8_t {
@@ -100,6 +109,10 @@ class Session {
   static std::unique_ptr<Session> create(Dependencies dependencies, SessionIdentity identity);
   virtual ~Session() = default;
 
+  // It is exported with the settings, and outlasts reset().
+  virtual void set_authentication(Authentication authentication) = 0;
+  virtual const Authentication& get_authentication() const = 0;
+
   // Executes the first statement of `text`. Without `allows_multiple`, a second one is an error.
   virtual const Reply& execute(std::string_view text, bool allows_multiple, ResultSink& sink) = 0;
 
@@ -119,6 +132,8 @@ class Session {
 
   // Makes the running statement, if there is one, fail with error 1317. Thread-safe.
   virtual void cancel() = 0;
+  // As cancel(), for all later statements too.
+  virtual void cancel_all_statements() = 0;
   // Both concern a statement that another server has interrupted, and that runs next.
   virtual void cancel_interrupted_statement() = 0;
   virtual Duration get_interrupted_duration() const = 0;
@@ -139,7 +154,14 @@ class Session {
   // Replaces this session's state; an empty part stands for the initial one. It resumes the
   // transactions that a move has carried here, so call it promptly also for an idle connection. If
   // a transaction, a lock or a temporary table was lost, the next statement fails with error 1213.
-  virtual Result<void> import_state(std::string_view settings, std::string_view progress) = 0;
+  // `may_be_outdated` means that a later request may have changed the transactions; those that it
+  // has changed count as lost.
+  virtual Result<void> import_state(std::string_view settings, std::string_view progress,
+                                    bool may_be_outdated) = 0;
+  // Rolls the transactions back or, with `is_resumable`, leaves them for import_state().
+  virtual void release_transactions(bool is_resumable) = 0;
+  // Of the last commit that the session has made on this server, or 0.
+  virtual Sequence get_last_commit_sequence() const = 0;
 
   // Recovery from the loss of an owner, after import_state().
 
@@ -159,6 +181,8 @@ class Session {
   virtual bool repeat_with_inputs(std::string_view inputs, bool is_replay) = 0;
   // Ends the effect of repeat_with_inputs(), also if no statement has followed it.
   virtual void discard_inputs() = 0;
+  // Whether the repeated statement has locked, written and assigned what the original did.
+  virtual bool has_same_effects() const = 0;
   // Whether the open transaction was lost, and repeating its statements would restore the session.
   virtual bool needs_replay() const = 0;
   // Call it on the state from before the transaction's first statement.

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,6 +23,12 @@ struct ProcessInfo {
   std::uint64_t elapsed_seconds = 0;
 };
 
+struct KillRequest {
+  std::uint64_t connection_id = 0;
+  bool is_query_only = false;
+  std::optional<std::string_view> login_name;  // If set, the connection must have it.
+};
+
 // What a session needs from its server, limited to the session's own account. Calls may suspend.
 class SessionHost {
  public:
@@ -31,9 +40,10 @@ class SessionHost {
   virtual Result<void> release_login_name(std::string_view name) = 0;
 
   virtual std::vector<ProcessInfo> list_processes() = 0;
-  // Cancels the connection's statement and, unless `is_query_only`, closes the connection. Returns
-  // false if the account has no such connection.
-  virtual bool kill_connection(std::uint64_t connection_id, bool is_query_only) = 0;
+  // Cancels the connection's statement and, unless `is_query_only`, ends the connection. Fails with
+  // kNotFound if the account has no such connection, and with kPermissionDenied for another login.
+  virtual Result<void> kill_connection(const KillRequest& request,
+                                       absl::FunctionRef<bool()> is_interrupted) = 0;
 };
 
 }  // namespace tenantdb::sql

@@ -9,7 +9,7 @@ namespace tenantdb::txn {
 
 void ReplayBarrier::set_ownership_start(TimePoint start_time) {
   const std::lock_guard guard(mutex_);
-  start_time_ = start_time;
+  ownership_start_ = start_time_ = start_time;
   is_holding_ = !was_handed_over_;
 }
 

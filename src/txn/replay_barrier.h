@@ -28,6 +28,7 @@ class ReplayBarrier {
   // Both precede the first session.
   void set_ownership_start(TimePoint start_time);
   void note_hand_over();
+  TimePoint get_ownership_start() const { return ownership_start_; }
   // Whether the previous owner passed on its transactions.
   bool was_handed_over() const { return was_handed_over_; }
 
@@ -45,6 +46,7 @@ class ReplayBarrier {
   void wait_until_open();
 
   Runtime& runtime_;
+  std::atomic<TimePoint> ownership_start_;
   std::atomic<bool> was_handed_over_ = false;
   std::atomic<bool> is_holding_ = false;  // Changes under `mutex_`.
   Mutex mutex_;

@@ -101,8 +101,15 @@ struct StatementInputs {
   std::optional<Snapshot> snapshot;
   absl::InlinedVector<CounterRange, 1> counter_ranges;
   std::size_t used_range_count = 0;
-  // Set if `snapshot` was restored while the transaction held locks. It then shows the locked rows'
-  // newest versions only if nobody has had those locks meanwhile; see SessionHistory.
+  // Others may have had the transaction's locks, so `snapshot` cannot be restored under them.
+  bool has_interrupted_locks = false;
+
+  // The remaining members are results.
+
+  // Of the rows that the statement has written, or else of those that it has locked.
+  std::uint64_t row_hash = 0;
+  // Set if it has locked rows without writing, or has restored `snapshot` under locks. Such locks
+  // guard other rows, so a replay needs proof that nobody had them meanwhile; see SessionHistory.
   bool needs_unbroken_locks = false;
 };
 
@@ -126,6 +133,9 @@ struct StatementOptions {
   TimePoint deadline = kNoDeadline;  // A wait for a snapshot's history then fails with kCancelled.
   // Replaces `lock_timeout` for lock_space() and for the keys of catalogs.
   std::optional<Duration> metadata_lock_timeout;
+  // Whether the ownership has been confirmed since the client's request began. The transactions of
+  // one session share it, and it must outlive them.
+  bool* is_confirmed = nullptr;
 };
 
 // The account's limits, which the caller passes with each commit.
@@ -187,6 +197,10 @@ class Transaction {
   virtual TransactionId get_id() const = 0;
   virtual TransactionId get_lock_group() const = 0;
   virtual bool has_writes() const = 0;
+  // Changes with each effect that keeps a statement from running again. A move preserves it.
+  virtual std::uint64_t get_version() const = 0;
+  // After a successful commit() with changes; otherwise 0.
+  virtual Sequence get_commit_sequence() const = 0;
   // Whether it has a snapshot that later statements will read too.
   virtual bool has_lasting_snapshot() const = 0;
 
@@ -214,6 +228,7 @@ class Transaction {
   // kMetadata locks that were taken after the savepoint.
   virtual Result<void> set_savepoint(std::string_view name) = 0;
   virtual Result<void> rollback_to_savepoint(std::string_view name) = 0;
+  // After its success, end_statement() cannot fail.
   virtual Result<void> release_savepoint(std::string_view name) = 0;
 
   // Undoes part of the current statement: the writes made since get_write_mark() returned `mark`.
@@ -255,6 +270,10 @@ class Transaction {
   Result<void> erase(Space space, std::string_view key, std::string_view before) {
     return write(space, key, before, std::nullopt);
   }
+
+  // Adds a table's row to StatementInputs::row_hash.
+  virtual void record_row_write(Space space, std::string_view key, OptionalValue before,
+                                OptionalValue after) = 0;
 
   // Both return a new identifier. A database exists from the first commit that writes to it or
   // annotates it. A new space is empty and locked, so writes to it need no key locks.

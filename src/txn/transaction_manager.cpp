@@ -60,6 +60,18 @@ class LocalTransactionManager final : public TransactionManager,
     return hand_to_session(std::move(transaction));
   }
 
+  void park_transaction(std::unique_ptr<Transaction> transaction) override {
+    const std::shared_ptr<void> account = keep_alive_.lock();
+    std::vector<ParkedTransactions::Entry> entries(1);
+    entries.front() = {
+        std::unique_ptr<LocalTransaction>(static_cast<LocalTransaction*>(transaction.release())),
+        runtime_.now() + shared_.write_sets.limits.resume_timeout};
+    if (LocalTransaction& local = *entries.front().transaction; local.is_resumable()) {
+      local.detach_from_session();
+      parked_.add_transactions(std::move(entries));
+    }
+  }
+
   void extend_resume_timeout(std::span<const SessionId> session_ids) override {
     parked_.extend_deadlines(session_ids,
                              runtime_.now() + shared_.write_sets.limits.resume_timeout);
@@ -67,7 +79,13 @@ class LocalTransactionManager final : public TransactionManager,
 
   void roll_back_unresumed(SessionId session_id) override { parked_.roll_back_session(session_id); }
 
-  Sequence get_visible_sequence() const override { return shared_.engine.get_published_sequence(); }
+  Sequence get_visible_sequence() const override {
+    if (shared_.gate.is_closed()) {
+      return {};
+    }
+    const Sequence sequence = shared_.engine.get_published_sequence();
+    return shared_.gate.is_closed() ? Sequence{} : sequence;
+  }
 
   Result<SessionHistory> find_session_history(SessionId session_id, TransactionId id,
                                               Sequence after) override {

@@ -103,12 +103,16 @@ class TransactionManager {
   virtual std::unique_ptr<Transaction> begin(const TransactionOptions& options = {}) = 0;
   // Takes over a transaction that a move has carried here. kAborted if there is none.
   virtual Result<std::unique_ptr<Transaction>> resume(SessionId session_id, TransactionId id) = 0;
+  // Leaves one of this manager's transactions to resume(), as if a move had carried it here. One
+  // whose statement has not ended is rolled back.
+  virtual void park_transaction(std::unique_ptr<Transaction> transaction) = 0;
   // Restarts the timeout of the carried transactions that these sessions have yet to resume.
   virtual void extend_resume_timeout(std::span<const SessionId> session_ids) = 0;
   // Rolls back the carried transactions that the session has not resumed.
   virtual void roll_back_unresumed(SessionId session_id) = 0;
 
-  // The newest commit that a new snapshot would see. It is final. Lock-free.
+  // The newest commit that a new snapshot would see. It is final. 0 after close(), when the engine
+  // may show another owner's commits. Lock-free.
   virtual Sequence get_visible_sequence() const = 0;
   // Tells what has become of a session, and of its transaction `id`, in the commits after `after`.
   // It first waits until all sequenced commits are final. kNotFound if the change logs lack them.

@@ -12,12 +12,13 @@ SETUP = [
     "CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY, v INT)",
     "INSERT INTO t VALUES (1, 1), (2, 2)", "CREATE TABLE dropped (a INT)",
     "CREATE VIEW constant AS SELECT 1 AS a", "CREATE USER web", "GRANT ALL ON d.* TO web",
+    "CREATE DATABASE dropped", "CREATE TABLE locked (a INT)", "INSERT INTO t VALUES (3, 3)",
 ]
 CHANGES = [
     "UPDATE t SET v = 9", "DELETE FROM t WHERE id = 2", "ALTER TABLE t ADD extra INT",
     "CREATE TABLE created (a INT)", "DROP TABLE dropped", "CREATE DATABASE created",
     "CREATE OR REPLACE VIEW constant AS SELECT 2 AS a", "DO GET_LOCK('mutex', 0)",
-    "REVOKE ALL ON d.* FROM web",
+    "REVOKE ALL ON d.* FROM web", "DROP DATABASE dropped",
 ]
 READS = [
     "SELECT * FROM t", "SELECT v FROM t WHERE id = 1 FOR UPDATE", "SELECT extra FROM t",
@@ -30,7 +31,17 @@ READS = [
     "START TRANSACTION WITH CONSISTENT SNAPSHOT; SELECT v FROM t; COMMIT",
     "BEGIN; INSERT INTO t (id) VALUES (2); ROLLBACK",
     "CREATE TEMPORARY TABLE copy SELECT v FROM t; SELECT * FROM copy",
+    "CREATE TEMPORARY TABLE copy LIKE dropped", "USE dropped", "UPDATE dropped SET a = 1 WHERE 0",
+    "PREPARE p FROM 'SELECT * FROM dropped'",
+    "BEGIN; DELETE FROM t WHERE id = 2; SELECT ROW_COUNT(); ROLLBACK",
 ]
+# Each takes a lock before the pause, and then ends its use.
+LOCK_RELEASES = {
+    "DO GET_LOCK('first', 0)": "SELECT RELEASE_LOCK('first')",
+    "DO GET_LOCK('second', 0)": "SELECT RELEASE_ALL_LOCKS()",
+    "LOCK TABLES locked READ": "UNLOCK TABLES",
+    "BEGIN; SELECT v FROM t WHERE id = 3 FOR UPDATE": "COMMIT",
+}
 
 
 def run_script(connection, script):
@@ -54,14 +65,18 @@ def test_replaced_owner_gives_no_stale_reply(make_cluster):
     wait_until_healthy(cluster.directory)
     stale_replies = list(read_replies())
     connections = [account.connect("d", owner.name) for _ in READS]
+    holders = [account.connect("d", owner.name) for _ in LOCK_RELEASES]
+    for holder, script in zip(holders, LOCK_RELEASES):
+        run_script(holder, script)
     owner.pause()
-    with account.connect("d", standby.name) as writer, ThreadPoolExecutor(len(READS)) as executor:
+    with account.connect("d", standby.name) as writer, ThreadPoolExecutor(64) as executor:
         for statement in CHANGES:
             query_rows(writer, statement)
         expected = dict(zip(READS, read_replies()))
         assert not [script for script, reply in zip(READS, stale_replies)
                     if reply == expected[script]]
         replies = executor.map(run_script, connections, READS)
+        release_errors = executor.map(run_script, holders, LOCK_RELEASES.values())
         others = [standby, *cluster.etcd_members]
         for member in others:
             member.pause()
@@ -70,3 +85,4 @@ def test_replaced_owner_gives_no_stale_reply(make_cluster):
         for member in others:
             member.resume()
         assert dict(zip(READS, replies)) == expected
+        assert list(release_errors) == [1213] * len(LOCK_RELEASES)

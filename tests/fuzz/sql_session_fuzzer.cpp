@@ -124,7 +124,9 @@ class SampleAccount final : private SessionHost {
   Result<void> claim_login_name(std::string_view /*name*/) override { return {}; }
   Result<void> release_login_name(std::string_view /*name*/) override { return {}; }
   std::vector<ProcessInfo> list_processes() override { return {}; }
-  bool kill_connection(std::uint64_t /*id*/, bool /*is_query_only*/) override { return false; }
+  Result<void> kill_connection(const KillRequest&, absl::FunctionRef<bool()>) override {
+    return Error{ErrorCode::kNotFound, "there is no process list"};
+  }
 
   const SqlOptions options_{.max_allowed_packet = 1 << 20,
                             .max_statement_time = 200ms,

@@ -18,7 +18,7 @@ CONFLICT_ERRORS = {"unique_key": DUPLICATE_KEY, "gap_lock": ROLLED_BACK}
 # These hold named locks, table locks or temporary tables, which a failover takes away.
 SESSION_STATE_KINDS = ["named_lock", "table_lock", "lock_exchange", "temporary_table"]
 # A replay of these fails if another client has had their locks first.
-CONTENDED_KINDS = ["increment", "idle_transaction", "read_committed", "spilled"]
+CONTENDED_KINDS = ["transfer", "increment", "idle_transaction", "read_committed", "spilled"]
 
 Rows = dict[str, dict[str, list[tuple[int, int]]]]  # Kind, token, (id, value).
 

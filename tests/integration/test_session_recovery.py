@@ -5,50 +5,20 @@ from contextlib import closing
 
 import pymysql
 import pytest
-from pymysql.constants import CLIENT, SERVER_STATUS
+from pymysql.constants import SERVER_STATUS
 
 from harness import query_rows, query_value, wait_until
 from harness.reply_proxy import ReplyProxy
+from harness.shop import (
+    ROLLED_BACK, create_shop, fail_over_behind_gateway, kill_owner, open_session, wait_for_standby
+)
 from harness.sql import get_error_number, read_replies
-
-ROLLED_BACK = 1213
-
-
-def create_shop(cluster):
-    account = cluster.create_account(server="s0")
-    account.execute(
-        "CREATE DATABASE shop", "USE shop",
-        "CREATE TABLE stock (id INT PRIMARY KEY, amount INT)",
-        "INSERT INTO stock VALUES " + ", ".join(f"({index}, 0)" for index in range(20)),
-        "CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, note VARCHAR(200))",
-    )
-    if len(cluster.servers) > 1:
-        wait_for_standby(account)
-    return account
-
-
-def wait_for_standby(account):
-    wait_until(lambda: account.get_status()["standby"], "the account has a standby")
-
-
-def kill_owner(account):
-    owner = account.cluster.get_server(account.get_owner())
-    owner.kill()
-    wait_until(lambda: account.get_owner() != owner.name, "the standby has taken over")
-    return owner
 
 
 @pytest.fixture
 def shop(make_cluster):
     """An account on s0 with its standby on s1, in a cluster with the gateway g0."""
     return create_shop(make_cluster(server_count=2, gateway_count=1))
-
-
-def open_session(account, *statements, member="g0"):
-    connection = account.connect("shop", member, client_flag=CLIENT.MULTI_STATEMENTS)
-    for statement in statements:
-        read_replies(connection, statement)
-    return connection
 
 
 # Each has statements that precede the fault, and a command whose first commit loses its reply.
@@ -213,16 +183,8 @@ def test_transaction_of_a_paused_owners_own_client_continues(shop):
     assert shop.execute("SELECT * FROM shop.orders") == rows
 
 
-def fail_over_behind_gateway(account, *statements):
-    """Commits `statements` on the new owner before the gateway can replay anything."""
-    gateway = account.cluster.gateways[0]
-    gateway.pause()
-    kill_owner(account)
-    account.execute(*statements, database="shop")
-    gateway.resume()
-
-
-def test_late_replay_fails_only_if_the_client_would_be_misled(shop):
+def test_late_replay_fails_only_if_another_transaction_had_its_locks(shop):
+    inserter = open_session(shop, "BEGIN", "INSERT INTO stock VALUES (100, 1)")
     blind_writer = open_session(shop, "BEGIN", "UPDATE stock SET amount = amount + 1 WHERE id = 1")
     reader = open_session(shop, "BEGIN", "SELECT amount FROM stock WHERE id = 2 FOR UPDATE")
     # Every reply stays the same, but the snapshot no longer shows what the lock protects.
@@ -233,9 +195,9 @@ def test_late_replay_fails_only_if_the_client_would_be_misled(shop):
         shop, "BEGIN", "UPDATE stock SET amount = 10", "INSERT INTO orders VALUES ()", "COMMIT")
     assert [
         get_error_number(connection, "COMMIT")
-        for connection in [blind_writer, reader, guarded_reader]
-    ] == [None, ROLLED_BACK, ROLLED_BACK]
-    assert shop.execute("SELECT amount FROM shop.stock WHERE id = 1") == [(11,)]
+        for connection in [inserter, blind_writer, reader, guarded_reader]
+    ] == [None, ROLLED_BACK, ROLLED_BACK, ROLLED_BACK]
+    assert shop.execute("SELECT amount FROM shop.stock WHERE id IN (1, 100)") == [(10,), (1,)]
 
 
 def test_second_server_fails_during_the_replay(shop):

@@ -81,7 +81,7 @@ class ClientConnection {
       cursor_resources_.emplace(context_, session_->get_account_id());
       statements_.emplace(context_.options.max_prepared_statements,
                           context_.sql_options.max_allowed_packet, context_.buffer_budget,
-                          session_->get_account_id());
+                          session_->get_account_id(), statements_ ? statements_->get_last_id() : 0);
     }
   }
 

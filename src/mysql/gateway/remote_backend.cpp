@@ -45,8 +45,10 @@ auto RemoteBackend::wait_for_owner(TimePoint deadline, Operation operation) {
 
 Response RemoteBackend::execute(const Request& request, ReplyChannel& channel) {
   const TimePoint now = context_.runtime.now();
-  const TimePoint deadline =
-      opens_session(request.kind) ? now + context_.options.routing_timeout : kNoDeadline;
+  // A replay takes as long as its statements do.
+  const TimePoint deadline = opens_session(request.kind) && request.journal.empty()
+                                 ? now + context_.options.routing_timeout
+                                 : kNoDeadline;
   if (!std::exchange(is_next_request_sent_, false)) {
     if (const Result<void> sent = send_request(request, channel, deadline); !sent) {
       return {.completion = classify_failure(sent.error(), Completion::kNotOwner)};
@@ -61,6 +63,13 @@ Response RemoteBackend::execute(const Request& request, ReplyChannel& channel) {
 void RemoteBackend::cancel_statement() {
   needs_cancellation_ = true;
   interrupt_wait();
+}
+
+// To the owner, a closed stream means that the session has ended.
+bool RemoteBackend::prepare_replacement() {
+  stream_->set_idle_callback(nullptr);
+  ping_stream_.reset();
+  return !stream_->is_closed();
 }
 
 Result<std::string> RemoteBackend::poll_owner(TimePoint deadline) {

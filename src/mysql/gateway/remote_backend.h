@@ -35,6 +35,7 @@ class RemoteBackend final : public Backend {
   bool has_old_known_sequence() const override;
   void interrupt_wait() override { stream_->interrupt_receive(); }
   void cancel_statement() override;
+  bool prepare_replacement() override;
 
  private:
   // Calls `operation` with short deadlines until it ends otherwise than by kTimeout, the owner is

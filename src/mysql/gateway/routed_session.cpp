@@ -18,6 +18,8 @@ constexpr Duration kRouteWaitInterval = 250ms;
 constexpr Duration kRouteErrorDelay = 10ms;
 // A statement may be what makes its owners fail, so it is not sent to more of them than this.
 constexpr int kMaxFailedOwnerCount = 2;
+// The last established backend and the newest attempts, any of which may hold the transactions.
+constexpr std::size_t kMaxAbandonedBackendCount = 4;
 
 constexpr Response kClosedResponse{.completion = Completion::kClosed};
 
@@ -39,6 +41,7 @@ RoutedSession::RoutedSession(Context& context, net::Stream& client,
 
 RoutedSession::~RoutedSession() {
   replace_backend(nullptr);
+  abandoned_backends_.clear();
   subscription_.reset();
   context_.handovers.remove_session(*account_, *this);
 }
@@ -77,6 +80,7 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
     return kClosedResponse;
   }
   std::string trace;
+  may_have_committed_ = false;
   for (int failed_owner_count = 0;;) {
     const Response response = attempt_request(request, failed_owner_count, channel);
     if (response.completion == Completion::kClosed && !trace.empty()) {
@@ -86,11 +90,12 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
       return response;
     }
     is_outcome_unknown_ |= response.completion != Completion::kNotOwner;
+    may_have_committed_ |= is_outcome_unknown_;
     if (response.has_sent_rows) {
       request.trace = trace = response.trace;
       request.is_outcome_only |= trace.empty();
     }
-    replace_backend(nullptr);
+    abandon_backend();
     // A statement whose commit of the open transaction was found runs despite `is_outcome_only`.
     if (client_.is_closed() || failed_owner_count > kMaxFailedOwnerCount) {
       return kClosedResponse;
@@ -103,6 +108,7 @@ Response RoutedSession::attempt_request(Request& request, int& failed_owner_coun
   if (backend_ == nullptr) {
     const bool was_lost = is_outcome_unknown_;
     const Epoch previous_epoch = summary_.takeover_epoch;
+    const PacketWriter::Mark reply_start = channel.get_writer().get_mark();
     const Response resumed =
         resume_session(channel, context_.runtime.now() + context_.options.routing_timeout,
                        is_outcome_unknown_ ? nullptr : &request);
@@ -113,6 +119,10 @@ Response RoutedSession::attempt_request(Request& request, int& failed_owner_coun
       context_.counters.increment(&ServerStatistics::unknown_outcome_count);
       log_info("closed a connection whose commit has an unknown outcome: account={} server={}",
                header_.account_name, route_->server);
+    }
+    if (backend_ == nullptr && may_have_committed_) {
+      channel.get_writer().rewind(reply_start);  // An error would deny the commit.
+      return kClosedResponse;
     }
     if (backend_ == nullptr) {
       return resumed.completion == Completion::kNotOwner ? report_missing_owner(channel)
@@ -203,7 +213,7 @@ bool RoutedSession::check_backend(ReplyChannel& channel) {
     }
   }
   if (health != Completion::kAnswered) {
-    replace_backend(nullptr);
+    abandon_backend();
   }
   return health != Completion::kClosed;
 }
@@ -227,8 +237,9 @@ Response RoutedSession::attach_backend(Request first_request, ReplyChannel& chan
       first_request.pipelining_epoch = has_next_request ? route_->epoch : Epoch{};
       const Response response = run_on_backend(first_request, channel);
       if (response.completion != Completion::kAnswered || response.error_code != 0) {
-        replace_backend(nullptr);
+        abandon_backend();
       } else {
+        abandoned_backends_.clear();
         is_outcome_unknown_ = false;
         route_version = route_->version;
       }
@@ -261,6 +272,17 @@ void RoutedSession::create_backend() {
 void RoutedSession::replace_backend(std::unique_ptr<Backend> backend) {
   const std::lock_guard guard(backend_lock_);
   backend_.swap(backend);
+}
+
+void RoutedSession::abandon_backend() {
+  if (const std::lock_guard guard(backend_lock_); backend_ != nullptr) {
+    abandoned_backends_.push_back(std::move(backend_));
+  }
+  std::erase_if(abandoned_backends_,
+                [](const auto& backend) { return !backend->prepare_replacement(); });
+  if (abandoned_backends_.size() > kMaxAbandonedBackendCount) {
+    abandoned_backends_.erase(abandoned_backends_.begin() + 1);
+  }
 }
 
 Response RoutedSession::resume_session(ReplyChannel& channel, TimePoint deadline,

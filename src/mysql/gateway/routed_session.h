@@ -54,6 +54,8 @@ class RoutedSession final : private HandoverTracker::Session {
                           const Request* next_request = nullptr);
   void create_backend();
   void replace_backend(std::unique_ptr<Backend> backend);
+  // Gives up the backend without ending the session.
+  void abandon_backend();
   Response resume_session(ReplyChannel& channel, TimePoint deadline,
                           const Request* next_request = nullptr);
   // Runs one statement, on as many owners as it takes.
@@ -75,9 +77,11 @@ class RoutedSession final : private HandoverTracker::Session {
   SessionState state_;                           // As of the last response.
   ReplayJournal journal_{context_.journal_budget, header_.account_id};
   bool is_outcome_unknown_ = false;      // Of the running request; the next resumption settles it.
+  bool may_have_committed_ = false;      // The running request, in any of its attempts.
   TimePoint follow_time_ = kNoDeadline;  // When an idle session acts on a change.
   SpinLock backend_lock_;  // Guards changes of `backend_`, and its use by other tasks.
   std::unique_ptr<Backend> backend_;
+  std::vector<std::unique_ptr<Backend>> abandoned_backends_;  // Until the next resumption.
   SessionActivity activity_{context_.runtime.now()};
   std::unique_ptr<cluster::RouteSubscription> subscription_;
 };

@@ -18,11 +18,16 @@ namespace tenantdb::mysql {
 // them, so they survive any change of owner.
 class StatementTable {
  public:
-  // `max_bytes` limits the statements' text and, separately, their pending long data.
+  // `max_bytes` limits the statements' text and, separately, their pending long data. Ids follow
+  // `last_id`, so that the handles of a connection's earlier table stay invalid.
   StatementTable(std::size_t max_count, std::size_t max_bytes, BufferBudget& budget,
-                 AccountId account)
-      : max_count_(max_count), max_bytes_(max_bytes), reservation_(budget, account) {}
+                 AccountId account, std::uint32_t last_id = 0)
+      : max_count_(max_count),
+        max_bytes_(max_bytes),
+        reservation_(budget, account),
+        last_id_(last_id) {}
 
+  std::uint32_t get_last_id() const { return last_id_; }
   // Returns the id for a statement of `text_bytes`, or kResourceExhausted.
   Result<std::uint32_t> allocate_id(std::size_t text_bytes);
   void add_statement(std::uint32_t id, sql::PreparedStatement statement);
@@ -53,7 +58,7 @@ class StatementTable {
   const std::size_t max_bytes_;
   BufferReservation reservation_;
   absl::flat_hash_map<std::uint32_t, Entry> entries_;
-  std::uint32_t last_id_ = 0;
+  std::uint32_t last_id_;
   std::size_t text_bytes_ = 0;
   std::size_t long_data_bytes_ = 0;
 };

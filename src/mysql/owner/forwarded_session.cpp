@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/resources/session_meter.h"
+#include "base/task_group.h"
 #include "mysql/forwarding.h"
 #include "mysql/owner/hosted_session.h"
 #include "mysql/owner/reply_trace.h"
@@ -10,6 +11,8 @@
 
 namespace tenantdb::mysql {
 namespace {
+
+constexpr Duration kStreamPollInterval = 50ms;
 
 class ForwardedSession final : private ReplyChannel {
  public:
@@ -25,8 +28,7 @@ class ForwardedSession final : private ReplyChannel {
                                                    header_.identity.connection_id, false);
                }),
         session_(
-            context, header_, [&stream] { stream.close(); },
-            /*requires_resume_token=*/caller != net::PeerRole::kServer) {
+            context, header_, [&stream] { stream.close(); }, caller) {
     ++context_.forwarded_session_count;
   }
   ~ForwardedSession() { --context_.forwarded_session_count; }
@@ -63,7 +65,9 @@ class ForwardedSession final : private ReplyChannel {
       if (stream_.is_closed()) {
         return {};  // The idle callback has already run, so nothing would cancel the request.
       }
-      const Response response = session_.execute(forwarded.request, *this);
+      const Response response = forwarded.request.journal.empty()
+                                    ? session_.execute(forwarded.request, *this)
+                                    : resume_transaction(forwarded.request);
       is_executing_ = false;
       TDB_TRY(send_final_reply(forwarded.request, response));
       keep_remaining_text(forwarded, response);
@@ -71,6 +75,24 @@ class ForwardedSession final : private ReplyChannel {
   }
 
  private:
+  // The end of the stream ends a replay. The idle callback cannot tell it from a pipelined request.
+  Response resume_transaction(const Request& request) {
+    Event resumed;
+    TaskGroup tasks(context_.runtime);
+    const auto watch_stream = [&] {
+      while (!resumed.wait_until(context_.runtime.now() + kStreamPollInterval)) {
+        if (stream_.is_closed()) {
+          return session_.close_connection();
+        }
+      }
+    };
+    tasks.spawn("replay watcher", watch_stream, Placement::kCurrentLoop);
+    const Response response = session_.execute(request, *this);
+    resumed.set();
+    tasks.join();
+    return response;
+  }
+
   // Sessions that follow their account may exceed the limit by a tenth, so that a move to a full
   // server ends none.
   bool exceeds_session_limit(RequestKind kind) const {

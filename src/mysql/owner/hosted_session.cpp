@@ -5,11 +5,15 @@
 #include "cluster/router.h"
 #include "mysql/owner/reply_trace.h"
 #include "mysql/owner/resume_token.h"
+#include "mysql/owner/session_killer.h"
 #include "mysql/owner/session_recovery.h"
 #include "mysql/owner/slow_query.h"
 #include "mysql/protocol/native_password.h"
+#include "sql/access/logins.h"
 #include "sql/inspect.h"
 #include "sql/inspect/account_control.h"
+#include "sql/inspect/catch_errors.h"
+#include "sql/inspect/session_revocations.h"
 #include "sql/types/collation.h"
 #include "txn/account.h"
 #include "txn/replay_barrier.h"
@@ -38,6 +42,7 @@ Response report_account_error(const Error& error, ReplyChannel& channel) {
 
 HostedSession::~HostedSession() {
   if (session_ != nullptr) {
+    session_->release_transactions(retains_transactions_);
     context_.registry.remove_session(header_.account_id, to_number(header_.identity.session_id),
                                      *this);
   }
@@ -47,7 +52,8 @@ Response HostedSession::execute(const Request& request, ReplyChannel& channel) {
   Response response = dispatch_request(request, channel);
   if (runner_) {
     if (has_reply(response.completion)) {
-      known_sequence_ = transactions_->get_visible_sequence();
+      known_sequence_ = std::max({known_sequence_, transactions_->get_visible_sequence(),
+                                  session_->get_last_commit_sequence()});
     }
     response.session = {session_->get_status(), session_->get_wait_timeout(), known_sequence_,
                         session_->get_transaction_id(), takeover_epoch_};
@@ -79,8 +85,23 @@ void HostedSession::cancel_statement() {
   }
 }
 
+// The connection closes first, so that the client gets no error for a statement that may run again.
+void HostedSession::close_connection() {
+  close_connection_();
+  const std::lock_guard guard(lock_);
+  is_connection_closed_ = true;
+  if (session_ != nullptr) {
+    session_->cancel_all_statements();
+  }
+}
+
+bool HostedSession::prepare_replacement() {
+  retains_transactions_ = !is_connection_closed_;
+  return false;
+}
+
 Response HostedSession::dispatch_request(const Request& request, ReplyChannel& channel) {
-  if (opens_session(request.kind) ? session_ != nullptr : !runner_) {
+  if (is_connection_closed_ || (opens_session(request.kind) ? session_ != nullptr : !runner_)) {
     return {.completion = Completion::kClosed};
   }
   switch (request.kind) {
@@ -118,6 +139,7 @@ Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
   if (!transactions) {
     return report_account_error(transactions.error(), channel);
   }
+  known_sequence_ = (*transactions)->get_visible_sequence();
   // A replaced owner has old passwords.
   if (const Result<void> owned = (*transactions)->check_ownership(); !owned) {
     return report_account_error(owned.error(), channel);
@@ -128,12 +150,14 @@ Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
   ByteReader credentials(request.data);
   const std::string_view challenge = credentials.read_bytes(kChallengeBytes);
   const std::string_view auth_response = credentials.get_remaining();
-  const auto login =
-      sql::find_credentials(*transactions_, identity.login_name, identity.client_host);
-  if (!login && !login.has_error(ErrorCode::kNotFound)) {
-    return report_account_error(login.error(), channel);
+  const auto catalog = sql::CatalogCache::get_current(*transactions_);
+  const Result<const sql::Login*> match = sql::catch_errors(
+      [&] { return sql::find_cached_login(*catalog, identity.login_name, identity.client_host); });
+  if (!match.ok()) {
+    return report_account_error(match.error(), channel);
   }
-  if (!login || !credentials.ok() ||
+  const sql::Credentials* const login = *match != nullptr ? &(*match)->credentials : nullptr;
+  if (login == nullptr || !credentials.ok() ||
       !verify_password(login->password_hash, challenge, auth_response) ||
       (login->requires_tls && (header_.capabilities & kClientSsl) == 0)) {
     return reply_with_error(channel, kAccessDenied, "Access denied");
@@ -177,7 +201,14 @@ Response HostedSession::log_in(const Request& request, ReplyChannel& channel) {
         fmt::format("User {} already has more than 'max_user_connections' active connections ({})",
                     identity.login_name, max_count));
   }
-  // The session is registered by now, so a later suspension closes it.
+  // The session is registered by now, so a later suspension or revocation closes it.
+  const Result<std::uint64_t> generation = sql::get_session_generation(*transactions_);
+  if (!generation.ok()) {
+    runner_.reset();
+    return report_account_error(generation.error(), channel);
+  }
+  session_->set_authentication({sql::LoginIdentity{(*match)->host, (*match)->id}, *generation});
+  transactions_->roll_back_unresumed(identity.session_id);  // Those from before COM_CHANGE_USER.
   if (const Result<bool> is_suspended = sql::is_account_suspended(*transactions_);
       !is_suspended.ok() || *is_suspended) {
     runner_.reset();
@@ -198,12 +229,21 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
   if (!transactions) {
     return report_account_error(transactions.error(), channel);
   }
+  known_sequence_ = (*transactions)->get_visible_sequence();
+  const bool lacks_commits = known_sequence_ < request.known_sequence;
   // On a replaced owner the session must not resume, so that the gateway's routing timeout applies.
   // The first attempt at a new owner saves that round trip: its statement confirms by itself.
-  if (const Result<void> owned =
-          request.pipelining_epoch == Epoch{} ? (*transactions)->check_ownership() : Result<void>();
-      !owned) {
-    return report_account_error(owned.error(), channel);
+  if (request.pipelining_epoch == Epoch{} || lacks_commits) {
+    if (const Result<void> owned = (*transactions)->check_ownership(); !owned) {
+      return report_account_error(owned.error(), channel);
+    }
+  }
+  // Sequences that repeat would match one request with the receipt of another.
+  if (lacks_commits) {
+    log_warning(
+        "closed a session that has seen a commit which this owner lacks: account={} sequence={}",
+        header_.account_name, to_number(request.known_sequence));
+    return {.completion = Completion::kClosed};
   }
   transactions_ = std::move(*transactions);
   auto token = compute_required_token();
@@ -214,7 +254,8 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
     return reply_with_error(channel, kAccessDenied, "Access denied: invalid resume token");
   }
   resume_token_ = std::move(*token);
-  Result<void> result = create_session({.excludes_delayed_backends = request.is_outcome_unknown});
+  Result<void> result = create_session(
+      {.excludes_delayed_backends = request.is_outcome_unknown, .is_resumption = true});
   if (result) {
     if (const Result<bool> is_suspended = sql::is_account_suspended(*transactions_);
         !is_suspended.ok() || *is_suspended) {
@@ -228,6 +269,9 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
   }
   if (!result) {
     runner_.reset();
+    if (result.has_error(ErrorCode::kPermissionDenied)) {
+      return {.completion = Completion::kClosed};
+    }
     if (!result.has_error(ErrorCode::kOutcomeUnknown)) {
       return report_account_error(result.error(), channel);
     }
@@ -238,6 +282,7 @@ Response HostedSession::resume_session(const Request& request, ReplyChannel& cha
   const KillOrder order = context_.registry.remove_pending_session(
       header_.account_id, to_number(header_.identity.session_id));
   if (order == KillOrder::kConnection) {
+    session_->reset();
     runner_.reset();
     return {.completion = Completion::kClosed};
   }
@@ -285,7 +330,7 @@ Result<std::shared_ptr<txn::TransactionManager>> HostedSession::find_transaction
 }
 
 Result<std::string> HostedSession::compute_required_token() const {
-  if (!requires_resume_token_) {
+  if (!caller_ || caller_ == net::PeerRole::kServer) {
     return std::string();
   }
   return compute_resume_token(*transactions_, header_);
@@ -297,6 +342,9 @@ Result<void> HostedSession::create_session(const SessionRegistry::Admission& adm
   {
     const std::lock_guard guard(lock_);
     session_ = std::move(session);
+    if (is_connection_closed_) {
+      return Error{ErrorCode::kCancelled, "the session's connection is closed"};
+    }
   }
   TDB_TRY(context_.registry.add_session(header_.account_id, to_number(header_.identity.session_id),
                                         *this, admission));
@@ -332,8 +380,11 @@ std::vector<sql::ProcessInfo> HostedSession::list_processes() {
   return context_.registry.list_processes(header_.account_id);
 }
 
-bool HostedSession::kill_connection(std::uint64_t connection_id, bool is_query_only) {
-  return context_.registry.kill_connection(header_.account_id, connection_id, is_query_only);
+Result<void> HostedSession::kill_connection(const sql::KillRequest& request,
+                                            absl::FunctionRef<bool()> is_interrupted) {
+  return SessionKiller(context_.runtime, context_.registry, header_.account_id, *transactions_,
+                       is_interrupted)
+      .kill_connection(request);
 }
 
 }  // namespace tenantdb::mysql

@@ -19,13 +19,14 @@ namespace tenantdb::mysql {
 // A session that runs on this server, for a local client or for a remote gateway.
 class HostedSession final : public Backend, private RegisteredSession, private sql::SessionHost {
  public:
-  // `header` must outlive the session. KILL calls `close_connection` from another task.
+  // `header` must outlive the session. KILL calls `close_connection` from another task. `caller`
+  // is absent for a local client.
   HostedSession(Context& context, const SessionHeader& header,
-                std::function<void()> close_connection, bool requires_resume_token = false)
+                std::function<void()> close_connection, std::optional<net::PeerRole> caller = {})
       : context_(context),
         header_(header),
         close_connection_(std::move(close_connection)),
-        requires_resume_token_(requires_resume_token) {}
+        caller_(caller) {}
   ~HostedSession() override;
 
   Response execute(const Request& request, ReplyChannel& channel) override;
@@ -37,6 +38,8 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   // During a flush of the reply channel; see TracedReply.
   const std::vector<std::string>& get_traces() const { return traces_; }
   void cancel_statement() override;
+  void close_connection() override;
+  bool prepare_replacement() override;
 
  private:
   Response dispatch_request(const Request& request, ReplyChannel& channel);
@@ -55,18 +58,23 @@ class HostedSession final : public Backend, private RegisteredSession, private s
   sql::ProcessInfo get_process_info() const override;
   std::uint64_t get_connection_id() const override { return header_.identity.connection_id; }
   std::uint64_t get_backend_number() const override { return backend_number_; }
-  void close_connection() override { close_connection_(); }
+  bool is_connection_closed() const override { return is_connection_closed_; }
+  bool is_forwarded() const override { return caller_.has_value(); }
+  void retain_transactions() override { retains_transactions_ = true; }
 
   Result<void> claim_login_name(std::string_view name) override;
   Result<void> release_login_name(std::string_view name) override;
   std::vector<sql::ProcessInfo> list_processes() override;
-  bool kill_connection(std::uint64_t connection_id, bool is_query_only) override;
+  Result<void> kill_connection(const sql::KillRequest& request,
+                               absl::FunctionRef<bool()> is_interrupted) override;
 
   Context& context_;
   const SessionHeader& header_;
   const std::uint64_t backend_number_ = header_.backend_number;
   const std::function<void()> close_connection_;
-  const bool requires_resume_token_;
+  const std::optional<net::PeerRole> caller_;
+  std::atomic<bool> is_connection_closed_ = false;
+  std::atomic<bool> retains_transactions_ = false;
   std::string resume_token_;
   std::shared_ptr<txn::TransactionManager> transactions_;
   // See SessionSummary for both.

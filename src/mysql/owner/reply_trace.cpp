@@ -13,7 +13,10 @@ std::optional<ReplyTrace> ReplyTrace::decode(std::string_view trace,
   }
   statement_inputs = fields.statement_inputs();
   return ReplyTrace{static_cast<std::uint8_t>(fields.first_sequence_id()), fields.reply_bytes(),
-                    fields.reply_hash(), fields.ends_inside_packet()};
+                    fields.reply_hash(), fields.ends_inside_packet(),
+                    fields.has_initial_status_flags()
+                        ? std::optional<std::uint16_t>(fields.initial_status_flags())
+                        : std::nullopt};
 }
 
 void ReplyTrace::encode(const sql::Session& session, std::string& trace) const {
@@ -23,6 +26,9 @@ void ReplyTrace::encode(const sql::Session& session, std::string& trace) const {
   fields.set_reply_bytes(byte_count);
   fields.set_reply_hash(hash);
   fields.set_ends_inside_packet(ends_inside_packet);
+  if (initial_status_flags) {
+    fields.set_initial_status_flags(*initial_status_flags);
+  }
   fields.SerializeToString(&trace);
 }
 
@@ -40,7 +46,8 @@ TracedReply::TracedReply(const Request& request, const sql::Session& session, Re
       session_(session),
       target_(target),
       traces_(traces),
-      reply_{.first_sequence_id = get_writer().get_sequence_id()},
+      reply_{.first_sequence_id = get_writer().get_sequence_id(),
+             .initial_status_flags = get_status_flags(session.get_status())},
       traced_bytes_(get_writer().get_bytes().size()) {
   traces_.resize(1);
   traces_.back() = request.trace;

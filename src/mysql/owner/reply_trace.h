@@ -29,6 +29,8 @@ struct ReplyTrace {
   std::uint64_t byte_count = 0;
   std::uint64_t hash = 0;
   bool ends_inside_packet = false;
+  // From before the first attempt, which may have begun a transaction. They follow the columns.
+  std::optional<std::uint16_t> initial_status_flags;
 };
 
 // Computes the trace of one request's reply while that passes to `target`.

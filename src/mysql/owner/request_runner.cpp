@@ -50,6 +50,7 @@ Response RequestRunner::run_request(const Request& request, ReplyChannel& channe
     return abort_transaction(request, channel);
   }
   if (request.trace.empty()) [[likely]] {
+    initial_status_flags_ = get_flags();
     return dispatch_request(request, channel);
   }
   const bool has_committed = session_.has_recovered_outcome();
@@ -67,6 +68,7 @@ std::optional<Response> RequestRunner::repeat_request(const Request& request,
   if (!trace || !session_.repeat_with_inputs(inputs, /*is_replay=*/client == nullptr)) {
     return std::nullopt;
   }
+  initial_status_flags_ = trace->initial_status_flags.value_or(get_flags());
   RepeatedReply reply(*trace, client);
   const Response response = dispatch_request(request, reply);
   session_.discard_inputs();
@@ -98,7 +100,7 @@ Response RequestRunner::run_query(const Request& request, ReplyChannel& channel)
   if (request.has_file) {
     session_.set_local_file(request.data);
   }
-  StreamingSink sink(channel, encoder_, RowFormat::kText, capabilities_, get_flags());
+  StreamingSink sink(channel, encoder_, RowFormat::kText, capabilities_, initial_status_flags_);
   const sql::Reply& reply =
       session_.execute(request.text, request.allows_multiple_statements, sink);
   Response response = finish_statement(reply, sink, channel);
@@ -158,7 +160,7 @@ Response RequestRunner::execute_statement(const Request& request, ReplyChannel& 
   if (parameters_.size() != request.statement->parameter_count) {
     return {.completion = Completion::kClosed};
   }
-  StreamingSink sink(channel, encoder_, RowFormat::kBinary, capabilities_, get_flags());
+  StreamingSink sink(channel, encoder_, RowFormat::kBinary, capabilities_, initial_status_flags_);
   return finish_statement(session_.execute_prepared(*request.statement, parameters_, sink), sink,
                           channel);
 }

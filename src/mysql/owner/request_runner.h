@@ -40,6 +40,7 @@ class RequestRunner {
 
   sql::Session& session_;
   const std::uint32_t capabilities_;
+  std::uint16_t initial_status_flags_ = 0;  // Of the running request; see ReplyTrace.
   ResultEncoder encoder_{capabilities_};
   sql::Arena parameter_arena_;
   std::vector<sql::Value> parameters_;

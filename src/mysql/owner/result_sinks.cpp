@@ -54,9 +54,11 @@ void StreamingSink::send_row(std::span<const sql::Value> row) {
   }
   writer.end_packet();
   // Earlier replies do not count, so that equal results are flushed at the same rows.
-  if (writer.get_bytes().size() - (has_flushed_ ? 0 : start_.byte_count) >= kFlushThresholdBytes) {
+  if (writer.get_bytes().size() - unflushed_start_.byte_count >= kFlushThresholdBytes) {
     has_flushed_ = true;
-    if (const Result<void> result = channel_.flush(); !result) {
+    const Result<void> result = channel_.flush();
+    unflushed_start_ = writer.get_mark();
+    if (!result) {
       sql::throw_error(sql::ErrorNumber::kQueryInterrupted, "Sending the result failed: {}",
                        result.error().message);
     }
@@ -87,9 +89,7 @@ void StreamingSink::send_encoded_rows(std::string_view encoded_rows) {
 }
 
 bool StreamingSink::discard_output() {
-  if (!has_flushed_) {
-    channel_.get_writer().rewind(start_);
-  }
+  channel_.get_writer().rewind(unflushed_start_);
   return !has_flushed_;
 }
 

@@ -33,7 +33,7 @@ class StreamingSink final : public sql::ResultSink {
   void send_encoded_rows(std::string_view encoded_rows);
 
   bool has_columns() const { return has_columns_; }
-  // Takes back all that this sink wrote. Returns false if part of it has been sent.
+  // Takes back the packets that have not been flushed. Returns false if others have been.
   bool discard_output();
 
  private:
@@ -43,6 +43,7 @@ class StreamingSink final : public sql::ResultSink {
   const std::uint32_t capabilities_;
   const std::uint16_t status_flags_;
   const PacketWriter::Mark start_;
+  PacketWriter::Mark unflushed_start_ = start_;
   bool has_columns_ = false;
   bool has_flushed_ = false;
 };

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "mysql/forwarding.h"
 #include "mysql/forwarding.pb.h"
+#include "sql/inspect/session_revocations.h"
 #include "txn/replay_barrier.h"
 
 namespace tenantdb::mysql {
@@ -19,12 +20,16 @@ Result<void> SessionRecovery::recover_session() {
   txn::ReplayBarrier& barrier = transactions_.get_replay_barrier();
   barrier.announce_replays({&session_id_, 1});
   const absl::Cleanup finish_replay = [&] { barrier.finish_replay(session_id_); };
-  if (request_.is_outcome_unknown) {
-    // What a move has carried may or may not include the lost request.
-    transactions_.roll_back_unresumed(session_id_);
-  }
   TDB_TRY(import_state(request_.text, request_.data));
   transactions_.roll_back_unresumed(session_id_);
+  // The session is registered by now, so a later revocation closes it.
+  TDB_ASSIGN(const bool is_revoked,
+             sql::is_session_revoked(transactions_, session_id_,
+                                     session_.get_authentication().generation));
+  if (is_revoked) {
+    session_.reset();
+    return Error{ErrorCode::kPermissionDenied, "the session has been killed"};
+  }
   if (request_.is_outcome_unknown) {
     TDB_TRY(recover_outcome());
   }
@@ -45,7 +50,7 @@ Result<void> SessionRecovery::recover_session() {
 
 Result<void> SessionRecovery::import_state(std::string_view settings, std::string_view progress) {
   settings.remove_prefix(std::min(settings.size(), resume_token_bytes_));
-  return session_.import_state(settings, progress);
+  return session_.import_state(settings, progress, request_.is_outcome_unknown);
 }
 
 Result<void> SessionRecovery::recover_outcome() {
@@ -82,12 +87,15 @@ Result<void> SessionRecovery::replay_transaction() {
     if (!has_reply(response->completion)) {
       return Error{ErrorCode::kNotOwner, "the account left this server during a replay"};
     }
+    if (!session_.has_same_effects()) {
+      return Error{ErrorCode::kAborted, "a statement locks, writes or assigns other values"};
+    }
     needs_unbroken_locks |= session_.needs_unbroken_locks();
     yield_if_due();
   }
   TDB_ASSIGN(const bool is_interrupted, has_lost_locks(TransactionId{journal.transaction_id()}));
   if (is_interrupted && needs_unbroken_locks) {
-    return Error{ErrorCode::kAborted, "its snapshot relies on locks that others may have had"};
+    return Error{ErrorCode::kAborted, "it relies on locks that others may have had"};
   }
   session_.end_replay(is_interrupted);
   return {};

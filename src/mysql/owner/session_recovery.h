@@ -30,14 +30,16 @@ class SessionRecovery {
         request_(request),
         resume_token_bytes_(resume_token_bytes) {}
 
-  // Fails with kOutcomeUnknown if the change logs cannot tell whether that request committed.
+  // Fails with kOutcomeUnknown if the change logs cannot tell whether that request committed, and
+  // with kPermissionDenied if the session has been killed.
   // Requires: no earlier instance of the session runs on this server.
   Result<void> recover_session();
 
  private:
   Result<void> import_state(std::string_view settings, std::string_view progress);
   Result<void> recover_outcome();
-  // Fails with kAborted, leaving the session in any state, unless each reply is the same as before.
+  // Fails with kAborted, leaving the session in any state, unless each statement has the same reply
+  // and effects as before.
   Result<void> replay_transaction();
   Result<bool> has_lost_locks(TransactionId transaction_id);
 

@@ -6,8 +6,6 @@ namespace tenantdb::mysql {
 namespace {
 
 constexpr Duration kReplacementTimeout = 500ms;
-// A cancellation is lost if it precedes the start of its statement.
-constexpr Duration kCancelInterval = 20ms;
 // Several of a gateway's report intervals.
 constexpr Duration kPendingSessionLifetime = 500ms;
 // Longer than TCP retransmits.
@@ -29,14 +27,16 @@ Result<void> SessionRegistry::add_session(AccountId account, std::uint64_t sessi
     if (other.get_backend_number() > session.get_backend_number()) {
       return make_abandoned_error();
     }
+    if (admission.is_resumption && !other.is_connection_closed()) {
+      other.retain_transactions();
+    }
     other.close_connection();
-    other.cancel_statement();
     const TimePoint now = runtime_.now();
     deadline = deadline.value_or(now + kReplacementTimeout);
     if (now >= *deadline) {
       return Error{ErrorCode::kTimeout, "the session's earlier backend is still running"};
     }
-    shard.session_removed.wait_until(lock, now + kCancelInterval);
+    shard.session_removed.wait_until(lock, *deadline);
     sessions = shard.accounts.find(account);
   }
   if (const auto exclusion = shard.exclusions.find(session_id);
@@ -101,6 +101,7 @@ KillOrder SessionRegistry::add_pending_session(AccountId account, std::uint64_t 
     return KillOrder::kNone;
   }
   PendingSession& session = shard.pending_sessions[{account, session_id}];
+  session.id = session_id;
   session.process = process;
   session.expiry_time = now + kPendingSessionLifetime;
   return session.kill_order;
@@ -128,21 +129,30 @@ std::vector<SessionRegistry::PendingSession*> SessionRegistry::list_pending_sess
   return sessions;
 }
 
-std::vector<sql::ProcessInfo> SessionRegistry::list_processes(AccountId account) {
-  std::vector<sql::ProcessInfo> processes;
+std::vector<ListedSession> SessionRegistry::list_sessions(AccountId account) {
+  std::vector<ListedSession> sessions;
   {
     Shard& shard = get_shard(account);
     const std::lock_guard guard(shard.mutex);
     if (const auto entry = shard.accounts.find(account); entry != shard.accounts.end()) {
       for (const auto& [session_id, session] : entry->second) {
-        processes.push_back(session->get_process_info());
+        sessions.push_back({session_id, session->get_process_info()});
       }
     }
     for (const PendingSession* session : list_pending_sessions(shard, account)) {
-      processes.push_back(session->process);
+      sessions.push_back({session->id, session->process});
     }
   }
-  std::ranges::sort(processes, {}, &sql::ProcessInfo::connection_id);
+  std::ranges::sort(sessions, {},
+                    [](const ListedSession& session) { return session.process.connection_id; });
+  return sessions;
+}
+
+std::vector<sql::ProcessInfo> SessionRegistry::list_processes(AccountId account) {
+  std::vector<sql::ProcessInfo> processes;
+  for (ListedSession& session : list_sessions(account)) {
+    processes.push_back(std::move(session.process));
+  }
   return processes;
 }
 
@@ -173,10 +183,11 @@ bool SessionRegistry::kill_connection(AccountId account, std::uint64_t connectio
     }
     return true;
   }
-  if (!is_query_only) {
+  if (is_query_only) {
+    matches.front()->cancel_statement();
+  } else {
     matches.front()->close_connection();
   }
-  matches.front()->cancel_statement();
   return true;
 }
 
@@ -187,7 +198,6 @@ std::size_t SessionRegistry::kill_all_connections(AccountId account) {
   if (const auto entry = shard.accounts.find(account); entry != shard.accounts.end()) {
     for (const auto& [session_id, session] : entry->second) {
       session->close_connection();
-      session->cancel_statement();
       ++killed_count;
     }
   }
@@ -198,12 +208,22 @@ std::size_t SessionRegistry::kill_all_connections(AccountId account) {
   return killed_count;
 }
 
-void SessionRegistry::cancel_all_statements() {
+bool SessionRegistry::has_closed_session(AccountId account, std::uint64_t session_id) {
+  Shard& shard = get_shard(account);
+  const std::lock_guard guard(shard.mutex);
+  const auto entry = shard.accounts.find(account);
+  return entry != shard.accounts.end() && entry->second.contains(session_id) &&
+         entry->second.at(session_id)->is_connection_closed();
+}
+
+void SessionRegistry::close_local_connections() {
   for (Shard& shard : shards_) {
     const std::lock_guard guard(shard.mutex);
     for (const auto& [account, sessions] : shard.accounts) {
       for (const auto& [session_id, session] : sessions) {
-        session->cancel_statement();
+        if (!session->is_forwarded()) {
+          session->close_connection();
+        }
       }
     }
   }

@@ -24,10 +24,20 @@ class RegisteredSession {
   virtual std::uint64_t get_connection_id() const = 0;
   virtual std::uint64_t get_backend_number() const = 0;  // See SessionHeader.
   virtual void cancel_statement() = 0;
+  // Also cancels the running statement and all later ones.
   virtual void close_connection() = 0;
+  virtual bool is_connection_closed() const = 0;
+  virtual bool is_forwarded() const = 0;
+  // Leaves the transactions to the session's next backend on this server.
+  virtual void retain_transactions() = 0;
 
  protected:
   ~RegisteredSession() = default;
+};
+
+struct ListedSession {
+  std::uint64_t id = 0;
+  sql::ProcessInfo process;
 };
 
 enum class KillOrder : std::uint8_t { kNone, kQuery, kConnection };
@@ -42,6 +52,7 @@ class SessionRegistry {
     // Refuses the session's earlier backends even after this one has ended. One of them may still
     // be in transit, with a request that this one is about to run.
     bool excludes_delayed_backends = false;
+    bool is_resumption = false;  // An earlier backend leaves its transactions to this one.
   };
 
   explicit SessionRegistry(Runtime& runtime) : runtime_(runtime) {}
@@ -60,12 +71,17 @@ class SessionRegistry {
                                 const sql::ProcessInfo& process);
   KillOrder remove_pending_session(AccountId account, std::uint64_t session_id);
 
+  // Both are sorted by connection identifier.
+  std::vector<ListedSession> list_sessions(AccountId account);
   std::vector<sql::ProcessInfo> list_processes(AccountId account);
   // Returns false unless exactly one of the account's sessions has `connection_id`.
   bool kill_connection(AccountId account, std::uint64_t connection_id, bool is_query_only);
   // Returns their number.
   std::size_t kill_all_connections(AccountId account);
-  void cancel_all_statements();
+  // Whether the session still runs here although its connection was closed.
+  bool has_closed_session(AccountId account, std::uint64_t session_id);
+  // Ends the sessions whose clients are connected to this process.
+  void close_local_connections();
   std::size_t count_sessions() const;
 
  private:
@@ -76,8 +92,7 @@ class SessionRegistry {
     TimePoint expiry_time;
   };
 
-  struct PendingSession {
-    sql::ProcessInfo process;
+  struct PendingSession : ListedSession {
     TimePoint expiry_time;
     KillOrder kill_order = KillOrder::kNone;
   };

@@ -1,6 +1,6 @@
 // The operations on an account's sessions and logins.
 
-#include "mysql/owner/session_registry.h"
+#include "mysql/owner/session_killer.h"
 #include "mysql/owner/slow_query.h"
 #include "server/admin/operations.h"
 #include "sql/inspect/account_control.h"
@@ -8,9 +8,8 @@
 namespace tenantdb::server {
 namespace {
 
-// A cancellation is lost if it precedes the start of its statement, so a suspension repeats it.
-constexpr Duration kCancelInterval = 20ms;
-constexpr Duration kCancelTimeout = 1s;
+// How long killed sessions may take to end. A large commit that has begun runs to its end.
+constexpr Duration kKillTimeout = 60s;
 
 struct OwnedAccount {
   AccountId id{};
@@ -26,17 +25,28 @@ Result<OwnedAccount> open_account(const ServerParts& server, const Request& requ
   return OwnedAccount{copy.status.record.id, std::move(transactions)};
 }
 
+// Without `request`, it kills all connections.
+OperationResult kill_connections(const ServerParts& server, const OwnedAccount& account,
+                                 const std::optional<sql::KillRequest>& request = {}) {
+  const auto has_timed_out = [&, deadline = server.runtime.now() + kKillTimeout] {
+    return server.runtime.now() >= deadline;
+  };
+  mysql::SessionKiller killer(server.runtime, *server.sessions, account.id, *account.transactions,
+                              has_timed_out);
+  if (request) {
+    TDB_TRY(killer.kill_connection(*request));
+    return json::object{{"killed_count", 1}};
+  }
+  TDB_ASSIGN(const std::size_t killed_count, killer.kill_all_connections());
+  return json::object{{"killed_count", killed_count}};
+}
+
 }  // namespace
 
 OperationResult suspend_account(const ServerParts& server, Request& request) {
   TDB_ASSIGN(const OwnedAccount account, open_account(server, request));
   TDB_TRY(sql::set_account_suspended(*account.transactions, true));
-  const std::size_t killed_count = server.sessions->kill_all_connections(account.id);
-  const TimePoint deadline = server.runtime.now() + kCancelTimeout;
-  while (server.sessions->kill_all_connections(account.id) > 0 && server.runtime.now() < deadline) {
-    server.runtime.sleep_for(kCancelInterval);
-  }
-  return json::object{{"killed_count", killed_count}};
+  return kill_connections(server, account);
 }
 
 OperationResult resume_account(const ServerParts& server, Request& request) {
@@ -64,13 +74,10 @@ OperationResult kill_sessions(const ServerParts& server, Request& request) {
   TDB_ASSIGN(const OwnedAccount account, open_account(server, request));
   const std::optional<std::uint64_t> id = find_number(request.get_parameters(), "id");
   if (!id) {
-    return json::object{{"killed_count", server.sessions->kill_all_connections(account.id)}};
+    return kill_connections(server, account);
   }
-  if (!server.sessions->kill_connection(account.id, *id,
-                                        get_flag(request.get_parameters(), "is_query_only"))) {
-    return make_error(ErrorCode::kNotFound, "the account has no such session: id={}", *id);
-  }
-  return json::object{{"killed_count", 1}};
+  return kill_connections(
+      server, account, sql::KillRequest{*id, get_flag(request.get_parameters(), "is_query_only")});
 }
 
 OperationResult set_password(const ServerParts& server, Request& request) {

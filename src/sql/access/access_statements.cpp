@@ -96,7 +96,9 @@ class LoginChange {
       throw_failure(user, fmt::format(": an account can have {} logins", kMaxLoginCount));
     }
     created_users_.push_back(user);
-    logins.push_back({std::string(user.name), std::string(user.host)});
+    logins.push_back({.name = std::string(user.name),
+                      .host = std::string(user.host),
+                      .id = context_.get_runtime().generate_random()});
     return logins.back();
   }
 

@@ -75,6 +75,7 @@ std::string encode_logins(const std::vector<Login>& logins) {
   for (const Login& login : logins) {
     stored::Login& stored = *message.add_logins();
     stored.set_host(login.host);
+    stored.set_id(login.id);
     const Credentials& credentials = login.credentials;
     stored.set_password_hash(to_bytes(credentials.password_hash));
     stored.set_requires_tls(credentials.requires_tls);
@@ -174,6 +175,7 @@ void decode_logins(std::string_view name, std::string_view bytes, std::vector<Lo
         .password_change_time = WallTime(WallTime::duration(stored.password_change_time()))};
     Login login{std::string(name), stored.host(), credentials, stored.is_main(),
                 stored.account_privileges()};
+    login.id = stored.id();
     for (const stored::DatabaseGrant& grant : stored.grants()) {
       login.database_privileges.emplace(grant.pattern(), grant.privileges());
     }
@@ -288,6 +290,15 @@ const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
   }
   return match != logins.end() ? add_fallback_grants(catalog, logins, *match, client_host)
                                : nullptr;
+}
+
+const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
+                               std::string_view client_host, const LoginIdentity& identity) {
+  const std::span<const Login> logins = find_cached_logins(catalog, name);
+  const auto match = std::ranges::find(logins, identity.host, &Login::host);
+  return match != logins.end() && match->id == identity.id && matches_host(client_host, match->host)
+             ? add_fallback_grants(catalog, logins, *match, client_host)
+             : nullptr;
 }
 
 const Login* find_cached_definer(CatalogCache& catalog, std::string_view definer) {

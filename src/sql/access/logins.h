@@ -8,6 +8,7 @@
 #include "sql/access/privileges.h"
 #include "sql/catalog/catalog_cache.h"
 #include "sql/inspect.h"
+#include "sql/login_identity.h"
 
 // An account's logins, grants and limits. Every function throws SqlError.
 namespace tenantdb::sql {
@@ -31,6 +32,7 @@ struct Login {
   bool is_main = false;
   Privileges account_privileges = 0;
   DatabaseGrants database_privileges;
+  std::uint64_t id = 0;  // See LoginIdentity.
   // The grants of the same name's other hosts that match the client, the most specific host first.
   // They apply to databases that `database_privileges` does not match. Only cached logins have
   // them.
@@ -72,6 +74,9 @@ void decode_logins(std::string_view name, std::string_view bytes, std::vector<Lo
 // These results live as long as `catalog`.
 const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
                                std::string_view client_host);
+// Returns null if that login has been dropped.
+const Login* find_cached_login(CatalogCache& catalog, std::string_view name,
+                               std::string_view client_host, const LoginIdentity& identity);
 // `definer` is a qualified name or kMainDefiner.
 const Login* find_cached_definer(CatalogCache& catalog, std::string_view definer);
 const AccountLimits& get_cached_limits(CatalogCache& catalog);

@@ -147,6 +147,9 @@ void TableWriter::write_row(std::string_view row_key, txn::Transaction::Optional
                             txn::Transaction::OptionalValue after) {
   record_if_stale(transaction_, table_, row_key, before, read_buffer_);
   get_or_throw(transaction_.write(table_.get_row_space(), row_key, before, after));
+  // A replay gives other hidden keys to the rows that it inserts.
+  transaction_.record_row_write(table_.get_row_space(),
+                                definition_.has_primary_key() ? row_key : "", before, after);
 }
 
 bool TableWriter::is_row_key_taken() {

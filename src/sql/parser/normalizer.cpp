@@ -10,10 +10,13 @@ namespace {
 constexpr std::size_t kMaxKeyBytes = 8192;
 constexpr std::size_t kMaxLiteralCount = 512;
 
-bool starts_cacheable_statement(const Token& token) {
-  return token.matches("SELECT") || token.matches("UPDATE") || token.matches("INSERT") ||
-         token.matches("DELETE") || token.matches("REPLACE") || token.matches("WITH") ||
-         token.matches("(");
+bool starts_write(const Token& token) {
+  return token.matches("UPDATE") || token.matches("INSERT") || token.matches("DELETE") ||
+         token.matches("REPLACE");
+}
+
+bool starts_query(const Token& token) {
+  return token.matches("SELECT") || token.matches("WITH") || token.matches("(");
 }
 
 // The plain name of `name`, if it follows a keyword that a table can follow; otherwise empty.
@@ -34,7 +37,8 @@ bool normalize_statement(std::string_view text, Dialect dialect, Arena& arena,
                          NormalizedStatement& output) {
   Lexer lexer(text, dialect);
   Token token = lexer.read_token();
-  if (!starts_cacheable_statement(token)) {
+  output.is_write = starts_write(token);
+  if (!output.is_write && !starts_query(token)) {
     return false;
   }
   output.key.clear();

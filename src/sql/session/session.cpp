@@ -25,11 +25,16 @@ bool is_rollback(const ast::Statement& statement) {
 }
 
 // Whether what follows the statement's commit needs none of the session's locks and tables.
-bool is_transaction_control(const ast::Statement& statement) {
+bool is_transaction_control(const ast::Statement* statement) {
   using enum ast::StatementKind;
-  return std::ranges::count(
-             std::array{kBegin, kEndTransaction, kSet, kLockTables, kUnlockTables, kFlush},
-             statement.kind) != 0;
+  return statement != nullptr && std::ranges::count(std::array{kBegin, kEndTransaction, kSet,
+                                                               kLockTables, kUnlockTables, kFlush},
+                                                    statement->kind) != 0;
+}
+
+bool is_interruption(ErrorNumber number) {
+  return number == ErrorNumber::kQueryInterrupted || number == ErrorNumber::kLockWaitTimeout ||
+         number == ErrorNumber::kStatementTimeout;
 }
 
 // Reports the progress of a large result.
@@ -90,6 +95,14 @@ class LocalSession final : public Session {
         [this] { return encode_outcome(context_, sink_, reply_.remaining_text.size()); });
   }
 
+  void set_authentication(Authentication authentication) override {
+    context_.set_authentication(std::move(authentication));
+  }
+
+  const Authentication& get_authentication() const override {
+    return context_.get_authentication();
+  }
+
   const Reply& execute(std::string_view text, bool allows_multiple, ResultSink& sink) override {
     return run_statement(&sink, text, [&] {
       return &dispatcher_.run_text(text, {}, allows_multiple ? &reply_.remaining_text : nullptr,
@@ -116,6 +129,7 @@ class LocalSession final : public Session {
 
   const Reply& use_database(std::string_view name) override {
     return run_statement(nullptr, std::nullopt, [&]() -> const ExecutionResult* {
+      context_.confirm_ownership();
       sql::use_database(context_,
                         convert_code_page_to_utf8(name, context_.get_variables().client_charset,
                                                   context_.get_arena()));
@@ -125,6 +139,7 @@ class LocalSession final : public Session {
 
   void reset() override { context_.reset(); }
   void cancel() override { context_.cancel(); }
+  void cancel_all_statements() override { context_.cancel_all_statements(); }
 
   void cancel_interrupted_statement() override {
     if (auto& statement = get_recovery().interrupted_statement) {
@@ -160,6 +175,7 @@ class LocalSession final : public Session {
   void export_settings(std::string& output) const override {
     exported::Settings message;
     encode_settings(context_.get_settings(), message);
+    encode_authentication(context_.get_authentication(), message);
     message.AppendToString(&output);
   }
 
@@ -170,15 +186,30 @@ class LocalSession final : public Session {
     message.AppendToString(&output);
   }
 
-  Result<void> import_state(std::string_view settings, std::string_view progress) override {
+  Result<void> import_state(std::string_view settings, std::string_view progress,
+                            bool may_be_outdated) override {
     try {
       context_.clear_state();
-      decode_settings(parse_exported<exported::Settings>(settings), context_.change_settings());
-      return import_progress(parse_exported<exported::Progress>(progress));
+      const auto message = parse_exported<exported::Settings>(settings);
+      decode_settings(message, context_.change_settings());
+      context_.set_authentication(decode_authentication(message));
+      return import_progress(parse_exported<exported::Progress>(progress), may_be_outdated);
     } catch (const SqlError& error) {
       return make_error(ErrorCode::kInvalidArgument, "session state is invalid: {}",
                         error.message());
     }
+  }
+
+  void release_transactions(bool is_resumable) override {
+    if (is_resumable) {
+      context_.get_transactions().park_transactions();
+    } else {
+      context_.get_transactions().reset();
+    }
+  }
+
+  Sequence get_last_commit_sequence() const override {
+    return context_.get_transactions().get_last_commit_sequence();
   }
 
   void set_recovered_outcome(std::string outcome) override {
@@ -205,14 +236,13 @@ class LocalSession final : public Session {
   }
 
   bool repeat_with_inputs(std::string_view inputs, bool is_replay) override {
-    if (!is_replay && get_recovery().has_interrupted_locks) {
-      return false;
-    }
     try {
       context_.get_inputs().import_inputs(inputs);
     } catch (const SqlError&) {
       return false;
     }
+    context_.get_inputs().get_transaction_inputs().has_interrupted_locks =
+        !is_replay && get_recovery().has_interrupted_locks;
     context_.set_replaying(is_replay);
     return true;
   }
@@ -221,6 +251,8 @@ class LocalSession final : public Session {
     context_.get_inputs().discard_import();
     context_.set_replaying(false);
   }
+
+  bool has_same_effects() const override { return context_.get_inputs().has_same_effects(); }
 
   bool needs_replay() const override {
     const RecoveryState& recovery = context_.get_progress().recovery;
@@ -241,19 +273,15 @@ class LocalSession final : public Session {
  private:
   RecoveryState& get_recovery() { return context_.get_progress().recovery; }
 
-  Result<void> import_progress(const exported::Progress& message) {
+  Result<void> import_progress(const exported::Progress& message, bool may_be_outdated) {
     context_.get_progress() = decode_progress(message);
-    TDB_ASSIGN(const auto losses, context_.get_transactions().import_state(message));
+    TDB_ASSIGN(const auto losses,
+               context_.get_transactions().import_state(message, may_be_outdated));
     RecoveryState& recovery = get_recovery();
     had_interrupted_locks_ |= recovery.has_interrupted_locks;
     recovery.has_lost_transaction |= losses.has_lost_main;
     if (losses.has_lost_session) {
-      recovery.has_lost_session_state = true;
-      SessionSettings& settings = context_.change_settings();
-      for (const TablePtr& table : std::exchange(settings.temporary_tables, {})) {
-        recovery.lost_tables.push_back({table->database_name, table->definition->name});
-      }
-      settings.table_locks.clear();
+      context_.note_session_state_loss();
     }
     return {};
   }
@@ -269,14 +297,14 @@ class LocalSession final : public Session {
       return false;
     }
     get_or_throw(context_.get_transactions().check_ownership());
-    const ast::Statement* const statement = try_parse_first_statement(text);
     if (recovery.recovered_outcome) {
       // The statement has committed the transaction, so error 1213 would be false.
-      if (statement == nullptr || !is_transaction_control(*statement)) {
+      if (!is_transaction_control(try_parse_first_statement(text))) {
         reply_.outcome = Outcome::kClosed;
       }
       return reply_.outcome == Outcome::kClosed;
     }
+    const ast::Statement* const statement = try_parse_first_statement(text);
     // A rollback asks for the loss of the transaction, but not for that of locks or tables.
     if (statement != nullptr && is_rollback(*statement)) {
       recovery.has_lost_transaction = false;
@@ -341,6 +369,7 @@ class LocalSession final : public Session {
       admit_input(text.value_or("").size());
       if (!text || !try_answer_from_recovery(*text)) {
         has_run = true;
+        repeat_interruption();
         finish_statement(body());
       }
     } catch (const StorageError& error) {
@@ -350,7 +379,9 @@ class LocalSession final : public Session {
     } catch (const std::bad_alloc&) {
       handle_failure({ErrorNumber::kOutOfMemory, "Out of memory"}, std::nullopt);
     }
-    if (!has_run && reply_.outcome == Outcome::kFailed && has_recovered_outcome()) [[unlikely]] {
+    if (!has_run && reply_.outcome == Outcome::kFailed && has_recovered_outcome() &&
+        (!get_recovery().recovered_outcome->empty() ||
+         is_transaction_control(try_parse_first_statement(text.value_or(""))))) [[unlikely]] {
       reply_ = {.outcome = Outcome::kClosed};  // The error would deny the statement's commit.
     }
     reply_.warning_count = static_cast<std::uint16_t>(
@@ -364,15 +395,40 @@ class LocalSession final : public Session {
     return reply_;
   }
 
+  // A replayed statement that was cancelled or had timed out fails at once. It had kept no write.
+  void repeat_interruption() {
+    const StatementInputs& inputs = context_.get_inputs();
+    if (context_.is_replaying() && inputs.get_interruption()) [[unlikely]] {
+      txn::Transaction& transaction = context_.get_transaction();
+      if (inputs.get_transaction_inputs().snapshot) {
+        get_or_throw(transaction.acquire_snapshot());
+      }
+      throw SqlError(*inputs.get_interruption());
+    }
+  }
+
   void finish_statement(const ExecutionResult* result) {
     context_.lift_memory_limits();
     context_.get_commit_description().result = result;
     context_.get_transactions().finish_statement();
     if (result != nullptr) {
       if (result->has_deferred_rows) {
-        context_.get_executor().send_deferred_rows(sink_);
+        send_deferred_rows();
       }
       record_result(*result);
+    }
+  }
+
+  void send_deferred_rows() {
+    try {
+      context_.get_executor().send_deferred_rows(sink_);
+    } catch (const SqlError& error) {
+      // Error 1317 comes from the sink, which does not deliver it.
+      if (!context_.get_transactions().is_writing_statement() ||
+          error.number() == ErrorNumber::kQueryInterrupted) {
+        throw;
+      }
+      reply_.outcome = Outcome::kClosed;  // The error would deny the statement's writes.
     }
   }
 
@@ -398,9 +454,7 @@ class LocalSession final : public Session {
     TransactionControl& transactions = context_.get_transactions();
     reply_ = {};
     if (cause != ErrorCode::kNotOwner && cause != ErrorCode::kOutcomeUnknown) {
-      // Without a transaction, the error may come from a catalog cache that a move made stale.
-      Result<void> aborted =
-          transactions.has_used_main() || cause ? Result<void>() : transactions.check_ownership();
+      Result<void> aborted = transactions.check_ownership();
       if (aborted) {
         aborted = transactions.abort_statement(cause == ErrorCode::kDeadlock ||
                                                cause == ErrorCode::kAborted);
@@ -412,7 +466,12 @@ class LocalSession final : public Session {
     }
     if (cause == ErrorCode::kNotOwner || cause == ErrorCode::kOutcomeUnknown) {
       context_.abandon_statement();
-      reply_.outcome = cause == ErrorCode::kNotOwner ? Outcome::kNotOwner : Outcome::kUnknown;
+      if (transactions.has_committed_transaction()) {
+        get_recovery().recovered_outcome.emplace();
+      }
+      reply_.outcome = cause == ErrorCode::kNotOwner && !transactions.has_committed_statement()
+                           ? Outcome::kNotOwner
+                           : Outcome::kUnknown;
     } else {
       record_error(std::move(error));
     }
@@ -423,6 +482,9 @@ class LocalSession final : public Session {
                                      error.number() == ErrorNumber::kLockWaitTimeout)) {
       error = {ErrorNumber::kStatementTimeout,
                "Query execution was interrupted (max_statement_time exceeded)"};
+    }
+    if (is_interruption(error.number())) {
+      context_.get_inputs().set_interruption(error);
     }
     error_message_ = get_prefix(error.message(), kMaxMessageLength, Charset::kUtf8mb4);
     context_.get_diagnostics().add(Severity::kError, error.number(), error_message_);

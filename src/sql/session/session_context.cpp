@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/preemption.h"
+#include "sql/session/exported_state.pb.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -96,8 +97,24 @@ void SessionContext::reset() {
   }
 }
 
+void SessionContext::note_session_state_loss() {
+  progress_.recovery.has_lost_session_state = true;
+  SessionSettings& settings = change_settings();
+  for (const TablePtr& table : std::exchange(settings.temporary_tables, {})) {
+    progress_.recovery.lost_tables.push_back({table->database_name, table->definition->name});
+  }
+  settings.table_locks.clear();
+}
+
+void SessionContext::set_authentication(Authentication authentication) {
+  authentication_ = std::move(authentication);
+  ++settings_version_;
+}
+
 void SessionContext::start_statement() {
-  is_cancelled_.store(false, std::memory_order_relaxed);
+  if (is_cancelled_.exchange(false) && cancels_all_statements_) [[unlikely]] {
+    cancel();
+  }
   diagnostics_.clear();
   has_used_table_ = false;
   initial_counts_ = progress_.counts;
@@ -105,7 +122,8 @@ void SessionContext::start_statement() {
   commit_description_ = {};
   first_start_time_ = account_limit_start_time_ = runtime_.now();
   lock_wait_.interrupted_duration = {};
-  transactions_.start_statement(inputs_.get_transaction_inputs());
+  // The statement that follows a replay confirms the ownership for all of it.
+  transactions_.start_statement(inputs_.get_transaction_inputs(), /*is_confirmed=*/is_replaying_);
   if (auto& interrupted = progress_.recovery.interrupted_statement) [[unlikely]] {
     restart_statement(*std::exchange(interrupted, std::nullopt));
   } else {
@@ -149,7 +167,14 @@ void SessionContext::lift_memory_limits() {
 
 void SessionContext::load_catalog() {
   std::shared_ptr<CatalogCache> catalog = CatalogCache::get_current(transactions_.get_manager());
-  const Login* login = find_cached_login(*catalog, identity_.login_name, identity_.client_host);
+  const std::string& name = identity_.login_name;
+  const Login* login =
+      authentication_.login
+          ? find_cached_login(*catalog, name, identity_.client_host, *authentication_.login)
+          : find_cached_login(*catalog, name, identity_.client_host);
+  if (login != nullptr && !authentication_.login) {
+    set_authentication({LoginIdentity{login->host, login->id}, authentication_.generation});
+  }
   limits_ = &get_cached_limits(*catalog);
   transactions_.set_commit_limits(
       {limits_->max_storage_bytes.value_or(options_.max_storage_bytes),
@@ -225,8 +250,22 @@ void SessionContext::abandon_statement() {
   has_used_table_ = false;
 }
 
+void SessionContext::record_session_effects() {
+  visit_assigned_variables([this](const std::string& name, const UserVariable& variable) {
+    exported::UserVariable message;
+    encode_user_variable(name, variable, message);
+    inputs_.record_effect(message.SerializeAsString());
+  });
+  if (has_assigned_last_insert_id()) {
+    inputs_.record_effect(std::to_string(get_last_insert_id()));
+  }
+}
+
 void SessionContext::end_statement() {
   cutover_deferral_.reset();
+  if (transactions_.is_in_transaction() && !transactions_.is_statement_abandoned()) {
+    record_session_effects();
+  }
   if (diagnostics_.count() != 0 || (has_used_table_ && progress_.diagnostics.count() != 0)) {
     progress_.diagnostics = diagnostics_;
   }
@@ -485,8 +524,10 @@ void SessionContext::confirm_ownership() {
 }
 
 std::optional<std::uint64_t> SessionContext::find_named_lock_holder(std::string_view name) {
-  confirm_ownership();
-  return transactions_.get_session_transaction().get_named_lock_holder(name);
+  const auto holder = transactions_.get_session_transaction().get_named_lock_holder(name);
+  // On a former owner, the locks of the sessions that have left are free.
+  get_or_throw(transactions_.renew_confirmation());
+  return holder;
 }
 
 }  // namespace tenantdb::sql

@@ -56,6 +56,8 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   const SqlOptions& get_options() const { return options_; }
   SessionHost& get_host() const { return host_; }
   const SessionIdentity& get_identity() const { return identity_; }
+  const Authentication& get_authentication() const { return authentication_; }
+  void set_authentication(Authentication authentication);
   const SessionSettings& get_settings() const { return settings_; }
   SessionSettings& change_settings() {
     ++settings_version_;
@@ -74,6 +76,9 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   void clear_state();
   // COM_RESET_CONNECTION.
   void reset();
+  // Forgets the locks and temporary tables of a lost session transaction. The next statement
+  // reports that.
+  void note_session_state_loss();
 
   // The life of a statement.
 
@@ -96,6 +101,11 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   // The most bytes of one result row.
   std::uint64_t get_max_row_bytes() const;
   void cancel() { is_cancelled_.store(true, std::memory_order_relaxed); }
+  void cancel_all_statements() {
+    cancels_all_statements_ = true;
+    is_cancelled_ = true;
+  }
+  bool is_interrupted() const override;
   bool has_timed_out() const { return deadline_ != kNoDeadline && runtime_.now() >= deadline_; }
 
   // Services for the running statement.
@@ -108,6 +118,7 @@ class SessionContext final : public StatementHost, public SessionAccess, private
       absl::FunctionRef<void(const std::string&, const UserVariable&)> visitor) const;
   // Makes SLEEP() return at once, in statements that are replayed.
   void set_replaying(bool is_replaying) { is_replaying_ = is_replaying; }
+  bool is_replaying() const { return is_replaying_; }
   Arena& get_arena() { return arena_; }
   Diagnostics& get_diagnostics() { return diagnostics_; }
   // Makes this statement's conditions replace the last ones, even if it raises none.
@@ -214,10 +225,10 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   // StatementLimits.
   std::uint64_t get_max_statement_bytes() const override;
   std::uint64_t get_max_account_bytes() const override;
-  bool is_interrupted() const override;
 
   void apply_handshake_options();
   void load_catalog();
+  void record_session_effects();
   void require_definer_privileges(const ViewScope& scope, std::string_view database,
                                   Privileges privileges);
   void check_table_lock(std::string_view database, std::string_view name, std::string_view alias,
@@ -233,6 +244,8 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   const SqlOptions& options_;
   SessionHost& host_;
   const SessionIdentity identity_;
+  Authentication authentication_;
+  std::atomic<bool> cancels_all_statements_ = false;
   SessionSettings settings_;
   std::uint64_t settings_version_ = 0;
   // What `settings_` counts in the account's memory, from its first large value on.

@@ -82,6 +82,20 @@ void decode_settings(const exported::Settings& input, SessionSettings& settings)
   }
 }
 
+void encode_authentication(const Authentication& authentication, exported::Settings& output) {
+  if (authentication.login) {
+    output.set_login_host(authentication.login->host);
+    output.set_login_id(authentication.login->id);
+  }
+  output.set_session_generation(authentication.generation);
+}
+
+Authentication decode_authentication(const exported::Settings& input) {
+  return {input.has_login_id() ? std::optional(LoginIdentity{input.login_host(), input.login_id()})
+                               : std::nullopt,
+          input.session_generation()};
+}
+
 void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& output) {
   for (const Condition& condition : diagnostics.conditions()) {
     exported::Diagnostics::Condition& exported_condition = *output.add_conditions();

@@ -84,6 +84,7 @@ struct SessionProgress {
 };
 
 void encode_settings(const SessionSettings& settings, exported::Settings& output);
+void encode_authentication(const Authentication& authentication, exported::Settings& output);
 void encode_progress(const SessionProgress& progress, exported::Progress& output);
 void encode_diagnostics(const Diagnostics& diagnostics, exported::Diagnostics& output);
 void encode_user_variable(const std::string& name, const UserVariable& variable,
@@ -91,6 +92,7 @@ void encode_user_variable(const std::string& name, const UserVariable& variable,
 
 // These throw SqlError if the input is malformed. `settings` must be those of a new session.
 void decode_settings(const exported::Settings& input, SessionSettings& settings);
+Authentication decode_authentication(const exported::Settings& input);
 SessionProgress decode_progress(const exported::Progress& input);
 Diagnostics decode_diagnostics(const exported::Diagnostics& input);
 UserVariable decode_user_variable(const exported::UserVariable& input);

@@ -14,17 +14,20 @@ namespace tenantdb::sql {
 
 void StatementInputs::start_statement() {
   draw_count_ = 0;
+  session_effect_hash_ = 0;
   if (is_imported_) [[unlikely]] {
     return;
   }
   start_time_ = runtime_.get_wall_time().time_since_epoch().count();
   random_seed_.reset();
   secret_seed_.clear();
+  interruption_.reset();
   transaction_inputs_ = {};
 }
 
 void StatementInputs::restart_statement(std::string_view bytes) {
   draw_count_ = 0;
+  session_effect_hash_ = 0;
   if (!is_imported_) {
     import_inputs(bytes);
     discard_import();
@@ -53,6 +56,11 @@ void StatementInputs::export_inputs(std::string& output) const {
     range.set_count(values.count);
     range.set_counter_instance(values.counter_instance);
   }
+  message.set_effect_hash(compute_effect_hash());
+  if (interruption_) {
+    message.set_interruption_number(static_cast<std::uint32_t>(interruption_->number()));
+    message.set_interruption_message(interruption_->message());
+  }
   message.AppendToString(&output);
 }
 
@@ -62,6 +70,12 @@ void StatementInputs::import_inputs(std::string_view bytes) {
   start_time_ = message.start_time();
   random_seed_ = message.has_random_seed() ? std::optional(message.random_seed()) : std::nullopt;
   secret_seed_ = message.secret_seed();
+  imported_effect_hash_ = message.effect_hash();
+  interruption_.reset();
+  if (message.interruption_number() != 0) {
+    interruption_.emplace(static_cast<ErrorNumber>(message.interruption_number()),
+                          message.interruption_message());
+  }
   transaction_inputs_ = {.is_repeated = true};
   if (message.has_snapshot_sequence()) {
     transaction_inputs_.snapshot = {Sequence{message.snapshot_sequence()},
@@ -72,6 +86,10 @@ void StatementInputs::import_inputs(std::string_view bytes) {
                                                   range.previous_value(), range.count(),
                                                   range.counter_instance()});
   }
+}
+
+void StatementInputs::record_effect(std::string_view bytes) {
+  session_effect_hash_ = compute_hash64(bytes, session_effect_hash_);
 }
 
 std::uint64_t StatementInputs::generate_random() {

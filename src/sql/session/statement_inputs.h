@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/runtime.h"
+#include "sql/error.h"
 #include "txn/transaction.h"
 
 namespace tenantdb::sql {
@@ -28,6 +29,14 @@ class StatementInputs {
   void import_inputs(std::string_view bytes);
   void discard_import() { is_imported_ = false; }
 
+  // Adds to the hash of the statement's effects, which export_inputs() includes.
+  void record_effect(std::string_view bytes);
+  // Whether that hash equals the imported one.
+  bool has_same_effects() const { return compute_effect_hash() == imported_effect_hash_; }
+  // The error of a cancellation or a timeout, which a repetition would not meet by itself.
+  void set_interruption(SqlError error) { interruption_ = std::move(error); }
+  const std::optional<SqlError>& get_interruption() const { return interruption_; }
+
   // In microseconds since 1970.
   std::int64_t get_start_time() const { return start_time_; }
   std::uint64_t generate_random();
@@ -37,6 +46,10 @@ class StatementInputs {
   const txn::StatementInputs& get_transaction_inputs() const { return transaction_inputs_; }
 
  private:
+  std::uint64_t compute_effect_hash() const {
+    return session_effect_hash_ + transaction_inputs_.row_hash;
+  }
+
   Runtime& runtime_;
   bool is_imported_ = false;
   std::int64_t start_time_ = 0;
@@ -44,6 +57,9 @@ class StatementInputs {
   std::optional<std::uint64_t> random_seed_;
   std::string secret_seed_;
   std::uint64_t draw_count_ = 0;
+  std::uint64_t session_effect_hash_ = 0;
+  std::uint64_t imported_effect_hash_ = 0;
+  std::optional<SqlError> interruption_;
   txn::StatementInputs transaction_inputs_;
 };
 

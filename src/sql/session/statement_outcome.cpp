@@ -49,7 +49,7 @@ std::string encode_outcome(SessionContext& context, ResultSink& sink,
   outcome.set_is_complete(true);
   outcome.set_remaining_text_bytes(remaining_text_bytes);
   outcome.set_drops_default_database(description.drops_default_database);
-  outcome.set_has_session_state(context.get_transactions().has_session_transaction());
+  outcome.set_has_session_state(context.get_transactions().may_have_changed_session());
   if (context.has_assigned_last_insert_id()) {
     outcome.set_last_insert_id(context.get_last_insert_id());
   }
@@ -76,7 +76,10 @@ std::optional<RestoredOutcome> restore_outcome(SessionContext& context, std::str
   }
   context.note_table_use();
   context.get_diagnostics() = decode_diagnostics(message.diagnostics());
-  context.get_progress().recovery.has_lost_session_state |= message.has_session_state();
+  if (message.has_session_state()) {
+    context.get_transactions().reset();
+    context.note_session_state_loss();
+  }
   if (message.has_last_insert_id()) {
     context.set_last_insert_id(message.last_insert_id());
   }

@@ -12,6 +12,9 @@
 namespace tenantdb::sql {
 namespace {
 
+// A move copies all names in one step.
+constexpr std::size_t kMaxSavepointNameBytes = 256;
+
 TablePtr get_current_table(SessionContext& context, const QualifiedName& name) {
   const std::shared_ptr<CatalogCache> catalog =
       CatalogCache::get_current(context.get_transactions().get_manager());
@@ -111,6 +114,10 @@ void end_transaction(SessionContext& context, const ast::EndTransaction& stateme
 void run_savepoint(SessionContext& context, const ast::Savepoint& statement) {
   using Operation = ast::Savepoint::Operation;
   TransactionControl& transactions = context.get_transactions();
+  if (statement.name.size() > kMaxSavepointNameBytes) {
+    throw_error(ErrorNumber::kIdentifierTooLong, "A savepoint's name can have {} bytes",
+                kMaxSavepointNameBytes);
+  }
   const std::string name = fold_name(statement.name);
   if (statement.operation == Operation::kCreate) {
     transactions.set_savepoint(name, !context.get_settings().temporary_tables.empty());
@@ -145,6 +152,9 @@ void unlock_tables(SessionContext& context) {
   if (!context.get_settings().table_locks.empty()) {
     context.get_transactions().commit_open_transaction();
     release_table_locks(context);
+  } else if (context.get_progress().recovery.recovered_outcome) {
+    // The locks were lost after this statement's commit, but the transaction still counts as open.
+    context.get_transactions().commit_open_transaction();
   }
 }
 
@@ -156,16 +166,19 @@ void kill_connection(SessionContext& context, const ast::Kill& statement,
           ? 0
           : to_integer(operand.value, operand.type, context.make_conversion_context()));
   context.get_transactions().note_external_effect();
-  const std::vector<ProcessInfo> processes = context.get_host().list_processes();
-  const auto process = std::ranges::find(processes, id, &ProcessInfo::connection_id);
-  if (process != processes.end() && process->login_name != context.get_identity().login_name &&
-      !context.has_account_privilege(kConnectionAdminPrivilege)) {
+  KillRequest request{id, statement.is_query_only};
+  if (!context.has_account_privilege(kConnectionAdminPrivilege)) {
+    request.login_name = context.get_identity().login_name;
+  }
+  Result<void> result =
+      context.get_host().kill_connection(request, [&] { return context.is_interrupted(); });
+  if (result.has_error(ErrorCode::kPermissionDenied)) {
     throw_error(ErrorNumber::kKillDenied, "You are not owner of thread {}", id);
   }
-  if (process == processes.end() ||
-      !context.get_host().kill_connection(id, statement.is_query_only)) {
+  if (result.has_error(ErrorCode::kNotFound)) {
     throw_error(ErrorNumber::kUnknownThread, "Unknown thread id: {}", id);
   }
+  get_or_throw(std::move(result));
   context.check_interrupt();
 }
 

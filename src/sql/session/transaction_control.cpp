@@ -4,7 +4,6 @@
 
 #include "sql/session/exported_state.pb.h"
 #include "sql/storage_error.h"
-#include "txn/cutover_guard.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -26,6 +25,7 @@ txn::Transaction& TransactionControl::enter_statement(Slot& slot, txn::Statement
   if (!slot.is_in_statement) {
     txn::StatementOptions options = options_;
     options.inputs = inputs;
+    options.is_confirmed = &statement_.is_confirmed;
     get_or_throw(slot.transaction->begin_statement(options));
     slot.is_in_statement = true;
   }
@@ -43,7 +43,6 @@ Result<void> TransactionControl::leave_statement(Slot& slot,
 }
 
 txn::Transaction& TransactionControl::enter_main_transaction() {
-  statement_.has_used_main = true;
   if (main_.transaction == nullptr) {
     if (is_multi_statement() && !is_open_) {
       begin(std::nullopt);
@@ -75,6 +74,7 @@ void TransactionControl::run_batch(absl::FunctionRef<void(txn::Transaction&)> fu
 }
 
 txn::Transaction& TransactionControl::get_session_transaction() {
+  get_or_throw(check_ownership());
   note_external_effect();
   if (session_.transaction == nullptr) {
     session_.transaction =
@@ -123,6 +123,13 @@ Result<void> TransactionControl::end_main_statement() {
   return is_open_ ? leave_statement(main_, &txn::Transaction::end_statement) : commit_main();
 }
 
+Result<txn::Gate::Entry> TransactionControl::exclude_cutover() {
+  if (main_.is_in_statement && session_.is_in_statement && statement_.writes_session) {
+    return manager_->get_cutover_guard().get_outer_gate().enter();
+  }
+  return txn::Gate::Entry();
+}
+
 // kNotOwner must mean that nothing has happened. If the statement has changed both transactions, no
 // cutover may therefore fall between their ends; otherwise the changed one ends last.
 void TransactionControl::finish_statement() {
@@ -132,9 +139,8 @@ void TransactionControl::finish_statement() {
   if (!session_.is_in_statement) [[likely]] {
     return get_or_throw(end_main_statement());
   }
-  txn::Gate::Entry entry;
-  if (main_.is_in_statement && statement_.writes_session) {
-    entry = get_or_throw(manager_->get_cutover_guard().get_outer_gate().enter());
+  const txn::Gate::Entry entry = get_or_throw(exclude_cutover());
+  if (entry != nullptr) {
     get_or_throw(end_main_statement());
   }
   Result<void> result = leave_statement(session_, &txn::Transaction::end_statement);
@@ -148,6 +154,7 @@ void TransactionControl::finish_statement() {
 
 Result<void> TransactionControl::abort_statement(bool rolls_back_transaction) {
   catalog_ = {};
+  TDB_ASSIGN(const txn::Gate::Entry entry, exclude_cutover());  // Named locks outlast the failure.
   TDB_TRY(leave_statement(session_, &txn::Transaction::rollback_statement));
   if (rolls_back_transaction || (!is_open_ && main_.transaction != nullptr)) {
     return roll_back_main();
@@ -172,9 +179,11 @@ void TransactionControl::discard_transaction() {
   overrides_ = {};
 }
 
-Result<void> TransactionControl::check_ownership() {
-  TDB_TRY(manager_->begin({.is_single_statement = true})->begin_statement(options_));
-  return manager_->check_ownership();
+Result<void> TransactionControl::renew_confirmation() {
+  TDB_TRY(manager_->get_cutover_guard().get_outer_gate().pass());
+  TDB_TRY(manager_->check_ownership());
+  statement_.is_confirmed = true;
+  return {};
 }
 
 void TransactionControl::begin(std::optional<bool> is_read_only) {
@@ -211,31 +220,47 @@ Result<void> TransactionControl::close_transaction(bool keeps_temporary_writes) 
 }
 
 Result<void> TransactionControl::commit_main() {
-  if (main_.transaction == nullptr) {
-    return is_open_ ? close_transaction(true) : Result<void>();
+  if (main_.transaction == nullptr && !is_open_) {
+    return {};
   }
-  const bool has_writes = main_.transaction->has_writes();
+  const bool has_writes = main_.transaction != nullptr && main_.transaction->has_writes();
+  if (!has_writes || has_temporary_savepoint_) {
+    TDB_TRY(check_ownership());
+  }
+  if (main_.transaction == nullptr) {
+    return close_transaction(true);
+  }
   if (has_writes && statement_.inputs->is_repeated) [[unlikely]] {
     return Error{ErrorCode::kAborted, "a statement that is only repeated must not commit"};
+  }
+  txn::Gate::Entry entry;  // The temporary tables' writes end with the transaction.
+  if (has_temporary_savepoint_) {
+    TDB_ASSIGN(entry, manager_->get_cutover_guard().get_outer_gate().enter());
   }
   Result<void> result = main_.transaction->commit(
       commit_limits_, has_writes && !is_open_ ? encode_outcome_() : std::string());
   if (result.has_error(ErrorCode::kNotOwner) || result.has_error(ErrorCode::kOutcomeUnknown)) {
     return result;
   }
-  if (!close_transaction(result.ok())) {
-    discard_transaction();
+  if (const Sequence sequence = main_.transaction->get_commit_sequence(); sequence != Sequence{}) {
+    last_commit_sequence_ = sequence;
+    statement_.is_confirmed = true;
+    (is_open_ ? statement_.has_committed_transaction : statement_.has_committed_statement) = true;
   }
+  if (!result) {
+    TDB_TRY(check_ownership());
+  }
+  TDB_TRY(close_transaction(result.ok()));
   return result;
 }
 
+// If the account moves after the main transaction's rollback, the exported state still names that
+// transaction. The next owner then finds it lost, and completes the rollback.
 Result<void> TransactionControl::roll_back_main() {
   Result<void> result = main_.transaction ? main_.transaction->rollback() : Result<void>();
-  if (result.has_error(ErrorCode::kNotOwner)) {
-    return result;
+  if (!result.has_error(ErrorCode::kNotOwner)) {
+    TDB_TRY(close_transaction(false));
   }
-  main_ = {};
-  TDB_TRY(close_transaction(false));
   return result;
 }
 
@@ -288,6 +313,15 @@ void TransactionControl::reset() {
   release_session_transaction();
 }
 
+void TransactionControl::park_transactions() {
+  for (Slot* const slot : {&main_, &session_}) {
+    if (slot->transaction != nullptr) {
+      manager_->park_transaction(std::move(slot->transaction));
+    }
+  }
+  reset();
+}
+
 void TransactionControl::export_state(exported::Progress& output) const {
   output.set_is_in_transaction(is_open_);
   output.set_has_temporary_savepoint(has_temporary_savepoint_);
@@ -301,18 +335,22 @@ void TransactionControl::export_state(exported::Progress& output) const {
   if (main_.transaction) {
     output.set_main_transaction_id(to_number(main_.transaction->get_id()));
     output.set_has_main_history(main_.has_history);
+    output.set_main_version(main_.transaction->get_version());
   }
   if (session_.transaction) {
     output.set_session_transaction_id(to_number(session_.transaction->get_id()));
     output.set_has_session_history(session_.has_history);
+    output.set_session_version(session_.transaction->get_version());
   }
 }
 
 // A transaction without history may have begun after the move's export, and so be missing here.
 // If it was carried it is resumed all the same, because it may hold locks.
-Result<bool> TransactionControl::resume_slot(Slot& slot, TransactionId id, bool has_history) {
+Result<bool> TransactionControl::resume_slot(Slot& slot, TransactionId id, bool has_history,
+                                             std::optional<std::uint64_t> version) {
   auto transaction = manager_->resume(session_id_, id);
-  if (transaction.has_error(ErrorCode::kAborted)) {
+  if (transaction.has_error(ErrorCode::kAborted) ||
+      (transaction && version && (*transaction)->get_version() != *version)) {
     return has_history;
   }
   TDB_ASSIGN(slot.transaction, std::move(transaction));
@@ -320,8 +358,11 @@ Result<bool> TransactionControl::resume_slot(Slot& slot, TransactionId id, bool 
   return false;
 }
 
-Result<TransactionControl::Losses> TransactionControl::import_state(
-    const exported::Progress& input) {
+Result<TransactionControl::Losses> TransactionControl::import_state(const exported::Progress& input,
+                                                                    bool may_be_outdated) {
+  const auto get_required_version = [may_be_outdated](std::uint64_t version) {
+    return may_be_outdated ? std::optional(version) : std::nullopt;
+  };
   is_open_ = input.is_in_transaction();
   if (input.has_isolation()) {
     overrides_.isolation = static_cast<IsolationLevel>(
@@ -332,13 +373,15 @@ Result<TransactionControl::Losses> TransactionControl::import_state(
   }
   Losses losses;
   if (input.has_session_transaction_id()) {
-    TDB_ASSIGN(losses.has_lost_session,
-               resume_slot(session_, TransactionId{input.session_transaction_id()},
-                           input.has_session_history()));
+    TDB_ASSIGN(
+        losses.has_lost_session,
+        resume_slot(session_, TransactionId{input.session_transaction_id()},
+                    input.has_session_history(), get_required_version(input.session_version())));
   }
   if (input.has_main_transaction_id() && !losses.has_lost_session) {
-    TDB_ASSIGN(losses.has_lost_main, resume_slot(main_, TransactionId{input.main_transaction_id()},
-                                                 input.has_main_history()));
+    TDB_ASSIGN(losses.has_lost_main,
+               resume_slot(main_, TransactionId{input.main_transaction_id()},
+                           input.has_main_history(), get_required_version(input.main_version())));
   }
   // The transaction may rely on the session's locks.
   losses.has_lost_main |= is_open_ && losses.has_lost_session;

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "sql/session/system_variables.h"
+#include "txn/cutover_guard.h"
 #include "txn/transaction_manager.h"
 
 namespace tenantdb::sql {
@@ -57,12 +58,17 @@ class TransactionControl {
   // Statements.
 
   void set_outcome_encoder(OutcomeEncoder encoder) { encode_outcome_ = std::move(encoder); }
-  void start_statement(txn::StatementInputs& inputs) {
-    statement_ = {.inputs = &inputs, .initial_named_lock_count = named_lock_count_};
+  void start_statement(txn::StatementInputs& inputs, bool is_confirmed) {
+    statement_ = {.inputs = &inputs,
+                  .initial_named_lock_count = named_lock_count_,
+                  .is_confirmed = is_confirmed};
   }
   void set_statement_options(const txn::StatementOptions& options) { options_ = options; }
   void set_commit_limits(const txn::CommitLimits& limits) { commit_limits_ = limits; }
-  bool has_used_main() const { return statement_.has_used_main; }
+  // Whether the statement has committed the writes of the open transaction, or writes of its own.
+  bool has_committed_transaction() const { return statement_.has_committed_transaction; }
+  bool has_committed_statement() const { return statement_.has_committed_statement; }
+  bool is_writing_statement() const { return statement_.writes_main || statement_.writes_session; }
   void note_base_table_write() { statement_.writes_main = true; }
   void note_session_change() { statement_.writes_session = true; }
   // Notes an effect that the loss of the main transaction does not undo, and so rules out a replay.
@@ -81,8 +87,13 @@ class TransactionControl {
   bool is_statement_abandoned() const { return statement_.is_abandoned; }
   // Drops the main transaction without waiting for anything.
   void discard_transaction();
-  // Fails with kNotOwner if this server's caches may be stale.
-  Result<void> check_ownership();
+  // Proves that no newer owner existed when the statement began, or fails with kNotOwner. It cannot
+  // fail after its first success or a commit with changes, so call it before any other effect.
+  Result<void> check_ownership() {
+    return statement_.is_confirmed ? Result<void>() : renew_confirmation();
+  }
+  // As check_ownership(), for the time of the call.
+  Result<void> renew_confirmation();
 
   txn::Transaction& get_main_transaction() {
     return main_.is_in_statement ? *main_.transaction : enter_main_transaction();
@@ -95,6 +106,11 @@ class TransactionControl {
   txn::Transaction& get_temporary_transaction();
   txn::Transaction& get_catalog_transaction();
   bool has_session_transaction() const { return session_.transaction != nullptr; }
+  // Whether the statement may have changed the session's locks or temporary tables.
+  bool may_have_changed_session() const {
+    return has_session_transaction() &&
+           (statement_.has_external_effect || statement_.commits_at_end);
+  }
   // Ends the session transaction unless it holds a named lock. Requires: outside a statement.
   void release_session_transaction();
   void add_named_locks(std::int64_t count) { named_lock_count_ += count; }
@@ -123,7 +139,10 @@ class TransactionControl {
   void export_state(exported::Progress& output) const;
   // Resumes the transactions that a move has carried here. After any loss, a transaction that was
   // open stays open, and is empty.
-  Result<Losses> import_state(const exported::Progress& input);
+  Result<Losses> import_state(const exported::Progress& input, bool may_be_outdated);
+  // As reset(), but another import_state() on this server can resume the transactions.
+  void park_transactions();
+  Sequence get_last_commit_sequence() const { return last_commit_sequence_; }
 
  private:
   struct Slot {
@@ -135,8 +154,10 @@ class TransactionControl {
   struct StatementState {
     txn::StatementInputs* inputs = nullptr;
     std::int64_t initial_named_lock_count = 0;
+    bool is_confirmed = false;
     bool commits_at_end = false;
-    bool has_used_main = false;
+    bool has_committed_transaction = false;
+    bool has_committed_statement = false;
     bool is_abandoned = false;
     bool writes_main = false;
     bool writes_session = false;
@@ -148,11 +169,15 @@ class TransactionControl {
   std::optional<TransactionId> get_lock_group() const;
   Result<void> end_main_statement();
   static Result<void> leave_statement(Slot& slot, Result<void> (txn::Transaction::*end)());
+  // Returns an entry of the outer gate if the statement ends in both transactions and has changed
+  // the session's.
+  Result<txn::Gate::Entry> exclude_cutover();
   Result<void> commit_main();
   Result<void> roll_back_main();
   Result<void> close_transaction(bool keeps_temporary_writes);
   // Returns whether the transaction is lost.
-  Result<bool> resume_slot(Slot& slot, TransactionId id, bool has_history);
+  Result<bool> resume_slot(Slot& slot, TransactionId id, bool has_history,
+                           std::optional<std::uint64_t> version);
 
   const std::shared_ptr<txn::TransactionManager> manager_;
   const txn::SessionId session_id_;
@@ -170,6 +195,7 @@ class TransactionControl {
   // Whether the session transaction has a savepoint for the start of the main one.
   bool has_temporary_savepoint_ = false;
   std::int64_t named_lock_count_ = 0;
+  Sequence last_commit_sequence_{};
 };
 
 }  // namespace tenantdb::sql

@@ -113,6 +113,9 @@ class LockingCursor final : public SpaceCursor {
       }
       (direction_ == Direction::kForward ? range_.lower : range_.upper).swap(boundary_);
       if (outcome == LockOutcome::kLocked) {
+        if (options_.scan_locking == ScanLocking::kAllKeys) {
+          transaction_.record_locked_key(space_, key_);
+        }
         return true;
       }
     }

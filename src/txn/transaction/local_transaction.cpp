@@ -46,9 +46,6 @@ LocalTransaction::LocalTransaction(SharedState& shared, TransactionId id,
 }
 
 LocalTransaction::~LocalTransaction() {
-  if (is_registered_ && locks_.holds_data_locks()) {
-    shared_.lock_losses.add_transaction(id_, shared_.allocate_transaction_id());
-  }
   release_resources();
   --shared_.open_count;
 }
@@ -87,9 +84,11 @@ Result<void> LocalTransaction::begin_statement(const StatementOptions& options) 
 
 Result<void> LocalTransaction::confirm_reads() {
   if (has_unconfirmed_reads_ && options_.confirms_reads) {
-    TDB_TRY(shared_.pipeline.confirm_ownership());
+    if (!get_confirmation_flag()) {
+      TDB_TRY(shared_.pipeline.confirm_ownership());
+    }
     has_unconfirmed_reads_ = false;
-    is_statement_confirmed_ = true;
+    get_confirmation_flag() = true;
   }
   return {};
 }
@@ -112,35 +111,47 @@ Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
   if (options_.isolation == Isolation::kReadCommitted) {
     read_view_.reset();
   }
-  TDB_TRY(wait_for_dependencies());
-  if (!statement_named_locks_.empty() || !statement_releases_.empty() ||
-      !replayed_releases_.empty()) {
-    TDB_ASSIGN(const Gate::Entry entry, begin_change());
+  return wait_for_dependencies();
+}
+
+void LocalTransaction::complete_named_lock_calls() {
+  if (has_named_lock_calls()) {
     statement_named_locks_.clear();
     statement_releases_.clear();
     replayed_releases_.clear();
+    ++version_;
   }
-  return {};
+}
+
+void LocalTransaction::leave_statement(bool has_succeeded) {
+  if (statement_.inputs != nullptr) {
+    std::exchange(evidence_, {}).store_results(has_succeeded, *statement_.inputs);
+  }
+  is_statement_confirmed_ = false;
+  set_idle(is_carried());
 }
 
 Result<void> LocalTransaction::end_statement() {
   const std::uint64_t written_bytes = writes_.get_mark() - completed_writes_.end;
   TDB_TRY(finish_statement(/*keeps_writes=*/written_bytes > 0));
   TDB_ASSIGN(const bool is_compacted, compact_writes());
-  if (written_bytes > 0 || is_compacted) {
+  if (written_bytes > 0 || is_compacted || has_named_lock_calls()) {
     if (writes_.get_mark() >= kMinThrottledBytes) {
       shared_.export_throttle.record_writes(written_bytes);
     }
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
     complete_writes(std::nullopt, is_compacted);
+    complete_named_lock_calls();
+    version_ += written_bytes > 0 ? 1 : 0;
   }
-  set_idle(is_carried());
+  leave_statement(/*has_succeeded=*/true);
   return {};
 }
 
 // Without this, a long session's overwritten rows and dropped temporary tables would spill.
 Result<bool> LocalTransaction::compact_writes() {
-  if (!savepoints_.empty() || !writes_.should_compact()) {
+  if (std::exchange(has_released_savepoint_, false) || !savepoints_.empty() ||
+      !writes_.should_compact()) {
     return false;
   }
   TDB_ASSIGN(const Effects effects, load_effects());
@@ -163,12 +174,13 @@ void LocalTransaction::complete_writes(std::optional<WriteSet::Mark> rollback_ma
 
 Result<void> LocalTransaction::rollback_statement() {
   TDB_TRY(finish_statement());
-  if (writes_.get_mark() != completed_writes_.end) {
+  if (writes_.get_mark() != completed_writes_.end || has_named_lock_calls()) {
     TDB_ASSIGN(const Gate::Entry entry, begin_change());
     writes_.roll_back_to(completed_writes_.end);
     complete_writes();
+    complete_named_lock_calls();
   }
-  set_idle(is_carried());
+  leave_statement(/*has_succeeded=*/false);
   return {};
 }
 
@@ -202,13 +214,18 @@ Result<void> LocalTransaction::rollback_to_savepoint(std::string_view name) {
     shared_.locks.unlock_space(locks_, savepoint_metadata_locks_.back(), SpaceLockMode::kMetadata);
   }
   savepoints_.erase(savepoint + 1, savepoints_.end());
+  ++version_;
   return {};
 }
 
 Result<void> LocalTransaction::release_savepoint(std::string_view name) {
+  TDB_TRY(confirm_reads());
+  TDB_TRY(wait_for_dependencies());
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   TDB_ASSIGN(const auto savepoint, find_savepoint(name));
   savepoints_.erase(savepoint, savepoints_.end());
+  ++version_;
+  has_released_savepoint_ = true;
   return {};
 }
 
@@ -277,6 +294,10 @@ Result<void> LocalTransaction::create_read_view() {
                       to_number(inputs->snapshot->sequence));
   }
   inputs->needs_unbroken_locks = locks_.holds_data_locks();
+  if (inputs->needs_unbroken_locks && inputs->has_interrupted_locks) {
+    return Error{ErrorCode::kAborted,
+                 "a repeated statement's snapshot relies on locks that were lost"};
+  }
   read_view_.emplace(std::move(snapshot), inputs->snapshot->sequence,
                      inputs->snapshot->catalog_version);
   return {};
@@ -307,6 +328,7 @@ Result<Transaction::OptionalValue> LocalTransaction::get_locked(Space space, std
                                                                 std::string& buffer,
                                                                 ReadOptions options) {
   require_confirmation();
+  evidence_.note_locking_read();
   TDB_ASSIGN(const LockOutcome outcome,
              shared_.locks.lock_key(locks_, space, key, options.lock, {options.wait, statement_}));
   TDB_TRY(shared_.gate.pass());
@@ -317,6 +339,9 @@ Result<Transaction::OptionalValue> LocalTransaction::get_locked(Space space, std
   TDB_ASSIGN(const engine::Snapshot::Lookup lookup,
              check_read(latest.get(engine_key_, buffer, kSpacePrefixBytes)));
   add_dependency(lookup.sequence);
+  if (lookup.value) {
+    record_locked_key(space, key);
+  }
   if (lookup.value && lookup.value->data() != buffer.data()) {
     buffer.assign(*lookup.value);  // It points into `latest`.
   }
@@ -336,6 +361,7 @@ Result<LockOutcome> LocalTransaction::lock_scan_step(Space space, KeyRange passe
                                                      std::optional<std::string_view> key,
                                                      ReadOptions options) {
   require_confirmation();
+  evidence_.note_locking_read();
   if (options.scan_locking == ScanLocking::kNoKeys) {
     TDB_TRY(shared_.gate.pass());
     return LockOutcome::kLocked;
@@ -391,6 +417,19 @@ Result<void> LocalTransaction::write(Space space, std::string_view key, Optional
   // The statement's own writes are not exported, so a fence need not wait for a spill.
   TDB_TRY(shared_.gate.pass());
   return writes_.write(make_engine_key(space, key), before, after);
+}
+
+void LocalTransaction::record_locked_key(Space space, std::string_view key) {
+  if (is_carried() && !has_hidden_keys_ && !space.is_catalog()) {
+    evidence_.add_locked_key(space, key);
+  }
+}
+
+void LocalTransaction::record_row_write(Space space, std::string_view key, OptionalValue before,
+                                        OptionalValue after) {
+  if (is_carried()) {
+    evidence_.add_written_row(space, key, before, after);
+  }
 }
 
 Result<std::uint32_t> LocalTransaction::allocate_identifier(DatabaseId database,
@@ -460,6 +499,7 @@ Result<std::uint64_t> LocalTransaction::get_counter(Space space) {
 }
 
 Result<std::uint64_t> LocalTransaction::advance_counter(Space space, std::uint64_t count) {
+  has_hidden_keys_ = true;
   return change_counter(space, 0, count);
 }
 
@@ -568,16 +608,19 @@ Result<void> LocalTransaction::acquire_named_lock(std::string_view name, std::ui
       shared_.locks.lock_key(locks_, kNamedLockSpace, name, LockMode::kExclusive,
                              {.statement = {timeout, statement_.cancelled, statement_.lock_wait}}));
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  ++named_lock_counts_[statement_named_locks_.emplace_back(name)];
+  ++statement_named_locks_[std::string(name)];
+  ++named_lock_counts_[std::string(name)];
   return {};
 }
 
 Result<bool> LocalTransaction::release_named_lock(std::string_view name) {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   const auto held = named_lock_counts_.find(std::string(name));
-  if (const auto acquisition = std::ranges::find(statement_named_locks_, name);
+  if (const auto acquisition = statement_named_locks_.find(std::string(name));
       acquisition != statement_named_locks_.end()) {
-    statement_named_locks_.erase(acquisition);
+    if (--acquisition->second == 0) {
+      statement_named_locks_.erase(acquisition);
+    }
   } else if (const auto replayed = replayed_releases_.find(std::string(name));
              replayed != replayed_releases_.end() && replayed->second > 0) {
     --replayed->second;
@@ -599,9 +642,10 @@ Result<bool> LocalTransaction::release_named_lock(std::string_view name) {
 
 Result<std::uint64_t> LocalTransaction::release_named_locks() {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  std::uint64_t total_count = statement_named_locks_.size();
-  for (const std::string& name : std::exchange(statement_named_locks_, {})) {
-    --named_lock_counts_[name];
+  std::uint64_t total_count = 0;
+  for (const auto& [name, count] : std::exchange(statement_named_locks_, {})) {
+    total_count += count;
+    named_lock_counts_[name] -= count;
   }
   for (const auto* counts : {&replayed_releases_, &named_lock_counts_}) {
     for (const auto& [name, count] : *counts) {

@@ -10,6 +10,7 @@
 
 #include "txn/transaction.h"
 #include "txn/transaction/read_view.h"
+#include "txn/transaction/row_evidence.h"
 #include "txn/transaction/shared_state.h"
 #include "txn/transaction/write_set_delta.h"
 
@@ -48,10 +49,19 @@ class LocalTransaction final : public Transaction {
   void visit_idle_view(absl::FunctionRef<void(ReadView&)> visitor);
 
   SessionId get_session_id() const { return options_.session_id; }
+  // Whether it is open, and between two statements.
+  bool is_resumable() const { return is_registered_ && is_idle_; }
+  // Drops the references and the last statement's options.
+  void detach_from_session() {
+    statement_ = {};
+    set_references(nullptr, nullptr);
+  }
 
   TransactionId get_id() const override { return id_; }
   TransactionId get_lock_group() const override { return locks_.group; }
   bool has_writes() const override { return writes_.get_mark() > 0; }
+  std::uint64_t get_version() const override { return version_; }
+  Sequence get_commit_sequence() const override { return commit_sequence_; }
   bool has_lasting_snapshot() const override { return read_view_ && carries_snapshot(); }
   std::uint64_t get_write_mark() const override { return writes_.get_mark(); }
   Result<void> undo_writes(std::uint64_t mark) override;
@@ -79,6 +89,8 @@ class LocalTransaction final : public Transaction {
 
   Result<void> write(Space space, std::string_view key, OptionalValue before,
                      OptionalValue after) override;
+  void record_row_write(Space space, std::string_view key, OptionalValue before,
+                        OptionalValue after) override;
   Result<DatabaseId> create_database() override;
   Result<Space> create_space(DatabaseId database) override;
   Result<void> drop_space(Space space) override;
@@ -108,6 +120,7 @@ class LocalTransaction final : public Transaction {
   Result<const ReadView*> prepare_read_view(Space space);
   Result<LockOutcome> lock_scan_step(Space space, KeyRange passed,
                                      std::optional<std::string_view> key, ReadOptions options);
+  void record_locked_key(Space space, std::string_view key);
   // Returns `result`, after reporting it if it shows that the engine's files are damaged.
   template <typename T>
   Result<T> check_read(Result<T> result) {
@@ -146,8 +159,18 @@ class LocalTransaction final : public Transaction {
   void set_view_in_use(bool is_in_use);
   void set_idle(bool is_idle);
   // Notes that the current statement depends on state that a newer owner could have changed.
-  void require_confirmation() { has_unconfirmed_reads_ = !is_statement_confirmed_; }
+  void require_confirmation() { has_unconfirmed_reads_ = !get_confirmation_flag(); }
+  bool& get_confirmation_flag() {
+    return statement_.is_confirmed != nullptr ? *statement_.is_confirmed : is_statement_confirmed_;
+  }
   Result<void> finish_statement(bool keeps_writes = false);
+  bool has_named_lock_calls() const {
+    return !statement_named_locks_.empty() || !statement_releases_.empty() ||
+           !replayed_releases_.empty();
+  }
+  // Makes the statement's acquisitions and releases final. Requires: inside the Gate.
+  void complete_named_lock_calls();
+  void leave_statement(bool has_succeeded);
   // Returns whether it has compacted them.
   Result<bool> compact_writes();
   // Makes all writes `completed_writes_`. With `rollback_mark`, it first removes the later ones.
@@ -164,7 +187,8 @@ class LocalTransaction final : public Transaction {
   Result<Sequence> sequence_commit(const Effects& effects, std::uint64_t max_data_bytes,
                                    OptionalValue outcome);
   void notify_watchers(const Effects& effects);
-  void stop_being_carried();
+  // Call it before the locks are released.
+  void stop_being_carried(bool is_committed = false);
   // `pending_commit` is this transaction's, if it is not visible yet.
   void release_resources(Sequence pending_commit = {});
 
@@ -176,6 +200,9 @@ class LocalTransaction final : public Transaction {
   bool is_registered_ = false;  // In SharedState::carried.
   StatementOptions statement_;
   Sequence dependency_{};
+  Sequence commit_sequence_{};
+  RowEvidence evidence_;
+  bool has_released_savepoint_ = false;  // In this statement, which must then not compact.
   bool is_statement_confirmed_ = false;
   bool has_unconfirmed_reads_ = false;  // Of this statement or an earlier one.
   std::string engine_key_;
@@ -192,6 +219,8 @@ class LocalTransaction final : public Transaction {
   WriteSet writes_;
 
   // The exported members.
+  std::uint64_t version_ = to_number(id_);
+  std::atomic<bool> has_hidden_keys_ = false;  // It has inserted keys that differ in a replay.
   std::optional<ReadView> read_view_;  // If it is carried, it is created under `view_lock_`.
   // Those before the current statement. Changes under `view_lock_`.
   WriteSet::View completed_writes_;
@@ -204,7 +233,7 @@ class LocalTransaction final : public Transaction {
   Counters temporary_counters_{nullptr};
   absl::btree_map<std::string, std::uint64_t> named_lock_counts_;
   // Acquired by the running statement, which acquires them again if a move interrupts it.
-  std::vector<std::string> statement_named_locks_;
+  absl::btree_map<std::string, std::uint64_t> statement_named_locks_;
   // Acquisitions of earlier statements that the running one has released. Other sessions may have
   // taken these locks, so a move cannot undo the releases: they become `replayed_releases_`.
   absl::btree_map<std::string, std::uint64_t> statement_releases_;

@@ -63,6 +63,10 @@ Result<bool> LocalTransaction::has_changes(const Effects& effects) const {
 }
 
 Result<void> LocalTransaction::commit_changes(const CommitLimits& limits, OptionalValue outcome) {
+  // Without changes, only a confirmation shows that the locks have held until now.
+  if (is_carried() && locks_.holds_data_locks()) {
+    require_confirmation();
+  }
   if (!has_writes()) {
     return rollback();
   }
@@ -82,6 +86,7 @@ Result<void> LocalTransaction::commit_changes(const CommitLimits& limits, Option
   }
   enforce_snapshot_budget(shared_);
   TDB_TRY(shared_.pipeline.wait_until_applied(sequence));
+  commit_sequence_ = sequence;
   for (const Space space : effects.dropped_spaces) {
     shared_.counters.forget(space);
   }
@@ -126,11 +131,12 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
   request.staged = staged.get();
 
   TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
-  stop_being_carried();
+  const absl::Cleanup unregister = [this] { stop_being_carried(); };
   const LockLosses lock_losses = shared_.lock_losses.get_losses();
   const std::string receipt = encode_receipt(options_.session_id, outcome, lock_losses);
   request.receipt = receipt;
   TDB_ASSIGN(const Sequence sequence, shared_.pipeline.sequence_commit(request));
+  stop_being_carried(/*is_committed=*/true);
   shared_.lock_losses.remove_losses(lock_losses);
   return sequence;
 }
@@ -147,8 +153,12 @@ void LocalTransaction::notify_watchers(const Effects& effects) {
   }
 }
 
-void LocalTransaction::stop_being_carried() {
+void LocalTransaction::stop_being_carried(bool is_committed) {
   if (std::exchange(is_registered_, false)) {
+    // Any end whose reply is lost leads to a replay, unless a receipt records it.
+    if (!is_committed && locks_.holds_data_locks()) {
+      shared_.lock_losses.add_transaction(id_, shared_.allocate_transaction_id());
+    }
     const std::lock_guard guard(shared_.carried_lock);
     shared_.carried.erase(id_);
   }

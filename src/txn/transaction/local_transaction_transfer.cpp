@@ -65,6 +65,8 @@ bool LocalTransaction::capture_delta(const CaptureOptions& options,
 }
 
 void LocalTransaction::export_state(carried::State& output) {
+  output.set_version(version_);
+  output.set_has_hidden_keys(has_hidden_keys_);
   output.set_has_effects(has_effects_);
   output.set_changes_catalog(changes_catalog_);
   for (const auto& [name, mark, metadata_lock_count] : savepoints_) {
@@ -81,7 +83,9 @@ void LocalTransaction::export_state(carried::State& output) {
   }
   temporary_counters_.export_values([&] { return output.add_temporary_counters(); });
   for (const auto& [name, count] : named_lock_counts_) {
-    export_named_lock(name, count - std::ranges::count(statement_named_locks_, name),
+    const auto acquired = statement_named_locks_.find(name);
+    export_named_lock(name,
+                      count - (acquired != statement_named_locks_.end() ? acquired->second : 0),
                       *output.add_named_locks());
   }
   for (const auto* releases : {&statement_releases_, &replayed_releases_}) {
@@ -125,6 +129,8 @@ void LocalTransaction::import_state(const carried::State& input) {
   savepoints_.clear();
   named_lock_counts_.clear();
   replayed_releases_.clear();
+  version_ = input.version();
+  has_hidden_keys_ = input.has_hidden_keys();
   has_effects_ = input.has_effects();
   changes_catalog_ = input.changes_catalog();
   for (const auto& savepoint : input.savepoints()) {

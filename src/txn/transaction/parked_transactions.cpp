@@ -15,6 +15,9 @@ void ParkedTransactions::add_transactions(std::vector<Entry> entries) {
   }
   {
     const std::lock_guard guard(lock_);
+    if (is_closed_) {
+      return;
+    }
     for (Entry& entry : entries) {
       Session& session = sessions_[entry.transaction->get_session_id()];
       session.deadline = entry.deadline;
@@ -70,6 +73,10 @@ void ParkedTransactions::visit_deadlines(absl::FunctionRef<void(DeadlineLookup)>
 }
 
 void ParkedTransactions::close() {
+  std::unique_lock lock(lock_);
+  is_closed_ = true;
+  const auto removed = std::exchange(sessions_, {});
+  lock.unlock();
   closed_.set();
   tasks_.join();
 }

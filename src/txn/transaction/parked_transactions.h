@@ -17,7 +17,7 @@
 
 namespace tenantdb::txn {
 
-// The imported transactions that wait for their sessions. Each session has a deadline, at which its
+// The transactions that wait for their sessions. Each session has a deadline, at which its
 // transactions are rolled back. Thread-safe.
 class ParkedTransactions {
  public:
@@ -37,7 +37,7 @@ class ParkedTransactions {
   void roll_back_session(SessionId session_id);
   // Calls `function` under a spin lock that keeps the deadlines unchanged.
   void visit_deadlines(absl::FunctionRef<void(DeadlineLookup)> function) const;
-  // Rolls back all transactions.
+  // Rolls back all transactions, including those that are added later.
   void close();
 
  private:
@@ -52,6 +52,7 @@ class ParkedTransactions {
   // Transactions are destroyed outside it, since that takes other locks and wakes lock waiters.
   mutable SpinLock lock_;
   absl::btree_map<SessionId, Session> sessions_ TDB_GUARDED_BY(lock_);
+  bool is_closed_ TDB_GUARDED_BY(lock_) = false;
   Event closed_;
   TaskGroup tasks_;
 };

@@ -17,7 +17,7 @@
 // which open transactions had lost their locks before it. docs/storage.md has the layout.
 namespace tenantdb::txn {
 
-// Transactions that ended although their sessions had not asked for it.
+// Transactions that held locks, and ended without a receipt of their own.
 struct LockLosses {
   bool is_empty() const { return transaction_ids.empty() && !last_lost_id; }
 

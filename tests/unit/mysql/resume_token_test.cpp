@@ -46,14 +46,15 @@ class ResumeTokenTest : public testing::Test {
   }
 
   std::string log_in(const SessionHeader& header) {
-    HostedSession session(context_, header, {}, /*requires_resume_token=*/true);
+    HostedSession session(context_, header, {}, net::PeerRole::kGateway);
     const std::string challenge(kChallengeBytes, 'x');
     EXPECT_EQ(session.execute({RequestKind::kLogIn, "", challenge}, channel_).error_code, 0);
     return session.get_resume_token();
   }
 
   bool can_resume(const SessionHeader& header, std::string_view token, bool is_required = true) {
-    HostedSession session(context_, header, {}, is_required);
+    HostedSession session(context_, header, {},
+                          is_required ? net::PeerRole::kGateway : net::PeerRole::kServer);
     const bool is_resumed =
         session.execute({RequestKind::kResume, token}, channel_).error_code == 0;
     EXPECT_EQ(session.execute({RequestKind::kQuery, "SELECT 1"}, channel_).completion,

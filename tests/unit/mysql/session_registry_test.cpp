@@ -18,7 +18,10 @@ struct FakeSession final : RegisteredSession {
   std::uint64_t get_connection_id() const override { return connection_id; }
   std::uint64_t get_backend_number() const override { return backend_number; }
   void cancel_statement() override { is_cancelled = true; }
-  void close_connection() override { is_closed = true; }
+  void close_connection() override { is_closed = is_cancelled = true; }
+  bool is_connection_closed() const override { return is_closed; }
+  bool is_forwarded() const override { return true; }
+  void retain_transactions() override {}
 
   std::uint64_t connection_id;
   std::uint64_t backend_number;

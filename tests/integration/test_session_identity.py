@@ -1,0 +1,104 @@
+"""A session keeps the login that it authenticated as, and a kill ends it on every owner."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from harness import query_rows, query_value
+from harness.background import run_in_background
+from harness.raw_client import NATIVE_PASSWORD, RawClient, compute_auth_response, get_error_code
+from harness.reply_proxy import ReplyProxy
+from harness.shop import (
+    CONNECTION_ERRORS, create_shop, open_session, wait_for_statement,
+)
+from harness.sql import get_error_number, open_connection
+
+
+@pytest.mark.parametrize("host, change, expected_error", [
+    ("127.0.0.1", ["CREATE USER {}@'%'", "DROP USER {}@'127.0.0.1'", "GRANT ALL ON *.* TO {}"],
+     1045),
+    ("%", ["DROP USER {}", "CREATE USER {}", "GRANT ALL ON *.* TO {}"], 1045),
+    ("%", ["CREATE USER {}@'127.0.0.1'", "GRANT ALL ON *.* TO {}@'127.0.0.1'"], 1142),
+])
+def test_session_never_adopts_another_login(cluster, host, change, expected_error):
+    account = create_shop(cluster)
+    name = f"{account.name}_web"
+    account.execute(f"CREATE USER {name}@'{host}' IDENTIFIED BY 'secret'")
+    connection = open_connection(cluster.servers[2].sql_port, name, "secret")
+    account.execute(*(statement.format(name) for statement in change))
+    assert get_error_number(connection, "SELECT * FROM shop.stock") == expected_error
+    account.move_to("s1")
+    assert get_error_number(connection, "SELECT * FROM shop.stock") == expected_error
+
+
+def test_statement_handle_is_invalid_after_change_user(account):
+    with RawClient(account.cluster.servers[0].sql_port) as client:
+        client.log_in(account.name, account.password)
+        old_id = client.prepare("DO 1")
+        response = compute_auth_response(account.password, client.challenge)
+        reply = client.run_command(
+            b"\x11" + account.name.encode() + b"\0\x14" + response + b"\0\x2d\0"
+            + NATIVE_PASSWORD + b"\0")
+        if reply[0] == 0xFE:
+            client.send_packet(compute_auth_response(account.password, reply[-21:-1]))
+            client.read_packet()
+        client.prepare("DO 2")
+        assert get_error_code(client.run_command(b"\x17" + old_id + b"\0\1\0\0\0")) == 1243
+
+
+@pytest.mark.parametrize("method", ["statement", "kill_all", "suspend"])
+def test_session_killed_behind_a_paused_gateway_never_resumes(make_cluster, method):
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    with closing(ReplyProxy(cluster.servers[0])) as proxy:
+        cluster.start()
+        account = create_shop(cluster)
+        victim = open_session(account, "BEGIN", "DELETE FROM stock")
+        cluster.gateways[0].pause()
+        proxy.drop_replies()
+        if method == "statement":
+            account.execute(f"KILL {victim.thread_id()}")
+        proxy.reset_connections()
+        if method == "kill_all":
+            cluster.run("account", "kill", account.name)
+        elif method == "suspend":
+            cluster.run("account", "suspend", account.name)
+            cluster.run("account", "resume", account.name)
+        cluster.servers[0].restart()
+        cluster.gateways[0].resume()
+        assert get_error_number(victim, "COMMIT") in CONNECTION_ERRORS
+        survivor = open_session(account)
+        cluster.servers[0].restart()
+        assert query_value(survivor, "SELECT COUNT(*) FROM stock") == 20
+
+
+def test_kill_finds_and_ends_its_victim_during_moves(cluster):
+    account = create_shop(cluster)
+
+    def kill_sessions(stop_event):
+        killer = open_session(account, member="s1")
+        while not stop_event.is_set():
+            victim = open_session(account, "BEGIN", "INSERT INTO orders VALUES ()", member="s2")
+            query_rows(killer, f"KILL {victim.thread_id()}")
+            assert get_error_number(victim, "COMMIT") in CONNECTION_ERRORS
+
+    with run_in_background(*[kill_sessions] * 4):
+        for move_count in range(1, 21):
+            account.move_to(f"s{move_count % 2}")
+    assert account.execute("SELECT * FROM shop.orders") == []
+
+
+def test_nothing_commits_after_suspension(cluster):
+    """The limit on the commit rate delays the commits for longer than a second."""
+    account = create_shop(cluster)
+    connections = [
+        open_session(account, "BEGIN", f"DELETE FROM stock WHERE id = {index}", member="s0")
+        for index in range(6)
+    ]
+    cluster.run("account", "limits", account.name, "--commit-rate", 1)
+    with ThreadPoolExecutor(len(connections)) as pool:
+        for connection in connections:
+            pool.submit(get_error_number, connection, "COMMIT")
+        wait_for_statement(account, "COMMIT")
+        cluster.run("account", "suspend", account.name)
+        assert cluster.run_json("account", "sessions", account.name)["sessions"] == []

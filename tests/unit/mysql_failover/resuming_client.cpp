@@ -1,0 +1,105 @@
+#include "unit/mysql_failover/resuming_client.h"
+
+#include "mysql/owner/reply_trace.h"
+#include "mysql/owner/session_recovery.h"
+#include "mysql/protocol/constants.h"
+
+namespace tenantdb::mysql {
+
+ResumingClient::ResumingClient(FaultyAccount& account, std::uint64_t id)
+    : account_(account),
+      header_{.capabilities = kClientDeprecateEof,
+              .identity = {.login_name = std::string(FaultyAccount::kLoginName),
+                           .client_host = "127.0.0.1",
+                           .connection_id = id,
+                           .session_id = SessionId{id}}} {}
+
+ClientReply ResumingClient::execute(std::string_view text) {
+  received_packets_.clear();
+  received_trace_.clear();
+  get_writer().set_sequence_id(1);
+  for (bool is_outcome_unknown = false;;) {
+    if (session_ == nullptr && !resume_session(is_outcome_unknown)) {
+      return {.is_closed = true};
+    }
+    const std::string trace = received_trace_;
+    const Request request{.text = text, .trace = trace};
+    received_mark_ = get_writer().get_mark();
+    const Response response = run_attempt(request);
+    is_outcome_unknown = is_reply_lost_ || response.completion == Completion::kOutcomeUnknown;
+    if (std::exchange(is_reply_lost_, false)) {
+      get_writer().rewind(received_mark_);
+    } else {
+      record_response(request, response);
+      received_packets_ += get_writer().get_bytes();
+      get_writer().clear();
+      if (response.completion == Completion::kClosed) {
+        return {.is_closed = true};
+      }
+      if (has_reply(response.completion)) {
+        return {false, response.error_code, response.error_code == 0 ? received_packets_ : ""};
+      }
+    }
+    std::exchange(session_, nullptr)->release_transactions(/*is_resumable=*/true);
+  }
+}
+
+void ResumingClient::close_session() {
+  session_.reset();
+  account_.get_owner()->roll_back_unresumed(header_.identity.session_id);
+}
+
+Result<void> ResumingClient::resume_session(bool is_outcome_unknown) {
+  owner_ = account_.get_owner();
+  session_ =
+      sql::Session::create({account_.get_runtime(), options_, *this, owner_}, header_.identity);
+  runner_.emplace(*session_, header_.capabilities);
+  const std::string journal = journal_.encode();
+  const Request request{.kind = RequestKind::kResume,
+                        .text = state_.settings,
+                        .data = state_.progress,
+                        .known_sequence = known_sequence_,
+                        .is_outcome_unknown = is_outcome_unknown,
+                        .journal = journal};
+  TDB_TRY(SessionRecovery({counters_, *owner_, *session_, *runner_}, header_, request, 0)
+              .recover_session());
+  record_response(request, {});
+  return {};
+}
+
+Response ResumingClient::run_attempt(const Request& request) {
+  pass_step();
+  TracedReply reply(request, *session_, *this, traces_);
+  Response response = runner_->run_request(request, reply);
+  pass_step();
+  if (has_reply(response.completion) && session_->is_statement_replayable()) {
+    reply.update_trace();
+    response.trace = traces_.back();
+  }
+  return response;
+}
+
+void ResumingClient::record_response(const Request& request, Response response) {
+  if (has_reply(response.completion)) {
+    known_sequence_ = std::max(
+        {known_sequence_, owner_->get_visible_sequence(), session_->get_last_commit_sequence()});
+  }
+  response.session = {.transaction_id = session_->get_transaction_id()};
+  journal_.record_request(request, response, state_.progress);
+  journal_.record_old_settings(std::exchange(state_, {}).settings);
+  session_->export_settings(state_.settings);
+  session_->export_progress(state_.progress);
+}
+
+Result<void> ResumingClient::flush() {
+  pass_step();
+  if (!is_reply_lost_) {
+    received_packets_ += get_writer().get_bytes();
+    received_trace_ = traces_.back();
+    received_mark_ = {0, get_writer().get_sequence_id()};
+  }
+  get_writer().clear();
+  return {};
+}
+
+}  // namespace tenantdb::mysql
