@@ -51,7 +51,7 @@ class UserVariableAssignmentNode final : public Expression {
 
  private:
   static Type get_result_type(Type type) {
-    if (type.is_floating()) type.coercibility = Coercibility::kImplicit;
+    if (type.is_floating() || type.has_collation()) type.coercibility = Coercibility::kImplicit;
     return keep_decimal_digits(std::move(type));
   }
 

@@ -81,6 +81,9 @@ const NamedTable& StatementBinder::bind_insert_table(const ast::InsertStatement&
   claim_target(table, source.table, access);
   insert.target = bind_write_target(source.table, source.first_slot);
   std::ranges::copy(table.checks, std::back_inserter(insert.target.checks));
+  insert.hides_generated_id = std::ranges::none_of(table.columns, [&](const NamedColumn& column) {
+    return column.origin && column.origin->column == insert.target.auto_increment_column;
+  });
   return table;
 }
 

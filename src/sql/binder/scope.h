@@ -90,6 +90,7 @@ struct GroupKey {
   const ast::Expression* syntax = nullptr;
   const NamedColumn* column = nullptr;  // Set if the key is only a column of FROM.
   ExpressionPtr rollup_value;
+  const SelectItem* item = nullptr;  // Set if the key names one.
 };
 
 // One SELECT, or the clauses of a statement that writes.

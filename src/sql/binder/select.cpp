@@ -162,6 +162,9 @@ void StatementBinder::bind_item(SelectItem& item, Scope& scope) {
   const ScopedValue current_item(scope.current_item, &item);
   item.exact_value =
       item.column != nullptr ? use_column(*item.column, scope) : bind(*item.syntax, scope);
+  // Of several rollup keys on one column, an item follows the one that names it.
+  const auto key = std::ranges::find(scope.group_keys, &item, &GroupKey::item);
+  if (key != scope.group_keys.end() && key->rollup_value) item.exact_value = key->rollup_value;
   item.output.expression = factory_.make_result(item.exact_value);
   item.output.description.type = item.output.expression->type();
 }
@@ -203,7 +206,7 @@ SelectItem* StatementBinder::find_key_item(const ast::Expression& key, Scope& sc
         (is_alias && scope.clause == Clause::kGroupBy && names_one_column(*name, scope))) {
       return nullptr;
     }
-    if (item->column != nullptr) {
+    if (item->column != nullptr && !(is_alias && scope.clause == Clause::kGroupBy)) {
       record_column(*name, *item->column, *scope.relation);
     } else if (names != nullptr && scope.clause == Clause::kGroupBy) {
       names->key_positions[name] = static_cast<std::size_t>(item - scope.items.data()) + 1;
@@ -229,7 +232,7 @@ void StatementBinder::bind_group_by(const ast::Select& select, Scope& scope) {
     GroupKey key{.syntax = syntax.expression};
     SelectItem* item = find_key_item(*syntax.expression, scope);
     if (item != nullptr) {
-      key = {item->syntax, item->column};
+      key = {.syntax = item->syntax, .column = item->column, .item = item};
     } else if (const auto* name = syntax.expression->try_as<ast::Column>()) {
       key.column = find_column(*name, *scope.relation, Clause::kGroupBy);
       if (key.column != nullptr) record_column(*name, *key.column, *scope.relation);

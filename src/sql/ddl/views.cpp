@@ -176,7 +176,7 @@ void create_view(SessionContext& context, const ast::CreateView& statement) {
 }
 
 // A query of information_schema may be running, so this needs an executor of its own.
-Table refresh_view_columns(SessionContext& context, const Table& view) {
+Table refresh_view_columns(SessionContext& context, const Table& view, bool must_be_valid) {
   Arena arena;
   TableDefinition definition = *view.definition;
   try {
@@ -188,7 +188,8 @@ Table refresh_view_columns(SessionContext& context, const Table& view) {
     }
   } catch (const StorageError&) {
     throw;
-  } catch (const SqlError&) {
+  } catch (const SqlError& error) {
+    if (must_be_valid && error.number() == ErrorNumber::kViewInvalid) throw;
     return view;
   }
   Table refreshed = view;

@@ -44,7 +44,6 @@ std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
   ++row_number_;
   Value& value = editor_.row()[column_index_];
   if (!value.is_null() && !is_omitted) {
-    skip_row_value();
     if (to_integer(value, column_.type, execution_) != 0 ||
         execution_.sql_mode.has(SqlMode::kNoAutoValueOnZero))
       return std::nullopt;
@@ -62,7 +61,7 @@ std::optional<std::uint64_t> AutoIncrement::fill_row(bool is_omitted) {
     throw_error(ErrorNumber::kAutoIncrementOutOfRange,
                 "Out of range value for column '{}' at row {}", column_.name, row_number_);
   }
-  const auto generated = static_cast<std::uint64_t>(std::exchange(next_, next_ + increment_));
+  const auto generated = static_cast<std::uint64_t>(next_);
   value = column_.type.is_integer() ? make_integer_value(generated, column_.type.is_unsigned)
                                     : Value::from_double(static_cast<double>(generated));
   editor_.propagate_generated_id();

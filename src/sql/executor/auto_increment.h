@@ -19,9 +19,9 @@ class AutoIncrement {
   // Fills the editor's row if it has NULL there, or a zero that the mode or `is_omitted` says to
   // replace. Returns the generated value.
   std::optional<std::uint64_t> fill_row(bool is_omitted);
-  // Lets the next row take the value just generated, unless skip_row_value() follows.
-  void reuse_value(std::uint64_t value) { next_ = value; }
-  // Keeps later values above the one in the editor's row.
+
+  // Keeps later values above the one in the editor's row. Call it once the row is stored; the next
+  // row reuses the value of one that was not.
   void skip_row_value();
 
  private:

@@ -229,9 +229,8 @@ class InsertRunner {
     if (!editor_.complete_row()) return;
     const std::optional<std::uint64_t> generated_id =
         auto_increment_ ? auto_increment_->fill_row(is_counter_omitted_) : std::nullopt;
-    if (generated_id) auto_increment_->reuse_value(*generated_id);
     if (!insert_or_resolve_conflict()) return;
-    if (generated_id) auto_increment_->skip_row_value();
+    if (auto_increment_) auto_increment_->skip_row_value();
     if (auto_increment_ && !generated_id) editor_.raise_auto_increment();
     if (result_.generated_id == 0) result_.generated_id = generated_id.value_or(0);
     ++result_.affected_rows;
@@ -282,7 +281,9 @@ class InsertRunner {
   void update_existing_row(const StoredRow& existing) {
     std::ranges::copy(editor_.row(), &execution_.slots[plan_.first_inserted_slot]);
     std::ranges::copy(existing.values, editor_.row().begin());
+    if (plan_.query) editor_.reject_nulls(!execution_.plan().is_ignore);
     for (const ColumnAssignment& assignment : plan_.on_duplicate_key) editor_.assign(assignment);
+    if (plan_.query) editor_.reject_nulls(false);
     const RowEditor::UpdateOutcome outcome = editor_.update_row(existing, plan_.on_duplicate_key);
     if (outcome == RowEditor::UpdateOutcome::kSkipped) return;
     if (outcome == RowEditor::UpdateOutcome::kChanged) {
@@ -331,6 +332,7 @@ void run_insert(const InsertPlan& plan, Execution& execution, RowConsumer consum
                 ExecutionResult& result) {
   execution.are_warnings_errors = execution.sql_mode.is_strict() && !execution.plan().is_ignore;
   InsertRunner(plan, execution, consume, result).run();
+  if (plan.hides_generated_id) result.generated_id = 0;
 }
 
 }  // namespace tenantdb::sql

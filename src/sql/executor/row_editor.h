@@ -31,7 +31,7 @@ class RowEditor {
   void begin_row() { ++row_number_; }
   void begin_row(std::uint64_t row_number) { row_number_ = row_number; }
   // Makes NULL in a NOT NULL column an error in every mode, as in an INSERT of one row.
-  void reject_nulls() { rejects_nulls_ = true; }
+  void reject_nulls(bool rejects_nulls = true) { rejects_nulls_ = rejects_nulls; }
   // In a single-row INSERT, IGNORE does not cover CHECK constraints.
   void reject_failed_checks() { rejects_failed_checks_ = true; }
 

@@ -2,6 +2,8 @@
 
 #include "sql/executor/auto_increment.h"
 #include "sql/storage_error.h"
+#include "sql/types/conversion.h"
+#include "sql/types/numeric.h"
 
 namespace tenantdb::sql {
 namespace {
@@ -87,6 +89,35 @@ class RowCopier {
                     fmt::format("Data truncated for column '{}'", column.name));
   }
 
+  // An assignment rounds these values silently, or takes a part of them. A copy reports the loss.
+  std::optional<TypedValue> read_for_copy(Value value, const Type& type,
+                                          const ColumnDefinition& target) const {
+    const auto is_text = [](const Type& other) {
+      return other.is_string() && !other.has_members() && !other.is_uuid();
+    };
+    if (value.is_null()) return std::nullopt;
+    if (is_text(type) && target.type.is_integer()) {
+      const __int128 number = to_integer(value, type, execution_);
+      return TypedValue{make_integer_value(number, number > 0),
+                        make_integer_type(TypeId::kBigInt, number > 0)};
+    }
+    if (type.is_floating() && is_text(target.type)) {
+      return TypedValue{
+          Value::from_string(to_text(value, type, execution_)),
+          make_string_type(TypeId::kLongText, get_default_collation(Charset::kUtf8mb4))};
+    }
+    if ((type.is_temporal() && target.type.id == TypeId::kYear) ||
+        (type.id == TypeId::kYear && value.as_wide_integer() != 0 && target.type.is_temporal() &&
+         target.type.id != TypeId::kTime)) {
+      execution_.warn(ErrorNumber::kTruncatedWrongValue,
+                      fmt::format("Incorrect value: '{}' for column '{}'",
+                                  to_text(value, type, execution_), target.name));
+      if (type.id == TypeId::kYear)
+        return TypedValue{Value::from_integer(0), make_integer_type(TypeId::kInt)};
+    }
+    return std::nullopt;
+  }
+
   void copy_value(std::uint32_t column, std::span<const Value> values, std::uint64_t row_number) {
     const Value value = values[*mapping_[column]];
     const Type& source_type = source_columns_[*mapping_[column]].type;
@@ -98,6 +129,9 @@ class RowCopier {
                                                               : get_implicit_default(target.type);
     } else if (!value.is_null() && have_same_definition(source_type, target.type)) {
       editor_.row()[column] = value;
+    } else if (const std::optional<TypedValue> operand =
+                   read_for_copy(value, source_type, target)) {
+      editor_.assign_value(column, operand->value, operand->type);
     } else if (!value.is_null() && source_type.id == TypeId::kVarchar &&
                target.type.id == TypeId::kVarchar) {
       // Unlike an assignment, this does not drop trailing spaces silently.

@@ -134,6 +134,8 @@ struct InsertPlan {
   bool reads_aliased_target = false;
 
   bool is_replace = false;
+  // The target is a view without the auto-increment column, so LAST_INSERT_ID() keeps its value.
+  bool hides_generated_id = false;
   std::vector<ColumnAssignment> on_duplicate_key;
   Slot first_inserted_slot = 0;  // The row that VALUES(column) reads.
   Returning returning;

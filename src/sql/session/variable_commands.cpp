@@ -37,7 +37,7 @@ class VariableChange {
   void apply() {
     TransactionControl& transactions = context_.get_transactions();
     transactions.finish_statement();
-    if (variables_.is_autocommit && !context_.get_variables().is_autocommit) {
+    if (enables_autocommit_) {
       transactions.commit_open_transaction();
     }
     if (has_overrides_) {
@@ -94,7 +94,9 @@ class VariableChange {
     if (definition.name == "last_insert_id" || definition.name == "identity") {
       last_insert_id_ = std::stoull(text);
     } else {
+      const bool was_autocommit = variables_.is_autocommit;
       assign_variable(variables_, definition, std::move(text));
+      enables_autocommit_ |= variables_.is_autocommit && !was_autocommit;
     }
   }
 
@@ -130,6 +132,7 @@ class VariableChange {
   SystemVariables variables_;
   TransactionControl::Overrides overrides_;
   bool has_overrides_ = false;
+  bool enables_autocommit_ = false;  // Even if a later assignment disables it again.
   std::vector<std::pair<std::string_view, TypedValue>> user_values_;
   std::optional<std::uint64_t> last_insert_id_;
 };

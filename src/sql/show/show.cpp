@@ -7,6 +7,7 @@
 
 #include "sql/access/access_statements.h"
 #include "sql/ddl/schema_change.h"
+#include "sql/ddl/views.h"
 #include "sql/show/information_rows.h"
 #include "sql/show/show_create.h"
 #include "sql/storage_error.h"
@@ -27,6 +28,9 @@ class ShowRunner {
   ResultTable compute_result() {
     switch (statement_.type) {
       case Form::kColumns:
+        if (const Table& table = get_visible_table(); table.definition->kind == TableKind::kView) {
+          refresh_view_columns(context_, table, /*must_be_valid=*/true);
+        }
         return show_columns();
       case Form::kIndexes:
         return show_indexes();
@@ -351,14 +355,18 @@ class ShowRunner {
 
 ExecutionResult run_show(SessionContext& context, const ast::Show& statement,
                          std::span<const Value> parameters, ResultSink& sink) {
-  if (statement.type != Form::kWarnings && statement.type != Form::kErrors) {
+  const bool shows_conditions =
+      statement.type == Form::kWarnings || statement.type == Form::kErrors;
+  if (!shows_conditions) {
     context.note_table_use();
     // The catalog cache can answer without a transaction, and so without a check of ownership.
     get_or_throw(context.get_transactions().check_ownership());
   }
-  return ShowRunner(context, statement)
-      .compute_result()
-      .send(context, sink, statement.where, statement.limit, parameters);
+  ExecutionResult result = ShowRunner(context, statement)
+                               .compute_result()
+                               .send(context, sink, statement.where, statement.limit, parameters);
+  if (shows_conditions) result.found_rows.reset();
+  return result;
 }
 
 }  // namespace tenantdb::sql

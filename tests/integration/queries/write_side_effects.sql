@@ -1,0 +1,38 @@
+-- A change of type reports what it loses.
+CREATE TABLE t (s VARCHAR(20), d DATE, y YEAR, f DOUBLE);
+INSERT INTO t VALUES ('19.99', '2024-05-06', 2024, 1234.5678), ('-7 ', NULL, NULL, NULL);
+ALTER TABLE t MODIFY s INT;
+ALTER TABLE t MODIFY d YEAR;
+ALTER TABLE t MODIFY y DATE;
+ALTER TABLE t MODIFY f VARCHAR(4);
+SET sql_mode = '';
+ALTER TABLE t MODIFY s INT, MODIFY d YEAR, MODIFY y DATE, MODIFY f VARCHAR(4);
+SELECT * FROM t;
+-- The update of INSERT ... SELECT rejects NULL in every mode.
+CREATE TABLE p (id INT PRIMARY KEY, n INT NOT NULL);
+INSERT INTO p VALUES (1, 40);
+INSERT INTO p SELECT 1, 0 ON DUPLICATE KEY UPDATE n = NULL;
+INSERT INTO p SELECT 1, 0 UNION SELECT 2, NULL ON DUPLICATE KEY UPDATE n = n + 1;
+SELECT * FROM p;
+-- The explicit id of a skipped row does not move the generator.
+CREATE TABLE g (id INT AUTO_INCREMENT PRIMARY KEY, n INT UNIQUE);
+INSERT IGNORE INTO g VALUES (NULL, 1), (500, 1), (NULL, 2);
+SELECT * FROM g;
+-- LAST_INSERT_ID() does not show a column that the view hides.
+CREATE VIEW v AS SELECT n FROM g;
+INSERT INTO v VALUES (3);
+SELECT LAST_INSERT_ID();
+SELECT SQL_CALC_FOUND_ROWS id FROM g ORDER BY id LIMIT 1;
+SHOW WARNINGS;
+SELECT FOUND_ROWS();
+SELECT n, n AS label, COUNT(*) FROM g GROUP BY n, label WITH ROLLUP;
+SELECT COERCIBILITY(@a := 'a');
+-- Enabling autocommit commits.
+SET autocommit = 0;
+DELETE FROM g;
+SET autocommit = 1, autocommit = 0;
+ROLLBACK;
+SELECT * FROM g;
+-- A broken view has no columns to describe.
+ALTER TABLE g DROP n;
+DESCRIBE v;
