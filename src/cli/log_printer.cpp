@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "server/admin/protocol.h"
+#include "sql/types/charset.h"
 
 namespace tenantdb::cli {
 namespace {
@@ -15,6 +16,20 @@ using server::get_text;
 using server::LogLineKind;
 
 constexpr std::size_t kMaxBufferedBytes = std::size_t{1} << 20;
+
+// A utf8mb4 column accepts encoded surrogates, which valid UTF-8 cannot contain.
+void append_escaping_surrogates(std::string& output, std::string_view text) {
+  for (std::size_t offset = 0; (offset = text.find('\xED')) != text.npos;) {
+    const auto character = sql::decode_character(text.substr(offset), sql::Charset::kUtf8mb4);
+    const bool is_surrogate = character.code_point >= 0xD800;
+    output += text.substr(0, is_surrogate ? offset : offset + character.length);
+    if (is_surrogate) {
+      output += fmt::format("\\u{:04X}", static_cast<std::uint32_t>(character.code_point));
+    }
+    text.remove_prefix(offset + character.length);
+  }
+  output += text;
+}
 
 std::string format_change(const json::object& change) {
   const json::value& before = change.at("before");
@@ -48,7 +63,8 @@ Result<void> append_text(std::string& output, LogLineKind kind, std::string_view
   } else {
     return {};
   }
-  output.append(escape_control_characters(text)).push_back('\n');
+  append_escaping_surrogates(output, escape_control_characters(text));
+  output.push_back('\n');
   return {};
 }
 
@@ -58,9 +74,10 @@ void append_json(std::string& output, LogLineKind kind, std::string_view object,
   if (kind == LogLineKind::kCommitStart) {
     output.append(object.substr(0, object.size() - 1)).append(R"(,"changes":[)");
   } else if (kind == LogLineKind::kChange) {
-    output.append(line_index > 1 ? "," : "").append(object);
+    append_escaping_surrogates(output.append(line_index > 1 ? "," : ""), object);
   } else {
-    output.append("],").append(object.substr(1)).push_back('\n');
+    append_escaping_surrogates(output.append("],"), object.substr(1));
+    output.push_back('\n');
   }
 }
 

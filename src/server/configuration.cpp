@@ -1,5 +1,7 @@
 #include "server/configuration.h"
 
+#include <sys/un.h>
+
 #include <absl/strings/match.h>
 
 #include "base/resources/process_memory.h"
@@ -230,7 +232,32 @@ Result<void> check_server_settings(const Configuration& configuration) {
   TDB_TRY(require_setting("data_directory", configuration.store.directory));
   TDB_TRY(check_endpoint("rpc", configuration.rpc_endpoint));
   TDB_TRY(check_endpoint("admin", configuration.admin_endpoint));
+  if (configuration.store.wal_segment_bytes % kBlockBytes != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "storage.wal_segment_size={} is not a multiple of {} bytes",
+                      configuration.store.wal_segment_bytes, kBlockBytes);
+  }
   return cluster::check_timers(configuration.cluster);
+}
+
+Result<void> check_listeners(const Configuration& configuration, ProcessKind kind) {
+  if (configuration.sql_socket.size() >= sizeof(sockaddr_un::sun_path)) {
+    return make_error(ErrorCode::kInvalidArgument, "sql.socket has more than {} bytes",
+                      sizeof(sockaddr_un::sun_path) - 1);
+  }
+  std::vector addresses{configuration.sql_endpoint.listen, configuration.metrics_address};
+  if (kind == ProcessKind::kServer) {
+    addresses.insert(addresses.end(),
+                     {configuration.rpc_endpoint.listen, configuration.admin_endpoint.listen});
+  }
+  for (const std::string& address : addresses) {
+    if (!address.empty() && !address.ends_with(":0") &&
+        std::ranges::count(addresses, address) > 1) {
+      return make_error(ErrorCode::kInvalidArgument, "two `listen` settings have address={}",
+                        address);
+    }
+  }
+  return {};
 }
 
 // Derives the options that follow from limits.server_memory.
@@ -293,6 +320,7 @@ Result<Configuration> load_configuration(ProcessKind kind, const std::string& pa
   }
   apply_memory_limit(configuration);
   TDB_TRY(check_access_settings(configuration.access));
+  TDB_TRY(check_listeners(configuration, kind));
   if (configuration.sql_socket.empty()) {
     TDB_TRY(require_setting("sql.listen", configuration.sql_endpoint.listen));
   }

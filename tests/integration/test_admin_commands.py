@@ -1,10 +1,16 @@
 """Administration commands beside each other, beside clients, and with unsafe input."""
 
+import json
 import re
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness import CommandError, run_tenantdb
+from faults.admin import wait_until_healthy
+from harness import CommandError, query_rows, run_tenantdb
+from harness.admin_port import make_tls_context, send_request
+
+NOT_OWNER_STATUS = 421
 
 
 def test_concurrent_limit_changes_all_take_effect(account):
@@ -21,6 +27,52 @@ def test_concurrent_limit_changes_all_take_effect(account):
 def test_empty_password_is_refused(cluster):
     with pytest.raises(CommandError, match="--password is empty"):
         cluster.run("account", "create", "unprotected", "--password", "")
+    with pytest.raises(CommandError, match="--password is empty"):
+        cluster.run("restore", "unprotected", "--from-account", "any", "--password", "")
+
+
+@pytest.mark.parametrize("setting, message", [
+    ("storage.wal_segment_size=10MB", "not a multiple"),
+    ("sql.socket=/" + "a" * 120, "sql.socket"),
+    ("metrics.listen=127.0.0.1:{port}", "two `listen` settings"),
+], ids=["segment", "socket", "address"])
+def test_check_refuses_settings_that_stop_the_start(cluster, setting, message):
+    server = cluster.servers[0]
+    with pytest.raises(CommandError, match=message):
+        run_tenantdb("server", "--config", server.configuration_path, "--check",
+                     "--set", setting.format(port=server.sql_port))
+
+
+def test_log_show_escapes_surrogates(account):
+    account.execute("CREATE DATABASE shop", "CREATE TABLE shop.t (a TEXT CHARSET utf8mb4)",
+                    "INSERT INTO shop.t VALUES (x'EDA0BDEDB880ED959C'), (x'EDA0BD41'), (x'EDB880')")
+    changes = account.read_change_log("shop")[-1]["changes"]
+    assert [change["after"]["a"] for change in changes] == ["😀한", "\ud83dA", "\ude00"]
+    assert "한" in account.cluster.run("log", "show", f"{account.name}/shop").stdout
+
+
+def test_replaced_owner_answers_no_command_from_its_old_state(make_cluster):
+    cluster = make_cluster(server_count=2)
+    owner, standby = cluster.servers
+    account = cluster.create_account(server=owner.name)
+    account.execute("CREATE DATABASE shop")
+    wait_until_healthy(cluster.directory)
+    context = make_tls_context(cluster.directory / "certificates")
+    owner.pause()
+    with account.connect("shop", standby.name) as connection:
+        query_rows(connection, "CREATE TABLE t (a INT)")
+    others = [standby, *cluster.etcd_members]
+    for member in others:
+        member.pause()
+    owner.resume()
+    with ThreadPoolExecutor() as executor:
+        response = executor.submit(
+            send_request, owner.get_port("admin.listen"), context, "/v1/log/find",
+            json.dumps({"account": account.name, "database": "shop"}))
+        wait([response], timeout=1)
+        for member in others:
+            member.resume()
+        assert response.result()[0] == NOT_OWNER_STATUS
 
 
 def test_log_show_of_large_row_blocks_no_event_loop(make_cluster):

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "cli/commands/commands.h"
+#include "cli/password.h"
 #include "cli/snapshot_file.h"
 #include "server/units.h"
 
@@ -186,6 +187,7 @@ Result<void> restore_in_place(Context& context, const RestoreOptions& options,
 
 Result<void> run_restore(Context& context, const RestoreOptions& options) {
   TDB_TRY(cluster::validate_name("account", options.name));
+  TDB_TRY(validate_password_option(options.password));
   TDB_ASSIGN(const json::value time, encode_target_time(context, options));
   SnapshotFile snapshot;
   if (!options.snapshot_path.empty()) {

@@ -34,6 +34,8 @@ Result<LocalCopy> get_owned_copy(const ServerParts& server, const std::string& a
                       server.name, account_name, cluster::get_role_name(copy.status.role),
                       copy.status.detail);
   }
+  TDB_ASSIGN(const auto transactions, copy.account->get_transactions());
+  TDB_TRY(transactions->check_ownership());
   return copy;
 }
 

@@ -41,7 +41,8 @@ std::shared_ptr<txn::Account> find_stored_copy(const ServerParts& server,
                                                const cluster::AccountRecord& record);
 // This server's copy of the account, in any role. kNotOwner if there is none.
 Result<LocalCopy> get_local_copy(const ServerParts& server, const std::string& account_name);
-// As get_local_copy(), but kNotOwner also unless this server serves the account.
+// As get_local_copy(), but kNotOwner also unless this server serves the account. Waits until the
+// copy has applied every commit acknowledged before the call, and is confirmed as the owner.
 Result<LocalCopy> get_owned_copy(const ServerParts& server, const std::string& account_name);
 
 // One call of an admin operation.

@@ -11,6 +11,42 @@ namespace {
 // A restore takes as long as its data needs; a client that disconnects cancels it.
 constexpr Duration kRestoreTimeout = 24h;
 
+struct VerifiedSnapshot {
+  std::unique_ptr<txn::FileSnapshot> files;
+  std::optional<std::string> log_damage;
+};
+
+// Omits the history if it is damaged.
+Result<VerifiedSnapshot> create_verified_snapshot(const ServerParts& server,
+                                                  txn::Account& account) {
+  VerifiedSnapshot snapshot;
+  for (const auto scope : {txn::SnapshotScope::kWithHistory, txn::SnapshotScope::kTablesOnly}) {
+    TDB_ASSIGN(snapshot.files, account.create_snapshot(scope));
+    const Result<std::optional<Error>> log_damage = server.store.verify_snapshot(
+        snapshot.files->get_directory(), snapshot.files->get_contents().head);
+    if (log_damage.ok() && (!*log_damage || snapshot.log_damage)) {
+      break;
+    }
+    // The snapshot links to the copy's files. Their check starts the copy's repair.
+    const Result<txn::AccountContents> copy_check = account.verify_contents();
+    if (!log_damage.ok()) {
+      return copy_check.ok() ? log_damage.error() : copy_check.error();
+    }
+    snapshot.log_damage = (copy_check.ok() ? **log_damage : copy_check.error()).message;
+  }
+  return snapshot;
+}
+
+SnapshotManifest make_manifest(const LocalCopy& copy, const VerifiedSnapshot& snapshot) {
+  const txn::AccountContents& contents = snapshot.files->get_contents();
+  return {.account_name = copy.status.record.name,
+          .account_id = copy.status.record.id,
+          .head = contents.head,
+          .time = contents.time,
+          .files = snapshot.files->get_files(),
+          .log_damage = snapshot.log_damage};
+}
+
 class Restore {
  public:
   Restore(const ServerParts& server, Request& request)
@@ -20,6 +56,9 @@ class Restore {
         archive_([&request] { return request.read_attachment_part(); }) {}
 
   OperationResult run() {
+    if (get_flag(parameters_, "has_source")) {
+      TDB_ASSIGN(source_, get_owned_copy(server_, get_text(parameters_, "source")));
+    }
     TDB_TRY(read_snapshot_manifest());
     TDB_TRY(open_history());
     cluster::AccountSeed seed{.fill = [this](txn::Account& account) { return fill_copy(account); }};
@@ -44,6 +83,13 @@ class Restore {
   Result<void> read_snapshot_manifest() {
     if (get_flag(parameters_, "has_snapshot")) {
       TDB_ASSIGN(manifest_, archive_.read_manifest());
+    } else if (source_.account && get_flag(parameters_, "replays") &&
+               !find_number(parameters_, "to_sequence") && !find_text(parameters_, "to_time")) {
+      // The latest state needs none of the history that retention may have removed.
+      TDB_ASSIGN(source_snapshot_, create_verified_snapshot(server_, *source_.account));
+      manifest_ = make_manifest(source_, source_snapshot_);
+    }
+    if (manifest_) {
       TDB_ASSIGN(reservation_,
                  server_.store.reserve_disk(manifest_->get_total_bytes(), manifest_->files.size()));
     }
@@ -55,13 +101,13 @@ class Restore {
     Sequence end = start;
     // Every commit up to this time has been sequenced.
     const WallTime now = server_.runtime.get_wall_time();
-    if (get_flag(parameters_, "has_source")) {
-      TDB_ASSIGN(source_, get_owned_copy(server_, get_text(parameters_, "source")));
-    }
     if (source_.account && get_flag(parameters_, "replays")) {
       TDB_ASSIGN(feed_, CommitFeed::open(*source_.account, start));
       end = source_.account->get_progress().sequenced.sequence;
       TDB_TRY(source_.account->wait_until_applied(end, server_.runtime.now() + kOperationTimeout));
+      if (manifest_) {
+        TDB_TRY(check_history_continues(*source_.account, manifest_->head));
+      }
     }
     target_ = Sequence{find_number(parameters_, "to_sequence").value_or(to_number(end))};
     if (target_ < start || target_ > end) {
@@ -79,12 +125,21 @@ class Restore {
     return {};
   }
 
+  Result<void> write_snapshot_files(txn::Account& account) {
+    const auto open_target = [&](const std::string& name) {
+      return account.open_snapshot_file(name);
+    };
+    if (!source_snapshot_.files) {
+      return archive_.extract_files(server_.runtime, open_target);
+    }
+    return copy_snapshot_files(server_.runtime, server_.file_system, *manifest_,
+                               source_snapshot_.files->get_directory(), open_target);
+  }
+
   Result<void> fill_copy(txn::Account& account) {
     std::optional<txn::ToleratedDamage> log_damage;
     if (manifest_) {
-      TDB_TRY(archive_.extract_files(server_.runtime, [&](const std::string& name) {
-        return account.open_snapshot_file(name);
-      }));
+      TDB_TRY(write_snapshot_files(account));
       reservation_.reset();
       TDB_TRY(account.install_snapshot(/*tolerates_log_damage=*/true));
       log_damage = account.get_tolerated_damage();
@@ -126,8 +181,13 @@ class Restore {
       TDB_ASSIGN(latest, sql::read_latest_credentials(*source_.account));
     }
     TDB_ASSIGN(const auto transactions, account.get_transactions());
+    const sql::RestoredCommit commit{manifest_ && target_ == manifest_->head.sequence
+                                         ? manifest_->account_id
+                                         : source_.status.record.id,
+                                     get_text(parameters_, "source"), target_};
     TDB_ASSIGN(logins_, sql::begin_restored_account(*transactions, get_text(parameters_, "account"),
-                                                    find_text(parameters_, "password"), latest));
+                                                    commit, find_text(parameters_, "password"),
+                                                    latest, server_.runtime.get_wall_time()));
     return {};
   }
 
@@ -143,10 +203,24 @@ class Restore {
     return {};
   }
 
+  // A copy holds the logins that its original had dropped only until it takes the original's place.
+  Result<void> release_source_login(const std::string& account_name,
+                                    const std::string& login_name) {
+    TDB_ASSIGN(const auto transactions, source_.account->get_transactions());
+    TDB_ASSIGN(const bool is_deactivated,
+               sql::deactivate_transferable_login(*transactions, login_name, account_name));
+    return is_deactivated ? server_.node.release_login(source_.status.record.id, login_name,
+                                                       server_.runtime.now() + kOperationTimeout)
+                          : Result<void>();
+  }
+
   // Returns false if the name is not free.
   Result<bool> try_activate_login(const cluster::AccountRecord& record, const std::string& name) {
     if (name == record.name) {
       return false;
+    }
+    if (source_.account) {
+      TDB_TRY(release_source_login(record.name, name));
     }
     const Result<void> claim =
         server_.node.claim_login(record.id, name, server_.runtime.now() + kOperationTimeout,
@@ -168,37 +242,12 @@ class Restore {
   std::optional<SnapshotManifest> manifest_;
   std::unique_ptr<txn::DiskReservation> reservation_;
   LocalCopy source_;
+  VerifiedSnapshot source_snapshot_;
   std::optional<CommitFeed> feed_;
   Sequence target_{};
   std::vector<sql::RestoredLogin> logins_;
   json::object result_;
 };
-
-struct VerifiedSnapshot {
-  std::unique_ptr<txn::FileSnapshot> files;
-  std::optional<std::string> log_damage;
-};
-
-// Omits the history if it is damaged.
-Result<VerifiedSnapshot> create_verified_snapshot(const ServerParts& server,
-                                                  txn::Account& account) {
-  VerifiedSnapshot snapshot;
-  for (const auto scope : {txn::SnapshotScope::kWithHistory, txn::SnapshotScope::kTablesOnly}) {
-    TDB_ASSIGN(snapshot.files, account.create_snapshot(scope));
-    const Result<std::optional<Error>> log_damage = server.store.verify_snapshot(
-        snapshot.files->get_directory(), snapshot.files->get_contents().head);
-    if (log_damage.ok() && (!*log_damage || snapshot.log_damage)) {
-      break;
-    }
-    // The snapshot links to the copy's files. Their check starts the copy's repair.
-    const Result<txn::AccountContents> copy_check = account.verify_contents();
-    if (!log_damage.ok()) {
-      return copy_check.ok() ? log_damage.error() : copy_check.error();
-    }
-    snapshot.log_damage = (copy_check.ok() ? **log_damage : copy_check.error()).message;
-  }
-  return snapshot;
-}
 
 }  // namespace
 
@@ -210,14 +259,9 @@ OperationResult export_snapshot(const ServerParts& server, Request& request) {
     return Error{ErrorCode::kNotOwner, verified.error().message};  // The standby takes over.
   }
   TDB_TRY(verified);
-  const auto& [snapshot, log_damage] = *verified;
+  const auto& snapshot = verified->files;
   const txn::AccountContents& contents = snapshot->get_contents();
-  SnapshotManifest manifest{.account_name = copy.status.record.name,
-                            .account_id = copy.status.record.id,
-                            .head = contents.head,
-                            .time = contents.time,
-                            .files = snapshot->get_files(),
-                            .log_damage = log_damage};
+  SnapshotManifest manifest = make_manifest(copy, *verified);
   {
     TDB_ASSIGN(const engine::Snapshot names, copy.account->get_snapshot());
     TDB_ASSIGN(manifest.databases, describe_databases(contents, names));

@@ -264,9 +264,6 @@ OperationResult export_change_log(const ServerParts& server, Request& request) {
     TDB_TRY(request.check_connected());
     TDB_TRY(get_owned_copy(server, copy.status.record.name));
     if (account.get_progress().applied == applied) {
-      // A replaced owner that is cut off looks like an idle one.
-      TDB_ASSIGN(const auto transactions, account.get_transactions());
-      TDB_TRY(transactions->check_ownership());
       TDB_TRY(check_database_exists(account, database));
     }
     // Another error shows in the checks above.

@@ -227,4 +227,21 @@ Result<void> SnapshotArchiveReader::check_hash() {
   return {};
 }
 
+Result<void> copy_snapshot_files(Runtime& runtime, FileSystem& file_system,
+                                 const SnapshotManifest& manifest, const std::string& directory,
+                                 const SnapshotArchiveReader::FileOpener& open_file) {
+  for (const txn::SnapshotFile& entry : manifest.files) {
+    TDB_ASSIGN(const auto file, open_file(entry.name));
+    std::uint64_t offset = 0;
+    const auto write_part = [&](std::string_view part) {
+      return runtime.run_blocking(
+          [&] { return file->write_at(std::exchange(offset, offset + part.size()), part); });
+    };
+    TDB_TRY(copy_file_prefix(runtime, file_system, directory + "/" + entry.name, entry.size,
+                             write_part));
+    TDB_TRY(runtime.run_blocking([&] { return file->sync(); }));
+  }
+  return {};
+}
+
 }  // namespace tenantdb::server

@@ -66,4 +66,9 @@ class SnapshotArchiveReader {
   SnapshotManifest manifest_;
 };
 
+// Copies the manifest's files from `directory` as extract_files() does from an archive.
+Result<void> copy_snapshot_files(Runtime& runtime, FileSystem& file_system,
+                                 const SnapshotManifest& manifest, const std::string& directory,
+                                 const SnapshotArchiveReader::FileOpener& open_file);
+
 }  // namespace tenantdb::server

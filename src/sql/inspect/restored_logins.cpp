@@ -1,6 +1,7 @@
 #include "sql/inspect/restored_logins.h"
 
 #include "sql/access/logins.h"
+#include "sql/inspect/restore_origin.h"
 #include "sql/inspect/system_transaction.h"
 #include "sql/parser/printer.h"
 
@@ -54,6 +55,22 @@ std::vector<Login> list_all_logins(txn::Transaction& transaction, txn::LockMode 
   return logins;
 }
 
+void record_origin(txn::Transaction& transaction, const RestoredCommit& commit,
+                   const std::vector<RestoredLogin>& transferable_logins) {
+  stored::RestoreOrigin origin = lock_restore_origin(transaction);
+  if (origin.ancestors().empty()) {
+    origin.set_original_name(commit.account_name);
+  }
+  stored::RestoreOrigin::Ancestor& ancestor = *origin.add_ancestors();
+  ancestor.set_account_id(to_number(commit.account_id));
+  ancestor.set_last_shared_sequence(to_number(commit.sequence));
+  origin.clear_transferable_logins();
+  for (const RestoredLogin& login : transferable_logins) {
+    origin.add_transferable_logins(login.name);
+  }
+  put_restore_origin(transaction, origin);
+}
+
 }  // namespace
 
 Result<LatestCredentials> read_latest_credentials(txn::Account& account) {
@@ -81,8 +98,8 @@ Result<LatestCredentials> read_latest_credentials(txn::Account& account) {
 
 Result<std::vector<RestoredLogin>> begin_restored_account(
     txn::TransactionManager& transactions, const std::string& account_name,
-    const std::optional<std::string>& main_password,
-    const std::optional<LatestCredentials>& latest) {
+    const RestoredCommit& commit, const std::optional<std::string>& main_password,
+    const std::optional<LatestCredentials>& latest, WallTime now) {
   std::vector<RestoredLogin> restored;
   const auto replace_logins = [&](txn::Transaction& transaction) {
     LoginStore store(transaction, txn::LockMode::kExclusive);
@@ -94,10 +111,11 @@ Result<std::vector<RestoredLogin>> begin_restored_account(
       target = std::move(login);
     }
     main_login.name = account_name;
-    if (main_password) {
-      main_login.credentials = {hash_password(*main_password)};
-    } else if (latest) {
+    if (latest) {
       main_login.credentials = latest->main_login;
+    }
+    if (main_password) {
+      main_login.credentials.replace_password(hash_password(*main_password), now);
     }
     store.put_logins(account_name, {main_login});
     store.replace_session_key();
@@ -110,6 +128,7 @@ Result<std::vector<RestoredLogin>> begin_restored_account(
       }
       definers.put_logins(name, logins);
     }
+    record_origin(transaction, commit, latest ? restored : std::vector<RestoredLogin>());
   };
   TDB_TRY(run_system_transaction(transactions, kRestoreAnnotation, replace_logins));
   return restored;
@@ -128,6 +147,30 @@ Result<void> activate_restored_login(txn::TransactionManager& transactions,
           LoginStore(transaction, txn::LockMode::kExclusive).put_logins(login_name, logins);
         }
       });
+}
+
+Result<bool> deactivate_transferable_login(txn::TransactionManager& transactions,
+                                           const std::string& login_name,
+                                           std::string_view original_name) {
+  const auto deactivate_login = [&](txn::Transaction& transaction) {
+    const stored::RestoreOrigin origin = lock_restore_origin(transaction);
+    const std::vector<Login> logins =
+        LoginStore(transaction, txn::LockMode::kExclusive).find_logins(login_name);
+    const bool is_transferable = !logins.empty() && origin.original_name() == original_name &&
+                                 std::ranges::count(origin.transferable_logins(), login_name) != 0;
+    if (!is_transferable) {
+      throw_storage_error(Error{ErrorCode::kNotFound});
+    }
+    LoginStore(transaction, txn::LockMode::kExclusive, kDefinerOnlyKeyPrefix)
+        .put_logins(login_name, logins);
+  };
+  const Result<void> result = run_system_transaction(
+      transactions, "DROP USER " + quote_identifier(login_name), deactivate_login);
+  if (result.has_error(ErrorCode::kNotFound)) {
+    return false;
+  }
+  TDB_TRY(result);
+  return true;
 }
 
 Result<bool> is_restore_record(const changelog::Record& record) {

@@ -29,16 +29,28 @@ struct RestoredLogin {
   bool has_password = true;  // Otherwise its last password is unknown, and none matches.
 };
 
+// The account and commit whose state a restore has reproduced.
+struct RestoredCommit {
+  AccountId account_id{};
+  std::string account_name;
+  Sequence sequence{};
+};
+
 // Commits the first change of a restored account. The main login becomes `account_name`, with
 // `main_password` if that is set. All other logins become definer-only, and are returned. If the
 // original account exists, `latest` replaces the restored passwords.
 Result<std::vector<RestoredLogin>> begin_restored_account(
     txn::TransactionManager& transactions, const std::string& account_name,
-    const std::optional<std::string>& main_password,
-    const std::optional<LatestCredentials>& latest);
+    const RestoredCommit& commit, const std::optional<std::string>& main_password,
+    const std::optional<LatestCredentials>& latest, WallTime now);
 // Lets a definer-only login connect. Requires: the account holds `login_name` in the directory.
 Result<void> activate_restored_login(txn::TransactionManager& transactions,
                                      std::string_view login_name);
+// Makes a login definer-only if the account is a copy that holds it in place of the original, whose
+// name is `original_name`. Returns whether it did.
+Result<bool> deactivate_transferable_login(txn::TransactionManager& transactions,
+                                           const std::string& login_name,
+                                           std::string_view original_name);
 // Whether begin_restored_account() has committed `record`.
 Result<bool> is_restore_record(const changelog::Record& record);
 
