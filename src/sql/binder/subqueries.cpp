@@ -132,6 +132,8 @@ ExpressionPtr StatementBinder::make_subquery_comparison(Subquery subquery,
   subquery.comparison = operands.size() == 1
                             ? factory_.make_call(comparison, {left.front(), right.front()})
                             : factory_.make_row_comparison(comparison, left, right);
+  if (is_membership) subquery.unconverted_operands = left;
+  is_nullable |= !is_membership && subquery.comparison->type().is_nullable;
   is_nullable &= !subquery.is_null_false;
   if (is_membership && !is_nullable) add_probe_join(subquery, left);
   return make_subquery_node(std::move(subquery), make_boolean_type(is_nullable), operands);

@@ -21,6 +21,17 @@ void require_first_row(bool& has_row) {
   }
 }
 
+// A key is also NULL for text that is no UUID, which IN treats as a mismatch and not as unknown.
+bool has_null_value(std::span<const Value> row) {
+  return std::ranges::any_of(row, &Value::is_null);
+}
+
+bool has_null_operand(const Subquery& subquery, Execution& execution) {
+  return std::ranges::any_of(subquery.unconverted_operands, [&](const ExpressionPtr& operand) {
+    return operand->evaluate(execution).is_null();
+  });
+}
+
 }  // namespace
 
 Value SubqueryRunner::evaluate() {
@@ -92,9 +103,11 @@ void SubqueryRunner::materialize() {
   if (has_run_) return;
   const ExpressionList& result_keys = subquery_.result_keys;
   run_query(*subquery_.query, execution_, [&](std::span<const Value> row) {
+    has_rows_ = true;
     load_result(row);
     key_.clear();
     const bool is_comparable = append_keys(key_, result_keys, execution_);
+    if (!is_comparable && !has_null_value(row)) return true;
     if (!result_keys.empty() && !keys_.insert(key_).is_new) return true;
     has_null_ |= !is_comparable;
     if (result_keys.size() != 1) {
@@ -117,10 +130,12 @@ Value SubqueryRunner::test_membership() {
   key_.clear();
   const bool is_comparable = append_keys(key_, subquery_.operand_keys, execution_);
   if (is_comparable && keys_.find(key_) != nullptr) return Value::from_boolean(true);
-  if ((is_comparable && !has_null_) || subquery_.is_null_false) return Value::from_boolean(false);
+  if (subquery_.is_null_false ||
+      (!has_null_ && (is_comparable || !has_null_operand(subquery_, execution_))))
+    return Value::from_boolean(false);
   // With a NULL among several columns, the others decide between NULL and FALSE.
   if (subquery_.operand_keys.size() > 1) return compare_with_each_row();
-  return values_.empty() && !has_null_ ? Value::from_boolean(false) : Value();
+  return has_rows_ ? Value() : Value::from_boolean(false);
 }
 
 bool SubqueryRunner::visit_rows(RowConsumer consume) {
@@ -154,7 +169,8 @@ Value SubqueryRunner::compare_with_each_row() {
   const bool is_undecided = visit_rows([&](std::span<const Value> row) {
     load_result(row);
     const Value result = subquery_.comparison->evaluate(execution_);
-    has_unknown |= result.is_null();
+    has_unknown |= result.is_null() && (subquery_.operand_keys.empty() || has_null_value(row) ||
+                                        has_null_operand(subquery_, execution_));
     return result.is_null() || (result.as_integer() != 0) != deciding_result;
   });
   if (!is_undecided) return Value::from_boolean(deciding_result);

@@ -47,6 +47,7 @@ class SubqueryRunner {
   KeyMap<Value> scalars_;
   std::size_t hit_count_ = 0;
   std::size_t miss_count_ = 0;
+  bool has_rows_ = false;
   bool has_null_ = false;
   std::string key_;
   std::optional<double> remaining_probe_cost_;

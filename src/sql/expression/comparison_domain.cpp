@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cfloat>
 
-#include "sql/types/ascii.h"
 #include "sql/types/comparison.h"
 #include "sql/types/numeric.h"
 
@@ -46,6 +45,12 @@ bool is_bit_column_with_bytes(const Expression& column, const Expression& other)
   return column.type().id == TypeId::kBit && is_column(column) && other.is_statement_constant() &&
          other.type().is_string() && other.type().get_charset() == Charset::kBinary &&
          !other.type().is_hex_literal;
+}
+
+// Comparisons and IN take the date's year. BETWEEN and CASE do not.
+bool is_year_column_with_date(const Expression& column, const Expression& other) {
+  return column.type().id == TypeId::kYear && is_column(column) && other.is_statement_constant() &&
+         other.type().is_temporal() && other.type().id != TypeId::kTime;
 }
 
 // Returns kVarchar, without a collation, for strings.
@@ -123,6 +128,10 @@ Value find_ordinal(std::string_view text, const Type& domain) {
 }
 
 Value convert_to_year(Value value, const Type& type, const ConversionContext& context) {
+  if (type.is_temporal() || type.is_temporal_text) {
+    return Value::from_small_decimal(
+        unpack_datetime(to_datetime(value, type, context).value_or(0)).year, 0);
+  }
   const Decimal number = to_decimal(value, type, context);
   const __int128 year = number.to_integer();
   const bool is_short_zero = year == 0 && type.is_string() && value.as_string().size() != 4;
@@ -132,10 +141,10 @@ Value convert_to_year(Value value, const Type& type, const ConversionContext& co
   return Value::from_decimal(number, *context.arena);
 }
 
-// Connectors send a BIT value back as the bytes that they received. Digits remain a number.
+// Connectors send a BIT value back as the bytes that they received.
 Value convert_to_bits(Value value, const Type& type, const ConversionContext& context) {
   const std::string_view bytes = value.as_string();
-  if (bytes.size() > sizeof(std::uint64_t) || ascii::count_leading_digits(bytes) == bytes.size()) {
+  if (bytes.size() > sizeof(std::uint64_t)) {
     return Value::from_decimal(to_decimal(value, type, context), *context.arena);
   }
   return Value::from_decimal(to_number(value, type, context).as_decimal(), *context.arena);
@@ -184,6 +193,10 @@ Value convert_operand_value(const Expression& operand, Value value, const Type& 
 
 Type get_comparison_domain(const ExpressionFactory& factory, const ExpressionList& operands,
                            std::string_view operation, bool is_equality) {
+  if (operands.size() == 2 && (is_year_column_with_date(*operands[0], *operands[1]) ||
+                               is_year_column_with_date(*operands[1], *operands[0]))) {
+    return make_year_type();
+  }
   Type domain = get_pair_domain(*operands[0], *operands[1], factory.options());
   for (std::size_t index = 2; index < operands.size(); ++index) {
     const Type next = get_pair_domain(*operands[0], *operands[index], factory.options());
@@ -236,7 +249,9 @@ ExpressionPtr convert_to_instant(const ExpressionPtr& local_time, TimeZone::Occu
 EqualityMatcher::EqualityMatcher(const ExpressionFactory& factory, ExpressionList& operands,
                                  std::string_view operation) {
   for (std::size_t index = 1; index < operands.size(); ++index) {
-    Type domain = get_pair_domain(*operands[0], *operands[index], factory.options());
+    Type domain = operation != "case" && is_year_column_with_date(*operands[0], *operands[index])
+                      ? make_year_type()
+                      : get_pair_domain(*operands[0], *operands[index], factory.options());
     auto known = std::ranges::find(domains_, domain.id, &Type::id);
     if (operands[index]->type().id == TypeId::kNull) {
       domain_indexes_.push_back(0);

@@ -312,10 +312,14 @@ class ConcatenationAccumulator final : public RowAccumulator {
   }
 
   void add_values(std::span<const Value> values, EvaluationContext& context) override {
-    const bool is_full = aggregate_.call().order_by.empty() && aggregate_.call().offset == 0 &&
-                         byte_count_ > get_limit(context);
+    const bool sorts_values = aggregate_.call().is_distinct && aggregate_.call().order_by.empty();
+    const bool is_full = !sorts_values && aggregate_.call().order_by.empty() &&
+                         aggregate_.call().offset == 0 && byte_count_ > get_limit(context);
     if (is_full || (is_named("json_objectagg") && values[0].is_null())) return;
     std::string key;
+    for (std::size_t index = 0; sorts_values && index < values.size(); ++index) {
+      append_key(key, values[index], get_argument_type(index));
+    }
     for (const AggregateOrder& order : aggregate_.call().order_by) {
       const std::size_t start = key.size();
       append_key(key, order.key->evaluate(context), order.key->type());
@@ -337,13 +341,13 @@ class ConcatenationAccumulator final : public RowAccumulator {
     const std::size_t skipped_count = std::min(aggregate_.call().offset, items.size());
     items.erase(items.begin(), items.begin() + static_cast<std::ptrdiff_t>(skipped_count));
     items.resize(std::min(aggregate_.call().row_limit, items.size()));
-    const Charset charset = aggregate_.type().get_charset();
     const std::uint64_t limit = get_limit(context);
     std::string text;
     for (std::size_t index = 0; index < items.size(); ++index) {
+      const std::size_t previous_size = text.size();
       text.append(index > 0 ? aggregate_.call().separator : "").append(items[index]->text);
       if (text.size() <= limit) continue;
-      text.resize(get_valid_length(std::string_view(text).substr(0, limit), charset));
+      truncate_text(text, previous_size, items[index]->text, context);
       context.warn(ErrorNumber::kGroupConcatTruncated,
                    fmt::format("Row {} was cut by {}()", index + 1, aggregate_.call().name));
       break;
@@ -360,8 +364,25 @@ class ConcatenationAccumulator final : public RowAccumulator {
     const Item* previous;
   };
 
-  static std::uint64_t get_limit(const EvaluationContext& context) {
+  std::uint64_t get_limit(const EvaluationContext& context) const {
+    if (is_named("json_objectagg")) return kMaxResultBytes;
     return std::min(context.session->get_group_concat_max_length(), kMaxResultBytes);
+  }
+
+  // `text` had `previous_size` bytes before the separator and `last_item` took it past the limit.
+  // JSON stays valid: it keeps the start of the item only if that is a value.
+  void truncate_text(std::string& text, std::size_t previous_size, std::string_view last_item,
+                     EvaluationContext& context) const {
+    const std::size_t item_offset = text.size() - last_item.size();
+    const bool needs_quote = is_named("json_arrayagg") && last_item.starts_with('"');
+    text.resize(get_limit(context) - needs_quote);
+    text.resize(get_valid_length(text, aggregate_.type().get_charset()));
+    if (is_named("group_concat")) return;
+    if (needs_quote) text += '"';
+    const bool is_value =
+        is_named("json_arrayagg") && item_offset < text.size() &&
+        parse_json(std::string_view(text).substr(item_offset), *context.arena) != nullptr;
+    if (!is_value) text.resize(previous_size);
   }
 
   std::string format_values(std::span<const Value> values, EvaluationContext& context) const {
@@ -415,7 +436,7 @@ Type get_sum_type(const Call& call) {
 
 Type get_extremum_type(const Call& call) {
   Type type = make_nullable(call.get_type(0));
-  type.is_zerofill = type.is_hex_literal = type.is_boolean = type.is_extracted_json = false;
+  type.is_zerofill = type.is_hex_literal = type.is_extracted_json = false;
   type.is_temporal_text = type.prints_value_digits = false;
   return type;
 }

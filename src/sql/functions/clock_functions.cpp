@@ -49,7 +49,7 @@ ExpressionPtr build_unix_timestamp(const Call& call) {
           [is_timestamp = call.get_type(0).id == TypeId::kTimestamp](const Arguments& arguments) {
             const std::int64_t utc = arguments.values[0].as_integer();
             if (utc == 0 && is_timestamp) return make_seconds_value(0, arguments);
-            if (!check_complete_date(unpack_datetime(utc), arguments.context)) return Value();
+            if (unpack_datetime(utc).has_zero_in_date()) return Value();
             const std::int64_t instant = to_unix_microseconds(utc);
             return is_timestamp_range(instant) ? make_seconds_value(instant, arguments) : Value();
           });
@@ -94,8 +94,7 @@ Value convert_time_zone(const Arguments& arguments) {
   auto& zones = get_state<std::array<CachedZone, 2>>(arguments.node, arguments.context);
   const std::optional<TimeZone>& from = zones[0].find_zone(arguments.get_bytes(1));
   const std::optional<TimeZone>& to = zones[1].find_zone(arguments.get_bytes(2));
-  if (!from || !to || !check_complete_date(arguments.get_civil_time(0), arguments.context))
-    return {};
+  if (!from || !to) return {};
   const std::int64_t utc = from->to_utc(arguments.values[0].as_integer());
   const std::int64_t instant = to_unix_microseconds(utc);
   return instant >= kMicrosecondsPerSecond && is_timestamp_range(instant)
@@ -105,8 +104,7 @@ Value convert_time_zone(const Arguments& arguments) {
 
 ExpressionPtr build_convert_time_zone(const Call& call) {
   const Type type = get_temporal_result(TypeId::kDatetime, inspect_temporal_scale(call, 0, false));
-  return convert_temporal_arguments(call, TypeId::kDatetime)
-      .build(make_nullable(type), convert_time_zone);
+  return convert_complete_dates(call).build(make_nullable(type), convert_time_zone);
 }
 
 constexpr FunctionDefinition kFunctions[] = {

@@ -50,14 +50,27 @@ class CoalesceExpression final : public Expression {
   }
 };
 
+// Unlike a UNION, a choice among hexadecimal literals can still be read as a number.
+Type unify_argument_types(const Call& call) {
+  const std::vector<Type> types = call.get_types();
+  Type type = unify_types(types, call.name);
+  type.is_hex_literal = type.is_string() && std::ranges::all_of(types, [](const Type& argument) {
+                          return argument.is_hex_literal || argument.id == TypeId::kNull;
+                        });
+  return type;
+}
+
 // Converts `results` to their common type, which is returned.
 Type unify_results(const ExpressionFactory& factory, ExpressionList& results,
                    std::string_view operation) {
-  Type type = unify_types(Call{factory, operation, results}.get_types(), operation);
+  Type type = unify_argument_types({factory, operation, results});
   if (type.is_string() && type.coercibility == Coercibility::kNumeric) {
     type.collation = factory.options().connection_collation;
   }
-  for (ExpressionPtr& result : results) result = factory.make_conversion(result, type);
+  for (ExpressionPtr& result : results) {
+    result = factory.make_conversion(result, type);
+    type.is_nullable |= result->type().is_nullable;
+  }
   return type;
 }
 
@@ -86,7 +99,8 @@ ExpressionPtr build_coalesce(const Call& call) {
     }
   }
   Type type = unify_results(call.factory, results, call.name);
-  type.is_nullable = std::ranges::all_of(call.get_types(), &Type::is_nullable);
+  type.is_nullable = std::ranges::all_of(
+      results, [](const ExpressionPtr& result) { return result->type().is_nullable; });
   return std::make_shared<CoalesceExpression>(std::move(type), std::move(results));
 }
 
@@ -100,13 +114,14 @@ Type get_extremum_type(const Call& call) {
     for (std::size_t index = 0; index < call.size(); ++index) {
       scale = std::max(scale, inspect_temporal_scale(call, index, id == TypeId::kTime));
     }
-    return get_temporal_result(id, scale);
+    return get_temporal_result(id, scale).with_nullable(id == TypeId::kDate ||
+                                                        id == TypeId::kDatetime);
   }
   if (std::ranges::any_of(types, &Type::is_numeric) &&
       !std::ranges::all_of(types, &Type::is_numeric)) {
     return get_double_result();
   }
-  const Type unified = unify_types(types, call.name);
+  const Type unified = unify_argument_types(call);
   const bool widens =
       unified.id == TypeId::kFloat && !std::ranges::all_of(types, &Type::is_floating);
   return widens ? get_double_result(unified.scale) : unified;
@@ -116,8 +131,9 @@ ExpressionPtr build_extremum(const Call& call) {
   const Type type = get_extremum_type(call);
   ExpressionList operands;
   for (const ExpressionPtr& operand : call.arguments) {
-    operands.push_back(type.is_temporal() ? convert_to_domain(call.factory, operand, type)
-                                          : call.factory.make_conversion(operand, type));
+    operands.push_back(type.is_temporal() && type.id != TypeId::kTime
+                           ? convert_to_domain(call.factory, operand, type)
+                           : call.factory.make_conversion(operand, type));
   }
   const int direction = call.name == "greatest" ? 1 : -1;
   return make_function(type, std::move(operands), [direction](const Arguments& arguments) {
@@ -126,10 +142,13 @@ ExpressionPtr build_extremum(const Call& call) {
       const int order = compare_values(value, result, arguments.node.type().collation);
       if (order * direction > 0) result = value;
     }
-    const bool is_invalid =
-        result.kind() == ValueKind::kDatetime &&
-        is_forbidden_day(unpack_datetime(result.as_integer()), arguments.context.sql_mode);
-    return is_invalid ? Value() : result;
+    const TypeId id = arguments.node.type().id;
+    if (id != TypeId::kDate && id != TypeId::kDatetime) return result;
+    const CivilTime date = unpack_datetime(result.as_integer());
+    const SqlMode mode = arguments.context.sql_mode;
+    if (!is_forbidden_day(date, mode) && !is_forbidden_date(date, mode)) return result;
+    warn_incorrect_date(date, arguments.context);
+    return Value();
   });
 }
 

@@ -56,7 +56,8 @@ Value add_interval(const Arguments& arguments, IntervalUnit unit, int sign, int 
   std::optional<ParsedTemporal> result =
       read_temporal_or_warn(arguments.values[0], arguments.get_type(0), false, arguments.context);
   if (!result || is_forbidden_day(result->time, arguments.context.sql_mode)) return {};
-  if (result->id != TypeId::kTime && !check_complete_date(result->time, arguments.context)) {
+  if (result->id != TypeId::kTime && result->time.has_zero_in_date()) {
+    warn_incorrect_date(result->time, arguments.context);
     return {};
   }
   const std::optional<__int128> amount = read_interval(arguments, 1, unit);
@@ -78,14 +79,26 @@ Value add_interval(const Arguments& arguments, IntervalUnit unit, int sign, int 
   return make_temporal_result(*result, arguments);
 }
 
+// The microseconds of ADDTIME's second argument; nullopt unless it is a duration.
+std::optional<std::int64_t> read_duration(const Arguments& arguments) {
+  TypedValue amount{arguments.values[1], arguments.get_type(1)};
+  // As a number, 10,000 hours would be read as a date.
+  if (amount.type.is_numeric()) {
+    amount = {arguments.make_string(arguments.get_decimal(1).to_string()), get_binary_result(0)};
+  }
+  const auto duration = read_unclamped_temporal(amount.value, amount.type, true, arguments.context);
+  if (!duration || duration->id != TypeId::kTime || duration->has_trailing_hyphen)
+    return std::nullopt;
+  return pack_time(duration->time);
+}
+
 Value add_time(const Arguments& arguments, int sign, bool is_timestamp) {
   const Type& type = arguments.get_type(0);
   std::optional<ParsedTemporal> result =
       read_temporal_or_warn(arguments.values[0], type, !is_timestamp, arguments.context);
-  const auto amount =
-      read_temporal_or_warn(arguments.values[1], arguments.get_type(1), true, arguments.context);
-  if (!result || !amount || amount->id != TypeId::kTime) return {};
-  const std::int64_t microseconds = pack_time(amount->time) * sign;
+  const std::optional<std::int64_t> duration = read_duration(arguments);
+  if (!result || !duration) return {};
+  const std::int64_t microseconds = *duration * sign;
   if (result->id == TypeId::kTime && !is_timestamp) {
     const std::int64_t sum = pack_time(result->time) + microseconds;
     const Value clamped = make_time_value(sum, arguments);
@@ -285,10 +298,6 @@ ExpressionPtr ExpressionFactory::make_timestamp_diff(IntervalUnit unit, Expressi
              [fields = get_interval_fields(unit)](const Arguments& arguments) {
                const CivilTime from = arguments.get_civil_time(0);
                const CivilTime to = arguments.get_civil_time(1);
-               if (!check_complete_date(from, arguments.context) ||
-                   !check_complete_date(to, arguments.context)) {
-                 return Value();
-               }
                const std::int64_t difference =
                    fields.counts_months() ? subtract_months(from, to)
                                           : to_day_microseconds(to) - to_day_microseconds(from);

@@ -163,11 +163,15 @@ class FormattedDateParser {
         time_.second > 59) {
       return std::nullopt;
     }
-    if (week_ && (weekday_ < 0 || *week_ > 53)) return std::nullopt;
+    if (weekday_ < 0) week_.reset();
+    // %V requires %X, %v requires %x, and %U and %u exclude both.
+    const char year_specifier = week_specifier_ == 'V' ? 'X' : week_specifier_ == 'v' ? 'x' : '\0';
+    if (week_ && week_year_specifier_ != year_specifier) return std::nullopt;
     std::int64_t day_number = get_day_number(time_.year, 1, day_of_year_);
     if (week_) {
-      day_number = get_first_week_start(time_.year, week_mode_) + (*week_ - 1) * std::int64_t{7} +
-                   (weekday_ + (week_mode_ == 0 ? 1 : 0)) % 7;
+      const int mode = contains("uv", week_specifier_) ? 1 : 0;
+      day_number = get_first_week_start(year_specifier != '\0' ? week_year_ : time_.year, mode) +
+                   (*week_ - 1) * std::int64_t{7} + (weekday_ + 1 - mode) % 7;
     } else if (day_of_year_ == 0) {
       return time_;
     }
@@ -194,9 +198,11 @@ class FormattedDateParser {
     const std::size_t digit_count = ascii::count_leading_digits(text_);
     uses_twelve_hours_ = uses_twelve_hours_ || contains("hIl", specifier);
     switch (specifier) {
-      case 'Y':
       case 'X':
       case 'x':
+        week_year_specifier_ = specifier;
+        return read_number(4, week_year_);
+      case 'Y':
       case 'y':
         if (!read_number(specifier == 'y' ? 2 : 4, time_.year)) return false;
         if (specifier == 'y' || digit_count <= 2) time_.year = expand_two_digit_year(time_.year);
@@ -225,8 +231,9 @@ class FormattedDateParser {
       case 'u':
       case 'V':
       case 'v':
-        week_mode_ = contains("uv", specifier) ? 1 : 0;
-        return read_number(2, week_.emplace());
+        week_specifier_ = specifier;
+        return read_number(2, week_.emplace()) && *week_ <= 53 &&
+               (*week_ > 0 || contains("Uu", specifier));
       case 'H':
       case 'k':
       case 'h':
@@ -298,7 +305,9 @@ class FormattedDateParser {
   int day_of_year_ = 0;
   int weekday_ = -1;
   std::optional<int> week_;
-  int week_mode_ = 0;
+  char week_specifier_ = '\0';
+  int week_year_ = 0;
+  char week_year_specifier_ = '\0';
 };
 
 Type get_parsed_type(const Call& call) {
@@ -311,6 +320,8 @@ Type get_parsed_type(const Call& call) {
   for (std::size_t index = 0; index + 1 < format.size(); ++index) {
     if (format[index] == '%') specifiers += format[++index];
   }
+  // Without a month or a year, days belong to a duration.
+  std::erase_if(specifiers, [](char specifier) { return contains("Dde", specifier); });
   const bool has_date = specifiers.find_first_of(kDateSpecifiers) != std::string::npos;
   const bool has_time = specifiers.find_first_of(kTimeSpecifiers) != std::string::npos;
   return get_temporal_result(!has_time  ? TypeId::kDate
@@ -337,7 +348,8 @@ Value parse_formatted_date(const Arguments& arguments) {
     context.warn(ErrorNumber::kTruncatedWrongValue,
                  fmt::format("Truncated incorrect datetime value: '{}'", describe()));
   }
-  return is_time ? Value::from_time(pack_time(*time)) : Value::from_datetime(pack_datetime(*time));
+  return is_time ? Value::from_time(time->day * kMicrosecondsPerDay + pack_time(*time))
+                 : Value::from_datetime(pack_datetime(*time));
 }
 
 ExpressionPtr build_parse(const Call& call) {

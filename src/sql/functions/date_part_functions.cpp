@@ -16,15 +16,10 @@ ExpressionPtr build_part(const Call& call, PartInput input, GetPart get_part) {
   const TypeId id = input == PartInput::kTime ? TypeId::kTime : TypeId::kDatetime;
   const Call converted = input == PartInput::kCompleteDate ? convert_complete_dates(call)
                                                            : convert_temporal_arguments(call, id);
-  return converted.build(
-      make_nullable(get_integer_result(call.name == "to_seconds" ? 12 : 8)),
-      [input, get_part](const Arguments& arguments) {
-        const CivilTime time = arguments.get_civil_time(0);
-        if (input == PartInput::kCompleteDate && !check_complete_date(time, arguments.context)) {
-          return Value();
-        }
-        return Value::from_integer(get_part(time));
-      });
+  return converted.build(make_nullable(get_integer_result(call.name == "to_seconds" ? 12 : 8)),
+                         [get_part](const Arguments& arguments) {
+                           return Value::from_integer(get_part(arguments.get_civil_time(0)));
+                         });
 }
 
 template <PartInput Input, int CivilTime::*Field>
@@ -61,7 +56,6 @@ ExpressionPtr build_week(const Call& call) {
       [includes_year](const Arguments& arguments) {
         if (arguments.is_null(0)) return Value();
         const CivilTime date = arguments.get_civil_time(0);
-        if (!check_complete_date(date, arguments.context)) return Value();
         const bool has_mode = arguments.size() > 1 && !arguments.is_null(1);
         const int mode = has_mode ? static_cast<int>(arguments.get_bits(1) & 7) : 0;
         const WeekOfYear week = get_week(date, includes_year ? mode | 2 : mode);
@@ -95,7 +89,6 @@ Value get_name(std::string_view Locale::*names, int index, const Arguments& argu
 ExpressionPtr build_day_name(const Call& call) {
   return convert_complete_dates(call).build(get_name_result(call), [](const Arguments& arguments) {
     const CivilTime date = arguments.get_civil_time(0);
-    if (!check_complete_date(date, arguments.context)) return Value();
     return get_name(&Locale::weekday_names, get_weekday(date), arguments);
   });
 }
@@ -141,19 +134,13 @@ Value extract_fields(const Arguments& arguments, const IntervalFields& fields) {
   const Type& type = arguments.get_type(0);
   // Text such as '90 05:00:00' is an interval of days, although it also parses as a date.
   const bool prefers_time =
-      fields.first > IntervalFields::kDay ||
+      (fields.first > IntervalFields::kDay &&
+       !(type.is_string() && starts_with_delimited_date(value.as_string()))) ||
       (fields.first == IntervalFields::kDay &&
        (is_day_interval(value) || !read_temporal(value, type, false, arguments.context)));
-  // Unlike a TIME, an interval is not limited to 838 hours.
-  auto temporal = read_temporal(value, type, prefers_time, arguments.context);
-  if (!temporal || temporal->has_trailing_text) {
-    temporal = read_temporal_or_warn(value, type, prefers_time, arguments.context);
-  }
+  const auto temporal = read_unclamped_temporal(value, type, prefers_time, arguments.context);
   if (!temporal) return {};
-  CivilTime time = temporal->time;
-  if (temporal->is_clamped) {
-    time = unpack_time((kMaxTime + temporal->excess_microseconds) * (time.is_negative ? -1 : 1));
-  }
+  const CivilTime& time = temporal->time;
   const int parts[] = {time.year,   time.month,  time.day + time.hour / 24, time.hour % 24,
                        time.minute, time.second, time.microsecond};
   std::int64_t number = 0;

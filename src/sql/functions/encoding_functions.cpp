@@ -109,7 +109,12 @@ ExpressionPtr build_from_base64(const Call& call) {
     std::string bytes;
     const bool is_valid = text.size() % 4 == 0 && text.find('.') == std::string::npos &&
                           absl::Base64Unescape(text, &bytes);
-    return is_valid ? arguments.make_string(bytes) : Value();
+    if (is_valid) return arguments.make_string(bytes);
+    arguments.context.warn(
+        ErrorNumber::kBadBase64Data,
+        fmt::format("Bad base64 data: '{}'",
+                    describe_value(arguments.values[0], arguments.get_type(0), arguments.context)));
+    return Value();
   });
 }
 
@@ -197,8 +202,14 @@ Value parse_ipv4_number(const Arguments& arguments) {
 Value format_address(const Arguments& arguments, std::string_view bytes) {
   char text[INET6_ADDRSTRLEN];
   if (bytes.size() != sizeof(in_addr) && bytes.size() != sizeof(in6_addr)) return {};
-  return arguments.make_string(inet_ntop(bytes.size() == sizeof(in_addr) ? AF_INET : AF_INET6,
-                                         bytes.data(), text, sizeof text));
+  std::string address = inet_ntop(bytes.size() == sizeof(in_addr) ? AF_INET : AF_INET6,
+                                  bytes.data(), text, sizeof text);
+  // Unlike inet_ntop, MariaDB also abbreviates a single group of zeros.
+  const std::size_t zero_offset = (":" + address + ":").find(":0:");
+  if (zero_offset != std::string::npos && address.find("::") == std::string::npos) {
+    address.replace(zero_offset == 0 ? 0 : zero_offset - 1, zero_offset == 0 ? 2 : 3, "::");
+  }
+  return arguments.make_string(address);
 }
 
 // inet_pton refuses the leading zeros of an IPv4 address such as 192.000.002.001.

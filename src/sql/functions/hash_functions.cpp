@@ -45,21 +45,29 @@ ExpressionPtr build_digest(const Call& call) {
 }
 
 ExpressionPtr build_sha2(const Call& call) {
-  return call.build(call.get_ascii_result(128), [](const Arguments& arguments) {
-    switch (arguments.get_integer(1)) {
-      case 224:
-        return make_hex_digest(arguments, EVP_sha224());
-      case 0:
-      case 256:
-        return make_hex_digest(arguments, EVP_sha256());
-      case 384:
-        return make_hex_digest(arguments, EVP_sha384());
-      case 512:
-        return make_hex_digest(arguments, EVP_sha512());
-      default:
-        return Value();
-    }
-  });
+  return call.build(
+      call.get_ascii_result(128),
+      [](const Arguments& arguments) {
+        if (arguments.is_null(0)) return Value();
+        const std::int64_t bit_count = arguments.is_null(1) ? 0 : arguments.get_integer(1);
+        switch (bit_count) {
+          case 224:
+            return make_hex_digest(arguments, EVP_sha224());
+          case 0:
+          case 256:
+            return make_hex_digest(arguments, EVP_sha256());
+          case 384:
+            return make_hex_digest(arguments, EVP_sha384());
+          case 512:
+            return make_hex_digest(arguments, EVP_sha512());
+          default:
+            arguments.context.warn(
+                ErrorNumber::kWrongFunctionParameters,
+                fmt::format("Incorrect hash length {} in the call to sha2", bit_count));
+            return Value();
+        }
+      },
+      {.accepts_null = true});
 }
 
 Value hash_password(const Arguments& arguments) {

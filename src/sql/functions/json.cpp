@@ -193,6 +193,7 @@ std::string normalize_number(std::string_view text) {
 // A path with several ** reaches a node in many ways; `visited` holds (node, remaining steps).
 struct JsonSearch {
   std::vector<JsonNode*>& matches;
+  JsonSearchOptions options;
   absl::flat_hash_set<std::pair<const JsonNode*, std::size_t>> visited;
   InterruptPoller poller;
 
@@ -201,17 +202,21 @@ struct JsonSearch {
     if (steps.empty()) return matches.push_back(&node);
     const JsonPathStep& step = steps.front();
     const bool is_array = node.kind == JsonKind::kArray;
-    JsonNode* selected = nullptr;
     if (step.kind == JsonPathStep::kAnyDepth) {
       if (!visited.emplace(&node, steps.size()).second) return;
       visit(node, steps.subspan(1));
     } else if (step.kind == JsonPathStep::kMember && node.kind == JsonKind::kObject) {
-      selected = node.find_member(step.name);
+      for (JsonNode* child = node.first_child; child != nullptr; child = child->next_sibling) {
+        if (!has_key(*child, step.name)) continue;
+        visit(*child, steps.subspan(1));
+        if (!options.visits_repeated_keys) break;
+      }
     } else if (step.kind == JsonPathStep::kElement) {
       // Any other value counts as an array of itself.
-      selected = is_array ? node.find_element(step.index) : step.index == 0 ? &node : nullptr;
+      const bool is_wrapped = step.index == 0 && (options.wraps_scalars || node.is_container());
+      JsonNode* selected = is_array ? node.find_element(step.index) : is_wrapped ? &node : nullptr;
+      if (selected != nullptr) visit(*selected, steps.subspan(1));
     }
-    if (selected != nullptr) visit(*selected, steps.subspan(1));
     if (step.kind == JsonPathStep::kAnyDepth ||
         step.kind == (is_array ? JsonPathStep::kAnyElement : JsonPathStep::kAnyMember)) {
       const std::int64_t count = node.count_children();
@@ -353,9 +358,9 @@ std::optional<JsonPath> parse_json_path(std::string_view text) {
 }
 
 void find_json_nodes(JsonNode& root, std::span<const JsonPathStep> steps,
-                     std::vector<JsonNode*>& matches) {
+                     std::vector<JsonNode*>& matches, JsonSearchOptions options) {
   const auto first_match = static_cast<std::ptrdiff_t>(matches.size());
-  JsonSearch{matches}.visit(root, steps);
+  JsonSearch{matches, options}.visit(root, steps);
   // The nodes of one parsed document refer to its text.
   std::sort(matches.begin() + first_match, matches.end(),
             [](const JsonNode* a, const JsonNode* b) { return a->text.data() < b->text.data(); });

@@ -59,8 +59,14 @@ struct JsonPath {
 };
 
 std::optional<JsonPath> parse_json_path(std::string_view text);
+
+struct JsonSearchOptions {
+  bool visits_repeated_keys = true;
+  bool wraps_scalars = true;  // [0] selects a scalar itself.
+};
+
 // Appends the nodes that `steps` select, in document order.
 void find_json_nodes(JsonNode& root, std::span<const JsonPathStep> steps,
-                     std::vector<JsonNode*>& matches);
+                     std::vector<JsonNode*>& matches, JsonSearchOptions options = {});
 
 }  // namespace tenantdb::sql

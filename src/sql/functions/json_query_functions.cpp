@@ -34,8 +34,7 @@ Value extract_nodes(const Arguments& arguments) {
   JsonNode* root = read_document(arguments, 0);
   auto matches = root ? select_nodes(arguments, *root, 1, true) : std::nullopt;
   if (!matches || matches->empty()) return {};
-  if (arguments.size() == 2 && matches->size() == 1 &&
-      !read_path(arguments, 1, true)->has_wildcard()) {
+  if (arguments.size() == 2 && !read_path(arguments, 1, true)->has_wildcard()) {
     return make_json_value(arguments, *matches->front());
   }
   std::string text = "[";
@@ -49,8 +48,11 @@ Value extract_nodes(const Arguments& arguments) {
 template <bool SelectsContainer>
 Value select_text(const Arguments& arguments) {
   JsonNode* root = read_document(arguments, 0);
-  const auto matches = root ? select_nodes(arguments, *root, 1, true) : std::nullopt;
-  for (const JsonNode* node : matches.value_or(std::vector<JsonNode*>())) {
+  const std::optional<JsonPath> path = root ? read_path(arguments, 1, true) : std::nullopt;
+  if (!path) return {};
+  std::vector<JsonNode*> matches;
+  find_json_nodes(*root, path->steps, matches, {.wraps_scalars = !path->has_wildcard()});
+  for (const JsonNode* node : matches) {
     if (node->is_container() != SelectsContainer) continue;
     if (node->kind == JsonKind::kNull) break;
     if (node->kind == JsonKind::kString)
@@ -180,8 +182,12 @@ Value test_overlap(const Arguments& arguments) {
 
 // Reads the second argument, 'one' or 'all'.
 std::optional<bool> read_requires_all(const Arguments& arguments) {
-  const std::string mode = arguments.is_null(1) ? "" : ascii::to_lower(arguments.get_text(1));
-  return mode == "one" || mode == "all" ? std::optional(mode == "all") : std::nullopt;
+  if (arguments.is_null(1)) return std::nullopt;
+  const std::string mode = ascii::to_lower(arguments.get_text(1));
+  if (mode == "one" || mode == "all") return mode == "all";
+  if (!arguments.is_null(0))
+    arguments.context.warn(ErrorNumber::kJsonOneOrAll, "Argument 2 must be 'one' or 'all'");
+  return std::nullopt;
 }
 
 Value test_paths(const Arguments& arguments, std::size_t first, std::optional<bool> requires_all) {

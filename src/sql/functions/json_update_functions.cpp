@@ -73,7 +73,7 @@ void wrap_in_array(JsonNode& node, Arena& arena) {
 
 JsonNode* find_node(JsonNode& root, std::span<const JsonPathStep> steps) {
   std::vector<JsonNode*> matches;
-  find_json_nodes(root, steps, matches);
+  find_json_nodes(root, steps, matches, {.visits_repeated_keys = false});
   return matches.empty() ? nullptr : matches.front();
 }
 
@@ -113,7 +113,16 @@ bool append_element(JsonNode& root, const JsonPath& path, JsonNode& value, Arena
 
 bool insert_element(JsonNode& root, const JsonPath& path, JsonNode& value, Arena&) {
   if (path.steps.empty() || path.steps.back().kind != JsonPathStep::kElement) return false;
-  if (JsonNode** link = find_link(root, path)) value.next_sibling = std::exchange(*link, &value);
+  JsonNode** link = find_link(root, path);
+  if (link == nullptr) return true;
+  // A negative index counts from the end of the new array.
+  if (path.steps.back().index < 0) {
+    JsonPath shifted = path;
+    std::int64_t& index = shifted.steps.back().index;
+    index = index == -1 ? INT64_MAX : index + 1;
+    link = find_link(root, shifted);
+  }
+  value.next_sibling = std::exchange(*link, &value);
   return true;
 }
 
@@ -141,7 +150,13 @@ Value remove_paths(const Arguments& arguments) {
   if (root == nullptr) return {};
   for (std::size_t index = 1; index < arguments.size(); ++index) {
     const std::optional<JsonPath> path = read_path(arguments, index, false);
-    if (!path || path->steps.empty()) return {};
+    if (!path) return {};
+    if (path->steps.empty()) {
+      arguments.context.warn(
+          ErrorNumber::kJsonPathEmpty,
+          fmt::format("Path expression '$' is not allowed in argument {}", index + 1));
+      return {};
+    }
     JsonNode** link = find_link(*root, *path);
     if (link != nullptr && *link != nullptr) *link = (*link)->next_sibling;
   }

@@ -140,11 +140,10 @@ ExpressionPtr build_replace(const Call& call) {
   return call.build(call.get_string_result(length), replace_text, {.accepts_null = true});
 }
 
-Value get_substring_by_delimiter(const Arguments& arguments) {
-  const std::string_view text = arguments.get_text(0);
-  const std::string_view delimiter = arguments.get_text(1);
-  const std::int64_t count = arguments.get_integer(2);
-  if (delimiter.empty() || count == 0) return Value::from_string("");
+// The offset of match number `count`, among the matches that a search from the left finds. A
+// negative `count` numbers them from the right.
+std::size_t find_delimiter(std::string_view text, std::string_view delimiter, std::int64_t count,
+                           const Arguments& arguments) {
   const auto find_next = [&](std::size_t match) {
     return find_bytes(text, delimiter, match + delimiter.size(), arguments);
   };
@@ -155,6 +154,23 @@ Value get_substring_by_delimiter(const Arguments& arguments) {
   }
   std::size_t match = skipped_count < 0 ? kNotFound : first_match;
   for (; skipped_count > 0 && match != kNotFound; --skipped_count) match = find_next(match);
+  return match;
+}
+
+Value get_substring_by_delimiter(const Arguments& arguments) {
+  const std::string_view text = arguments.get_text(0);
+  const std::string_view delimiter = arguments.get_text(1);
+  const std::int64_t count = std::max(arguments.get_integer(2), -INT64_MAX);
+  if (delimiter.empty() || count == 0) return Value::from_string("");
+  // Single-byte text is searched from the right, which matters for a delimiter that overlaps
+  // itself.
+  if (count < 0 && delimiter.size() > 1 && !is_multibyte(arguments.charset)) {
+    const std::size_t length =
+        find_delimiter(std::string(text.rbegin(), text.rend()),
+                       std::string(delimiter.rbegin(), delimiter.rend()), -count, arguments);
+    return Value::from_string(text.substr(text.size() - std::min(length, text.size())));
+  }
+  const std::size_t match = find_delimiter(text, delimiter, count, arguments);
   if (match == kNotFound) return Value::from_string(text);
   return Value::from_string(count > 0 ? text.substr(0, match)
                                       : text.substr(match + delimiter.size()));

@@ -31,7 +31,20 @@ Call convert_complete_dates(const Call& call, std::initializer_list<std::size_t>
   for (std::size_t index : indexes) {
     converted.arguments[index] = skip_incomplete_dates(call.arguments[index]);
   }
-  return convert_temporal_arguments(converted, TypeId::kDatetime, indexes);
+  Call checked = convert_temporal_arguments(converted, TypeId::kDatetime, indexes);
+  for (std::size_t index : indexes) {
+    const bool warns =
+        !call.get_type(index).is_temporal() || call.arguments[index]->is_statement_constant();
+    checked.arguments[index] =
+        make_function(make_nullable(checked.get_type(index)), {checked.arguments[index]},
+                      [warns](const Arguments& arguments) {
+                        const CivilTime date = arguments.get_civil_time(0);
+                        if (!date.has_zero_in_date()) return arguments.values[0];
+                        if (warns) warn_incorrect_date(date, arguments.context);
+                        return Value();
+                      });
+  }
+  return checked;
 }
 
 namespace {
@@ -84,13 +97,25 @@ int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_tim
   return std::min(get_numeric_scale(type), kMaxFractionDigits);
 }
 
-bool check_complete_date(const CivilTime& time, const ConversionContext& context) {
-  if (!time.has_zero_in_date()) return true;
+std::optional<ParsedTemporal> read_unclamped_temporal(Value value, const Type& type,
+                                                      bool prefers_time,
+                                                      const ConversionContext& context) {
+  auto temporal = read_temporal(value, type, prefers_time, context);
+  if (!temporal || temporal->has_trailing_text) {
+    temporal = read_temporal_or_warn(value, type, prefers_time, context);
+  }
+  if (temporal && temporal->is_clamped) {
+    temporal->time = unpack_time((kMaxTime + temporal->excess_microseconds) *
+                                 (temporal->time.is_negative ? -1 : 1));
+  }
+  return temporal;
+}
+
+void warn_incorrect_date(const CivilTime& time, const ConversionContext& context) {
   std::string text;
   append_date(text, time);
   context.warn(ErrorNumber::kTruncatedWrongValue,
                fmt::format("Incorrect datetime value: '{}'", text));
-  return false;
 }
 
 Value make_time_value(__int128 microseconds, const Arguments& arguments) {

@@ -9,7 +9,7 @@ namespace tenantdb::sql {
 Call convert_temporal_arguments(const Call& call, TypeId id,
                                 std::initializer_list<std::size_t> indexes = {0});
 
-// The same with kDatetime, for a function that needs a month and a day.
+// The same with kDatetime, for a function that needs a month and a day. Other dates become NULL.
 Call convert_complete_dates(const Call& call, std::initializer_list<std::size_t> indexes = {0});
 // If `operand` is COALESCE or IFNULL of dates, returns one that skips those with a zero month or
 // day.
@@ -18,8 +18,12 @@ ExpressionPtr skip_incomplete_dates(const ExpressionPtr& operand);
 // The fractional second digits of an argument. Those of a literal string are counted.
 int inspect_temporal_scale(const Call& call, std::size_t index, bool prefers_time);
 
-// Warns and returns false when the date has a zero month or day.
-bool check_complete_date(const CivilTime& time, const ConversionContext& context);
+// Like read_temporal_or_warn, but a time is not limited to 838 hours.
+std::optional<ParsedTemporal> read_unclamped_temporal(Value value, const Type& type,
+                                                      bool prefers_time,
+                                                      const ConversionContext& context);
+
+void warn_incorrect_date(const CivilTime& time, const ConversionContext& context);
 // Warns and clamps when `microseconds` exceeds the range of TIME.
 Value make_time_value(__int128 microseconds, const Arguments& arguments);
 

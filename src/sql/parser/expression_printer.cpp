@@ -322,6 +322,13 @@ void TreePrinter::write_call(const ast::Call& call) {
 
 void TreePrinter::write_cast(const ast::Cast& cast) {
   const ast::DataType& type = cast.type;
+  if (const auto* call = cast.operand->try_as<ast::Call>(); call && call->name == "char using") {
+    text_ += "char(";
+    write_list(call->arguments, ",",
+               [this](const ast::Expression* item) { write_expression(*item); });
+    text_ += fmt::format(" using {})", quote_identifier(type.character_set));
+    return;
+  }
   text_ += "cast(";
   write_expression(*cast.operand);
   text_ += fmt::format(" as {}", get_cast_keyword(type));

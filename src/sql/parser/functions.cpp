@@ -94,6 +94,7 @@ const Expression* parse_char(TokenStream& tokens, const char* start, std::string
   call.name = name;
   call.arguments = tokens.read_list(parse_expression);
   if (tokens.accept("USING")) {
+    call.name = "char using";
     return parse_transcoding(tokens, start, finish_expression(tokens, call, start));
   }
   tokens.expect(")");

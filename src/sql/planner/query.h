@@ -173,6 +173,7 @@ struct Subquery {
   Slot first_result_slot = 0;  // Each row of the query is copied here for `comparison`.
   ExpressionPtr comparison;
 
+  ExpressionList unconverted_operands;  // For IN: the left side of the comparison.
   // For IN: both sides of the comparison, converted so that equal values have equal keys.
   ExpressionList operand_keys;
   ExpressionList result_keys;

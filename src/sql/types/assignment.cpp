@@ -22,6 +22,9 @@ class Assignment {
       : value_(value), from_(from), to_(to), target_(target), context_(context) {}
 
   Value convert() const {
+    if (from_.is_hex_literal && to_.is_numeric() && to_.id != TypeId::kBit &&
+        value_.as_string().size() > sizeof(std::uint64_t))
+      return clamp_hex_literal();
     if (to_.is_integer()) return convert_to_integer();
     if (to_.is_uuid()) return convert_to_uuid();
     if (to_.is_string()) return convert_to_string();
@@ -84,6 +87,13 @@ class Assignment {
     if (length == 0) return warn_incorrect(ErrorNumber::kWrongValueForColumn, type_name);
     const std::string_view rest = value_.as_string().substr(length);
     if (!rest.empty()) ascii::skip_spaces(rest).empty() ? note_truncated() : warn_truncated();
+  }
+
+  Value clamp_hex_literal() const {
+    warn_out_of_range();
+    const Value maximum = make_integer_value(to_.is_unsigned ? kMaxUnsigned : kMaxSigned, true);
+    return Assignment(maximum, make_integer_type(TypeId::kBigInt, true), to_, target_, context_)
+        .convert();
   }
 
   Decimal::ParseResult read_decimal() const {
@@ -216,13 +226,19 @@ class Assignment {
     if (!temporal || temporal->has_trailing_text || temporal->is_clamped) warn_invalid_temporal();
     if (!temporal) return Value::from_time(0);
     if (temporal->id != TypeId::kTime && temporal->time.month != 0) note_truncated();
-    return Value::from_time(truncate_fraction(pack_time(temporal->time), to_.scale));
+    const CivilTime& time = temporal->time;
+    const int day_count = time.year == 0 && time.month == 0 ? time.day : 0;
+    return Value::from_time(
+        truncate_fraction(day_count * kMicrosecondsPerDay + pack_time(time), to_.scale));
   }
 
   Value convert_to_datetime() const {
     if (from_.id == TypeId::kTimestamp && to_.id == TypeId::kTimestamp &&
         value_.as_integer() != 0) {
-      return Value::from_datetime(truncate_fraction(value_.as_integer(), to_.scale));
+      const std::int64_t utc = truncate_fraction(value_.as_integer(), to_.scale);
+      if (to_unix_microseconds(utc) != 0) return Value::from_datetime(utc);
+      warn_invalid_temporal();
+      return Value::from_datetime(0);
     }
     if (from_.is_current_time && to_.id == TypeId::kTimestamp) {
       return Value::from_datetime(truncate_fraction(from_unix_microseconds(context_.start_time),
@@ -381,7 +397,8 @@ class Assignment {
     if (from_.is_numeric()) {
       ordinal = read_truncated_bits();
     } else {
-      const std::string_view text = ascii::trim_padding(read_member_text());
+      std::string_view text = read_member_text();
+      if (to_.get_charset() != Charset::kBinary) text = ascii::trim_padding(text);
       const auto index = find_member(to_, text);
       ordinal = index ? *index + 1 : parse_unsigned(text).value_or(0);
     }

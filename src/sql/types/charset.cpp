@@ -238,8 +238,11 @@ ConvertedText convert_charset(std::string_view text, Charset from, Charset to, A
   std::string output(text.substr(0, unchanged_length));
   std::optional<std::size_t> error_offset;
   for (std::size_t offset = unchanged_length; offset < text.size();) {
-    const DecodedCharacter character = decode_character(text.substr(offset), from);
-    if (!character.is_valid || !append_character(output, character.code_point, to)) {
+    const DecodedCharacter character = from == to ? read_character_code(text.substr(offset), from)
+                                                  : decode_character(text.substr(offset), from);
+    if (character.is_valid && from == to) {
+      output += text.substr(offset, character.length);
+    } else if (!character.is_valid || !append_character(output, character.code_point, to)) {
       output += '?';
       error_offset = error_offset.value_or(offset);
     }

@@ -43,7 +43,8 @@ std::string_view trim_spaces(std::string_view text) {
   return ascii::skip_spaces(text);
 }
 
-// The digit count when `text` has the form [YY]YYMMDD[[T]hhmmss[.fraction]].
+// The digit count when `text` has the form [YY]YYMMDD[[T]hhmmss[.fraction]], which words may
+// follow.
 std::optional<std::size_t> count_undelimited_digits(std::string_view text) {
   const std::size_t initial_size = text.size();
   consume_number(text);
@@ -51,7 +52,9 @@ std::optional<std::size_t> count_undelimited_digits(std::string_view text) {
   consume_number(text);
   const std::size_t digit_count = initial_size - text.size() - has_separator;
   if (digit_count >= kMinDatetimeLength && ascii::consume(text, '.')) consume_number(text);
-  return text.empty() ? std::optional(digit_count) : std::nullopt;
+  const bool has_more_fields = std::ranges::any_of(
+      text, [](char byte) { return ascii::is_digit(byte) || ascii::is_punctuation(byte); });
+  return has_more_fields ? std::nullopt : std::optional(digit_count);
 }
 
 DatetimeFields consume_undelimited_fields(std::string_view& text, std::size_t digit_count) {
@@ -154,7 +157,7 @@ int get_microseconds(const Decimal& number) {
 
 std::optional<ParsedTemporal> parse_datetime(std::string_view text) {
   text = trim_spaces(text);
-  ascii::consume(text, '+');
+  if (ascii::consume(text, '+')) text = ascii::skip_spaces(text);
   const DatetimeFields fields = consume_fields(text, false);
   return finish_datetime(fields, text);
 }
@@ -186,11 +189,15 @@ std::optional<ParsedTemporal> parse_time(std::string_view text) {
   text = trim_spaces(text);
   ParsedTemporal result;
   result.time.is_negative = ascii::consume(text, '-');
-  if (text.size() >= kMinDatetimeLength && !result.time.is_negative) {
-    std::string_view rest = text;
-    const DatetimeFields fields = consume_fields(rest, true);
-    if (fields.count > kDateFieldCount) return finish_datetime(fields, rest);
-  }
+  if (!result.time.is_negative) ascii::consume(text, '+');
+  text = ascii::skip_spaces(text);
+  std::string_view rest = text;
+  const DatetimeFields fields = consume_fields(rest, true);
+  const bool is_datetime =
+      fields.count > kDateFieldCount
+          ? text.size() >= kMinDatetimeLength || !count_undelimited_digits(text)
+          : fields.count == kDateFieldCount && text[text.size() - rest.size() - 1] == 'T';
+  if (is_datetime) return result.time.is_negative ? std::nullopt : finish_datetime(fields, rest);
   const std::optional<std::int64_t> first = consume_number(text);
   if (!first && !text.starts_with('.')) return std::nullopt;
   std::int64_t hour = first.value_or(0);
@@ -213,6 +220,7 @@ std::optional<ParsedTemporal> parse_time(std::string_view text) {
   }
   consume_fraction(text, result);
   result.has_trailing_text = !text.empty();
+  result.has_trailing_hyphen = text.starts_with('-');
   return make_time(hour, minute, second, result);
 }
 
@@ -229,6 +237,12 @@ std::optional<ParsedTemporal> parse_time(const Decimal& number) {
   result.scale = std::min(number.scale(), kMaxFractionDigits);
   if (digits > 8'385'959) return make_time(digits, 0, 0, result);
   return make_time(digits / 10'000, digits / 100 % 100, digits % 100, result);
+}
+
+bool starts_with_delimited_date(std::string_view text) {
+  text = trim_spaces(text);
+  return !text.substr(ascii::count_leading_digits(text)).starts_with(':') &&
+         consume_delimited_fields(text, true).count >= kDateFieldCount;
 }
 
 }  // namespace tenantdb::sql

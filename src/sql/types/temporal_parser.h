@@ -14,6 +14,7 @@ struct ParsedTemporal {
   CivilTime time;
   int scale = 0;  // The number of fractional digits in the input, up to 6.
   bool has_trailing_text = false;
+  bool has_trailing_hyphen = false;      // A time that is the start of a date, such as 2024-01-31.
   bool is_clamped = false;               // A time exceeded 838:59:59.
   std::int64_t excess_microseconds = 0;  // By how much it did, up to about 10,000 years.
 };
@@ -24,6 +25,9 @@ std::optional<ParsedTemporal> parse_datetime(const Decimal& number);
 // These also accept a whole datetime, and return it as such.
 std::optional<ParsedTemporal> parse_time(std::string_view text);
 std::optional<ParsedTemporal> parse_time(const Decimal& number);
+
+// Whether `text` starts with three delimited numbers that are no time of day.
+bool starts_with_delimited_date(std::string_view text);
 
 // Maps 0 to 69 to the years from 2000, and 70 to 99 to the years from 1970.
 inline int expand_two_digit_year(int year) {

@@ -1,0 +1,23 @@
+-- Years, zero dates and the first TIMESTAMP.
+SET time_zone = '+00:00', timestamp = 1714560000;
+CREATE TABLE licenses (expires YEAR, indexed YEAR, KEY (indexed));
+INSERT INTO licenses VALUES (2020, 2020), (2024, 2024), (2030, 2030);
+SELECT expires, expires = NOW(), CURDATE() > expires, expires IN (CURDATE(), DATE '2020-02-02'), expires = '2024-05-01' + INTERVAL 1 DAY FROM licenses;
+SELECT indexed FROM licenses WHERE indexed >= CURDATE();
+DELETE FROM licenses WHERE expires < CURDATE();
+CREATE TABLE readings (precise TIMESTAMP(3) NULL, coarse TIMESTAMP NULL);
+INSERT INTO readings (precise) VALUES (FROM_UNIXTIME(0.5));
+UPDATE readings SET coarse = precise;
+SELECT coarse FROM readings;
+CREATE TABLE posts (id INT PRIMARY KEY, published DATETIME, result VARCHAR(40));
+INSERT INTO posts VALUES (1, '2024-01-01', ''), (2, '0000-00-00', ''), (3, '2024-01-00', '');
+UPDATE posts SET result = UNIX_TIMESTAMP(published);
+UPDATE posts SET result = DATEDIFF('2024-02-01', published);
+UPDATE posts SET result = CONCAT_WS(',', WEEK(published), DAYNAME(published), TIMESTAMPDIFF(DAY, published, NOW()), CONVERT_TZ(published, '+00:00', '+01:00'));
+UPDATE posts SET result = published + INTERVAL 1 DAY;
+UPDATE posts SET result = TO_DAYS('0000-00-00');
+SELECT id, result FROM posts;
+SELECT LEAST(875, TIME '09:00:00'), GREATEST('x', TIME '09:00:00'), GREATEST('x', DATE '2024-01-01');
+SET sql_mode = 'TRADITIONAL';
+SELECT LEAST('0000-00-00', DATE '2024-01-01'), GREATEST('0000-00-00', DATE '2024-01-01');
+SELECT id, LEAST(published, NOW()), GREATEST(published, NOW()) FROM posts;
