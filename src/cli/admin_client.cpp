@@ -60,9 +60,12 @@ Result<void> AdminClient::send_request(const AdminRequest& request) {
   if (request.attachment != nullptr) {
     TDB_ASSIGN(attachment_bytes, request.attachment->get_size());
   }
+  // Another process may have taken over the address.
+  json::object parameters = request.parameters;
+  parameters["expected_server"] = server_name_;
   TDB_TRY(connection_->send_request(
       {"POST", fmt::format("{}{}", server::kOperationPrefix, request.operation),
-       json::serialize(request.parameters) + "\n"},
+       json::serialize(parameters) + "\n"},
       attachment_bytes, runtime_.now() + kResponseTimeout));
   std::string part;
   for (std::uint64_t offset = 0; offset < attachment_bytes; offset += part.size()) {

@@ -89,6 +89,12 @@ class Node::Implementation final : public Membership::Host {
                      const ServerRecord& server) override;
   bool has_role(const std::string& name, AccountId id) const override;
   std::vector<AccountRecord> list_confirmed_records() const override;
+  void drop_copies(AccountId id) override;
+  void set_copies_aside(AccountId id) override;
+  Result<std::optional<AccountRecord>> ask_for_record(const std::string& server,
+                                                      AccountId id) override;
+  std::vector<std::string> list_diverged_accounts() const override;
+  Result<void> delete_diverged_copies(const std::string& name) override;
   Result<void> fill_account(const std::shared_ptr<txn::Account>& account,
                             const AccountInitializer& initialize, const AccountSeed& seed);
   void handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
@@ -124,6 +130,7 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
                   .rpc = rpc,
                   .store = store,
                   .directory = writer,
+
                   .addresses = routes.get_addresses(),
                   .transfers = transfers,
                   .history_fetcher = history_fetcher,
@@ -134,11 +141,11 @@ Node::Implementation::Implementation(Runtime& runtime, FileSystem& file_system,
       detector(replication, {.on_peer_lost = [this] { wake_controllers(); },
                              .on_isolation = [this] { route_publisher.report_isolation(); }}),
       links(replication, detector),
-      context{replication, detector, links, peers, routes, route_publisher, moves},
+      context{replication, registration, detector, links, peers, routes, route_publisher, moves},
       controllers(context),
       history_fetcher(replication),
       copy_check_service(replication),
-      replica_service(replication, detector,
+      replica_service(replication, registration, detector,
                       std::bind_front(&Implementation::handle_attach, this)) {
   routes.get_addresses().suggest_address(identity.name, identity.peer_address);
   routes.set_silence_handler(std::bind_front(&ReplicaService::check_owner, &replica_service));
@@ -184,9 +191,9 @@ void Node::Implementation::assign_copies(std::vector<CopyInventory::Assignment> 
     const AccountRecord& record = assignment.record;
     return std::pair(record.owner.server != identity.name, get_copy_servers(record));
   });
-  const CopyHealth health =
-      server.disk.is_rolled_back ? CopyHealth::kOutdated : CopyHealth::kIntact;
-  for (auto& [record, copies] : assignments) {
+  for (auto& [record, copies, may_be_outdated] : assignments) {
+    const CopyHealth health =
+        server.disk.is_rolled_back || may_be_outdated ? CopyHealth::kOutdated : CopyHealth::kIntact;
     if (!context.stopped.is_set()) {
       controllers.open_controller(record, std::move(copies), health)->observe_record(record);
     }
@@ -207,6 +214,48 @@ std::vector<AccountRecord> Node::Implementation::list_confirmed_records() const 
     yield_if_due();
   }
   return records;
+}
+
+void Node::Implementation::drop_copies(AccountId id) {
+  if (const auto controller = controllers.find_controller(id)) {
+    controller->observe_drop();
+  }
+}
+
+void Node::Implementation::set_copies_aside(AccountId id) {
+  if (const auto controller = controllers.find_controller(id)) {
+    controller->set_aside();
+  }
+}
+
+Result<std::optional<AccountRecord>> Node::Implementation::ask_for_record(const std::string& server,
+                                                                          AccountId id) {
+  TDB_ASSIGN(const std::string address,
+             routes.get_addresses().refresh_address(server, writer.make_deadline()));
+  wire::RouteQuery query;
+  query.add_account_ids(to_number(id));
+  TDB_ASSIGN(const wire::RouteAnswer answer,
+             query_routes(replication.rpc, address, query, runtime.now() + kHintTimeout));
+  if (answer.events().empty()) {
+    return std::nullopt;
+  }
+  TDB_ASSIGN(AccountRecord record, from_wire(answer.events(0).record()));
+  return record;
+}
+
+std::vector<std::string> Node::Implementation::list_diverged_accounts() const {
+  std::vector<std::string> names;
+  for (const auto& controller : controllers.list_controllers()) {
+    if (CopyStatus status = controller->get_state().status; status.has_diverged_copy) {
+      names.push_back(std::move(status.record.name));
+    }
+  }
+  return names;
+}
+
+Result<void> Node::Implementation::delete_diverged_copies(const std::string& name) {
+  TDB_ASSIGN(const auto controller, controllers.find_controller(name, ErrorCode::kNotFound));
+  return controller->delete_diverged_copies();
 }
 
 void Node::Implementation::run_membership() {
@@ -312,7 +361,10 @@ Result<AccountRecord> Node::Implementation::create_account(const std::string& na
                                                            const AccountSeed& seed) {
   TDB_TRY(validate_name("account", name));
   TDB_TRY(replication.check_admission());
-  TDB_TRY(retry_until(deadline, [&] { return check_account_name(writer, name); }));
+  TDB_TRY(retry_until(deadline, [&]() -> Result<void> {
+    TDB_TRY(registration.verify_directory());
+    return check_account_name(writer, name);
+  }));
   const txn::CopyKey key{context.generate_id<AccountId>(), context.generate_id<CopyId>()};
   const AccountRecord draft{
       .name = name, .id = key.account, .epoch = Epoch{1}, .owner = {identity.name, key.copy}};
@@ -427,8 +479,10 @@ Result<void> Node::claim_login(AccountId account_id, const std::string& login, T
                       to_number(account_id));
   }
   const LoginRecord holder{controller->get_state().status.record.name, account_id};
-  return node.retry_until(deadline,
-                          [&] { return cluster::claim_login(node.writer, holder, login, origin); });
+  return node.retry_until(deadline, [&]() -> Result<void> {
+    TDB_TRY(node.registration.verify_directory());
+    return cluster::claim_login(node.writer, holder, login, origin);
+  });
 }
 
 Result<void> Node::release_login(AccountId account_id, const std::string& login,

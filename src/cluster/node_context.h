@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "cluster/directory/registration.h"
 #include "cluster/move/move_table.h"
 #include "cluster/peer_selector.h"
 #include "cluster/replication/context.h"
@@ -15,6 +16,7 @@ namespace tenantdb::cluster {
 // What the account controllers of one server share. Everything in it is thread-safe.
 struct NodeContext {
   ReplicationContext& replication;
+  const Registration& registration;
   FailureDetector& detector;
   OutgoingLinks& links;
   PeerSelector& peers;

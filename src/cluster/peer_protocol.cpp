@@ -19,6 +19,15 @@ Result<void> receive_message(net::RpcStream& stream, google::protobuf::MessageLi
   return {};
 }
 
+Result<wire::RouteAnswer> query_routes(net::RpcNode& rpc, const std::string& address,
+                                       const wire::RouteQuery& query, TimePoint deadline) {
+  const auto stream = rpc.open_stream(address, net::Lane::kControl, kRouteQueryMethod);
+  TDB_TRY(send_message(*stream, query, deadline));
+  wire::RouteAnswer answer;
+  TDB_TRY(receive_message(*stream, answer, deadline));
+  return answer;
+}
+
 wire::Record to_wire(const AccountRecord& record) {
   wire::Record message;
   message.set_value(encode_record(record));

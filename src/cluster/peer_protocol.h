@@ -29,6 +29,9 @@ Result<void> send_message(net::RpcStream& stream, const google::protobuf::Messag
 Result<void> receive_message(net::RpcStream& stream, google::protobuf::MessageLite& message,
                              TimePoint deadline = kNoDeadline);
 
+Result<wire::RouteAnswer> query_routes(net::RpcNode& rpc, const std::string& address,
+                                       const wire::RouteQuery& query, TimePoint deadline);
+
 wire::Record to_wire(const AccountRecord& record);
 wire::Head to_wire(const changelog::Head& head);
 wire::Failure to_wire(const Error& error);

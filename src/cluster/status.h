@@ -74,7 +74,8 @@ struct CopyStatus {
   bool serving = false;
   bool is_damaged = false;  // It has tolerated damage, which `detail` describes.
   bool lacks_history = false;
-  bool supplies_history = false;  // Another copy may still need a retired copy's change logs.
+  bool supplies_history = false;   // Another copy may still need a retired copy's change logs.
+  bool has_diverged_copy = false;  // A retired copy has commits that the owner lacks.
   // Why an owner does not serve or lacks a standby, or why a replica is not current. Else empty.
   std::string detail;
   Sequence applied_sequence{};
@@ -85,7 +86,8 @@ struct CopyStatus {
 struct UnexplainedCopy {
   std::string account_name;
   std::string reason;
-  bool is_undecided = false;  // As in AccountRecord. Otherwise the account has no record.
+  bool is_undecided = false;            // As in AccountRecord.
+  bool awaits_pending_standby = false;  // Its record is decided, but may come from a backup.
 };
 
 struct MoveTotals {

@@ -217,6 +217,11 @@ bool Service::serve_monitoring_request(net::HttpExchange& exchange) const {
 }
 
 OperationResult Service::run_admin_request(std::string_view target, Request& request) const {
+  if (const auto name = find_text(request.get_parameters(), "expected_server");
+      name && (*name != configuration_.name || !node_)) {
+    return make_error(ErrorCode::kUnavailable, "another process has its address: {}={}",
+                      node_ ? "server" : "gateway", configuration_.name);
+  }
   if (target == "/v1/server/status") {
     return describe_status();
   }
@@ -255,8 +260,7 @@ json::object Service::describe_status() const {
                                  {"detail", account.detail}});
   }
   json::array unexplained_copies;
-  for (const cluster::UnexplainedCopy& copy :
-       node_->get_membership().get_inventory().list_unexplained_copies()) {
+  for (const cluster::UnexplainedCopy& copy : node_->get_membership().list_unexplained_copies()) {
     unexplained_copies.push_back({{"name", copy.account_name},
                                   {"server", configuration_.name},
                                   {"reason", copy.reason},
@@ -279,7 +283,7 @@ std::string Service::format_metrics() const {
   text += format_certificate_metrics(certificate_expiries_);
   text += format_directory_metrics(
       access_->get_directory().get_health(), describe_directory_problem().empty(),
-      node_ ? node_->get_membership().get_inventory().list_unexplained_copies().size() : 0);
+      node_ ? node_->get_membership().list_unexplained_copies().size() : 0);
   if (node_) {
     text += format_storage_metrics(store_->get_statistics());
     text += format_cluster_metrics(

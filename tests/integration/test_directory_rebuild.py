@@ -1,6 +1,5 @@
 """The servers' disks outlive etcd's data, empty starts and duplicate names."""
 
-import itertools
 import json
 import random
 import shutil
@@ -10,75 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pymysql
 import pytest
 
-from harness import CommandError, query_rows, run_tenantdb, wait_until
+from harness import CommandError, run_tenantdb, wait_until
 from harness.background import run_in_background
 from harness.commands import make_command
-from harness.sql import open_connection
-
-
-class Ledger:
-    """An account with a second login, and the keys whose insertion it has acknowledged."""
-
-    def __init__(self, cluster, server="s0"):
-        self.account = cluster.create_account(server=server)
-        self.name = self.account.name
-        self.acknowledged_keys = set()
-        self._keys = itertools.count()
-        self.account.execute(
-            "CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)",
-            f"CREATE USER {self.name}_web IDENTIFIED BY 'web'",
-            f"GRANT ALL ON d.* TO {self.name}_web",
-        )
-
-    def connect(self, server):
-        port = self.account.cluster.get_member(server).sql_port
-        return open_connection(port, f"{self.name}_web", "web", "d")
-
-    def insert_key(self, connection):
-        key = next(self._keys)
-        query_rows(connection, f"INSERT INTO t VALUES ({key})")
-        self.acknowledged_keys.add(key)
-
-    def try_insert(self, server):
-        try:
-            with self.connect(server) as connection:
-                self.insert_key(connection)
-        except pymysql.Error:
-            return False
-        return True
-
-    def insert_until_stopped(self, server, stop_event):
-        while not stop_event.wait(0.05):
-            try:
-                with self.connect(server) as connection:
-                    while not stop_event.wait(0.005):
-                        self.insert_key(connection)
-            except pymysql.Error:
-                pass
-
-    def assert_complete(self, server):
-        with self.connect(server) as connection:
-            keys = {key for key, in query_rows(connection, "SELECT id FROM t")}
-            assert self.acknowledged_keys - keys == set()
-            self.insert_key(connection)
-
-
-def back_up_etcd(cluster):
-    etcd = cluster.etcd_members[0]
-    etcd.kill()
-    shutil.copytree(etcd.directory / "data", etcd.directory / "backup")
-    etcd.start()
-
-
-def lose_etcd_data(cluster):
-    """Restarts etcd from the backup if there is one, and otherwise empty."""
-    etcd = cluster.etcd_members[0]
-    if etcd.is_running():
-        etcd.kill()
-    shutil.rmtree(etcd.directory / "data")
-    if (etcd.directory / "backup").exists():
-        (etcd.directory / "backup").rename(etcd.directory / "data")
-    etcd.start()
+from harness.directory_loss import Ledger, back_up_etcd, lose_etcd_data, wait_until_healthy
 
 
 def list_epochs(cluster):
@@ -89,10 +23,6 @@ def rebuild_with_undecided_accounts(cluster):
     result = cluster.run("directory", "rebuild", "--wait", 6, "--json", check=False)
     assert result.returncode == 1
     return {row["name"]: row["reason"] for row in json.loads(result.stdout)["undecided_accounts"]}
-
-
-def wait_until_healthy(cluster):
-    wait_until(lambda: not cluster.run_json("status")["degraded_accounts"], "all copies exist")
 
 
 def test_twenty_killed_servers_return_with_every_acknowledged_commit(make_cluster):

@@ -78,6 +78,17 @@ def test_image_replaces_a_silent_server_only_after_the_loss_is_accepted(make_clu
     assert read_rows(account, image.sql_port) == [(1,)]
 
 
+def test_image_that_advertises_the_address_of_a_running_server_is_refused(make_cluster, make_image):
+    cluster = make_cluster(server_count=1)
+    server = cluster.servers[0]
+    server.pause()
+    image = make_image(cluster, server)
+    server.resume()
+    address = server.get_setting("rpc.listen")
+    with pytest.raises(CommandError, match="another server is running"):
+        run_tenantdb(*image.arguments, f"--set=rpc.advertise={address}", timeout=30)
+
+
 def test_disk_of_a_dead_server_moves_and_the_original_cannot_return(make_cluster, make_image):
     cluster = make_cluster(server_count=1, copies=1)
     account, server = create_account(cluster), cluster.servers[0]

@@ -28,7 +28,7 @@ Result<cluster::RebuildPlan> rebuild_directory(Process& root, Fabric& fabric,
   }
   const bool is_complete = surveys.size() == machines.size();
   cluster::RebuildPlan plan =
-      cluster::plan_rebuild(rebuild.get_previous_contents(), surveys, is_complete);
+      cluster::plan_rebuild(rebuild.get_previous_contents(), surveys, is_complete, machines.size());
   TDB_TRY(rebuild.finish(plan.contents));
   log_info("directory rebuilt: server_count={}", surveys.size());
   for (const auto& [name, record] : plan.contents.accounts) {

@@ -11,6 +11,16 @@ namespace {
 // Longer than the permitted stall, so that only a failover can meet it.
 constexpr Duration kIsolatedOutage = 2500ms;
 
+// As an operator does after a replacement.
+void confirm_disks(World& world) {
+  std::ignore = world.wait_until_converged(5s);
+  for (Machine& machine : world.machines) {
+    machine.call("confirm_disk", [](Server& server) {
+      std::ignore = server.node->set_draining(false, server.process.now() + 1s);
+    });
+  }
+}
+
 }  // namespace
 
 void FaultInjector::run(TimePoint end) {
@@ -393,6 +403,9 @@ void FaultInjector::undo_faults() {
       machine.kill(std::nullopt);
     }
     machine.start();
+  }
+  if (world_.scenario.has_fault(Fault::kDiskReplacement)) {
+    confirm_disks(world_);
   }
   if (world_.scenario.has_fault(Fault::kDiskFull)) {
     world_.root.sleep_for(2s);  // Until the stores have measured their free space again.

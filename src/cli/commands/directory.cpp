@@ -205,7 +205,8 @@ Result<void> run_rebuild(Context& context, const RebuildOptions& given_options) 
                       surveys.error().message);
   }
   const cluster::RebuildPlan plan = cluster::plan_rebuild(rebuild.get_previous_contents(), *surveys,
-                                                          surveys->size() == options.server_count);
+                                                          surveys->size() == options.server_count,
+                                                          options.server_count.value_or(0));
   TDB_TRY(rebuild.finish(plan.contents));
   print_report(context, plan, surveys->size(),
                append_problems(rejoin_servers(*cluster, *surveys), plan.warnings));
@@ -214,6 +215,10 @@ Result<void> run_rebuild(Context& context, const RebuildOptions& given_options) 
         fmt::format("tenantdb: warning: {} of {} servers answered; accounts that only the others "
                     "hold are missing",
                     surveys->size(), *options.server_count));
+  }
+  if (plan.contents.may_lack_accounts) {
+    print_diagnostic(
+        "tenantdb: warning: no account can be created until a rebuild has all --servers");
   }
   if (!plan.undecided_accounts.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,

@@ -103,7 +103,7 @@ Result<void> run_drain(Context& context, const ServerOptions& options) {
 
 Result<void> run_remove(Context& context, const ServerOptions& options) {
   TDB_ASSIGN(const ClusterClient* cluster, context.open_cluster());
-  // A gateway may have taken over the address.
+  // A process of an earlier release answers under any name.
   const Result<json::object> status = cluster->call_server(options.name, {"server/status"});
   if (status.has_error(ErrorCode::kNotFound)) {
     return status.error();

@@ -151,6 +151,14 @@ Result<void> run_status(Context& context, const StatusOptions& options) {
       }
     }
   }
+  TDB_ASSIGN(const auto names,
+             cluster->get_registry().list_used_server_names(cluster->make_deadline()));
+  for (const std::string& name : names) {
+    const auto has_name = [&](const auto& server) { return server.identity.name == name; };
+    if (std::ranges::none_of(servers, has_name)) {
+      TDB_TRY(add_accounts_of_silent_server(*cluster, name, accounts));
+    }
+  }
   json::array degraded_accounts;
   for (auto& entry : accounts) {
     degraded_accounts.push_back(std::move(entry.second));

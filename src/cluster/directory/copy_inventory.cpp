@@ -17,14 +17,15 @@ constexpr Duration kListTimeout = 10s;
 
 CopyInventory::CopyInventory(Runtime& runtime, Directory& directory, DirectoryWriter& writer,
                              Registration& registration, LocalRecords& local_records,
-                             txn::Store& store, std::string server)
+                             txn::Store& store, std::string server, Host& host)
     : runtime_(runtime),
       registry_(directory),
       writer_(writer),
       registration_(registration),
       local_records_(local_records),
       store_(store),
-      server_(std::move(server)) {}
+      server_(std::move(server)),
+      host_(host) {}
 
 Result<std::vector<CopyInventory::Assignment>> CopyInventory::match_copies(UsageTest is_in_use) {
   // The disk is read first, so that a current directory cannot be older than it.
@@ -43,18 +44,26 @@ Result<std::vector<CopyInventory::Assignment>> CopyInventory::match_copies(Usage
     }
   }
   TDB_ASSIGN(const auto unlisted_records, registry_.get_accounts(unlisted_names, deadline));
+  std::set<std::string> taken_names;
   for (const std::optional<AccountRecord>& record : unlisted_records) {
+    if (record) {
+      taken_names.insert(record->name);
+    }
     if (record && stored_accounts.contains(record->id)) {
       records.emplace(record->id, *record);
     }
   }
 
   std::map<AccountId, UnexplainedCopy> unexplained_copies;
+  std::vector<AccountId> displaced_accounts;
   for (const auto& [id, account] : stored_accounts) {
     if (const auto record = records.find(id); record == records.end()) {
       TDB_ASSIGN(const bool is_gone,
                  remove_if_dropped(account, is_in_use(account.label.account_name, id)));
-      if (!is_gone) {
+      if (!is_gone && taken_names.contains(account.label.account_name)) {
+        unexplained_copies[id] = {account.label.account_name, "another account has its name"};
+        displaced_accounts.push_back(id);
+      } else if (!is_gone) {
         unexplained_copies[id] = {account.label.account_name,
                                   "the directory has no record of the account or of its drop"};
       }
@@ -65,24 +74,75 @@ Result<std::vector<CopyInventory::Assignment>> CopyInventory::match_copies(Usage
     }
   }
   std::vector<Assignment> assignments;
+  std::set<std::string> silent_servers;
   for (const auto& [id, record] : records) {
     StoredAccount& account = stored_accounts[id];
     if (record.revision < account.label.get_revision() || is_dropped(record, dropped_accounts)) {
       return registration_.request_rebuild(
           fmt::format("a record is older than the disk: account={}", record.name));
     }
-    if (!record.is_undecided) {
-      assignments.push_back({record, std::move(account.copies)});
+    if (record.is_undecided) {
+      continue;
+    }
+    const Result<void> check = is_in_use(record.name, id)
+                                   ? Result<void>()
+                                   : check_pending_standbys(record, account.label, silent_servers);
+    if (check.ok()) {
+      assignments.push_back({record, std::move(account.copies), account.label.may_be_outdated});
+    } else {
+      unexplained_copies[id] = {record.name, check.error().message, /*is_undecided=*/true,
+                                /*awaits_pending_standby=*/true};
     }
   }
   for (const auto& [id, copy] : unexplained_copies) {
-    TDB_PROBE("cluster.copy_set_aside");
-    log_error("a copy is set aside: account={} account_id={:016x}: {}", copy.account_name,
-              to_number(id), copy.reason);
+    if (registration_.get_record().disk.is_rolled_back) {
+      TDB_TRY(mark_as_outdated(stored_accounts.at(id).copies, true));
+    }
+    if (!is_unexplained(id)) {
+      TDB_PROBE("cluster.copy_set_aside");
+      log_error("a copy is set aside: account={} account_id={:016x}: {}", copy.account_name,
+                to_number(id), copy.reason);
+    }
   }
-  const std::lock_guard guard(mutex_);
-  unexplained_copies_ = std::move(unexplained_copies);
+  {
+    const std::lock_guard guard(mutex_);
+    unexplained_copies_ = std::move(unexplained_copies);
+  }
+  // After the line above, so that no feed gives the account a role again.
+  for (const AccountId id : displaced_accounts) {
+    host_.set_copies_aside(id);
+  }
   return assignments;
+}
+
+// A backup of the directory may date from before a publication that led to another owner.
+Result<void> CopyInventory::check_pending_standbys(const AccountRecord& record,
+                                                   const CopyLabel& label,
+                                                   std::set<std::string>& silent_servers) {
+  if (record.revision != label.get_revision()) {
+    return {};
+  }
+  for (const CopyLocation& standby : label.pending_standbys) {
+    if (!silent_servers.contains(standby.server)) {
+      const auto newest = host_.ask_for_record(standby.server, record.id);
+      if (!newest.ok()) {
+        silent_servers.insert(standby.server);
+      } else if (!*newest || (*newest)->revision <= record.revision) {
+        continue;
+      }
+    }
+    return make_error(ErrorCode::kUnavailable,
+                      "waiting for a server that may have become the owner: server={}",
+                      standby.server);
+  }
+  return {};
+}
+
+Result<void> CopyInventory::mark_as_outdated(const Copies& copies, bool may_be_outdated) {
+  for (const auto& copy : copies) {
+    TDB_TRY(set_label_flag(*copy, &CopyLabel::may_be_outdated, may_be_outdated));
+  }
+  return {};
 }
 
 std::map<AccountId, CopyInventory::StoredAccount> CopyInventory::list_stored_accounts() const {
@@ -106,7 +166,9 @@ Result<bool> CopyInventory::remove_if_dropped(const StoredAccount& account, bool
       return false;
     }
   }
-  if (!is_in_use) {
+  if (is_in_use && !account.label.is_unclaimed()) {
+    host_.drop_copies(account.copies.front()->get_key().account);
+  } else if (!is_in_use) {
     log_info("deleting the copy of a dropped account: account={}", account.label.account_name);
     for (const auto& copy : account.copies) {
       TDB_TRY(store_.delete_copy(copy->get_key()));
@@ -146,21 +208,29 @@ bool CopyInventory::is_unexplained(AccountId id) const {
   return unexplained_copies_.contains(id);
 }
 
-Result<CopyInventory::Copies> CopyInventory::find_unexplained_copies(
+Result<std::vector<CopyInventory::StoredAccount>> CopyInventory::find_unexplained_accounts(
     const std::string& name) const {
-  Copies copies = store_.list_copies();
-  std::erase_if(copies, [&](const auto& copy) {
-    return !is_unexplained(copy->get_key().account) || get_account_name(*copy) != name;
-  });
-  if (copies.empty()) {
+  std::vector<StoredAccount> accounts;
+  for (auto& [id, account] : list_stored_accounts()) {
+    if (is_unexplained(id) && account.label.account_name == name) {
+      accounts.push_back(std::move(account));
+    }
+  }
+  if (accounts.empty()) {
     return make_error(ErrorCode::kNotFound, "no copy is set aside: account={} server={}", name,
                       server_);
   }
-  return copies;
+  TDB_ASSIGN(const std::optional<AccountRecord> record, find_account(writer_, name));
+  std::ranges::stable_sort(accounts, std::greater(), [&](const StoredAccount& account) {
+    return std::pair(record && record->id == account.copies.front()->get_key().account,
+                     account.label.get_revision());
+  });
+  return accounts;
 }
 
 Result<void> CopyInventory::adopt_copy(const std::string& name) {
-  TDB_ASSIGN(const Copies copies, find_unexplained_copies(name));
+  TDB_ASSIGN(const auto accounts, find_unexplained_accounts(name));
+  const Copies& copies = accounts.front().copies;
   std::optional<SurveyedCopy> best;
   for (const auto& stored_copy : copies) {
     SurveyedCopy copy = survey_copy(*stored_copy, server_);
@@ -174,7 +244,15 @@ Result<void> CopyInventory::adopt_copy(const std::string& name) {
                       server_);
   }
   TDB_ASSIGN(const std::optional<AccountRecord> existing, find_account(writer_, name));
-  if (existing && !existing->is_undecided && existing->id == best->account_id) {
+  TDB_TRY(mark_as_outdated(copies, false));
+  const bool is_same_account = existing && existing->id == best->account_id;
+  const bool is_undecided =
+      (existing && existing->is_undecided) ||
+      (is_same_account &&
+       std::ranges::any_of(list_unexplained_copies(), [&](const UnexplainedCopy& copy) {
+         return copy.account_name == name && copy.awaits_pending_standby;
+       }));
+  if (is_same_account && !is_undecided) {
     return {};
   }
   const Epoch epoch = std::max({best->last_epoch.value_or(Epoch{}),
@@ -184,7 +262,7 @@ Result<void> CopyInventory::adopt_copy(const std::string& name) {
                        .id = best->account_id,
                        .epoch = get_rebuilt_epoch(epoch),
                        .owner = best->location};
-  if (!existing || !existing->is_undecided) {
+  if (!is_undecided) {
     TDB_TRY(claim_account(writer_, record));
     return {};
   }
@@ -193,8 +271,8 @@ Result<void> CopyInventory::adopt_copy(const std::string& name) {
 }
 
 Result<void> CopyInventory::discard_copies(const std::string& name, UsageTest is_in_use) {
-  TDB_ASSIGN(const Copies copies, find_unexplained_copies(name));
-  for (const auto& copy : copies) {
+  TDB_ASSIGN(const auto accounts, find_unexplained_accounts(name));
+  for (const auto& copy : accounts.back().copies) {
     const txn::CopyKey key = copy->get_key();
     if (is_in_use(name, key.account)) {
       return make_error(ErrorCode::kFailedPrecondition,

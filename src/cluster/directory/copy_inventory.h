@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,13 +23,27 @@ class CopyInventory {
   struct Assignment {
     AccountRecord record;
     std::vector<std::shared_ptr<txn::Account>> copies;  // Empty if the record's copy is missing.
+    bool may_be_outdated = false;                       // As in CopyLabel.
   };
   // Whether this process uses the account's copies, or is creating the account.
   using UsageTest = absl::FunctionRef<bool(const std::string& name, AccountId id)>;
 
+  class Host {
+   public:
+    // Both end the account's role on this server, if it has one. The first deletes its copies.
+    virtual void drop_copies(AccountId id) = 0;
+    virtual void set_copies_aside(AccountId id) = 0;
+    // Returns the newest version of the account's record that `server` has seen, if any.
+    virtual Result<std::optional<AccountRecord>> ask_for_record(const std::string& server,
+                                                                AccountId id) = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
   CopyInventory(Runtime& runtime, Directory& directory, DirectoryWriter& writer,
                 Registration& registration, LocalRecords& local_records, txn::Store& store,
-                std::string server);
+                std::string server, Host& host);
 
   // Returns the records that name this server or explain one of its copies. Deletes the unused
   // copies of accounts that were dropped or never created.
@@ -41,7 +56,9 @@ class CopyInventory {
   std::vector<UnexplainedCopy> list_unexplained_copies() const;
   bool is_unexplained(AccountId id) const;
 
-  // These fail with kNotFound unless the account `name` has an unexplained copy.
+  // These fail with kNotFound unless the account `name` has an unexplained copy. Each applies
+  // to one account: of several with that name, adopt_copy() takes the one that the directory names
+  // or else the latest, and discard_copies() the one that it would take last.
 
   // Writes a record in which that copy is the owner and the only one. Call match_copies() next.
   Result<void> adopt_copy(const std::string& name);
@@ -58,7 +75,13 @@ class CopyInventory {
   // For an account without a record. Deletes unused copies, and returns true, if it is gone.
   Result<bool> remove_if_dropped(const StoredAccount& account, bool is_in_use);
   std::map<AccountId, StoredAccount> list_stored_accounts() const;
-  Result<Copies> find_unexplained_copies(const std::string& name) const;
+  // The copies of each such account, in the order of preference for adopt_copy().
+  Result<std::vector<StoredAccount>> find_unexplained_accounts(const std::string& name) const;
+  // Fails unless the copies that this owner may have published after `record` know of nothing
+  // newer. `silent_servers` saves asking one of them again.
+  Result<void> check_pending_standbys(const AccountRecord& record, const CopyLabel& label,
+                                      std::set<std::string>& silent_servers);
+  Result<void> mark_as_outdated(const Copies& copies, bool may_be_outdated);
 
   Runtime& runtime_;
   const Registry registry_;
@@ -67,6 +90,7 @@ class CopyInventory {
   LocalRecords& local_records_;
   txn::Store& store_;
   const std::string server_;
+  Host& host_;
   mutable ThreadMutex mutex_;
   std::map<AccountId, UnexplainedCopy> unexplained_copies_ TDB_GUARDED_BY(mutex_);
 };

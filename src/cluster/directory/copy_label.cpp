@@ -14,6 +14,7 @@ constexpr std::uint32_t kFormatVersion = 1;
 void CopyLabel::update_record(const AccountRecord& version) {
   if (version.revision > get_revision()) {
     pending_standbys.clear();
+    may_be_outdated = false;
   }
   if (!record || is_newer(version, *record)) {
     record = version;
@@ -28,6 +29,8 @@ std::string encode_label(const CopyLabel& label) {
   message.set_format_version(kFormatVersion);
   message.set_record(encode_record(*label.record));
   message.set_revision(to_number(label.record->revision));
+  message.set_may_be_outdated(label.may_be_outdated);
+  message.set_has_diverged(label.has_diverged);
   for (const CopyLocation& standby : label.pending_standbys) {
     encode_location(standby, *message.add_pending_standbys());
   }
@@ -47,7 +50,9 @@ Result<CopyLabel> decode_label(const std::string& metadata) {
   }
   TDB_ASSIGN(AccountRecord record, decode_account({"(a label)", message.record(), Revision{1}}));
   record.revision = Revision{message.revision()};
-  CopyLabel label{.account_name = record.name};
+  CopyLabel label{.account_name = record.name,
+                  .may_be_outdated = message.may_be_outdated(),
+                  .has_diverged = message.has_diverged()};
   label.record = std::move(record);
   for (const wire::CopyLocation& standby : message.pending_standbys()) {
     label.pending_standbys.push_back(decode_location(standby));
@@ -57,6 +62,12 @@ Result<CopyLabel> decode_label(const std::string& metadata) {
 
 CopyLabel get_label(const txn::Account& copy) {
   return decode_label(copy.get_metadata()).value();
+}
+
+Result<void> set_label_flag(txn::Account& copy, bool CopyLabel::*flag, bool value) {
+  CopyLabel label = get_label(copy);
+  return std::exchange(label.*flag, value) == value ? Result<void>()
+                                                    : copy.set_metadata(encode_label(label));
 }
 
 std::string get_account_name(const txn::Account& copy) {

@@ -21,6 +21,10 @@ struct CopyLabel {
   std::optional<AccountRecord> record;
   // The copies that this server may have published as the standby in place of `record`.
   std::vector<CopyLocation> pending_standbys;
+  // The copy was set aside on an old image of the disk, so no record reflects that yet.
+  bool may_be_outdated = false;
+  // The copy is retired, and has commits that the owner lacked. Retention removes the evidence.
+  bool has_diverged = false;
 
   // Ignores an older version.
   void update_record(const AccountRecord& version);
@@ -33,6 +37,8 @@ std::string encode_label(const CopyLabel& label);
 Result<CopyLabel> decode_label(const std::string& metadata);
 // Requires: the label is valid, which the server checks when it starts.
 CopyLabel get_label(const txn::Account& copy);
+// A label without a record stores no flag.
+Result<void> set_label_flag(txn::Account& copy, bool CopyLabel::*flag, bool value);
 std::string get_account_name(const txn::Account& copy);
 
 }  // namespace tenantdb::cluster

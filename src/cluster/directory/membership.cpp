@@ -21,8 +21,8 @@ Membership::Membership(Runtime& runtime, FileSystem& file_system, CheckedDirecto
       local_records_(runtime, file_system, store, identity.data_directory),
       writer_(runtime, directory, identity.name, options.directory_timeout, &local_records_),
       registration_(runtime, file_system, directory, writer_, rpc, store, identity),
-      inventory_(runtime, directory, writer_, registration_, local_records_, store, identity.name) {
-}
+      inventory_(runtime, directory, writer_, registration_, local_records_, store, identity.name,
+                 host) {}
 
 Result<void> Membership::load_local_records() {
   if (!has_local_records_) {
@@ -128,7 +128,20 @@ Result<void> Membership::adopt_copy(const std::string& name) {
 Result<void> Membership::discard_copies(const std::string& name) {
   TDB_TRY(join_cluster());
   const std::lock_guard guard(join_mutex_);
-  return inventory_.discard_copies(name, std::bind_front(&Membership::is_in_use, this));
+  const Result<void> result =
+      inventory_.discard_copies(name, std::bind_front(&Membership::is_in_use, this));
+  return result.has_error(ErrorCode::kNotFound) &&
+                 std::ranges::count(host_.list_diverged_accounts(), name) != 0
+             ? host_.delete_diverged_copies(name)
+             : result;
+}
+
+std::vector<UnexplainedCopy> Membership::list_unexplained_copies() const {
+  std::vector<UnexplainedCopy> copies = inventory_.list_unexplained_copies();
+  for (std::string& name : host_.list_diverged_accounts()) {
+    copies.push_back({std::move(name), "it has commits that the owner lacks"});
+  }
+  return copies;
 }
 
 }  // namespace tenantdb::cluster

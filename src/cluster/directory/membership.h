@@ -13,11 +13,11 @@
 namespace tenantdb::cluster {
 
 // Ties one server and its disk to the directory: when it starts, and again whenever the directory
-// has been rebuilt or the server's name has been used by another process. Thread-safe.
+// has been rebuilt. Thread-safe.
 class Membership {
  public:
   // The part of the server that gives copies their roles.
-  class Host {
+  class Host : public CopyInventory::Host {
    public:
     // Gives the copies a role, or shows their record to the one that they have.
     virtual void assign_copies(std::vector<CopyInventory::Assignment> assignments,
@@ -25,6 +25,9 @@ class Membership {
     virtual bool has_role(const std::string& name, AccountId id) const = 0;
     // The current records of the copies whose role this process has confirmed.
     virtual std::vector<AccountRecord> list_confirmed_records() const = 0;
+    // These concern the retired copies that have commits which the owner lacks.
+    virtual std::vector<std::string> list_diverged_accounts() const = 0;
+    virtual Result<void> delete_diverged_copies(const std::string& name) = 0;
 
    protected:
     ~Host() = default;
@@ -38,6 +41,8 @@ class Membership {
   Registration& get_registration() { return registration_; }
   LocalRecords& get_local_records() { return local_records_; }
   const CopyInventory& get_inventory() const { return inventory_; }
+  // Those of the inventory, and the diverged ones. Never suspends.
+  std::vector<UnexplainedCopy> list_unexplained_copies() const;
 
   // Registers the server and assigns its copies, as far as either is due. The errors are those of
   // Registration::register_server().

@@ -80,6 +80,15 @@ Result<void> check_account_name(DirectoryWriter& directory, const std::string& n
     return make_account_exists_error(name);
   }
   TDB_TRY(find_free_login(directory, AccountId{}, name));
+  TDB_ASSIGN(const DirectoryEntry entry, directory.read_entry(std::string(kGenerationKey)));
+  TDB_ASSIGN(const GenerationRecord generation, decode_generation(entry));
+  if (generation.may_lack_accounts) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "a server that missed the last rebuild may hold an account of this name; start it, or "
+        "leave it out of --servers, and repeat `tenantdb directory rebuild`: name={}",
+        name);
+  }
   return {};
 }
 

@@ -17,7 +17,8 @@ Result<std::optional<AccountRecord>> find_account(DirectoryWriter& directory,
 Result<void> replace_account(DirectoryWriter& directory, const AccountRecord& before,
                              const AccountRecord& after);
 
-// kAlreadyExists if the account `name` or the login `name` exists.
+// kAlreadyExists if the account `name` or the login `name` exists. kFailedPrecondition if the
+// directory may lack accounts.
 Result<void> check_account_name(DirectoryWriter& directory, const std::string& name);
 // Creates `record` and claims the login of the same name. Returns the account's current record,
 // which is a later one if an earlier attempt applied. After kAlreadyExists no attempt can apply.

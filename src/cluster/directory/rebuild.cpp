@@ -16,6 +16,8 @@ Result<DirectoryRebuild> DirectoryRebuild::begin(Runtime& runtime, Directory& st
   TDB_ASSIGN(const auto entries,
              store.get_entries({std::string(kGenerationKey)}, runtime.now() + kWriteTimeout));
   TDB_ASSIGN(rebuild.generation_, decode_generation(entries.front()));
+  rebuild.previous_.may_lack_accounts =
+      rebuild.generation_.needs_rebuild || rebuild.generation_.may_lack_accounts;
   rebuild.generation_.needs_rebuild = true;
   rebuild.generation_.rebuild_id = runtime.generate_random();
   rebuild.generation_value_ = entries.front().value;
@@ -97,6 +99,7 @@ Result<void> DirectoryRebuild::finish(const DirectoryContents& contents) {
   }
   generation_.generation = contents.generation;
   generation_.needs_rebuild = false;
+  generation_.may_lack_accounts = contents.may_lack_accounts;
   writes.push_back({std::string(kGenerationKey), encode_record(generation_)});
   TDB_TRY(commit_writes(std::move(writes)));
   return {};

@@ -126,6 +126,11 @@ Result<Members> find_members(const Evidence& evidence, const Fleet& fleet) {
   return members;
 }
 
+// Whether `copy` has records of an owner that came after the newest known record.
+bool has_later_epoch(const SurveyedCopy& copy, const Evidence& evidence) {
+  return copy.last_epoch > evidence.newest->epoch;
+}
+
 Result<void> check_holds_all_commits(const SurveyedCopy& best, const Copies& members,
                                      const Evidence& evidence) {
   if (best.condition == SurveyedCondition::kIncomplete) {
@@ -138,13 +143,40 @@ Result<void> check_holds_all_commits(const SurveyedCopy& best, const Copies& mem
     const bool may_be_newer =
         has_epochs ? copy->last_epoch > best.last_epoch
                    : copy->head.sequence > best.committed && !contains_head(best, copy->head);
-    if (copy->condition != SurveyedCondition::kIncomplete &&
+    // A running owner has committed more since its survey.
+    const bool is_outdated_by_owner = !is_member && best.is_active && evidence.newest != nullptr &&
+                                      best.location == evidence.newest->owner &&
+                                      !has_later_epoch(*copy, evidence);
+    if (copy->condition != SurveyedCondition::kIncomplete && !is_outdated_by_owner &&
         (copy->committed > best.head.sequence || (is_member && may_be_newer))) {
       return make_undecided(
           fmt::format("the logs conflict: server={} sequence={} other_server={} other_sequence={}",
                       best.location.server, to_number(best.head.sequence), copy->location.server,
                       to_number(copy->head.sequence)));
     }
+  }
+  return {};
+}
+
+// Only the standby is known to hold the last commits of the newest record's owner.
+Result<void> restrict_to_current_copies(const Evidence& evidence, Copies& members) {
+  const AccountRecord& newest = *evidence.newest;
+  const auto owner = std::ranges::find(members, newest.owner, &SurveyedCopy::location);
+  const auto has_taken_over = [&](const SurveyedCopy* copy) {
+    return has_later_epoch(*copy, evidence);
+  };
+  if (owner == members.end()) {
+    // It may have removed its standby and committed alone, on a disk that can return.
+    if (std::ranges::none_of(members, has_taken_over)) {
+      return make_undecided(fmt::format("the copy of the last known owner is missing: server={}",
+                                        newest.owner.server));
+    }
+  } else if ((*owner)->is_active && (*owner)->condition == SurveyedCondition::kIntact) {
+    // It commits on, so a candidate that was surveyed later only seems to have the longer log.
+    std::erase_if(members, [&](const SurveyedCopy* copy) {
+      return copy->location != newest.owner && copy->location != newest.standby &&
+             !has_taken_over(copy);
+    });
   }
   return {};
 }
@@ -159,8 +191,12 @@ Result<void> place_account(const Evidence& evidence, const Fleet& fleet, Account
   if (members.is_complete && std::ranges::all_of(members.copies, &SurveyedCopy::is_active)) {
     return {};
   }
-  const SurveyedCopy& best = choose_newest_copy(members.copies);
-  TDB_TRY(check_holds_all_commits(best, members.copies, evidence));
+  Copies current_copies = members.copies;
+  if (evidence.newest != nullptr) {
+    TDB_TRY(restrict_to_current_copies(evidence, current_copies));
+  }
+  const SurveyedCopy& best = choose_newest_copy(current_copies);
+  TDB_TRY(check_holds_all_commits(best, current_copies, evidence));
   record.owner = best.location;
   record.standby.reset();
   record.candidates.clear();
@@ -370,7 +406,8 @@ std::vector<std::string> find_absent_servers(const DirectoryContents& previous,
 }
 
 RebuildPlan plan_rebuild(const DirectoryContents& previous,
-                         const std::vector<ServerSurvey>& surveys, bool is_fleet_complete) {
+                         const std::vector<ServerSurvey>& surveys, bool is_fleet_complete,
+                         std::size_t server_count) {
   RebuildPlan plan{.absent_servers = find_absent_servers(previous, surveys)};
   Fleet fleet{.is_complete = is_fleet_complete};
   Generation generation = previous.generation;
@@ -388,6 +425,13 @@ RebuildPlan plan_rebuild(const DirectoryContents& previous,
   plan.contents.generation = get_successor(generation);
   plan.contents.dropped_accounts = collect_dropped_accounts(previous, surveys, accounts);
   add_servers(previous, surveys, plan.contents);
+  const bool has_absent_servers =
+      server_count > 0 ? surveys.size() < server_count : !plan.absent_servers.empty();
+  plan.contents.may_lack_accounts =
+      has_absent_servers &&
+      (previous.may_lack_accounts ||
+       previous.servers.size() <
+           std::max(server_count, surveys.size() + plan.absent_servers.size()));
   add_accounts(accounts, fleet, plan);
   add_logins(previous, accounts, plan);
   return plan;

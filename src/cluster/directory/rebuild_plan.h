@@ -17,6 +17,7 @@ struct DirectoryContents {
   std::map<std::string, AccountRecord> accounts;
   std::map<std::string, LoginRecord> logins;
   std::set<AccountId> dropped_accounts;
+  bool may_lack_accounts = false;  // It has lost data, and no rebuild has had all servers since.
 };
 
 struct RebuildProblem {
@@ -37,8 +38,10 @@ std::vector<std::string> find_absent_servers(const DirectoryContents& previous,
 
 // `previous` is what the directory still holds, which may be outdated or empty. `is_fleet_complete`
 // says that no server exists besides those in `surveys`. Requires: their names are distinct.
+// `server_count` is the size of the fleet, or 0 if that is unknown.
 RebuildPlan plan_rebuild(const DirectoryContents& previous,
-                         const std::vector<ServerSurvey>& surveys, bool is_fleet_complete);
+                         const std::vector<ServerSurvey>& surveys, bool is_fleet_complete,
+                         std::size_t server_count = 0);
 
 // An epoch above `epoch`, and above any that an absent server can have reached from it.
 Epoch get_rebuilt_epoch(Epoch epoch);

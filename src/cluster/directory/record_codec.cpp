@@ -244,6 +244,7 @@ std::string encode_record(const GenerationRecord& record) {
   message.set_generation(to_number(record.generation));
   message.set_needs_rebuild(record.needs_rebuild);
   message.set_rebuild_id(record.rebuild_id);
+  message.set_may_lack_accounts(record.may_lack_accounts);
   return message.SerializeAsString();
 }
 
@@ -253,7 +254,8 @@ Result<GenerationRecord> decode_generation(const DirectoryEntry& entry) {
   }
   TDB_ASSIGN(const auto message, parse_entry<wire::Generation>(entry));
   return GenerationRecord{Generation{message.generation()}, message.needs_rebuild(),
-                          message.rebuild_id(), get_unknown_fields(message)};
+                          message.rebuild_id(), message.may_lack_accounts(),
+                          get_unknown_fields(message)};
 }
 
 std::vector<DirectoryTransaction::Write> make_account_writes(const AccountRecord* before,

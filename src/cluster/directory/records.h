@@ -79,6 +79,9 @@ struct GenerationRecord {
   Generation generation{};
   bool needs_rebuild = false;
   std::uint64_t rebuild_id = 0;  // Random; identifies the latest rebuild.
+  // That rebuild lacked servers whose accounts it cannot have known, so no name is known to be
+  // free.
+  bool may_lack_accounts = false;
   std::string unknown_fields;
 };
 

@@ -19,6 +19,8 @@ constexpr Duration kIdentifyTimeout = 2s;
 // While the WAL grows. An older image of the disk than this is detected.
 constexpr Duration kWatermarkInterval = 5s;
 constexpr std::size_t kMaxFormerDiskCount = 16;
+// A missing volume is expected to be noticed within this time.
+constexpr Duration kDiskConfirmationDelay = 24h;
 
 const DiskRecord* find_disk(const ServerRecord& server, std::uint64_t store_id) {
   if (server.disk.store_id == store_id) {
@@ -72,6 +74,10 @@ Result<ServerRecord> Registration::register_server() {
   }
   TDB_TRY(check_directory_age(entry, previous, entries->back().revision));
   TDB_TRY(writer_.begin_incarnation(entries->back()));
+  if (!has_registered_ && entry.revision != kAbsent &&
+      find_disk(previous, record_.disk.store_id) == nullptr) {
+    confirmation_time_ = runtime_.now() + kDiskConfirmationDelay;
+  }
   const ServerRecord record = make_successor(entry, previous);
   revision_ = entry.revision;
   if (const Result<void> result = write_record(record); !result.ok()) {
@@ -109,9 +115,6 @@ Result<void> Registration::record_stop() {
 Result<void> Registration::check_name_is_free(const ServerRecord& previous, Revision holder) {
   const std::string& address = previous.identity.peer_address;
   const bool is_same_address = address == identity_.peer_address;
-  if (is_same_address && previous.disk.store_id == record_.disk.store_id) {
-    return {};
-  }
   const Result<std::string> answer = rpc_.call(address, net::Lane::kControl, kIdentifyMethod,
                                                identity_.name, runtime_.now() + kIdentifyTimeout);
   if (answer.ok() && !answer->empty() && *answer != process_id_) {
@@ -232,6 +235,15 @@ bool Registration::has_expired() {
   }
   return directory_.get_health().needs_rebuild ||
          get_generation(directory_.get_known_revision()) != get_generation(revision_);
+}
+
+Result<void> Registration::verify_directory() {
+  std::unique_lock lock(mutex_);
+  const Revision revision = revision_;
+  lock.unlock();
+  TDB_ASSIGN(const DirectoryEntry entry, writer_.read_entry(key_));
+  return entry.revision < revision ? request_rebuild("the registration is outdated")
+                                   : Result<void>();
 }
 
 Result<ServerRecord> Registration::suspend_registration() {
@@ -374,6 +386,7 @@ Result<void> Registration::set_draining(bool draining) {
   const std::lock_guard guard(mutex_);
   ServerRecord record = record_;
   record.draining = draining;
+  confirmation_time_ = TimePoint::min();
   // The first attempt conflicts if an earlier write had an unknown outcome.
   const Result<void> result = write_record(record);
   return result.has_error(ErrorCode::kAborted) ? write_record(std::move(record)) : result;

@@ -29,6 +29,8 @@ class Registration {
   // Returns whether register_server() is due again, because the directory has lost data or has been
   // rebuilt. Reads the directory every few seconds, which also detects a replacement.
   bool has_expired();
+  // Fails if the directory holds an older version of the registration than this process wrote.
+  Result<void> verify_directory();
   // Ends the incarnation for a rebuild, and returns the registration that the rebuild is to write.
   // Fails unless this server's directory awaits one.
   Result<ServerRecord> suspend_registration();
@@ -42,11 +44,15 @@ class Registration {
   // one on the disk, so that no later rebuild reuses a generation that only gateways remember.
   Result<Generation> reserve_generation();
 
+  // Whether the disk has just taken the place of another, and so may be the mount point of a
+  // missing volume. Never suspends.
+  bool has_unconfirmed_disk() const { return runtime_.now() < confirmation_time_.load(); }
   // Notes on the disk that this process no longer serves, which lets the disk start at any address.
   Result<void> record_stop();
 
   // Call it once every record that names this server reflects a rolled-back disk.
   Result<void> clear_rollback();
+  // Also confirms the disk.
   Result<void> set_draining(bool draining);
   // Rewrites the record if that is due. `load` need not have its disk fields set.
   // `placement_revision` is the highest revision of the records of this server's accounts.
@@ -94,6 +100,7 @@ class Registration {
   // order.
   const std::string start_path_;
   const std::string stop_path_;
+  std::atomic<TimePoint> confirmation_time_ = TimePoint::min();  // Of a new disk.
   mutable SpinLock reason_lock_;
   std::optional<std::string> rebuild_reason_ TDB_GUARDED_BY(reason_lock_);
   Mutex mutex_;  // Held during a write.

@@ -137,6 +137,16 @@ Result<std::vector<ServerRecord>> Registry::list_servers(TimePoint deadline) con
   return servers;
 }
 
+Result<std::vector<std::string>> Registry::list_used_server_names(TimePoint deadline) const {
+  const std::string prefix = make_incarnation_key("");
+  TDB_ASSIGN(const auto entries, list_entries(prefix, deadline));
+  std::vector<std::string> names;
+  for (const DirectoryEntry& entry : entries) {
+    names.push_back(entry.key.substr(prefix.size()));
+  }
+  return names;
+}
+
 Result<std::vector<ServerRecord>> Registry::list_ring_successors(const std::string& name,
                                                                  std::size_t limit,
                                                                  TimePoint deadline) const {

@@ -42,6 +42,8 @@ class Registry {
                                                              TimePoint deadline) const;
   // The whole fleet, in name order.
   Result<std::vector<ServerRecord>> list_servers(TimePoint deadline) const;
+  // Includes the names of removed servers.
+  Result<std::vector<std::string>> list_used_server_names(TimePoint deadline) const;
   // The first `limit` servers that follow `name` on a hash ring, excluding `name` itself, which
   // need not be a server.
   Result<std::vector<ServerRecord>> list_ring_successors(const std::string& name, std::size_t limit,

@@ -9,6 +9,12 @@ namespace {
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kCancelPollInterval = 100ms;
 
+// A commit that is no longer retained, or is unreadable, cannot be compared and counts as present.
+bool lacks_commit(txn::Account& copy, const changelog::Head& head) {
+  const Result<changelog::Head> own_head = copy.find_head(head.sequence);
+  return own_head.ok() ? *own_head != head : head.sequence > copy.get_progress().sequenced.sequence;
+}
+
 Result<CopyCondition> run_check(ReplicationContext& context, const CopyCheck::Request& request,
                                 const std::atomic<bool>& is_cancelled) {
   if (request.damaged_copy) {
@@ -38,6 +44,12 @@ Result<CopyCondition> run_check(ReplicationContext& context, const CopyCheck::Re
   message.set_account_id(to_number(request.account_id));
   message.set_copy_id(to_number(request.location->copy_id));
   message.set_requires_history(request.requires_history);
+  if (const auto& copy = request.retired_copy) {
+    if (const Result<changelog::Head> head = copy->find_head(copy->get_progress().committed);
+        head.ok()) {
+      *message.mutable_committed_head() = to_wire(*head);
+    }
+  }
   if (request.max_age) {
     message.set_max_age_ns(request.max_age->count());
   }
@@ -55,6 +67,9 @@ Result<CopyCondition> run_check(ReplicationContext& context, const CopyCheck::Re
   TDB_TRY(received);
   if (reply.needs_history()) {
     return CopyCondition::kNeedsHistory;
+  }
+  if (reply.lacks_commits()) {
+    return CopyCondition::kLacksCommits;
   }
   return reply.has_log_damage() ? CopyCondition::kLogDamaged : CopyCondition::kIntact;
 }
@@ -83,6 +98,10 @@ Result<void> CopyCheckService::serve_check(net::RpcStream& stream) {
       reply.set_needs_history(true);
       return send_message(stream, reply);
     }
+  }
+  if (request.has_committed_head() && lacks_commit(*copy, from_wire(request.committed_head()))) {
+    reply.set_lacks_commits(true);
+    return send_message(stream, reply);
   }
   const TimePoint min_time = context_.runtime.now() - Duration(request.max_age_ns());
   if (request.has_max_age_ns() && copy->get_verification_time() < min_time) {

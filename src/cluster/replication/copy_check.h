@@ -27,6 +27,7 @@ enum class CopyCondition : std::uint8_t {
   kIntact,
   kLogDamaged,
   kNeedsHistory,  // Not all change logs have arrived. Only with `requires_history`.
+  kLacksCommits,  // `retired_copy` has commits that it lacks.
 };
 
 // One check, which runs in the background. The destructor cancels it and never suspends.
@@ -43,6 +44,7 @@ class CopyCheck {
     // Whether the copy must have all its history. `standby` then must too.
     bool requires_history = false;
     std::optional<CopyLocation> standby;
+    std::shared_ptr<txn::Account> retired_copy;
   };
 
   // `notify` is called when the check has ended, and must not suspend.

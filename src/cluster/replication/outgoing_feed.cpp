@@ -223,9 +223,12 @@ void OutgoingFeed::handle_heartbeat(const Heartbeat& heartbeat) {
   const bool has_backlog =
       to_number(status_.durable) > to_number(status_.applied) + kMaxBacklogCommits ||
       status_.backlog_bytes > kMaxBacklogBytes;
-  const bool has_status_changed = status_.is_peer_draining != heartbeat.is_peer_draining ||
-                                  status_.has_replay_backlog != has_backlog;
+  const bool has_status_changed =
+      status_.is_peer_draining != heartbeat.is_peer_draining ||
+      status_.is_peer_disk_confirmed != heartbeat.is_peer_disk_confirmed ||
+      status_.has_replay_backlog != has_backlog;
   status_.is_peer_draining = heartbeat.is_peer_draining;
+  status_.is_peer_disk_confirmed = heartbeat.is_peer_disk_confirmed;
   status_.has_replay_backlog = has_backlog;
   const bool is_stalled = is_following_ && check_stall(progress.durable, context_.runtime.now());
   const bool has_unsent_watermark = is_following_ && progress.committed > sent_committed_;

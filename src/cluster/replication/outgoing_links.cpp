@@ -87,7 +87,7 @@ Result<void> OutgoingLinks::run_link(const std::string& server, Link& link) {
   tasks.spawn(
       "heartbeat",
       [&] {
-        const Error error = exchange_heartbeats(server, address, link, answered).error();
+        const Error error = exchange_heartbeats(server, address, link, *stream, answered).error();
         // An unanswered link may still be in its handshake, and repeating that would add to the
         // load that delays it. Its connection has timeouts of its own.
         if (error.code == ErrorCode::kTimeout && answered.is_set()) {
@@ -114,6 +114,7 @@ bool OutgoingLinks::check_idle(const std::string& server, bool has_feeds) {
 
 Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
                                                 const std::string& address, Link& link,
+                                                const net::RpcStream& link_stream,
                                                 Event& answered) {
   Runtime& runtime = context_.runtime;
   const ClusterOptions& options = context_.options;
@@ -142,6 +143,9 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
     TDB_TRY(received);
     const TimePoint now = runtime.now();
     if (!reply.is_link_open()) {
+      if (link_stream.is_closed()) {
+        return make_error(ErrorCode::kUnavailable, "the link was refused: server={}", server);
+      }
       send_time = now + kOpenPollInterval;
       continue;
     }
@@ -152,7 +156,8 @@ Result<void> OutgoingLinks::exchange_heartbeats(const std::string& server,
     if (now >= update_time) {
       update_time = now + kFeedUpdateInterval - options.heartbeat_interval / 2;
       const auto endpoints = link.list_endpoints();
-      const Heartbeat heartbeat{now - TimePoint(Duration(reply.send_time_ns())), reply.draining()};
+      const Heartbeat heartbeat{now - TimePoint(Duration(reply.send_time_ns())), reply.draining(),
+                                !reply.has_unconfirmed_disk()};
       for (const auto& endpoint : endpoints) {
         static_cast<OutgoingEndpoint&>(*endpoint).handle_heartbeat(heartbeat);
       }

@@ -19,6 +19,7 @@ namespace tenantdb::cluster {
 struct Heartbeat {
   Duration round_trip;
   bool is_peer_draining = false;
+  bool is_peer_disk_confirmed = false;
 };
 
 // The only kind of endpoint on an outgoing link.
@@ -48,7 +49,7 @@ class OutgoingLinks {
   Result<void> run_link(const std::string& server, Link& link);
   // Returns only with the error that ends the link.
   Result<void> exchange_heartbeats(const std::string& server, const std::string& address,
-                                   Link& link, Event& answered);
+                                   Link& link, const net::RpcStream& link_stream, Event& answered);
   // Whether the link has had no feeds, and has not been asked for, for a while.
   bool check_idle(const std::string& server, bool has_feeds);
 

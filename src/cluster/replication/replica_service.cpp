@@ -17,9 +17,12 @@ constexpr int kPortProbeCount = 20;
 
 }  // namespace
 
-ReplicaService::ReplicaService(ReplicationContext& context, FailureDetector& detector,
-                               AttachHandler handle_attach)
-    : context_(context), detector_(detector), handle_attach_(std::move(handle_attach)) {
+ReplicaService::ReplicaService(ReplicationContext& context, const Registration& registration,
+                               FailureDetector& detector, AttachHandler handle_attach)
+    : context_(context),
+      registration_(registration),
+      detector_(detector),
+      handle_attach_(std::move(handle_attach)) {
   net::RpcNode& rpc = context.rpc;
   rpc.register_stream_handler(kLinkMethod, std::bind_front(&ReplicaService::serve_link, this));
   rpc.register_stream_handler(kHeartbeatMethod,
@@ -172,6 +175,7 @@ Result<void> ReplicaService::answer_heartbeat(net::RpcStream& stream,
   reply.set_is_link_open(is_link_open);
   reply.set_start_revision(to_number(context_.directory.get_start_revision()));
   reply.set_draining(context_.is_draining);
+  reply.set_has_unconfirmed_disk(registration_.has_unconfirmed_disk());
   reply.set_send_time_ns(heartbeat.send_time_ns());
   return send_message(stream, reply);
 }

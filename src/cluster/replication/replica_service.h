@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/sync.h"
+#include "cluster/directory/registration.h"
 #include "cluster/replication/failure_detector.h"
 #include "cluster/replication/incoming_feed.h"
 
@@ -22,8 +23,8 @@ class ReplicaService {
                                            wire::Attach attach)>;
 
   // Registers the RPC handlers.
-  ReplicaService(ReplicationContext& context, FailureDetector& detector,
-                 AttachHandler handle_attach);
+  ReplicaService(ReplicationContext& context, const Registration& registration,
+                 FailureDetector& detector, AttachHandler handle_attach);
 
   // Links are refused before start() and after stop(), which also fails the open ones.
   void start();
@@ -50,6 +51,7 @@ class ReplicaService {
   std::shared_ptr<IncomingLink> find_link(const std::string& server, LinkId id);
 
   ReplicationContext& context_;
+  const Registration& registration_;
   FailureDetector& detector_;
   const AttachHandler handle_attach_;
   ThreadMutex mutex_;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/probe.h"
+#include "cluster/directory/copy_label.h"
 
 namespace tenantdb::cluster {
 namespace {
@@ -15,6 +17,9 @@ constexpr Duration kMaxVerificationAge = 10min;
 }  // namespace
 
 void RetiredCopies::add_copy(std::shared_ptr<txn::Account> copy) {
+  if (get_label(*copy).has_diverged) {
+    diverged_ids_.insert(copy->get_key().copy);
+  }
   copies_.push_back(std::move(copy));
   check_.reset();
   check_time_ = TimePoint::min();
@@ -39,6 +44,10 @@ std::shared_ptr<txn::Account> RetiredCopies::take_copy(CopyId id) {
   }
   std::shared_ptr<txn::Account> copy = std::move(*entry);
   copies_.erase(entry);
+  if (diverged_ids_.erase(id) > 0) {
+    // After a failure, the copy is only kept for longer than it need be.
+    std::ignore = set_label_flag(*copy, &CopyLabel::has_diverged, false);
+  }
   update_history_pins();
   return copy;
 }
@@ -52,6 +61,20 @@ std::vector<std::shared_ptr<txn::Account>> RetiredCopies::take_copies() {
 Result<void> RetiredCopies::delete_copies() {
   check_.reset();
   return delete_copies_if([](const txn::Account&) { return true; });
+}
+
+bool RetiredCopies::has_diverged_copy() const {
+  return std::ranges::any_of(copies_, [this](const auto& copy) { return has_diverged(*copy); });
+}
+
+Result<void> RetiredCopies::delete_diverged_copies() {
+  return delete_copies_if([this](const txn::Account& copy) { return has_diverged(copy); });
+}
+
+std::shared_ptr<txn::Account> RetiredCopies::find_deletable_copy() const {
+  const auto entry =
+      std::ranges::find_if(copies_, [this](const auto& copy) { return !has_diverged(*copy); });
+  return entry == copies_.end() ? nullptr : *entry;
 }
 
 Result<void> RetiredCopies::delete_copies_if(
@@ -82,7 +105,15 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
        }).ok()) {
     return get_retry_time();
   }
-  if (copies_.empty() || (!has_enough_copies(record) && !supplies_history())) {
+  const std::shared_ptr<txn::Account> retired_copy = find_deletable_copy();
+  if (!retired_copy) {
+    check_.reset();
+    is_history_needed_ = false;
+    update_history_pins();
+    description_ = "kept since it has commits that the owner lacks";
+    return kNoDeadline;
+  }
+  if (!has_enough_copies(record) && !supplies_history()) {
     check_.reset();
     description_ = "kept until its replacement is complete";
     return kNoDeadline;
@@ -90,7 +121,8 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
   if (!check_ && context_.runtime.now() < check_time_) {
     return check_time_;
   }
-  if (!check_ || check_epoch_ != record.epoch || had_enough_copies_ != has_enough_copies(record)) {
+  if (!check_ || check_epoch_ != record.epoch || checked_id_ != retired_copy->get_key().copy ||
+      had_enough_copies_ != has_enough_copies(record)) {
     had_enough_copies_ = has_enough_copies(record);
     // A standby was checked when it was installed. Without one, the owner's copy is the only one.
     std::optional<Duration> max_age;
@@ -101,9 +133,11 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
                                .location = record.owner,
                                .max_age = max_age,
                                .requires_history = true,
-                               .standby = record.standby};
+                               .standby = record.standby,
+                               .retired_copy = retired_copy};
     check_.emplace(context_, std::move(request), actor.make_waker());
     check_epoch_ = record.epoch;
+    checked_id_ = retired_copy->get_key().copy;
   }
   if (check_->get_result() == nullptr) {
     return kNoDeadline;
@@ -115,6 +149,14 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
     is_history_needed_ = condition.ok() && *condition == CopyCondition::kNeedsHistory;
     update_history_pins();
   }
+  if (condition.ok() && *condition == CopyCondition::kLacksCommits) {
+    TDB_PROBE("cluster.retired_copy_diverged");
+    log_error("a retired copy has commits that the owner lacks: account={}", record.name);
+    diverged_ids_.insert(checked_id_);
+    // After a failure, the next process repeats the comparison.
+    std::ignore = set_label_flag(*retired_copy, &CopyLabel::has_diverged, true);
+    return context_.runtime.now();
+  }
   if (condition.ok() && (*is_history_needed_ || !had_enough_copies_)) {
     TDB_PROBE("cluster.retired_copy_supplies_history");
     description_ = "kept until the owner and the standby have all change logs";
@@ -123,11 +165,14 @@ TimePoint RetiredCopies::step(Actor& actor, const AccountRecord& record) {
   const Result<void> result =
       !condition.ok() ? condition.error() : delete_copies_if([&](const txn::Account& copy) {
         const std::optional<txn::ToleratedDamage> damage = copy.get_tolerated_damage();
-        return *condition == CopyCondition::kIntact || (damage && !damage->affects_tables);
+        return &copy == retired_copy.get() &&
+               (*condition == CopyCondition::kIntact || (damage && !damage->affects_tables));
       });
   if (copies_.empty()) {
     return kNoDeadline;
   }
+  // The next check is of another copy.
+  std::rotate(copies_.begin(), copies_.begin() + 1, copies_.end());
   TDB_PROBE("cluster.retired_copy_kept");
   description_ = fmt::format("kept until the owner's copy is known to be intact: owner={}: {}",
                              record.owner.server,

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,7 +14,8 @@ namespace tenantdb::cluster {
 // This server's copies of one account that its record does not name. Each is deleted once the
 // account has its full number of copies without it, and the owner has confirmed that its own copy
 // is no worse. A copy whose history the owner or the standby is fetching stays until that has
-// arrived. Runs on the account's actor.
+// arrived. One with commits that the owner lacks has diverged, and only an operator deletes it.
+// Runs on the account's actor.
 class RetiredCopies {
  public:
   explicit RetiredCopies(ReplicationContext& context) : context_(context) {}
@@ -26,6 +28,8 @@ class RetiredCopies {
   std::vector<std::shared_ptr<txn::Account>> take_copies();
   // Deletes the copies unconditionally.
   Result<void> delete_copies();
+  bool has_diverged_copy() const;
+  Result<void> delete_diverged_copies();
 
   // Deletes the copies that are no longer needed. Returns when to call it again, unless only a
   // newer record can change that.
@@ -37,6 +41,11 @@ class RetiredCopies {
 
  private:
   void update_history_pins();
+  bool has_diverged(const txn::Account& copy) const {
+    return diverged_ids_.contains(copy.get_key().copy);
+  }
+  // Returns nullptr if all copies have diverged.
+  std::shared_ptr<txn::Account> find_deletable_copy() const;
   bool has_enough_copies(const AccountRecord& record) const;
   Result<void> delete_copies_if(absl::FunctionRef<bool(const txn::Account&)> predicate);
 
@@ -44,6 +53,8 @@ class RetiredCopies {
   std::vector<std::shared_ptr<txn::Account>> copies_;
   std::vector<std::unique_ptr<txn::RetentionPin>> history_pins_;  // While supplies_history().
   std::optional<CopyCheck> check_;
+  CopyId checked_id_{};
+  std::set<CopyId> diverged_ids_;
   Epoch check_epoch_{};
   bool had_enough_copies_ = false;         // When the check began.
   std::optional<bool> is_history_needed_;  // Unknown until a check has ended.

@@ -68,6 +68,26 @@ void AccountController::observe_record(AccountRecord record) {
   });
 }
 
+void AccountController::observe_drop() {
+  post([this] {
+    executor_.dispatch([](RoleMachine& machine) { machine.handle_record(std::nullopt); });
+  });
+}
+
+void AccountController::set_aside() {
+  post([this] { is_set_aside_ = true; });
+  wait_for_state([](const State&) { return false; }, kNoDeadline);
+  executor_.displace_route();
+}
+
+Result<void> AccountController::delete_diverged_copies() {
+  return call([this] {
+    const Result<void> result = copies_.delete_diverged_copies();
+    publish_state();
+    return result;
+  });
+}
+
 void AccountController::handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
                                       AccountRecord record, wire::Attach attach) {
   auto feed = std::make_shared<IncomingFeed>(
@@ -165,13 +185,13 @@ TimePoint AccountController::step() {
     return kNoDeadline;
   }
   TimePoint next_time = kNoDeadline;
-  if (!context_.stopped.is_set()) {
+  const bool must_stop = context_.stopped.is_set() || is_set_aside_;
+  if (!must_stop) {
     next_time = copies_.review_damage(*this, machine_.get_record());
     next_time = std::min(next_time, executor_.run_machine());
     next_time = std::min(next_time, maintain_copies());
   }
-  if (context_.stopped.is_set() ||
-      (machine_.get_state() == RoleState::kRetired && copies_.is_empty())) {
+  if (must_stop || (machine_.get_state() == RoleState::kRetired && copies_.is_empty())) {
     executor_.dispatch([](RoleMachine& machine) { machine.handle_stop(); });
     copies_.release_copies(*this, machine_.get_record());
     is_finished_ = true;
@@ -212,6 +232,7 @@ void AccountController::publish_state() {
                          .role = machine_.get_role(),
                          .serving = machine_.is_serving(),
                          .supplies_history = copies_.supplies_history(),
+                         .has_diverged_copy = copies_.has_diverged_copy(),
                          .detail = error ? error->message : machine_.describe_delay()},
               .is_confirmed = machine_.get_state() != RoleState::kConfirming,
               .is_placement_settled = machine_.is_placement_settled(),

@@ -43,6 +43,12 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   void handle_attach(const std::shared_ptr<IncomingLink>& link, FeedId feed_id,
                      AccountRecord record, wire::Attach attach);
   void handle_damage();
+  void observe_drop();
+
+  // Finishes the controller, and leaves its copies on the disk.
+  void set_aside();
+  // See RetiredCopies.
+  Result<void> delete_diverged_copies();
 
   // Commands run one at a time. This fills in Command::copy_id.
   Result<void> run_command(Command command);
@@ -68,6 +74,7 @@ class AccountController final : public Actor, public IncomingFeed::Host {
   LocalCopies copies_;
   RoleMachine machine_;
   RoleExecutor executor_;
+  bool is_set_aside_ = false;
   std::atomic<bool> is_finished_ = false;
   Mutex command_mutex_;  // Held while a command runs.
 

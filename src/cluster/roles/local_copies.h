@@ -27,6 +27,8 @@ class LocalCopies {
   }
   std::string describe_copies(CopyRole role) const;
   bool supplies_history() const { return retired_copies_.supplies_history(); }
+  bool has_diverged_copy() const { return retired_copies_.has_diverged_copy(); }
+  Result<void> delete_diverged_copies() { return retired_copies_.delete_diverged_copies(); }
   // The copy that an operator's recovery would serve from.
   std::optional<CopyId> choose_recovery_copy(CopyRole role) const;
 

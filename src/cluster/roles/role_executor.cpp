@@ -69,6 +69,7 @@ void RoleExecutor::observe() {
   Observation observation{.now = context_.now(),
                           .random_number = context_.replication.runtime.generate_random(),
                           .is_disk_hung = !context_.replication.check_disk().ok(),
+                          .has_unconfirmed_disk = context_.registration.has_unconfirmed_disk(),
                           .is_standby_degraded = is_standby_degraded(),
                           .departure = find_departure()};
   if (feed_) {

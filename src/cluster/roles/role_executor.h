@@ -37,6 +37,7 @@ class RoleExecutor {
   std::optional<Error> find_owner_error() const;
   // Makes this server's router reflect the machine.
   void update_route();
+  void displace_route() { route_->displace(); }
   std::optional<Result<void>> take_command_result() {
     return std::exchange(command_result_, std::nullopt);
   }

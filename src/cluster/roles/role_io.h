@@ -27,7 +27,8 @@ struct Observation {
   CopyHealth health = CopyHealth::kIntact;  // Of the copy that the record names.
   bool is_synced = true;                    // Its whole log is durable.
   bool is_disk_hung = false;
-  bool is_standby_degraded = false;  // See DiskMonitor.
+  bool has_unconfirmed_disk = false;  // See Registration.
+  bool is_standby_degraded = false;   // See DiskMonitor.
   Departure departure = Departure::kNone;
 
   bool is_attached = false;       // The owner's feed is open.

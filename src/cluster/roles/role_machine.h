@@ -155,6 +155,8 @@ class RoleMachine {
   void advance_owner();
   const ReplicaView* find_replica(const std::string& server) const;
   const ReplicaView* find_standby() const;
+  // Whether publishing `candidate` would leave both members on disks that a mount can hide.
+  bool awaits_disk_confirmation(const ReplicaView& candidate) const;
   OwnerView make_owner_view();
   void apply_decision(const OwnerDecision& decision);
   void renew_candidate(const std::string& server);

@@ -95,6 +95,13 @@ StandbyPlacement RoleMachine::get_standby_placement() const {
                                                          : StandbyPlacement::kFinal;
 }
 
+bool RoleMachine::awaits_disk_confirmation(const ReplicaView& candidate) const {
+  const ReplicaView* standby = find_standby();
+  return input_.has_unconfirmed_disk && standby != nullptr &&
+         !is_destination(record_, candidate.location.server) &&
+         candidate.state == ReplicaState::kReady && !candidate.feed.is_peer_disk_confirmed;
+}
+
 OwnerView RoleMachine::make_owner_view() {
   OwnerView view{.copy_count = options_.copy_count,
                  .is_current = is_current_,
@@ -111,11 +118,11 @@ OwnerView RoleMachine::make_owner_view() {
   }
   for (const CopyLocation& location : record_.candidates) {
     if (const ReplicaView* replica = find_replica(location.server)) {
-      CandidateView& candidate = view.candidates.emplace_back(
-          CandidateView{.server = location.server,
-                        .state = replica->state,
-                        .is_destination = is_destination(record_, location.server),
-                        .has_followed = replica->has_followed});
+      CandidateView& candidate = view.candidates.emplace_back(CandidateView{
+          .server = location.server,
+          .state = awaits_disk_confirmation(*replica) ? ReplicaState::kJoining : replica->state,
+          .is_destination = is_destination(record_, location.server),
+          .has_followed = replica->has_followed});
       if (ownership_->promoted_candidate == location) {
         candidate.promotion =
             replica->has_earlier_commits ? PromotionState::kReached : PromotionState::kWaiting;
@@ -301,6 +308,14 @@ std::string RoleMachine::describe_delay() const {
   }
   const ReplicaView* candidate =
       record_.candidates.empty() ? nullptr : find_replica(record_.candidates.back().server);
+  for (const ReplicaView& replica : input_.replicas) {
+    if (replica.location != record_.standby && awaits_disk_confirmation(replica)) {
+      return fmt::format(
+          "the owner and the next standby both have new disks; if the volume is mounted, confirm "
+          "that with `tenantdb drain {} --cancel`",
+          server_);
+    }
+  }
   const ReplicaView* standby = find_standby();
   const bool needs_new_copy = standby != nullptr ? standby->feed.is_peer_draining
                                                  : input_.departure == Departure::kToAnyServer;

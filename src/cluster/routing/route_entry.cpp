@@ -189,6 +189,8 @@ void RouteEntry::observe_lookup(const std::optional<AccountRecord>& record) {
                  context_.registry.has_tombstone(id_, context_.get_read_deadline());
              is_dropped.ok() && *is_dropped) {
     observe_record(std::nullopt);
+  } else if (record && record->revision > get_record().revision) {
+    displace();
   }
 }
 
@@ -250,6 +252,11 @@ void RouteEntry::close(Error error) {
     close_reason_ = std::move(error);
     raise_version(lock);
   }
+}
+
+void RouteEntry::displace() {
+  is_displaced_ = true;
+  close(make_error(ErrorCode::kNotFound, "another account has the name: account={}", name_));
 }
 
 bool RouteEntry::is_closed() const {

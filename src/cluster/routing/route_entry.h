@@ -78,6 +78,10 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   // Makes waiting and later calls fail with `error`.
   void close(Error error);
   bool is_closed() const;
+  // Closes the entry since another account has its name. Unlike a drop, that can be undone, and a
+  // new entry then replaces this one.
+  void displace();
+  bool is_displaced() const { return is_displaced_; }
 
   AccountRecord get_record() const;
   bool is_owned_by(const std::string& server) const;
@@ -115,6 +119,7 @@ class RouteEntry final : public AccountRoute, public std::enable_shared_from_thi
   const std::string name_;
   const AccountId id_;
   std::atomic<std::uint64_t> version_ = 1;  // Written under `lock_`.
+  std::atomic<bool> is_displaced_ = false;
 
   mutable SpinLock lock_;
   ConditionVariable changed_;

@@ -122,13 +122,9 @@ Result<void> RouteLookup::query_server(const Source& source, const Entries& entr
     TDB_ASSIGN(const std::string relay_address, context_.resolve_address(source.relay, ""));
     wire::RouteQuery request;
     request.set_relay_target(source.server);
-    TDB_TRY(rpc_.call(relay_address, net::Lane::kControl, kRouteQueryMethod,
-                      request.SerializeAsString(), deadline));
+    TDB_TRY(query_routes(rpc_, relay_address, request, deadline));
   }
-  const auto stream = rpc_.open_stream(address, net::Lane::kControl, kRouteQueryMethod);
-  TDB_TRY(send_message(*stream, query, deadline));
-  wire::RouteAnswer answer;
-  TDB_TRY(receive_message(*stream, answer, deadline));
+  TDB_ASSIGN(const wire::RouteAnswer answer, query_routes(rpc_, address, query, deadline));
   for (const wire::RouteEvent& event : answer.events()) {
     TDB_ASSIGN(const AccountRecord record, from_wire(event.record()));
     if (const auto entry = entries.find(record.id); entry != entries.end()) {

@@ -172,7 +172,7 @@ std::shared_ptr<RouteEntry> RouteTable::observe_record(const AccountRecord& reco
     evict_unused_entries();
   }
   std::shared_ptr<RouteEntry>& slot = entries_[record.id];
-  if (!slot) {
+  if (!slot || slot->is_displaced()) {
     slot = std::make_shared<RouteEntry>(context_, record);
   }
   std::shared_ptr<RouteEntry> entry = slot;

@@ -115,7 +115,11 @@ OperationResult update_account_limits(const ServerParts& server, Request& reques
 OperationResult recover_account(const ServerParts& server, Request& request) {
   const std::string name = get_text(request.get_parameters(), "account");
   TDB_TRY(server.node.recover_account(name, server.runtime.now() + kOperationTimeout));
-  TDB_TRY(claim_logins(server, name, server.runtime.now() + kOperationTimeout));
+  const Result<void> claim = claim_logins(server, name, server.runtime.now() + kOperationTimeout);
+  if (claim.has_error(ErrorCode::kAlreadyExists)) {
+    return json::object{{"warning", claim.error().message}};
+  }
+  TDB_TRY(claim);
   return json::object();
 }
 

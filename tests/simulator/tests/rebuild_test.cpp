@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/directory/membership.h"
+#include "cluster/directory/record_codec.h"
 #include "simulator/directory_rebuild.h"
 #include "simulator/tests/scripted_cluster.h"
 
@@ -91,6 +92,40 @@ TEST(RebuildTest, NewOwnerSavesItsLabelBeforeItRetiresTheFormerOwner) {
       server.node->get_membership().get_local_records().prepare_write(before, after).value();
       EXPECT_EQ(cluster::get_label(*copy).record, before);
     });
+  });
+}
+
+TEST(RebuildTest, NoNameIsClaimedInADirectoryWithAnOutdatedRegistration) {
+  ScriptedCluster::run(make_scripted_scenario(1, 1), [](ScriptedCluster& cluster) {
+    cluster.directory.get_contents()
+        .commit({.writes = {{cluster::make_server_key("s0"), std::nullopt}}}, kNoDeadline)
+        .value();
+    const auto record = cluster.call_node("s0", [&](cluster::Node& node, TimePoint deadline) {
+      return node.create_account(
+          "shop", [](const auto&) { return Result<void>(); }, deadline);
+    });
+    EXPECT_FALSE(record.ok());
+  });
+}
+
+TEST(RebuildTest, FormerOwnerDoesNotServeFromABackupOfBeforeItsMove) {
+  ScriptedCluster::run(make_scripted_scenario(2, 1), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const AccountId id = cluster.get_record("shop").id;
+    cluster.get_machine("s1").pause(8s);
+    cluster.start_move("shop", "s1").value();
+    cluster.root.sleep_for(7s);
+    cluster::MemoryDirectory backup;
+    backup.copy_from(cluster.directory.get_contents());
+    while (cluster.get_record("shop").owner.server != "s1") {
+      cluster.root.sleep_for(1ms);
+    }
+    cluster.get_machine("s0").kill(std::nullopt);
+    cluster.fabric.block_link("s1", kDirectoryHost);
+    cluster.directory.begin_data_loss(backup);
+    cluster.get_machine("s0").start();
+    cluster.root.sleep_for(5s);
+    EXPECT_FALSE(cluster.insert_key_locally("s0", id, "key").ok());
   });
 }
 

@@ -80,6 +80,22 @@ TEST_F(RebuildPlanTest, MemberWithoutItsCopyRequiresTheWholeFleet) {
   EXPECT_EQ(plan_.warnings.size(), 1);
 }
 
+TEST_F(RebuildPlanTest, StandbyAloneServesOnlyIfItHasTakenOver) {
+  add_server("a");
+  SurveyedCopy& standby = add_copy("b", make_record(2, "a", "b"), 2, 100);
+  EXPECT_THAT(decide_owner(true), HasSubstr("last known owner is missing"));
+  standby.last_epoch = Epoch{3};
+  EXPECT_EQ(decide_owner(true), "b");
+}
+
+TEST_F(RebuildPlanTest, RunningOwnerOutranksACandidateThatWasSurveyedLater) {
+  SurveyedCopy& owner = add_copy("a", make_record(2, "a"), 2, 100);
+  owner.is_active = true;
+  owner.label.pending_standbys = {make_location("b")};
+  add_copy("b", make_record(2, "a"), 2, 150).committed = Sequence{150};
+  EXPECT_EQ(decide_owner(true), "a");
+}
+
 TEST_F(RebuildPlanTest, RetiredCopyAloneNeverServes) {
   add_copy("a", make_record(5, "b"), 2, 100);
   add_server("b");

@@ -1,0 +1,200 @@
+"""Copies and names that conflict after a loss of etcd's data or a start on the wrong disk."""
+
+import shutil
+
+import pymysql
+import pytest
+
+from harness import CommandError, query_rows, wait_until
+from harness.directory_loss import Ledger, lose_etcd_data, wait_until_healthy
+
+SETTINGS = {"sql.routing_timeout": "5s"}
+
+
+def rebuild(cluster, *arguments):
+    """With a server absent, so that accounts may stay undecided."""
+    cluster.run("directory", "rebuild", "--wait", 6, *arguments, check=False)
+
+
+def list_set_aside_copies(cluster):
+    return [copy["server"] for copy in cluster.run_json("status")["unexplained_copies"]]
+
+
+def resolve_copy(cluster, command, name, server):
+    return cluster.run("account", command, name, "--server", server, "--accept-data-loss")
+
+
+def unmount_volume(server):
+    server.data_directory.rename(server.directory / "volume")
+
+
+def mount_volume(server):
+    shutil.rmtree(server.data_directory)
+    (server.directory / "volume").rename(server.data_directory)
+
+
+def list_databases(account, server):
+    with account.connect(server=server) as connection:
+        return {name for name, in query_rows(connection, "SHOW DATABASES")} & {"d", "successor"}
+
+
+def reuse_name(cluster, ledger):
+    """Creates a second account of that name on s1, after declaring the paused s0 gone."""
+    cluster.servers[0].pause()
+    lose_etcd_data(cluster)
+    cluster.run("directory", "rebuild", "--servers", 1, "--wait", 60)
+    successor = cluster.create_account(ledger.name, "s1")
+    successor.execute("CREATE DATABASE successor")
+    cluster.servers[0].resume()
+    cluster.run("directory", "rebuild", "--wait", 60)
+    return successor
+
+
+def test_names_stay_reserved_while_servers_are_absent_from_the_rebuild(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1)
+    ledger = Ledger(cluster)
+    cluster.stop(force=True)
+    lose_etcd_data(cluster)
+    cluster.servers[1].start()
+    rebuild(cluster)
+    with pytest.raises(CommandError, match="missed the last rebuild"):
+        cluster.create_account(ledger.name, "s1")
+    cluster.start()
+    cluster.run("directory", "rebuild")
+    ledger.assert_complete("s1")
+    cluster.create_account(server="s1")
+
+
+def test_account_that_lost_its_name_stops_serving(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1, gateway_count=1)
+    ledger = Ledger(cluster)
+    assert list_databases(ledger.account, "g0") == {"d"}
+    successor = reuse_name(cluster, ledger)
+    assert not ledger.try_insert("s0")
+    for server in ("g0", "s0", "s1"):
+        assert list_databases(successor, server) == {"successor"}
+    assert list_set_aside_copies(cluster) == ["s0"]
+
+
+@pytest.mark.parametrize("command", ["recover", "discard"])
+def test_command_keeps_the_current_of_two_accounts_with_one_name(make_cluster, command):
+    cluster = make_cluster(server_count=2, copies=1)
+    successor = reuse_name(cluster, Ledger(cluster))
+    successor.move_to("s0")
+    cluster.servers[0].kill()
+    rebuild(cluster)
+    cluster.servers[0].start()
+    resolve_copy(cluster, command, successor.name, "s0")
+    assert list_set_aside_copies(cluster).count("s0") == 1
+    cluster.run("directory", "rebuild")
+    assert list_databases(successor, "s0") == {"successor"}
+
+
+def test_drop_ends_a_running_undecided_account(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1)
+    ledger, owner = Ledger(cluster), cluster.servers[0]
+    owner.pause()
+    rebuild(cluster)
+    owner.resume()
+    wait_until(lambda: list_set_aside_copies(cluster))
+    cluster.run("account", "drop", ledger.name)
+    wait_until(lambda: not list(owner.data_directory.glob("accounts/*")), "the copy is deleted")
+    assert not ledger.try_insert("s0")
+
+
+def test_old_image_of_an_undecided_account_needs_recovery(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1, settings=SETTINGS)
+    ledger, owner = Ledger(cluster), cluster.servers[0]
+    owner.kill()
+    shutil.copytree(owner.data_directory, owner.directory / "volume")
+    owner.start()
+    assert ledger.try_insert("s0")
+    owner.kill()
+    rebuild(cluster)
+    mount_volume(owner)
+    owner.start()
+    owner.restart()
+    cluster.run("directory", "rebuild")
+    with pytest.raises(pymysql.OperationalError):
+        ledger.connect("s0")
+    resolve_copy(cluster, "recover", ledger.name, "s0")
+    assert ledger.try_insert("s0")
+
+
+def test_rebuild_waits_for_the_volume_of_the_last_owner(make_cluster):
+    cluster = make_cluster(server_count=2)
+    ledger, (owner, standby) = Ledger(cluster), cluster.servers
+    standby.kill()
+    assert ledger.try_insert("s0")
+    owner.kill()
+    lose_etcd_data(cluster)
+    unmount_volume(owner)
+    cluster.start()
+    assert cluster.run("directory", "rebuild", check=False).returncode == 1
+    owner.kill()
+    mount_volume(owner)
+    owner.start()
+    cluster.run("directory", "rebuild")
+    ledger.assert_complete("s1")
+
+
+def test_copy_with_commits_that_the_owner_lacks_stays_until_it_is_discarded(make_cluster):
+    cluster = make_cluster(server_count=2)
+    ledger, (owner, standby) = Ledger(cluster), cluster.servers
+    wait_until_healthy(cluster)
+    standby.kill()
+    assert ledger.try_insert("s0")
+    owner.terminate()
+    standby.start()
+    resolve_copy(cluster, "recover", ledger.name, "s1")
+    owner.start()
+    wait_until(lambda: list_set_aside_copies(cluster) == ["s0"])
+    with pytest.raises(CommandError, match="the owner is running"):
+        resolve_copy(cluster, "recover", ledger.name, "s0")
+    resolve_copy(cluster, "discard", ledger.name, "s0")
+    assert list_set_aside_copies(cluster) == []
+
+
+def test_drain_leaves_a_copy_on_a_confirmed_disk(make_cluster):
+    cluster = make_cluster()
+    for server in cluster.servers[1:]:
+        server.kill()
+        unmount_volume(server)
+        server.start()
+    ledger = Ledger(cluster)
+    drain = cluster.spawn("drain", "s0")
+
+    def is_waiting():
+        accounts = cluster.run_json("top")["accounts"]
+        return any("new disks" in account["detail"] for account in accounts)
+
+    wait_until(lambda: drain.poll() is not None or is_waiting())
+    assert drain.poll() is None
+    cluster.run("drain", ledger.account.get_owner(), "--cancel")
+    assert drain.wait(60) == 0
+
+
+def test_recovery_succeeds_although_another_account_has_taken_a_login(make_cluster):
+    cluster = make_cluster(server_count=2)
+    account, (owner, standby) = cluster.create_account(server="s0"), cluster.servers
+    account.execute("CREATE USER web")
+    wait_until_healthy(cluster)
+    standby.kill()
+    account.execute("DROP USER web")
+    owner.kill()
+    standby.start()
+    cluster.create_account(server="s1").execute("CREATE USER web")
+    assert "login=web" in resolve_copy(cluster, "recover", account.name, "s1").stderr
+
+
+def test_status_shows_a_lost_server_after_its_address_is_reused_and_its_removal(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1)
+    account, (lost_server, other_server) = cluster.create_account(server="s0"), cluster.servers
+    lost_server.kill()
+    other_server.configure({"admin.listen": lost_server.get_setting("admin.listen")})
+    other_server.restart()
+    assert account.name in cluster.run("status").stdout
+    with pytest.raises(CommandError, match="another process has its address"):
+        cluster.run("drain", "s0", "--cancel")
+    cluster.run("remove-server", "s0", "--force")
+    assert cluster.run("status", "--check", check=False).returncode == 1
