@@ -26,6 +26,10 @@ std::string make_relayed_address(const std::string& target, const std::string& r
   return fmt::format("{}{}{}", target, kAddressSeparator, relay);
 }
 
+bool is_relayed_address(std::string_view address) {
+  return address.find(kAddressSeparator) != std::string_view::npos;
+}
+
 StreamTarget get_first_hop(const std::string& address, std::string_view method) {
   const std::size_t separator = address.find(kAddressSeparator);
   if (separator == std::string::npos) {

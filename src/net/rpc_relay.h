@@ -12,6 +12,7 @@ namespace tenantdb::net {
 // An address for RpcNode::open_stream() and call() that leads to `target` through `relay`. The
 // target sees the role of the original caller.
 std::string make_relayed_address(const std::string& target, const std::string& relay);
+bool is_relayed_address(std::string_view address);
 
 // The rest serves RpcNode.
 

@@ -49,9 +49,6 @@ struct Credentials {
   }
 };
 
-// kNotFound if the login does not exist or may not connect from `client_host`. Cached.
-Result<Credentials> find_credentials(txn::TransactionManager& transactions,
-                                     std::string_view login_name, std::string_view client_host);
 Result<std::vector<std::string>> list_login_names(const engine::Snapshot& snapshot);
 
 // A random secret that initialize_account() stores, and that no login can read. Cached.

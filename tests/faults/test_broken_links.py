@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pymysql
@@ -14,6 +15,7 @@ import pytest
 from faults.partitions import Firewall, enable_private_loopback
 from harness import Cluster, query_rows, query_value, wait_until
 from harness.commands import make_command
+from harness.shop import wait_for_statement
 
 
 def start_member(member, firewall):
@@ -39,6 +41,42 @@ def check_relay(cluster, firewall, account, owner="s0"):
 
 def check_relay_after_move(cluster, firewall, account):
     check_relay(cluster, firewall, account, owner="s2")
+
+
+def check_locks_follow_the_path(cluster, firewall, account):
+    """The session changes to a relay, and leaves it once the link works again."""
+    def count_resumptions():
+        return cluster.servers[0].read_metrics()["tenantdb_sessions_resumed_total"]
+
+    with account.connect("d", server="g0") as connection:
+        query_rows(connection, "DO GET_LOCK('job', 0)")
+        firewall.drop_packets(["g0"], ["s0"])
+        query_rows(connection, "INSERT INTO t VALUES (1)")
+        resumption_count = count_resumptions()
+        firewall.heal_partitions()
+        wait_until(lambda: count_resumptions() > resumption_count, "the session has left its relay")
+        cluster.get_server(account.get_status()["standby"]).terminate()
+        assert query_value(connection, "SELECT RELEASE_LOCK('job')") == 1
+
+
+def check_locks_follow_a_move_over_a_broken_link(cluster, firewall, account):
+    """The interrupted statement goes out with its resumption, and its reply is lost."""
+    with account.connect("d", server="g0") as connection, ThreadPoolExecutor() as pool:
+        for server in ["s2", "s0"]:
+            account.move_to(server)
+            query_rows(connection, "DO GET_LOCK('job', 0)")
+        with account.connect("d", server="s1") as holder:
+            query_rows(holder, "DO GET_LOCK('other', 0)")
+            result = pool.submit(query_value, connection, "SELECT GET_LOCK('other', 100)")
+            wait_for_statement(account, "GET_LOCK")
+            firewall.drop_packets(["s2"], ["g0"])
+            account.move_to("s2")
+            account.connect("d", server="g0").close()
+            wait_until(
+                lambda: cluster.servers[2].read_metrics()["tenantdb_sessions_resumed_total"] > 2,
+                "the session has resumed through a relay")
+        assert result.result() == 1
+        assert query_value(connection, "SELECT RELEASE_ALL_LOCKS()") == 3
 
 
 def check_rebuild_with_partitioned_owner(cluster, firewall, account):
@@ -88,7 +126,8 @@ def check_move_after_healed_partition(cluster, firewall, account):
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in [
-        check_relay, check_relay_after_move, check_rebuild_with_partitioned_owner,
+        check_relay, check_relay_after_move, check_locks_follow_the_path,
+        check_locks_follow_a_move_over_a_broken_link, check_rebuild_with_partitioned_owner,
         check_move_after_healed_partition,
     ]
 }

@@ -8,7 +8,7 @@ from typing import Any, Iterator
 
 from histories.record import (
     ACCESS_DENIED, CONFLICT_ERRORS, CONNECTION_LOST, CONTENDED_KINDS, DUPLICATE_KEY, ROLLED_BACK,
-    SESSION_STATE_KINDS, WRITE_KINDS, Operation, Record, Rows,
+    SESSION_STATE_KINDS, UNKNOWN_THREAD, WRITE_KINDS, Operation, Record, Rows,
 )
 
 
@@ -29,6 +29,8 @@ def list_allowed_errors(record: Record, operation: Operation) -> Iterator[int]:
                 yield ACCESS_DENIED
         if operation.member in fault.affected_members and may_roll_back:
             yield ROLLED_BACK
+        if operation.member in fault.affected_members and operation.kind == "killed":
+            yield UNKNOWN_THREAD  # An attempt whose reply was lost has ended the victim.
 
 
 def check_replies(record: Record) -> Iterator[str]:
@@ -71,7 +73,7 @@ def check_rows(record: Record) -> Iterator[str]:
     for operation in record.history:
         if operation.error == DUPLICATE_KEY and operation.value not in values["unique_key"]:
             yield f"conflict with an uncommitted row: {operation}"
-    for kind in ["spilled", "increment"]:
+    for kind in ["spilled", "increment", "guarded_update"]:
         if sorted(values[kind].elements()) != list(range(1, values[kind].total() + 1)):
             yield f"{kind} transaction is not atomic: values={sorted(values[kind].elements())}"
     insert_ids = Counter(

@@ -6,7 +6,7 @@ import random
 import struct
 import threading
 import time
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from typing import Any, Iterator, Optional
 
 import pymysql
@@ -18,6 +18,7 @@ from histories.record import CONNECTION_LOST, GATEWAY, WRITE_KINDS, Operation
 # Each spilled transaction adds 10 MiB to the change log, which every later move copies.
 PAUSE_SECONDS = {
     "spilled": float(os.environ.get("TENANTDB_HISTORY_SPILL_INTERVAL", 3)), "long_read": 0.01,
+    "killed": 0.05,
 }
 LONG_READ_SECONDS = 1.5  # Above the resume timeout of a carried transaction.
 # No cursor, one iteration, no NULL, and new types: VAR_STRING and LONGLONG.
@@ -103,6 +104,45 @@ class Client:
         self._execute(f"UPDATE archive.counter SET amount = {value}")
         self._insert_row(operation, value)
         self._commit(operation)
+
+    def run_guarded_update(self, operation: Operation) -> None:
+        """Only the lock of a row that nobody changes keeps the values consecutive."""
+        self._execute("BEGIN", "SELECT id FROM archive.guard FOR UPDATE")
+        value = self._query("SELECT COUNT(*) FROM guarded_update") + 1
+        self._execute("SAVEPOINT nested")
+        self._insert_row(operation, value)
+        self._execute("RELEASE SAVEPOINT nested")
+        self._pause()
+        self._commit(operation)
+
+    def run_queue_claim(self, operation: Operation) -> None:
+        """A replay must not claim the job that is added after the UPDATE, and sorts first."""
+        priority = -2 * len(self.history)
+        add_job = f"INSERT INTO archive.queue VALUES ('{self.member}', %s, NULL)"
+        with self._open_session() as producer:
+            query_rows(producer, add_job, priority)
+            self._execute("ROLLBACK", "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "BEGIN")
+            self._execute(
+                f"UPDATE archive.queue SET token = '{operation.token}'"
+                f" WHERE member = '{self.member}' ORDER BY priority LIMIT 1"
+            )
+            query_rows(producer, add_job, priority - 1)
+        self._insert_row(operation, priority)
+        self._pause(0.1)
+        self._commit(operation)
+        operation.replies["claimed job"] = (priority, self._query(
+            f"SELECT MIN(priority) FROM archive.queue WHERE token = '{operation.token}'"
+        ))
+
+    def run_killed(self, operation: Operation) -> None:
+        """The victim's row must never be stored."""
+        with closing(self._open_session()) as victim:
+            victim.begin()
+            query_rows(victim, "INSERT INTO killed (token, value) VALUES (%s, 0)", operation.token)
+            self._pause()
+            self._execute(f"KILL {victim.thread_id()}")
+            with suppress(pymysql.OperationalError):
+                victim.commit()
 
     def run_random_value(self, operation: Operation) -> None:
         """A replay must store the value that the client has seen."""
@@ -378,6 +418,9 @@ def create_schema(account: Account) -> None:
     account.execute(
         "CREATE DATABASE archive",
         "CREATE TABLE archive.counter (id INT PRIMARY KEY) SELECT 1 AS id, 0 AS amount",
+        "CREATE TABLE archive.guard (id INT PRIMARY KEY) SELECT 1 AS id",
+        "CREATE TABLE archive.queue (member VARCHAR(9), priority INT, token VARCHAR(40),"
+        " PRIMARY KEY (member, priority), KEY (token))",
         "CREATE TABLE archive.pages (id INT PRIMARY KEY, version INT, body MEDIUMBLOB)",
         *(f"INSERT INTO archive.pages VALUES ({index}, 0, REPEAT('x', 1 << 18))"
           for index in range(20)),

@@ -45,6 +45,8 @@ def check_planted_violations(record: Record) -> None:
         "unexpected error: Operation(kind='batch'": update_last(
             "batch", error=ACCESS_DENIED, statement="", start=0),
         "increment transaction": lambda record: record.rows["increment"].update(extra=[(0, 1)]),
+        "guarded_update transaction": lambda record: record.rows["guarded_update"].update(
+            extra=[(0, 1)]),
         "insert id was issued twice": update_last("plain", insert_id=1),
         "row that no client": lambda record: record.rows["plain"].update(extra=[(0, 0)]),
         "spilled transaction": lambda record: record.rows["spilled"].update(extra=[(0, 1)]),

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from typing import Any, Optional
 
 ACCESS_DENIED, DUPLICATE_KEY, ROLLED_BACK, CONNECTION_LOST = 1045, 1062, 1213, 2013
+UNKNOWN_THREAD = 1094
 GATEWAY = "g0"
 # Each kind of write inserts one row into the table of its name, which has this extra index.
 WRITE_KINDS = {
@@ -11,14 +12,17 @@ WRITE_KINDS = {
     "unique_key": "UNIQUE KEY", "batch": "KEY", "plain": "KEY", "read_committed": "KEY",
     "long_data": "KEY", "spilled": "KEY", "idle_transaction": "KEY", "long_read": "KEY",
     "load_data": "KEY", "increment": "KEY", "random_value": "KEY", "bulk": "KEY",
-    "new_connection": "KEY",
+    "new_connection": "KEY", "guarded_update": "KEY", "queue_claim": "KEY", "killed": "KEY",
 }
 # The errors that a kind causes by itself, without any fault.
 CONFLICT_ERRORS = {"unique_key": DUPLICATE_KEY, "gap_lock": ROLLED_BACK}
 # These hold named locks, table locks or temporary tables, which a failover takes away.
 SESSION_STATE_KINDS = ["named_lock", "table_lock", "lock_exchange", "temporary_table"]
-# A replay of these fails if another client has had their locks first.
-CONTENDED_KINDS = ["transfer", "increment", "idle_transaction", "read_committed", "spilled"]
+# A replay of these fails if another client has had their locks first, or has added a row.
+CONTENDED_KINDS = [
+    "transfer", "increment", "idle_transaction", "read_committed", "spilled", "guarded_update",
+    "queue_claim",
+]
 
 Rows = dict[str, dict[str, list[tuple[int, int]]]]  # Kind, token, (id, value).
 

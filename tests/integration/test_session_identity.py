@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 
-from harness import query_rows, query_value
+from harness import query_rows, query_value, wait_until
 from harness.background import run_in_background
 from harness.raw_client import NATIVE_PASSWORD, RawClient, compute_auth_response, get_error_code
 from harness.reply_proxy import ReplyProxy
@@ -102,3 +102,11 @@ def test_nothing_commits_after_suspension(cluster):
         wait_for_statement(account, "COMMIT")
         cluster.run("account", "suspend", account.name)
         assert cluster.run_json("account", "sessions", account.name)["sessions"] == []
+
+
+def test_idle_session_keeps_no_file_of_a_dropped_account(make_cluster):
+    cluster = make_cluster(server_count=2, gateway_count=1)
+    account = create_shop(cluster)
+    with open_session(account, "SELECT * FROM stock"):
+        cluster.run("account", "drop", account.name)
+        wait_until(lambda: not list(cluster.directory.glob("s*/data/accounts/*/log")))

@@ -95,6 +95,8 @@ Result<void> SessionMeter::admit_work(std::size_t input_bytes) {
     continue_on_worker();
   }
   const auto byte_count = static_cast<std::int64_t>(input_bytes);
+  // Any number of requests may wait for a slot, each with the value that it has read.
+  TDB_TRY(check_memory_limits(byte_count));
   while (true) {
     // The slot comes first: only its few holders can pass the check for the same free memory.
     if (is_on_worker_) {

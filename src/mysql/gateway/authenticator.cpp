@@ -65,6 +65,12 @@ std::unique_ptr<RoutedSession> Authenticator::authenticate(Result<LoginPacket> l
   if (!login) {
     return refuse_login(kBadHandshake, "Bad handshake: " + login.error().message);
   }
+  // PHP's mysqlnd would compress its commands although the greeting does not offer that.
+  if (login->requests_compression) {
+    return refuse_login(
+        kNotSupported,
+        "Protocol compression is not supported; connect without the client's compression option");
+  }
   login_ = std::move(*login);
   // The owner enforces REQUIRE SSL by this flag, so it must not be the client's claim.
   login_.capabilities &= ~kClientSsl;

@@ -17,6 +17,11 @@ ClientChannel::ClientChannel(const Context& context, net::Stream& socket)
     client_host_ = "localhost";
   } else if (auto parts = net::split_address(address)) {
     client_host_ = std::move(parts->host);
+    // A dual-stack listener shows an IPv4 client with an IPv6 address.
+    constexpr std::string_view kMappedPrefix = "::ffff:";
+    if (client_host_.starts_with(kMappedPrefix) && client_host_.find('.') != std::string::npos) {
+      client_host_.erase(0, kMappedPrefix.size());
+    }
   }
 }
 

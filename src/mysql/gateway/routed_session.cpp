@@ -4,6 +4,7 @@
 #include "base/task.h"
 #include "mysql/gateway/remote_backend.h"
 #include "mysql/owner/hosted_session.h"
+#include "net/rpc_relay.h"
 
 namespace tenantdb::mysql {
 namespace {
@@ -201,7 +202,9 @@ bool RoutedSession::check_backend(ReplyChannel& channel) {
   if (health == Completion::kAnswered &&
       (version != route_->version || backend_->has_old_known_sequence())) {
     const auto route = account_->get_route(context_.runtime.now() + kRouteWaitInterval);
-    if (route && (*route)->server != route_->server) {
+    // A session leaves its relay as soon as it can, since the relay's stop would end it.
+    if (route && ((*route)->server != route_->server ||
+                  (is_relayed_ && !net::is_relayed_address((*route)->peer_address)))) {
       health = Completion::kNotOwner;
     } else {
       // The account may have left and come back, or have been dropped. Only the server knows.
@@ -259,6 +262,7 @@ Response RoutedSession::attach_backend(Request first_request, ReplyChannel& chan
 
 void RoutedSession::create_backend() {
   header_.backend_number = ++context_.last_backend_number;
+  is_relayed_ = net::is_relayed_address(route_->peer_address);
   if (route_->local_account != nullptr) {
     replace_backend(
         std::make_unique<HostedSession>(context_, header_, [this] { client_.shut_down(); }));

@@ -74,6 +74,7 @@ class RoutedSession final : private HandoverTracker::Session {
   SessionSummary summary_;
   std::atomic<bool> is_backend_check_due_ = false;
   std::shared_ptr<const cluster::Route> route_;  // Of the current or last backend.
+  bool is_relayed_ = false;                      // The backend, which may have outlasted its route.
   SessionState state_;                           // As of the last response.
   ReplayJournal journal_{context_.journal_budget, header_.account_id};
   bool is_outcome_unknown_ = false;      // Of the running request; the next resumption settles it.

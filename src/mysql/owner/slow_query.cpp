@@ -2,7 +2,10 @@
 
 #include <absl/strings/match.h>
 
+#include <algorithm>
+
 #include "sql/parser/lexer.h"
+#include "sql/types/charset.h"
 
 namespace tenantdb::mysql {
 
@@ -31,7 +34,19 @@ std::string redact_statement(std::string_view text, const sql::SessionStatus& st
     redacted.append(is_hidden ? "?" : token.text.substr(0, kMaxBytes - redacted.size()));
     previous_end = token.text.data() + token.text.size();
   }
-  return redacted;
+  sql::Arena arena;
+  return std::string(
+      sql::convert_charset(redacted, sql::is_code_page(charset) ? charset : sql::Charset::kBinary,
+                           sql::Charset::kUtf8mb4, arena)
+          .text);
+}
+
+std::string redact_unambiguous_prefix(std::string_view text) {
+  const auto is_ambiguous = [](char byte, char next_byte) {
+    return byte == '\\' ? next_byte == '\'' || next_byte == '"'
+                        : (byte & 0x80) != 0 && next_byte == '`';
+  };
+  return redact_statement({text.begin(), std::ranges::adjacent_find(text, is_ambiguous)}, {});
 }
 
 }  // namespace tenantdb::mysql

@@ -16,6 +16,7 @@ enum Capability : std::uint32_t {
   kClientFoundRows = 1U << 1,
   kClientLongFlag = 1U << 2,
   kClientConnectWithDatabase = 1U << 3,
+  kClientCompress = 1U << 5,
   kClientLocalFiles = 1U << 7,
   kClientIgnoreSpace = 1U << 8,
   kClientProtocol41 = 1U << 9,

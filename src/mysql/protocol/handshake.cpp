@@ -87,6 +87,7 @@ Result<LoginPacket> parse_handshake_response(std::string_view payload) {
   LoginPacket login;
   const auto client_capabilities = reader.read_fixed<std::uint32_t>();
   login.capabilities = client_capabilities & kServerCapabilities;
+  login.requests_compression = (client_capabilities & kClientCompress) != 0;
   constexpr std::uint32_t kRequired = kClientProtocol41 | kClientSecureConnection;
   if ((login.capabilities & kRequired) != kRequired) {
     return Error{ErrorCode::kInvalidArgument, "the client does not support protocol 4.1"};

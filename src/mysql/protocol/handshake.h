@@ -26,6 +26,7 @@ struct LoginPacket {
   std::string user;  // In UTF-8.
   std::string auth_response;
   std::string database;
+  bool requests_compression = false;
   bool needs_auth_switch = false;  // `auth_response` is that of another plugin.
 };
 

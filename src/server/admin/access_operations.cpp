@@ -65,7 +65,7 @@ OperationResult list_sessions(const ServerParts& server, Request& request) {
                         {"database", process.database},
                         {"state", process.statement.empty() ? "idle" : "running"},
                         {"elapsed_seconds", process.elapsed_seconds},
-                        {"statement", mysql::redact_statement(process.statement, {})}});
+                        {"statement", mysql::redact_unambiguous_prefix(process.statement)}});
   }
   return json::object{{"sessions", std::move(sessions)}};
 }

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "mysql/owner/session_registry.h"
 #include "server/admin/operations.h"
 #include "sql/inspect.h"
 #include "sql/inspect/account_control.h"
@@ -76,8 +77,13 @@ OperationResult create_account(const ServerParts& server, Request& request) {
 }
 
 OperationResult drop_account(const ServerParts& server, Request& request) {
-  TDB_TRY(server.node.drop_account(get_text(request.get_parameters(), "account"),
-                                   server.runtime.now() + kOperationTimeout));
+  const std::string name = get_text(request.get_parameters(), "account");
+  const Result<LocalCopy> copy = get_owned_copy(server, name);
+  TDB_TRY(server.node.drop_account(name, server.runtime.now() + kOperationTimeout));
+  if (copy) {
+    // Each session keeps the copy's files on the disk.
+    server.sessions->kill_all_connections(copy->status.record.id);
+  }
   return json::object();
 }
 

@@ -33,17 +33,6 @@ Result<void> initialize_account(txn::TransactionManager& transactions, std::stri
                                 });
 }
 
-Result<Credentials> find_credentials(txn::TransactionManager& transactions,
-                                     std::string_view login_name, std::string_view client_host) {
-  const std::shared_ptr<CatalogCache> catalog = CatalogCache::get_current(transactions);
-  TDB_ASSIGN(const Login* login,
-             catch_errors([&] { return find_cached_login(*catalog, login_name, client_host); }));
-  if (login == nullptr) {
-    return make_error(ErrorCode::kNotFound, "no login matches: client_host={}", client_host);
-  }
-  return login->credentials;
-}
-
 Result<std::string> get_session_key(txn::TransactionManager& transactions) {
   return catch_errors(
       [&] { return get_cached_session_key(*CatalogCache::get_current(transactions)); });

@@ -84,6 +84,23 @@ TEST_F(ResourcesTest, ALongRequestLeavesItsLoopWhichKeepsRunning) {
   EXPECT_EQ(governor_.get_statistics().worker_count, 0);
 }
 
+TEST_F(ResourcesTest, ARequestBeyondItsAccountsLimitFailsWithoutWaitingForASlot) {
+  struct Limits final : StatementLimits {
+    std::uint64_t get_max_statement_bytes() const override { return UINT64_MAX; }
+    std::uint64_t get_max_account_bytes() const override { return 4 * kMebibyte; }
+    bool is_interrupted() const override { return has_waited = true; }
+
+    mutable bool has_waited = false;
+  } limits;
+  while (governor_.get_workers().acquire_slot(*meter_.get_account(), [] { return true; })) {
+  }
+  run_request([&] {
+    meter_.set_limits(&limits);
+    EXPECT_TRUE(meter_.admit_work(8 * kMebibyte).has_error(ErrorCode::kResourceExhausted));
+  });
+  EXPECT_FALSE(limits.has_waited);
+}
+
 TEST_F(ResourcesTest, ACaughtExceptionSurvivesTheChangeOfThread) {
   const auto rethrow_on_worker = [&] {
     try {
