@@ -98,6 +98,10 @@ class FileSystem {
   virtual Result<DiskSpace> get_disk_space(const std::string& path) = 0;
   // Returns the absolute path of an existing entry, without symbolic links, "." or "..".
   virtual Result<std::string> resolve_path(const std::string& path) { return path; }
+  // In nanoseconds; 0 if the file system does not record it. No copy of a file keeps it.
+  virtual Result<std::uint64_t> get_birth_time(const std::string& /*path*/) { return 0; }
+  // The free fraction of the process's last descriptors, which are used only when all others are.
+  virtual double measure_descriptor_reserve() { return 1; }
   // File::read_at() with IoPriority::kBulk, also for a file that clients read.
   virtual Result<std::size_t> read_in_background(File& file, std::uint64_t offset,
                                                  std::span<char> buffer) {

@@ -1,7 +1,9 @@
 #include <fcntl.h>
 #include <linux/fs.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -230,6 +232,29 @@ class PosixFileSystem final : public FileSystem {
       return make_io_error("realpath", path, error.value());
     }
     return resolved_path;
+  }
+
+  Result<std::uint64_t> get_birth_time(const std::string& path) override {
+    struct statx status {};
+    TDB_TRY(
+        check_return_value(statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status), "statx", path));
+    return (status.stx_mask & STATX_BTIME) == 0
+               ? 0
+               : status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
+  }
+
+  // The kernel assigns the lowest free number, and sockets leave this range to files.
+  double measure_descriptor_reserve() override {
+    constexpr rlim_t kMaxReserveCount = 512;
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    std::vector<pollfd> entries(std::min(limit.rlim_cur / 8, kMaxReserveCount));
+    for (pollfd& entry : entries) {
+      entry.fd = static_cast<int>(--limit.rlim_cur);
+    }
+    poll(entries.data(), entries.size(), /*timeout=*/0);
+    return static_cast<double>(std::ranges::count(entries, POLLNVAL, &pollfd::revents)) /
+           static_cast<double>(entries.size());
   }
 
   Result<DiskSpace> get_disk_space(const std::string& path) override {

@@ -126,6 +126,10 @@ class ScheduledFileSystem final : public FileSystem {
   Result<std::string> resolve_path(const std::string& path) override {
     return base_.resolve_path(path);
   }
+  Result<std::uint64_t> get_birth_time(const std::string& path) override {
+    return base_.get_birth_time(path);
+  }
+  double measure_descriptor_reserve() override { return base_.measure_descriptor_reserve(); }
   Result<DiskSpace> get_disk_space(const std::string& path) override {
     return base_.get_disk_space(path);
   }

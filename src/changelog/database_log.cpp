@@ -39,7 +39,7 @@ void DatabaseLog::append(const Record& record, const SegmentLimits& limits) {
     tail_.reserve(kBlockTargetBytes);
   }
   if (tail_.empty() && starts_commit) {
-    marks_.push_back({end_, header.position, header.sequence});
+    marks_.push_back({end_, header.position, get_successor(last_index_.sequence)});
   }
   tail_.append(record.bytes);
 

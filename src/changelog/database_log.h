@@ -53,6 +53,11 @@ struct Block {
 // before get_synced_end() is durable in segment files; the rest is only in memory.
 class DatabaseLog {
  public:
+  DatabaseLog() = default;
+  // A log that has no segments.
+  DatabaseLog(RecordIndex last_index, LogPosition last_position)
+      : last_index_(last_index), last_position_(last_position) {}
+
   // Requires: `record` follows the last one.
   void append(const Record& record, const SegmentLimits& limits);
 
@@ -87,7 +92,7 @@ class DatabaseLog {
   struct Mark {
     LogOffset offset;
     LogPosition position;
-    Sequence sequence;
+    Sequence sequence;  // The lowest that is above those of all earlier records.
   };
 
   void freeze_tail();

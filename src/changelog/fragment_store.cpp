@@ -6,9 +6,7 @@
 #include "changelog/block_writer.h"
 
 namespace tenantdb::changelog {
-namespace {
 
-// Blocks.
 Result<std::string> read_fragment_from_file(FileSystem& file_system, const std::string& path,
                                             std::uint64_t offset) {
   const auto make_damage_error = [&](std::string_view reason) {
@@ -38,8 +36,6 @@ Result<std::string> read_fragment_from_file(FileSystem& file_system, const std::
   }
   return bytes;
 }
-
-}  // namespace
 
 std::string get_fragment_file_name(StagingId staging) {
   return fmt::format("{}{}", to_number(staging), kFragmentFileSuffix);

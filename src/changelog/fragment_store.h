@@ -18,6 +18,9 @@ namespace tenantdb::changelog {
 
 inline constexpr std::string_view kFragmentFileSuffix = ".fragments";
 std::string get_fragment_file_name(StagingId staging);
+// Returns one checked fragment. Blocks.
+Result<std::string> read_fragment_from_file(FileSystem& file_system, const std::string& path,
+                                            std::uint64_t offset);
 
 // The fragments of an account's staged transactions, in one file for each. A file becomes part of
 // the change logs only through its transaction's commit, and stays as long as one of them retains

@@ -1,6 +1,11 @@
 #include "changelog/log_readers.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
+#include <map>
+#include <set>
 #include <vector>
 
 #include "base/coding.h"
@@ -21,10 +26,11 @@ constexpr std::uint64_t kRecordsPerYield = 64;
 struct SegmentSource {
   Result<void> read_bytes(DatabaseId /*database*/, LogOffset offset, std::size_t max_bytes,
                           std::string& output) const {
+    TDB_ASSIGN(const auto file, file_system.open_file(path, {}));
     const std::size_t old_size = output.size();
     output.resize(old_size + max_bytes);
     TDB_ASSIGN(const std::size_t byte_count,
-               file.read_at(offset, std::span(output).subspan(old_size)));
+               file->read_at(offset, std::span(output).subspan(old_size)));
     output.resize(old_size + byte_count);
     return {};
   }
@@ -32,7 +38,7 @@ struct SegmentSource {
     return fmt::format("path={} offset={}", path, offset);
   }
 
-  File& file;
+  FileSystem& file_system;
   const std::string& path;
 };
 
@@ -242,6 +248,110 @@ class MergedReader final : public Reader {
   std::vector<std::unique_ptr<LogCursor>> heap_;  // Its front holds the last record returned.
 };
 
+// Steps through the segment files of one database. Blocks.
+class FileCursor {
+ public:
+  FileCursor(FileSystem& file_system, const std::string& directory, DatabaseId database)
+      : file_system_(file_system), directory_(directory), database_(database) {}
+
+  void add_segment(LogPosition first_position) { unread_segments_.insert(first_position); }
+
+  // Returns the first record at or after `index`, if there is one.
+  Result<std::optional<Record>> seek_record(RecordIndex index) {
+    while (!cursor_ || !cursor_->get_record() ||
+           cursor_->get_record()->header.get_index() < index) {
+      const Result<void> result = cursor_ ? cursor_->read_next() : Result<void>();
+      if (cursor_ && cursor_->get_record()) {
+        continue;
+      }
+      cursor_.reset();
+      TDB_TRY(result);  // The next call continues with the next segment.
+      if (unread_segments_.empty()) {
+        return std::nullopt;
+      }
+      path_ = directory_ + "/" + get_segment_name(database_, *unread_segments_.begin());
+      unread_segments_.erase(unread_segments_.begin());
+      cursor_.emplace(source_, database_, 0, kMaxReadBytes / 16);
+    }
+    return cursor_->get_record();
+  }
+
+ private:
+  FileSystem& file_system_;
+  const std::string& directory_;
+  const DatabaseId database_;
+  std::set<LogPosition> unread_segments_;
+  std::string path_;
+  const SegmentSource source_{file_system_, path_};
+  std::optional<Cursor<SegmentSource>> cursor_;
+};
+
+class DirectoryReader final : public Reader {
+ public:
+  DirectoryReader(Runtime& runtime, FileSystem& file_system, std::string directory,
+                  const std::vector<std::string>& names, Sequence after, Sequence last)
+      : runtime_(runtime),
+        file_system_(file_system),
+        directory_(std::move(directory)),
+        last_(last),
+        next_index_(RecordIndex::get_first_after(after)) {
+    for (const std::string& name : names) {
+      const std::vector<std::string> fields = absl::StrSplit(name, absl::ByAnyChar("-."));
+      std::uint32_t database = 0;
+      std::uint64_t position = 0;
+      if (fields.size() == 3 && absl::SimpleAtoi(fields[0], &database) &&
+          absl::SimpleAtoi(fields[1], &position)) {
+        cursors_.try_emplace(DatabaseId{database}, file_system, directory_, DatabaseId{database})
+            .first->second.add_segment(LogPosition{position});
+      }
+    }
+  }
+
+  Result<std::optional<Record>> read_next() override {
+    if (next_index_.sequence > last_) {
+      return std::nullopt;
+    }
+    TDB_ASSIGN(const Record record, runtime_.run_blocking([this] { return find_next(); }));
+    next_index_ = record.header.get_next_index();
+    return record;
+  }
+
+ private:
+  // Damage matters only if it hides the next record: a file may end in a torn, later commit.
+  Result<Record> find_next() {
+    for (auto& [database, cursor] : cursors_) {
+      Result<std::optional<Record>> record = cursor.seek_record(next_index_);
+      for (; !record.ok(); record = cursor.seek_record(next_index_)) {
+        last_damage_ = ": " + record.error().message;
+      }
+      if (*record && (*record)->header.get_index() == next_index_) {
+        return (*record)->header.is_fragment() ? read_payload(**record) : **record;
+      }
+    }
+    return make_error(ErrorCode::kCorruption,
+                      "the change logs lack a record: sequence={} part={}{}",
+                      to_number(next_index_.sequence), next_index_.part, last_damage_);
+  }
+
+  // An abandoned transaction has only stubs. The commit of any other one fails without payloads.
+  Record read_payload(const Record& stub) {
+    const FragmentHeader header = get_fragment_header(stub.bytes);
+    fragment_ = read_fragment_from_file(
+        file_system_, directory_ + "/" + get_fragment_file_name(header.staging), header.offset);
+    std::string_view bytes = fragment_.ok() ? *fragment_ : stub.bytes;
+    return take_record(bytes);
+  }
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  const std::string directory_;
+  const Sequence last_;
+  RecordIndex next_index_;
+  std::map<DatabaseId, FileCursor> cursors_;
+  Result<std::string> fragment_ = std::string();
+  std::string last_damage_;
+};
+
 }  // namespace
 
 Result<std::unique_ptr<Reader>> open_database_reader(const std::shared_ptr<const LogSet>& logs,
@@ -278,6 +388,14 @@ std::unique_ptr<Reader> open_merged_reader(std::shared_ptr<const LogSet> logs, S
   return std::make_unique<MergedReader>(std::move(logs), after);
 }
 
+Result<std::unique_ptr<Reader>> open_directory_reader(Runtime& runtime, FileSystem& file_system,
+                                                      const std::string& directory, Sequence after,
+                                                      Sequence last) {
+  TDB_ASSIGN(const std::vector<std::string> names,
+             runtime.run_blocking([&] { return file_system.list_directory(directory); }));
+  return std::make_unique<DirectoryReader>(runtime, file_system, directory, names, after, last);
+}
+
 Result<void> visit_merged(std::shared_ptr<const LogSet> logs, Sequence after, Sequence through,
                           RecordVisitor visitor) {
   MergedReader reader(std::move(logs), after);
@@ -296,13 +414,12 @@ Result<void> visit_merged(std::shared_ptr<const LogSet> logs, Sequence after, Se
 Result<LogPosition> verify_segment_file(FileSystem& file_system, const std::string& directory,
                                         const std::string& name) {
   const std::string path = directory + "/" + name;
-  TDB_ASSIGN(const auto file, file_system.open_file(path, {}));
   if (name.ends_with(kFragmentFileSuffix)) {
-    TDB_ASSIGN(const std::uint64_t size, file->get_size());
-    TDB_TRY(verify_fragment_file(file_system, path, size));
+    TDB_ASSIGN(const FileStatus status, file_system.get_status(path));
+    TDB_TRY(verify_fragment_file(file_system, path, status.size));
     return LogPosition{0};
   }
-  const SegmentSource source{*file, path};
+  const SegmentSource source{file_system, path};
   std::string first_bytes;
   TDB_TRY(source.read_bytes({}, 0, kRecordHeaderBytes, first_bytes));
   const auto first = ByteReader(first_bytes).read_fixed<RecordHeader>();

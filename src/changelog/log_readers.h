@@ -19,6 +19,11 @@ Result<std::unique_ptr<Reader>> open_segment_reader(std::shared_ptr<const LogSet
                                                     DatabaseId database, LogPosition first);
 // All stored records and fragment stubs in the account's order, from the commit after `after`.
 std::unique_ptr<Reader> open_merged_reader(std::shared_ptr<const LogSet> logs, Sequence after);
+// The same, with the fragments' payloads, from only the files in `directory`, for logs whose
+// manifest may be lost. Requires: the files are durable through the commit `last`. Suspends.
+Result<std::unique_ptr<Reader>> open_directory_reader(Runtime& runtime, FileSystem& file_system,
+                                                      const std::string& directory, Sequence after,
+                                                      Sequence last);
 // Visits the records of the published commits in (`after`, `through`].
 Result<void> visit_merged(std::shared_ptr<const LogSet> logs, Sequence after, Sequence through,
                           RecordVisitor visitor);

@@ -12,6 +12,9 @@ namespace {
 
 // This many files are written before any of them is synced, so that they share a journal commit.
 constexpr std::size_t kMaxOpenFiles = 32;
+// The manifest stores the time of the removed commits as an empty log of this database, which every
+// version 2 reader accepts. The log's last sequence says for which removal the time is valid.
+constexpr DatabaseId kRemovedTimeLog{0xffff'fffe};
 
 }  // namespace
 
@@ -66,6 +69,12 @@ Result<void> LogSet::decode_manifest(std::string_view manifest) {
     if (database == kFragmentStubLog) {
       fragments_.decode_manifest(reader);
     }
+  }
+  if (const auto entry = logs_.extract(kRemovedTimeLog); removed_sequence_ > Sequence{0}) {
+    removed_time_ =
+        entry && entry.mapped().get_last_index().sequence == removed_sequence_
+            ? WallTime(WallTime::duration(to_number(entry.mapped().get_last_position())))
+            : WallTime::max();
   }
   if (!reader.ok()) {
     return make_error(ErrorCode::kCorruption, "malformed change log manifest: directory={}",
@@ -158,6 +167,18 @@ Sequence LogSet::get_removed_sequence() const {
   return removed_sequence_;
 }
 
+WallTime LogSet::get_removed_time() const {
+  const std::lock_guard guard(mutex_);
+  return removed_time_;
+}
+
+void LogSet::record_commit_time(Sequence sequence, WallTime time) {
+  const std::lock_guard guard(mutex_);
+  if (sequence == removed_sequence_ && removed_time_ == WallTime::max()) {
+    removed_time_ = time;
+  }
+}
+
 RemovedHistory LogSet::apply_retention(const RetentionPolicy& policy) {
   const Sequence last_removable = std::min(policy.pinned_after, get_published_sequence());
   const auto is_removable = [&](const Segment& segment) {
@@ -207,6 +228,9 @@ void LogSet::expire_first_segment(DatabaseId database, Sequence recent_after,
   const Segment& segment = log.get_segments().front();
   const std::uint64_t byte_count =
       segment.size + fragments_.release_commits(database, segment.last_sequence);
+  if (segment.last_sequence > removed_sequence_) {
+    removed_time_ = segment.last_time;
+  }
   removed_sequence_ = std::max(removed_sequence_, segment.last_sequence);
   removed.byte_count += byte_count;
   removed.recent_byte_count += segment.last_sequence > recent_after ? byte_count : 0;
@@ -244,6 +268,12 @@ LogFlush LogSet::begin_flush() {
   const std::lock_guard guard(mutex_);
   LogFlush flush;
   append_varint(flush.manifest, to_number(removed_sequence_));
+  if (removed_sequence_ > Sequence{0}) {
+    append_varint(flush.manifest, to_number(kRemovedTimeLog));
+    DatabaseLog({removed_sequence_, 0},
+                static_cast<LogPosition>(removed_time_.time_since_epoch().count()))
+        .encode(flush.manifest);
+  }
   for (auto& [database, log] : logs_) {
     append_varint(flush.manifest, to_number(database));
     log.encode(flush.manifest);

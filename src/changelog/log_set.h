@@ -101,6 +101,10 @@ class LogSet {
   std::vector<SegmentFile> list_files() const;
   // Every commit after this one is retained in full.
   Sequence get_removed_sequence() const;
+  // The time of that commit, or WallTime::max() if the manifest did not say.
+  WallTime get_removed_time() const;
+  // Supplies that time if `sequence`, whose commit has `time`, is the last removed one.
+  void record_commit_time(Sequence sequence, WallTime time);
 
   // The files stay until remove_unlisted_files().
   RemovedHistory apply_retention(const RetentionPolicy& policy);
@@ -167,6 +171,7 @@ class LogSet {
   mutable Mutex mutex_;
   absl::btree_map<DatabaseId, DatabaseLog> logs_ TDB_GUARDED_BY(mutex_);
   Sequence removed_sequence_ TDB_GUARDED_BY(mutex_){};
+  WallTime removed_time_ TDB_GUARDED_BY(mutex_);
   std::int64_t pending_file_count_ TDB_GUARDED_BY(mutex_) = 0;
   absl::btree_map<DatabaseId, Sequence> expired_through_ TDB_GUARDED_BY(mutex_);
   std::atomic<std::int64_t>* pending_file_counter_ = nullptr;

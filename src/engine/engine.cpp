@@ -455,12 +455,18 @@ class LayeredEngine final : public Engine {
         return {};
       }
       instance_->retire();
-      TDB_TRY(instance_->get_damage());
+      // Later flushes go on without compactions, which would all fail.
+      if (Result<void> damage = instance_->get_damage();
+          !damage.ok() && !std::exchange(is_damaged_, true)) {
+        return damage;
+      }
     }
     was_opened_for_writing_ = true;
     return resources_.runtime.run_blocking([&]() -> Result<void> {
-      TDB_ASSIGN(instance_,
-                 Instance::open(resources_, directory_, Instance::Mode::kWritable, manifest_));
+      TDB_ASSIGN(instance_, Instance::open(resources_, directory_,
+                                           is_damaged_ ? Instance::Mode::kIngestOnly
+                                                       : Instance::Mode::kWritable,
+                                           manifest_));
       return {};
     });
   }
@@ -475,6 +481,7 @@ class LayeredEngine final : public Engine {
   Mutex flush_mutex_;
   std::shared_ptr<Instance> instance_;   // Guarded by `flush_mutex_`. Null without files.
   bool was_opened_for_writing_ = false;  // Guarded by `flush_mutex_`.
+  bool is_damaged_ = false;              // Guarded by `flush_mutex_`.
   SpinLock write_lock_;
   std::atomic<std::size_t> unflushed_bytes_ = 0;
   alignas(64) mutable SpinLock generation_lock_;

@@ -82,7 +82,7 @@ class CommitStream {
 
 enum class StreamEnd : std::uint8_t {
   kSequenced,  // For replicas: includes records that are not yet durable or committed.
-  kApplied,
+  kApplied,    // On a quarantined copy, which applies nothing more: all that is durable.
 };
 
 // Keeps the commits after a sequence from retention, until destroyed. Not durable.
@@ -107,6 +107,8 @@ struct AccountContents {
   Head head;
   WallTime time;
   std::vector<DatabaseStatus> databases;  // Ascending by identifier.
+  // Of the latest commit that retention has removed; WallTime::max() if that is unknown.
+  WallTime removed_time = WallTime::max();
 };
 
 struct SnapshotFile {

@@ -25,6 +25,12 @@ struct StoreOptions {
   // If set, an existing directory that holds the WAL. After a change, open() moves the WAL.
   std::string wal_directory;
 
+  // For a server whose accounts have no second copy that would reveal a lost end of the WAL. It
+  // costs a second sync for each group of commits.
+  bool guards_wal_end = false;
+  // Whether damaged tables are ToleratedDamage on an owner whose commits wait for no standby.
+  bool keeps_last_copy_serving = false;
+
   std::uint64_t wal_segment_bytes = std::uint64_t{16} << 20;
   // A checkpoint starts when the WAL has grown by this much, or by 1/32 of the file system if that
   // is less, and at the latest after the interval. This bounds recovery time and memory.
@@ -69,6 +75,8 @@ struct StoreIdentity {
   std::uint64_t store_id = 0;     // Random, chosen when the directory was initialized.
   std::uint64_t incarnation = 0;  // Rises durably with each open, from 1.
   Lsn recovered_lsn{};            // At least every earlier incarnation's get_durable_lsn().
+  // The WAL's last groups are damaged, or its files were copied before its writer had stopped.
+  bool may_lack_commits = false;
 };
 
 struct CopyOptions {
@@ -129,8 +137,8 @@ class Store {
   virtual FileSystem& get_file_system() = 0;
   virtual StoreIdentity get_identity() const = 0;
   virtual Lsn get_durable_lsn() const = 0;
-  // How long the WAL's current write has been waiting for the disk. Never blocks.
-  virtual Duration get_wal_write_delay() const = 0;
+  // How long the slowest running operation has been waiting for a disk. Never blocks.
+  virtual Duration get_disk_delay() const = 0;
   // Visits every copy.
   virtual StoreStatistics get_statistics() const = 0;
   // The size of the snapshots that have been destroyed, and whose files await their removal.

@@ -17,6 +17,8 @@ struct WalOptions {
   std::uint64_t incarnation = 0;
   // Released segments are kept for reuse up to this size.
   std::uint64_t max_spare_bytes = 0;
+  // Whether an entry counts as durable only after a sync of the EndMark too.
+  bool syncs_end_mark = false;
   // If set, gets the duration of each group's write and sync, on the writer's thread.
   std::function<void(Duration)> on_sync;
 };

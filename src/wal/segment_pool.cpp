@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "wal/end_mark.h"
 #include "wal/group.h"
 
 namespace tenantdb::wal {
@@ -22,7 +23,7 @@ std::string get_segment_path(const WalOptions& options, std::uint64_t index) {
 }
 
 bool is_wal_file_name(std::string_view name) {
-  return name.ends_with(kSegmentSuffix) || name.ends_with(".tmp");
+  return name.ends_with(kSegmentSuffix) || name.ends_with(".tmp") || name == kEndMarkName;
 }
 
 Result<std::vector<std::uint64_t>> list_segments(FileSystem& file_system,
@@ -156,6 +157,7 @@ void SegmentPool::run_maintenance() {
       }
     }
 
+    lacks_space_ = needs_segment && result.has_error(ErrorCode::kNoSpace);
     lock.lock();
     if (result.ok()) {
       first_index_ += has_released ? 1 : 0;

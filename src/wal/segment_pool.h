@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -39,6 +40,8 @@ class SegmentPool {
   Result<std::unique_ptr<File>> acquire_segment(std::uint64_t index, bool is_unused);
   // Recycles or removes the segments below `index`, in the background.
   void release_before(std::uint64_t index);
+  // Whether a full disk keeps the pool from preparing the next segment.
+  bool lacks_space() const { return lacks_space_.load(std::memory_order_relaxed); }
   void stop();
 
  private:
@@ -53,6 +56,7 @@ class SegmentPool {
   Runtime& runtime_;
   FileSystem& file_system_;
   const WalOptions options_;
+  std::atomic<bool> lacks_space_ = false;
 
   Mutex mutex_;
   ConditionVariable changed_;

@@ -23,15 +23,24 @@ Result<std::unique_ptr<Wal>> Wal::open(Runtime& runtime, FileSystem& file_system
   TDB_ASSIGN(const Lsn end, scan_entries(runtime, file_system, options, start, visitor));
   TDB_ASSIGN(auto segments, SegmentPool::open(runtime, file_system, options,
                                               to_number(start) / options.segment_bytes));
-  return std::make_unique<Wal>(runtime, std::move(options), std::move(segments), end);
+  TDB_ASSIGN(const EndMark previous_mark, read_end_mark(file_system, options.directory));
+  TDB_ASSIGN(EndMarkWriter end_mark, EndMarkWriter::open(file_system, options.directory));
+  // Evidence of a loss stays until the next append. A full disk must not prevent a start.
+  if (previous_mark.durable_lsn <= end && !previous_mark.is_copy_of_open_wal) {
+    std::ignore = end_mark.write_mark(end);
+  }
+  return std::make_unique<Wal>(runtime, std::move(options), std::move(segments),
+                               std::move(end_mark), end);
 }
 
-Wal::Wal(Runtime& runtime, WalOptions options, std::unique_ptr<SegmentPool> segments, Lsn end)
+Wal::Wal(Runtime& runtime, WalOptions options, std::unique_ptr<SegmentPool> segments,
+         EndMarkWriter end_mark, Lsn end)
     : runtime_(runtime),
       options_(std::move(options)),
       segments_(std::move(segments)),
       durable_lsn_(end),
       end_offset_(to_number(end)),
+      end_mark_(std::move(end_mark)),
       tasks_(runtime) {
   tasks_.spawn_thread("wal-writer", [this] { run_writer(); });
 }
@@ -127,6 +136,7 @@ void Wal::run_writer() {
       lock.lock();
       break;
     }
+    write_end_mark(/*has_stopped=*/false);
     durable_lsn_.store(Lsn{end_offset_}, std::memory_order_release);
     notify_durable(batch_number);
     lock.lock();
@@ -135,6 +145,23 @@ void Wal::run_writer() {
   has_writer_ended_ = true;
   share_waiters_.wake_all();
   sync_waiters_.wake_all();
+  lock.unlock();
+  if (end_mark_.has_written()) {
+    write_end_mark(/*has_stopped=*/true);
+  }
+}
+
+// The entries are durable without the mark, so its failure stops nothing.
+void Wal::write_end_mark(bool has_stopped) {
+  write_start_time_.store(runtime_.now(), std::memory_order_relaxed);
+  Result<void> result = end_mark_.write_mark(Lsn{end_offset_}, has_stopped);
+  if (result.ok() && options_.syncs_end_mark) {
+    result = end_mark_.sync_mark();
+  }
+  write_start_time_.store(kNoDeadline, std::memory_order_relaxed);
+  if (!result.ok()) {
+    log_warning("cannot record the end of the WAL: {}", result.error().message);
+  }
 }
 
 void Wal::wait_for_entries() {

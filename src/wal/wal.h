@@ -15,6 +15,7 @@
 #include "base/runtime.h"
 #include "base/sync.h"
 #include "base/task_group.h"
+#include "wal/end_mark.h"
 #include "wal/group.h"
 #include "wal/options.h"
 #include "wal/scanner.h"
@@ -55,7 +56,8 @@ class Wal {
   // Visits the entries from `start` on (see scan_entries), then starts the writer. Blocks.
   static Result<std::unique_ptr<Wal>> open(Runtime& runtime, FileSystem& file_system,
                                            WalOptions options, Lsn start, EntryVisitor visitor);
-  Wal(Runtime& runtime, WalOptions options, std::unique_ptr<SegmentPool> segments, Lsn end);
+  Wal(Runtime& runtime, WalOptions options, std::unique_ptr<SegmentPool> segments,
+      EndMarkWriter end_mark, Lsn end);
   ~Wal() { stop(); }
 
   // Queues the entry `prefix` + `body`. Never suspends. After stop() it has no effect.
@@ -71,6 +73,8 @@ class Wal {
   Lsn get_durable_lsn() const { return durable_lsn_.load(std::memory_order_acquire); }
   // How long the current group has been waiting for the disk; zero between groups. Lock-free.
   Duration get_write_delay() const;
+  // Whether writers should stop, so that a checkpoint can still sync and release segments.
+  bool lacks_space() const { return segments_->lacks_space(); }
   // Lets the space before `lsn` be reused. Requires: no later open starts before `lsn`.
   void release_before(Lsn lsn);
   WalStatistics get_statistics() const;
@@ -92,6 +96,7 @@ class Wal {
   void wait_for_entries() TDB_REQUIRES(lock_);
   // Also empties `batch_` for reuse.
   void notify_durable(std::uint64_t batch_number);
+  void write_end_mark(bool has_stopped);
   Result<void> write_entries(std::string_view entries);
   Result<void> write_group(std::string_view payload, bool is_continuation);
   Result<void> write_blocks_when_space_allows(std::uint64_t segment_offset,
@@ -106,6 +111,7 @@ class Wal {
 
   // Used by the writer only.
   std::uint64_t end_offset_;
+  EndMarkWriter end_mark_;
   std::unique_ptr<File> segment_;
   Batch batch_;
   std::optional<BlockBuffer> buffer_;  // Released, like the batches' memory, when the WAL is idle.

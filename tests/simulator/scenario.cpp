@@ -30,7 +30,7 @@ std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
   if (scenario.has_isolated_faults) {
     return {Fault::kCrash, Fault::kPause, Fault::kPartition};
   }
-  if (scenario.cluster.copy_count == 2 && random.draw_chance(0.05)) {
+  if (scenario.cluster.copy_count == 2 && random.draw_chance(0.15)) {
     return {Fault::kBitFlip};
   }
   if (random.draw_chance(0.2)) {
@@ -118,6 +118,8 @@ Scenario Scenario::draw(Random& random) {
   scenario.network.max_latency = scenario.network.min_latency * random.draw_between(1, 10);
   scenario.network.bytes_per_second = random.draw_scale(2'000'000, 1'000'000'000);
   scenario.store = draw_store_options(random);
+  scenario.store.guards_wal_end = scenario.cluster.copy_count == 1;
+  scenario.store.keeps_last_copy_serving = scenario.cluster.copy_count > 1;
   if (!scenario.faults.empty() && !scenario.has_isolated_faults) {
     draw_resource_limits(random, scenario);
     // Derived from an earlier draw, so that it changes no other scenario.

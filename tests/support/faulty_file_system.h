@@ -32,6 +32,7 @@ class FaultyFileSystem final : public FileSystem {
     const std::lock_guard guard(mutex_);
     disk_space_ = space;
   }
+  void set_descriptor_reserve(double fraction) { descriptor_reserve_ = fraction; }
   std::uint64_t get_sync_count() const { return sync_count_; }
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenOptions options) override {
@@ -61,6 +62,10 @@ class FaultyFileSystem final : public FileSystem {
   Result<std::string> resolve_path(const std::string& path) override {
     return base_.resolve_path(path);
   }
+  Result<std::uint64_t> get_birth_time(const std::string& path) override {
+    return base_.get_birth_time(path);
+  }
+  double measure_descriptor_reserve() override { return descriptor_reserve_; }
   Result<DiskSpace> get_disk_space(const std::string& path) override {
     const std::lock_guard guard(mutex_);
     return disk_space_.has_value() ? *disk_space_ : base_.get_disk_space(path);
@@ -122,6 +127,7 @@ class FaultyFileSystem final : public FileSystem {
 
   FileSystem& base_ = get_posix_file_system();
   std::atomic<std::uint64_t> sync_count_ = 0;
+  std::atomic<double> descriptor_reserve_ = 1;
   std::mutex mutex_;
   std::string failing_path_part_;
   ErrorCode failure_code_ = ErrorCode::kIoError;

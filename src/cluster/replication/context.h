@@ -48,8 +48,8 @@ struct ReplicationContext {
   // Fails while this server's disk hangs. The server then exchanges no heartbeats, removes no
   // standby and takes over no account, so the other copies proceed as if it were cut off.
   Result<void> check_disk() const {
-    if (const Duration delay = store.get_wal_write_delay(); delay > options.disk_timeout) {
-      return make_error(ErrorCode::kUnavailable, "the disk hangs: server={} wal_write_ms={:.0f}",
+    if (const Duration delay = store.get_disk_delay(); delay > options.disk_timeout) {
+      return make_error(ErrorCode::kUnavailable, "the disk hangs: server={} delay_ms={:.0f}",
                         identity.name, to_milliseconds(delay));
     }
     return {};

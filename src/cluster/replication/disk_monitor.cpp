@@ -25,6 +25,7 @@ DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, txn::Store& 
       file_system_(file_system),
       store_(store),
       probe_path_(data_directory + "/disk_probe"),
+      disk_timeout_(options.disk_timeout),
       on_change_(std::move(on_change)),
       classifier_(options.slow_sync_time) {}
 
@@ -100,6 +101,9 @@ Result<Duration> DiskMonitor::probe_disk() {
 }
 
 std::string DiskMonitor::describe_problem() const {
+  if (const Duration delay = store_.get_disk_delay(); delay > disk_timeout_) {
+    return fmt::format("the disk hangs: delay_ms={:.0f}", to_milliseconds(delay));
+  }
   const std::lock_guard guard(lock_);
   return problem_;
 }

@@ -26,7 +26,7 @@ class DiskMonitor {
   // One task calls it about once a second. It waits for the disk; no other function suspends.
   void take_sample();
 
-  // Empty unless this server's disk is degraded.
+  // Empty unless this server's disk is degraded or hangs.
   std::string describe_problem() const;
   bool is_degraded() const { return is_degraded_; }
   // The longest of the last few samples.
@@ -52,6 +52,7 @@ class DiskMonitor {
   FileSystem& file_system_;
   txn::Store& store_;
   const std::string probe_path_;
+  const Duration disk_timeout_;
   const std::function<void()> on_change_;
   std::atomic<bool> is_degraded_ = false;
   // Only take_sample() uses these two.

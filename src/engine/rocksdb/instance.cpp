@@ -197,6 +197,9 @@ Result<std::shared_ptr<Instance>> Instance::open(SharedResources& resources,
   TDB_TRY(instance->run_checked([&] {
     return mode == Mode::kReadOnly ? instance->open_read_only() : instance->open_writable();
   }));
+  if (mode == Mode::kIngestOnly) {
+    rocksdb::CancelAllBackgroundWork(instance->db_.get(), /*wait=*/false);
+  }
   instance->handle_layout_change();
   instance->jobs_.start();
   return instance;

@@ -44,8 +44,9 @@ struct CachedIterator {
 class Instance {
  public:
   enum class Mode : std::uint8_t {
-    kReadOnly,  // Writes and syncs nothing.
-    kWritable,  // Rewrites the MANIFEST, which makes all that it lists durable.
+    kReadOnly,    // Writes and syncs nothing.
+    kWritable,    // Rewrites the MANIFEST, which makes all that it lists durable.
+    kIngestOnly,  // As kWritable, without compactions.
   };
 
   // Blocks.

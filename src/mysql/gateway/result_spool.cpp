@@ -77,9 +77,34 @@ Result<void> ResultSpool::write_to_file(std::string_view bytes) {
   }
   if (file_ == nullptr) {
     TDB_ASSIGN(file_, create_unnamed_file(directory));
-    TDB_TRY(file_->write_at(0, buffer_));
+    TDB_TRY(write_blocks(0, buffer_));
   }
-  return file_->write_at(size_, bytes);
+  return write_blocks(size_, bytes);
+}
+
+Result<void> ResultSpool::write_blocks(std::uint64_t offset, std::string_view bytes) {
+  TDB_TRY(file_->write_at(offset, bytes));
+  for (std::size_t start = 0; start < bytes.size(); start += kReadBytes) {
+    const std::string_view block = bytes.substr(start, kReadBytes);
+    unread_blocks_.push_back({block.size(), compute_hash64(block)});
+  }
+  return {};
+}
+
+Result<void> ResultSpool::fill_buffer() {
+  buffer_.erase(0, read_offset_ - std::exchange(buffer_offset_, read_offset_));
+  for (; buffer_.size() < kReadBytes && !unread_blocks_.empty(); unread_blocks_.pop_front()) {
+    const std::uint64_t offset = buffer_offset_ + buffer_.size();
+    std::string block(unread_blocks_.front().size, '\0');
+    TDB_TRY(file_->read_at(offset, block));
+    if (compute_hash64(block) != unread_blocks_.front().hash) {
+      return make_error(ErrorCode::kCorruption,
+                        "a cursor's file is damaged: directory={} offset={}",
+                        resources_.context.options.cursor_directory, offset);
+    }
+    buffer_ += block;
+  }
+  return {};
 }
 
 Result<std::string_view> ResultSpool::read_bytes(std::size_t byte_count) {
@@ -87,10 +112,7 @@ Result<std::string_view> ResultSpool::read_bytes(std::size_t byte_count) {
     return Error{ErrorCode::kCorruption, "a cursor's result ends inside a packet"};
   }
   if (read_offset_ + byte_count > buffer_offset_ + buffer_.size()) {
-    buffer_offset_ = read_offset_;
-    buffer_.resize(std::min(kReadBytes, size_ - read_offset_));
-    TDB_TRY(resources_.context.runtime.run_blocking(
-        [this] { return file_->read_at(buffer_offset_, buffer_); }));
+    TDB_TRY(resources_.context.runtime.run_blocking([this] { return fill_buffer(); }));
   }
   read_offset_ += byte_count;
   return std::string_view(buffer_).substr(read_offset_ - byte_count - buffer_offset_, byte_count);

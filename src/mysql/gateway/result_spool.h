@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -40,14 +41,23 @@ class ResultSpool {
   bool is_at_end() const { return read_offset_ == size_; }
 
  private:
+  // A part of the file. A failed write-back can change its bytes without an error.
+  struct Block {
+    std::size_t size;
+    std::uint64_t hash;
+  };
+
   bool try_charge_memory(std::size_t byte_count);
   bool try_charge_disk(std::size_t byte_count);
   Result<void> write_to_file(std::string_view bytes);
+  Result<void> write_blocks(std::uint64_t offset, std::string_view bytes);
+  Result<void> fill_buffer();
 
   Resources& resources_;
   std::size_t memory_charge_ = 0;
   std::size_t disk_charge_ = 0;
   std::unique_ptr<File> file_;
+  std::deque<Block> unread_blocks_;
   std::uint64_t size_ = 0;
   std::uint64_t read_offset_ = 0;
   std::string buffer_;  // All bytes, or with a file those that were read last.

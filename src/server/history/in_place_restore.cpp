@@ -86,7 +86,9 @@ class InPlaceRestore {
       TDB_ASSIGN(const WallTime time, parse_time(*text));
       TDB_ASSIGN(target_, find_sequence_at(server_.runtime, request_, &account_, time, start,
                                            {end_, end_time_}));
-      if (!upload_ && target_ == oldest_) {
+      TDB_ASSIGN(const txn::AccountContents contents, account_.get_contents());
+      if (!upload_ && target_ == oldest_ &&
+          (oldest_ == Sequence{0} || time < contents.removed_time)) {
         return make_error(ErrorCode::kInvalidArgument,
                           "cannot restore to time={}: the retained history begins later", *text);
       }

@@ -11,10 +11,11 @@ namespace {
 // Successive owners' clocks may differ by this much without either being wrong.
 constexpr Duration kMaxClockSkew = 1s;
 
-// The hash of the last commit that retention has removed is still in its successor.
+// The hash of the last commit that retention has removed is still in its successor. A stream
+// can also read a quarantined copy.
 Result<std::uint64_t> find_commit_hash(txn::Account& account, Sequence sequence) {
   const Result<changelog::Head> head = account.find_head(sequence);
-  if (head.has_error(ErrorCode::kNotFound)) {
+  if (head.has_error(ErrorCode::kNotFound) || (!head.ok() && account.get_quarantine_reason())) {
     TDB_ASSIGN(const auto stream, account.open_stream(sequence, txn::StreamEnd::kApplied));
     std::string records;
     TDB_TRY(stream->read_records(records, 1));

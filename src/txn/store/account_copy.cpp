@@ -59,7 +59,7 @@ void AccountCopy::close_if_idle() {
     last_use_time_ = now;
   } else if (now - last_use_time_ >= context_.options.idle_timeout &&
              storage_manager_.get_if_open() != nullptr && try_close_sequencer()) {
-    if (log_.check_health().ok() && !storage_manager_.flush().ok()) {
+    if (log_.check_health().ok() && !storage_manager_.flush_before_closing().ok()) {
       last_use_time_ = now;  // Checkpoints report the error.
     } else if (storage_manager_.try_close()) {
       TDB_PROBE("store.idle_account_closed");

@@ -298,6 +298,11 @@ Sequence AccountLog::set_acknowledgement_required(bool is_required) {
   return end_.head.sequence;
 }
 
+bool AccountLog::is_owner_without_standby() const {
+  const std::lock_guard guard(lock_);
+  return term_ != nullptr && !requires_acknowledgement_;
+}
+
 void AccountLog::decide_through(Sequence sequence, bool as_owner) {
   const Guard guard(lock_);
   sequence = std::min(sequence, end_.head.sequence);

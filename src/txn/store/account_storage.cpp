@@ -127,6 +127,7 @@ AccountStorage::AccountStorage(StoreContext& context, std::string directory,
       state_(std::move(state)),
       flushed_head_(flushed) {
   logs_->publish(state_.get_end().head.sequence);
+  logs_->record_commit_time(state_.get_end().head.sequence, state_.get_end().time);
 }
 
 Result<void> AccountStorage::prepare(const CommitSummary& summary, std::uint64_t data_quota) {
@@ -255,6 +256,7 @@ AccountContents AccountStorage::get_contents() const {
 
 AccountContents AccountStorage::get_contents_locked() const {
   AccountContents contents = state_.get_contents();
+  contents.removed_time = logs_->get_removed_time();
   for (DatabaseStatus& database : contents.databases) {
     const changelog::LogExtent extent = logs_->get_extent(database.id);
     database.oldest_position = extent.oldest_position;

@@ -49,11 +49,12 @@ Result<void> Checkpointer::run_now() {
   return result;
 }
 
-// A checkpoint frees the room that the disk budget keeps for it.
+// A checkpoint frees the room that the disk budget keeps for it, and WAL segments.
 bool Checkpointer::is_disk_short() const {
   const DiskBudget& budget = context_.disk_budget;
   const std::uint64_t wal_bytes = budget.get_wal_bytes_since_checkpoint();
-  return wal_bytes > 0 && budget.get_usable_bytes() < static_cast<std::int64_t>(wal_bytes);
+  return wal_bytes > 0 && (context_.wal.lacks_space() ||
+                           budget.get_usable_bytes() < static_cast<std::int64_t>(wal_bytes));
 }
 
 bool Checkpointer::is_due() {

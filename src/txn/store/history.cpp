@@ -23,6 +23,10 @@ Result<T> treat_unavailable_as_removed(Result<T> result) {
   return result;
 }
 
+bool is_quarantined(const AccountLog& log) {
+  return log.check_health().has_error(ErrorCode::kCorruption);
+}
+
 class HistoryPin final : public RetentionPin {
  public:
   HistoryPin(const History& history, Sequence after, bool is_stream)
@@ -41,8 +45,11 @@ class HistoryPin final : public RetentionPin {
 // Prefers the queue, and falls back to the change logs for records that have left it.
 class HistoryReader {
  public:
-  HistoryReader(const History& history, Sequence after)
-      : storage_manager_(history.storage_manager),
+  HistoryReader(const History& history, Sequence after, bool reads_quarantined_copy = false)
+      : context_(history.context),
+        log_(history.log),
+        reads_quarantined_copy_(reads_quarantined_copy),
+        storage_manager_(history.storage_manager),
         queue_(history.context, history.log, RecordIndex::get_first_after(after)) {}
 
   Sequence get_last_complete() const {
@@ -69,7 +76,8 @@ class HistoryReader {
         }
       } else if (record->header.get_index() >= queue_.get_next_index()) {
         const Result<changelog::Record> complete = storage_manager_.report_log_damage(
-            changelog::attach_payload(*log_set_, *record, fragment_));
+            log_set_ != nullptr ? changelog::attach_payload(*log_set_, *record, fragment_)
+                                : *record);
         if (!complete.ok()) {
           log_run_bytes_ = 0;  // The next call seeks to this record again.
           logs_ = nullptr;
@@ -86,14 +94,31 @@ class HistoryReader {
   Result<void> begin_log_run() {
     if (logs_ == nullptr) {
       TDB_PROBE("store.stream_reads_change_logs");
-      TDB_ASSIGN(const auto storage, storage_manager_.open());
-      log_set_ = &storage->get_logs();
-      logs_ = changelog::open_merged_reader(storage->share_logs(), get_last_complete());
+      TDB_ASSIGN(logs_, open_logs());
     }
     log_run_bytes_ = kLogRunBytes;
     return {};
   }
 
+  Result<std::unique_ptr<changelog::Reader>> open_logs() {
+    std::shared_ptr<AccountStorage> storage = storage_manager_.get_if_open();
+    if (!reads_quarantined_copy_ || !is_quarantined(log_)) {
+      TDB_ASSIGN(storage, storage_manager_.open());
+    }
+    log_set_ = storage != nullptr ? &storage->get_logs() : nullptr;
+    if (storage != nullptr) {
+      return changelog::open_merged_reader(storage->share_logs(), get_last_complete());
+    }
+    // The logs' manifest is in the damaged engine.
+    return changelog::open_directory_reader(
+        context_.runtime, context_.file_system,
+        fmt::format("{}/{}", storage_manager_.get_directory(), kLogDirectory), get_last_complete(),
+        log_.get_progress().applied);
+  }
+
+  StoreContext& context_;
+  const AccountLog& log_;
+  const bool reads_quarantined_copy_;
   StorageManager& storage_manager_;
   QueueReader queue_;
   std::unique_ptr<changelog::Reader> logs_;
@@ -102,6 +127,14 @@ class HistoryReader {
   std::size_t log_run_bytes_ = 0;  // To read from `logs_` before the queue is tried again.
 };
 
+Result<Sequence> get_stream_limit(const AccountLog& log, StreamEnd end) {
+  if (end == StreamEnd::kApplied && is_quarantined(log)) {
+    return log.get_progress().durable;
+  }
+  TDB_TRY(log.check_health());
+  return end == StreamEnd::kApplied ? log.get_progress().applied : kNoLimit;
+}
+
 class HistoryStream final : public CommitStream {
  public:
   HistoryStream(const History& history, Sequence after, StreamEnd end)
@@ -109,7 +142,7 @@ class HistoryStream final : public CommitStream {
         end_(end),
         discard_count_(log_.get_discard_count()),
         pin_(history, after, true),
-        reader_(history, after) {}
+        reader_(history, after, end == StreamEnd::kApplied) {}
 
   Result<std::size_t> read_records(std::string& output, std::size_t max_bytes) override {
     const std::size_t old_size = output.size();
@@ -133,8 +166,7 @@ class HistoryStream final : public CommitStream {
 
  private:
   Result<void> copy_records(std::string& output, std::size_t max_bytes) {
-    TDB_TRY(log_.check_health());
-    const Sequence last = end_ == StreamEnd::kApplied ? log_.get_progress().applied : kNoLimit;
+    TDB_ASSIGN(const Sequence last, get_stream_limit(log_, end_));
     for (const std::size_t old_size = output.size(); output.size() - old_size < max_bytes;) {
       TDB_ASSIGN(const std::optional<changelog::Record> record, reader_.read_next(last));
       if (!record.has_value()) {
@@ -217,12 +249,12 @@ Result<Head> find_head(const History& history, Sequence sequence) {
 Result<std::unique_ptr<CommitStream>> open_stream(const History& history, Sequence after,
                                                   StreamEnd end) {
   auto stream = std::make_unique<HistoryStream>(history, after, end);
-  TDB_TRY(history.log.check_health());
+  TDB_TRY(get_stream_limit(history.log, end));
   const Progress progress = history.log.get_progress();
   if (after > progress.sequenced.sequence) {
     return make_beyond_end_error(after, progress.sequenced);
   }
-  if (after < progress.applied) {
+  if (after < progress.applied && !is_quarantined(history.log)) {
     TDB_ASSIGN(const auto storage, history.storage_manager.open());
     TDB_TRY(storage->get_logs().seek_after(after));
   }
@@ -257,7 +289,7 @@ Result<std::unique_ptr<FileSnapshot>> create_snapshot(const History& history, Sn
   ScratchSpace& scratch = history.context.scratch;
   const std::string directory = scratch.generate_path();
   Result<AccountStorage::LinkedFiles> linked =
-      history.storage_manager.report_corruption(storage->link_files(directory, scope));
+      history.storage_manager.report_table_damage(storage->link_files(directory, scope));
   if (!linked.ok()) {
     scratch.queue_removal(directory);
     return linked.error();

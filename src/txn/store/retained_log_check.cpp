@@ -5,6 +5,7 @@
 #include "base/coding.h"
 #include "base/task.h"
 #include "txn/store/account_state.h"
+#include "txn/store/scratch_engine.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -24,13 +25,13 @@ std::string compute_digest(std::optional<std::string_view> image) {
 // record's checksum are taken as given; every later one must follow from the records before it.
 class RetainedLogCheck {
  public:
-  RetainedLogCheck(StoreContext& context, engine::Engine& digests, const DatabaseStatus& database)
-      : context_(context), digests_(digests), database_(database) {}
+  RetainedLogCheck(ScratchEngine& digests, const DatabaseStatus& database)
+      : digests_(digests), database_(database) {}
 
   Result<void> apply_record(const changelog::Record& record) {
     position_ = record.header.position;
     TDB_TRY(check_record(record));
-    return commit_to_scratch_engine(context_, digests_, [&](engine::Writer& writer) {
+    return digests_.commit_writes([&](engine::Writer& writer) {
       DigestWriter digest_writer(writer);
       write_to_engine(record, digest_writer).value();
     });
@@ -105,8 +106,7 @@ class RetainedLogCheck {
                       to_number(database_.id), to_number(position_));
   }
 
-  StoreContext& context_;
-  engine::Engine& digests_;
+  ScratchEngine& digests_;
   const DatabaseStatus& database_;
   LogPosition position_{};
   std::optional<Checksum> checksum_;  // The database's, after the last record.
@@ -120,28 +120,17 @@ Result<void> check_retained_log(StoreContext& context, changelog::Reader& reader
                                 const engine::Snapshot& data, const DatabaseStatus& database,
                                 changelog::RecordVisitor on_record) {
   const ScratchSpace::Path directory = context.scratch.allocate_path();
-  TDB_ASSIGN(const auto digests, engine::Engine::open(context.engine_environment, *directory));
-  RetainedLogCheck check(context, *digests, database);
+  TDB_ASSIGN(auto engine, engine::Engine::open(context.engine_environment, *directory));
+  ScratchEngine digests(context, directory, std::move(engine));
+  RetainedLogCheck check(digests, database);
   while (true) {
     TDB_ASSIGN(const std::optional<changelog::Record> record, reader.read_next());
     if (!record || record->header.position > database.position) {
       return check.compare_with(data);
     }
-    TDB_TRY(context.disk_budget.check_write(record->bytes.size()));
     TDB_TRY(check.apply_record(*record));
     TDB_TRY(on_record(*record));
   }
-}
-
-Result<void> commit_to_scratch_engine(StoreContext& context, engine::Engine& engine,
-                                      absl::FunctionRef<void(engine::Writer&)> fill) {
-  const Sequence sequence = get_successor(engine.get_staged_sequence());
-  engine.stage(sequence, fill);
-  engine.publish(sequence);
-  yield_if_due();
-  return engine.get_unflushed_bytes() < context.options.account_flush_bytes
-             ? Result<void>()
-             : engine.flush(sequence, {});
 }
 
 }  // namespace tenantdb::txn

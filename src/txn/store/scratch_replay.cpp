@@ -6,6 +6,7 @@
 #include "txn/store/account_state.h"
 #include "txn/store/account_storage.h"
 #include "txn/store/retained_log_check.h"
+#include "txn/store/scratch_engine.h"
 
 namespace tenantdb::txn {
 namespace {
@@ -53,12 +54,11 @@ class ScratchReplay final : public Replay {
                 std::unique_ptr<engine::Engine> engine, AccountState state)
       : context_(context),
         source_(source),
-        directory_(std::move(directory)),
-        engine_(std::move(engine)),
+        engine_(context, std::move(directory), std::move(engine)),
         state_(std::move(state)) {}
 
   AccountContents get_contents() override { return state_.get_contents(); }
-  engine::Snapshot get_snapshot() override { return engine_->get_snapshot(); }
+  engine::Snapshot get_snapshot() override { return engine_.get_snapshot(); }
 
   Result<void> apply_records(std::string_view records) override {
     while (!records.empty()) {
@@ -79,8 +79,8 @@ class ScratchReplay final : public Replay {
   }
 
   Result<AccountContents> verify_contents() override {
-    TDB_TRY(engine_->verify_files());
-    TDB_TRY(state_.check_against(engine_->get_snapshot()));
+    TDB_TRY(engine_.verify_files());
+    TDB_TRY(state_.check_against(engine_.get_snapshot()));
     return get_contents();
   }
 
@@ -96,8 +96,7 @@ class ScratchReplay final : public Replay {
 
  private:
   Result<void> undo_part(const changelog::Record& part) {
-    TDB_TRY(context_.disk_budget.check_write(part.bytes.size()));
-    const engine::Snapshot snapshot = engine_->get_snapshot();
+    const engine::Snapshot snapshot = engine_.get_snapshot();
     std::vector<std::pair<std::string, std::optional<std::string_view>>> first_images;
     TDB_TRY(part.visit_mutations([&](const Mutation& mutation) -> Result<void> {
       if (mutation.kind == Mutation::Kind::kWrite) {
@@ -110,7 +109,7 @@ class ScratchReplay final : public Replay {
       }
       return {};
     }));
-    return commit_to_scratch_engine(context_, *engine_, [&](engine::Writer& writer) {
+    return engine_.commit_writes([&](engine::Writer& writer) {
       for (const auto& [marker_key, image] : first_images) {
         writer.write(std::string_view(marker_key).substr(kUndoneKeyPrefix.size()), image);
       }
@@ -121,16 +120,15 @@ class ScratchReplay final : public Replay {
   }
 
   Result<void> apply_part(const changelog::Record& part) {
-    TDB_TRY(context_.disk_budget.check_write(part.bytes.size()));
     TDB_TRY(check_before_images(part));
-    return commit_to_scratch_engine(
-        context_, *engine_, [&](engine::Writer& writer) { write_to_engine(part, writer).value(); });
+    return engine_.commit_writes(
+        [&](engine::Writer& writer) { write_to_engine(part, writer).value(); });
   }
 
   // An absent before image needs no lookup: an insert over an existing key leaves its space's key
   // count too high for good, which the scan before the space's drop, or the final one, detects.
   Result<void> check_before_images(const changelog::Record& record) {
-    const engine::Snapshot snapshot = engine_->get_snapshot();
+    const engine::Snapshot snapshot = engine_.get_snapshot();
     return record.visit_mutations([&](const Mutation& mutation) -> Result<void> {
       key_.clear();
       append_engine_key(key_, {record.header.database, mutation.space}, mutation.key);
@@ -158,8 +156,7 @@ class ScratchReplay final : public Replay {
 
   StoreContext& context_;
   Account& source_;
-  const ScratchSpace::Path directory_;
-  const std::unique_ptr<engine::Engine> engine_;
+  ScratchEngine engine_;
   AccountState state_;
   std::string key_;
   std::string value_buffer_;

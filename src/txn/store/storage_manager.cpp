@@ -15,6 +15,11 @@
 namespace tenantdb::txn {
 namespace {
 
+// An engine keeps descriptors after an open or a flush. These leave the following fractions of the
+// reserve to the WAL, checkpoints and accounts that close.
+constexpr double kMinDescriptorReserveForOpen = 0.75;
+constexpr double kMinDescriptorReserveForFlush = 0.5;
+
 // Empty if `name` has no directory.
 std::string get_leaf_name(std::string_view name) {
   const std::size_t separator = name.find('/');
@@ -98,11 +103,25 @@ Result<std::shared_ptr<AccountStorage>> StorageManager::open_files() {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the copy has not received its snapshot: directory={}", directory_);
   }
+  TDB_TRY(check_descriptors(kMinDescriptorReserveForOpen));
   TDB_ASSIGN(auto storage, AccountStorage::open(context_, directory_, get_summary().flushed));
   TDB_TRY(adopt_head(storage->get_end().head));
   TDB_TRY(restore_segment_sizes(*storage));
   set_storage(storage);
   return storage;
+}
+
+Result<void> StorageManager::check_descriptors(double min_reserve) const {
+  if (context_.file_system.measure_descriptor_reserve() < min_reserve) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the server is nearly out of file descriptors: copy={}", get_copy_name(key_));
+  }
+  return {};
+}
+
+bool StorageManager::is_last_serving_copy() const {
+  return context_.options.keeps_last_copy_serving && log_.is_owner_without_standby() &&
+         get_if_open() != nullptr;
 }
 
 // A flush after the last checkpoint leaves the files ahead of what recovery assumed.
@@ -218,13 +237,25 @@ void StorageManager::record_verification(const Result<void>& log_result) {
 }
 
 Result<void> StorageManager::flush() {
+  TDB_TRY(check_descriptors(kMinDescriptorReserveForFlush));
+  return flush_before_closing();
+}
+
+Result<void> StorageManager::flush_before_closing() {
   const std::shared_ptr<AccountStorage> storage = get_if_open();
   if (storage == nullptr) {
     return {};
   }
   const changelog::RetentionPolicy policy = retention_.compute_policy();
   const Sequence flushed = storage->get_summary().flushed.sequence;
-  const Result<void> result = report_corruption(storage->flush(policy));
+  const Result<void> result = report_table_damage(storage->flush(policy));
+  // A full check of the copy decides whether its files are the cause.
+  if (result.has_error(ErrorCode::kNotFound) || result.has_error(ErrorCode::kIoError)) {
+    record_damage({result.error()});
+  }
+  if (result.has_error(ErrorCode::kNotFound)) {
+    TDB_TRY(restore_segment_sizes(*storage));
+  }
   context_.write_error_count += result.has_error(ErrorCode::kIoError) ? 1 : 0;
   TDB_TRY(result);
   retention_.mark_applied(policy, flushed, storage->get_summary());

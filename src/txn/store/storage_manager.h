@@ -38,6 +38,8 @@ class StorageManager {
 
   // Applies retention too. Does nothing if the storage is closed.
   Result<void> flush();
+  // The same before try_close(). It runs even if descriptors are scarce, since closing frees them.
+  Result<void> flush_before_closing();
   bool is_retention_due();
   const Retention& get_retention() const { return retention_; }
   Result<void> discard_history();
@@ -70,6 +72,16 @@ class StorageManager {
     if (result.has_error(ErrorCode::kIoError)) {
       record_damage({result.error(), /*affects_tables=*/true});
     }
+    return report_table_damage(std::move(result));
+  }
+
+  // As report_corruption(), except for StoreOptions::keeps_last_copy_serving.
+  template <typename T>
+  Result<T> report_table_damage(Result<T> result) {
+    if (result.has_error(ErrorCode::kCorruption) && is_last_serving_copy()) {
+      record_damage({result.error(), /*affects_tables=*/true});
+      return result;
+    }
     return report_corruption(std::move(result));
   }
 
@@ -85,6 +97,8 @@ class StorageManager {
   std::optional<TimePoint> get_verification_time() const;
 
  private:
+  bool is_last_serving_copy() const;
+  Result<void> check_descriptors(double min_reserve) const;
   void record_damage(const ToleratedDamage& damage);
   // Notes that the tables are intact. `log_result` is that of the change logs' check.
   void record_verification(const Result<void>& log_result);

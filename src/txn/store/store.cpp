@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/io_timer.h"
 #include "base/log.h"
 #include "base/sync.h"
 #include "txn/replay.h"
@@ -35,7 +36,9 @@ class LocalStore final : public Store {
   LocalStore(Runtime& runtime, FileSystem& file_system, StoreOptions options)
       : runtime_(runtime),
         io_scheduler_(runtime, options.io_latency_allowance),
-        scheduled_file_system_(make_scheduled_file_system(file_system, io_scheduler_)),
+        io_timer_(runtime),
+        timed_file_system_(make_timed_file_system(file_system, io_timer_)),
+        scheduled_file_system_(make_scheduled_file_system(*timed_file_system_, io_scheduler_)),
         file_system_(*scheduled_file_system_),
         options_(std::move(options)),
         scratch_(file_system_, options_.directory + "/spool", runtime.generate_random()),
@@ -47,11 +50,13 @@ class LocalStore final : public Store {
   Result<void> start() {
     Checkpoint checkpoint;
     std::vector<RecoveredCopy> recovered;
+    wal::EndMark end_mark;
     TDB_TRY(runtime_.run_blocking([&]() -> Result<void> {
       TDB_TRY(lock_directory());
       TDB_TRY(reserve_file_.release_if_disk_is_full());
       TDB_ASSIGN(checkpoint, begin_incarnation());
       TDB_ASSIGN(wal_location_, place_wal(file_system_, options_, runtime_));
+      TDB_ASSIGN(end_mark, wal::read_end_mark(file_system_, wal_location_.directory));
       TDB_ASSIGN(recovered, recover_wal(checkpoint));
       for (RecoveredCopy& copy : recovered) {
         const std::string directory = get_copy_directory(options_, copy.image.key);
@@ -64,7 +69,8 @@ class LocalStore final : public Store {
       environment_.set_compaction_budget(*disk_budget_);
       return measure_disk();
     }));
-    identity_ = {checkpoint.store_id, checkpoint.incarnation, wal_->get_durable_lsn()};
+    identity_ = {checkpoint.store_id, checkpoint.incarnation, wal_->get_durable_lsn(),
+                 may_lack_commits(end_mark)};
     context_.reset(new StoreContext{runtime_, file_system_, io_scheduler_, options_, *wal_,
                                     environment_, scratch_, *disk_budget_, tasks_,
                                     [this](CopyKey key) { report_damage(key); }});
@@ -100,7 +106,9 @@ class LocalStore final : public Store {
   FileSystem& get_file_system() override { return file_system_; }
   StoreIdentity get_identity() const override { return identity_; }
   Lsn get_durable_lsn() const override { return wal_->get_durable_lsn(); }
-  Duration get_wal_write_delay() const override { return wal_->get_write_delay(); }
+  Duration get_disk_delay() const override {
+    return std::max(wal_->get_write_delay(), io_timer_.get_delay());
+  }
 
   std::uint64_t get_released_snapshot_bytes() const override {
     return scratch_.get_released_snapshot_bytes();
@@ -113,7 +121,7 @@ class LocalStore final : public Store {
         .wal_sync_count = wal.sync_count,
         .wal_written_bytes = wal.written_bytes,
         .wal_sync_time = wal.sync_time,
-        .wal_write_delay = get_wal_write_delay(),
+        .wal_write_delay = wal_->get_write_delay(),
         .io_window_bytes = io_scheduler_.get_window_bytes(),
         .io_wait_time = io_scheduler_.get_wait_time(),
         .wal_bytes_since_checkpoint = disk_budget_->get_wal_bytes_since_checkpoint(),
@@ -241,6 +249,7 @@ class LocalStore final : public Store {
                     .checksum_seed = checkpoint.wal_checksum_seed,
                     .incarnation = checkpoint.incarnation,
                     .max_spare_bytes = 2 * get_checkpoint_wal_bytes(options_, space.total_bytes),
+                    .syncs_end_mark = options_.guards_wal_end,
                     .on_sync = std::bind_front(&IoScheduler::record_wal_sync, &io_scheduler_)},
                    checkpoint.lsn,
                    [&recovery](std::string_view entry) { return recovery.apply_entry(entry); }));
@@ -250,6 +259,21 @@ class LocalStore final : public Store {
              to_number(wal_->get_durable_lsn()) - to_number(checkpoint.lsn),
              to_milliseconds(runtime_.now() - start_time));
     return copies;
+  }
+
+  bool may_lack_commits(const wal::EndMark& end_mark) const {
+    if (wal_->get_durable_lsn() < end_mark.durable_lsn) {
+      log_error("the end of the WAL is damaged or missing: directory={} lsn={} expected_lsn={}",
+                wal_location_.directory, to_number(wal_->get_durable_lsn()),
+                to_number(end_mark.durable_lsn));
+      return true;
+    }
+    if (end_mark.is_copy_of_open_wal && options_.guards_wal_end) {
+      log_error("the WAL was copied from a server that had not stopped in order: directory={}",
+                wal_location_.directory);
+      return true;
+    }
+    return false;
   }
 
   // Finds what earlier processes left behind: deleted copies, snapshots, old backlog files.
@@ -338,6 +362,8 @@ class LocalStore final : public Store {
 
   Runtime& runtime_;
   IoScheduler io_scheduler_;
+  IoTimer io_timer_;
+  const std::unique_ptr<FileSystem> timed_file_system_;
   const std::unique_ptr<FileSystem> scheduled_file_system_;
   FileSystem& file_system_;
   const StoreOptions options_;

@@ -15,10 +15,14 @@ constexpr Duration kWalCapacityPollInterval = 5ms;
 
 Result<void> StoreContext::wait_for_wal_capacity(std::uint64_t byte_count) const {
   const std::uint64_t limit = (byte_count >= kLargeWriteBytes ? 2 : 3) * get_checkpoint_wal_bytes();
-  for (Duration waited{}; disk_budget.get_wal_bytes_since_checkpoint() > limit && !is_stopping;
+  for (Duration waited{};
+       (disk_budget.get_wal_bytes_since_checkpoint() > limit || wal.lacks_space()) && !is_stopping;
        waited += kWalCapacityPollInterval) {
     TDB_PROBE("store.waited_for_checkpoint");
     TDB_TRY(disk_budget.check_write(0, true));
+    if (waited >= kWalCapacityTimeout && wal.lacks_space()) {
+      return Error{ErrorCode::kNoSpace, "the server's disk is nearly full: the WAL cannot grow"};
+    }
     if (waited >= kWalCapacityTimeout) {
       return make_error(ErrorCode::kIoError,
                         "checkpoints do not complete: wal_bytes={} limit_bytes={}",

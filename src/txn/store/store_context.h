@@ -36,6 +36,7 @@ struct StoreContext {
   // What each account may retain so that all of them stay within the change log budget.
   std::atomic<std::uint64_t> max_account_log_bytes = std::numeric_limits<std::uint64_t>::max();
   std::atomic<std::uint64_t> log_bytes_removed_early = 0;
+  std::atomic<std::size_t> scratch_engine_count = 0;
   // The last commit of an account that has made no large one recently.
   std::atomic<TimePoint> small_commit_time{};
   LargeCommitPacer large_commit_pacer{options.large_commit_rate};
@@ -43,6 +44,7 @@ struct StoreContext {
   Semaphore apply_thread_permits{64};
 
   // Suspends while checkpoints lag so far behind that recovery time and memory would be unbounded.
+  // It also waits while a full disk leaves the WAL without a spare segment.
   // Large writes wait sooner, so that they cannot make the other accounts wait.
   Result<void> wait_for_wal_capacity(std::uint64_t byte_count) const;
   std::uint64_t get_checkpoint_wal_bytes() const;

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/log.h"
+#include "wal/end_mark.h"
 #include "wal/segment_pool.h"
 
 namespace tenantdb::txn {
@@ -38,6 +39,7 @@ Result<void> copy_segments(FileSystem& file_system, const wal::WalOptions& sourc
     TDB_TRY(file->write_at(0, contents));
     TDB_TRY(file->sync());
   }
+  TDB_TRY(wal::copy_end_mark(file_system, source.directory, target.directory));
   return file_system.sync_directory(target.directory);
 }
 
