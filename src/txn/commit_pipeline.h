@@ -66,6 +66,7 @@ struct CommitRequest {
   // published. It never suspends.
   absl::FunctionRef<void(Sequence)> on_sequenced;
   std::uint64_t max_data_bytes = UINT64_MAX;  // See CommitLimits.
+  std::uint64_t dropped_bytes = 0;            // Of the keys and values in `dropped_spaces`.
   StagedChanges* staged = nullptr;            // The result of stage_changes() for this request.
 };
 

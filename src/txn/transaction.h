@@ -196,6 +196,7 @@ class Transaction {
 
   virtual TransactionId get_id() const = 0;
   virtual TransactionId get_lock_group() const = 0;
+  virtual bool holds_locks() const = 0;
   virtual bool has_writes() const = 0;
   // Changes with each effect that keeps a statement from running again. A move preserves it.
   virtual std::uint64_t get_version() const = 0;
@@ -230,6 +231,9 @@ class Transaction {
   virtual Result<void> rollback_to_savepoint(std::string_view name) = 0;
   // After its success, end_statement() cannot fail.
   virtual Result<void> release_savepoint(std::string_view name) = 0;
+  // Makes a rollback to an existing savepoint keep what a new temporary space holds now. Such a
+  // rollback keeps the drops of temporary spaces too.
+  virtual Result<void> preserve_space(Space space) = 0;
 
   // Undoes part of the current statement: the writes made since get_write_mark() returned `mark`.
   virtual std::uint64_t get_write_mark() const = 0;

@@ -106,6 +106,10 @@ class LocalTransactionManager final : public TransactionManager,
     return shared_.catalog_versions.get_version(shared_.engine.get_published_sequence());
   }
 
+  void reset_catalog_version() override {
+    shared_.catalog_versions.reset(shared_.engine.get_published_sequence());
+  }
+
   Attachment& get_attachment(absl::FunctionRef<std::unique_ptr<Attachment>()> create) override {
     std::call_once(attachment_flag_, [&] { attachment_ = create(); });
     return *attachment_;

@@ -126,6 +126,8 @@ class TransactionManager {
   // versions have equal catalogs, so key caches by it. A statement that has locked its tables and
   // then finds the version unchanged uses current definitions. Lock-free.
   virtual Sequence get_catalog_version() const = 0;
+  // Call before the first transaction. Redo and replication change catalogs without this manager.
+  virtual void reset_catalog_version() = 0;
   // Returns the one attachment, which `create` makes on first use without suspending. It lives as
   // long as this manager, and so ends when the account closes or changes owner.
   virtual Attachment& get_attachment(absl::FunctionRef<std::unique_ptr<Attachment>()> create) = 0;

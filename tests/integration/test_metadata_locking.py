@@ -2,13 +2,14 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
 
 import pymysql
 import pytest
 
 from harness.background import run_in_background
 from harness.lock_waits import open_session, start_blocked_statement
-from harness.sql import get_error_number, query_rows
+from harness.sql import Connection, get_error_number, query_rows
 from harness.tenant import Tenant
 
 BEGIN_WITH_SNAPSHOT = "START TRANSACTION WITH CONSISTENT SNAPSHOT"
@@ -26,9 +27,8 @@ def create_tables(tenant: Tenant) -> None:
 def test_table_copy_finishes_beside_readers_that_then_write(tenant: Tenant) -> None:
     rows = ",".join(f"({row_id}, 0, 0)" for row_id in range(2, 20_000))
     tenant.execute(f"INSERT INTO products VALUES {rows}")
-    connection = tenant.connect()
 
-    def run_transactions(stop_event: threading.Event) -> None:
+    def run_transactions(connection: Connection, stop_event: threading.Event) -> None:
         while not stop_event.is_set():
             connection.begin()
             query_rows(connection, "SELECT stock FROM products WHERE id = 1")
@@ -36,7 +36,7 @@ def test_table_copy_finishes_beside_readers_that_then_write(tenant: Tenant) -> N
             assert get_error_number(connection, update) in (None, 1213)
             connection.commit()
 
-    with run_in_background(run_transactions):
+    with run_in_background(*(partial(run_transactions, tenant.connect()) for _ in range(3))):
         tenant.execute("ALTER TABLE products MODIFY stock DECIMAL(12, 0)")
 
 
@@ -134,3 +134,42 @@ def test_renamed_child_still_protects_its_parent(tenant: Tenant) -> None:
         rename.result()
     with pytest.raises(pymysql.IntegrityError, match="1451"):
         delete.result()
+
+
+def test_table_lock_wait_has_its_own_timeout(tenant: Tenant) -> None:
+    holder = open_session(tenant, "LOCK TABLES products WRITE")
+    reader = open_session(tenant, "SET innodb_lock_wait_timeout = 0")
+    read = start_blocked_statement(tenant, reader, "SELECT id FROM products")
+    other_reader = open_session(tenant, "SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 999")
+    assert get_error_number(other_reader, "SELECT id FROM products") == 1205
+    query_rows(holder, "UNLOCK TABLES")
+    assert read.result() == [(1,)]
+
+
+def test_create_table_select_uses_the_row_lock_timeout(tenant: Tenant) -> None:
+    with open_session(tenant, "BEGIN", "UPDATE products SET stock = 0"):
+        copier = open_session(tenant, "SET innodb_lock_wait_timeout = 1, max_statement_time = 20")
+        assert get_error_number(copier, "CREATE TABLE backup SELECT * FROM products") == 1205
+
+
+def test_drop_under_lock_tables_releases_the_waiters(tenant: Tenant) -> None:
+    holder = open_session(tenant, "LOCK TABLES products WRITE, archive WRITE")
+    read = start_blocked_statement(
+        tenant, open_session(tenant, "SET max_statement_time = 20"), "SELECT * FROM archive")
+    query_rows(holder, "DROP TABLE archive")
+    with pytest.raises(pymysql.ProgrammingError, match="1146"):
+        read.result()
+    tenant.move()
+    assert query_rows(holder, "SELECT id FROM products") == [(1,)]
+
+
+def test_first_statement_gives_way_to_a_schema_change(tenant: Tenant) -> None:
+    holder = open_session(tenant, "CREATE TABLE offers (id INT)", "LOCK TABLES offers WRITE")
+    statements = [
+        start_blocked_statement(tenant, tenant.connect(), statement) for statement in (
+            "SELECT 1 FROM products, offers, archive",
+            "RENAME TABLE archive TO swapped, products TO archive, swapped TO products",
+        )
+    ]
+    query_rows(holder, "UNLOCK TABLES")
+    assert [statement.result() for statement in statements] == [[], []]

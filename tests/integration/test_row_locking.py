@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import pymysql
 import pytest
 
 from harness.lock_waits import open_session, start_blocked_statement
@@ -193,3 +194,42 @@ def test_myisam_writes_that_read_run_one_at_a_time(tenant: Tenant, isolation: st
     with ThreadPoolExecutor(6) as executor:
         list(executor.map(lambda _: tenant.execute(isolation, *inserts), range(6)))
     assert tenant.execute("SELECT COUNT(DISTINCT number) FROM invoices") == [(300,)]
+
+
+def test_read_committed_update_does_not_lock_a_derived_table(tenant: Tenant) -> None:
+    with open_session(tenant, "BEGIN", "UPDATE orders SET total = 50 WHERE id = 2"):
+        assert tenant.execute(
+            READ_COMMITTED, "SET innodb_lock_wait_timeout = 1",
+            "UPDATE orders SET total = (SELECT * FROM (SELECT MAX(total) FROM orders) derived)"
+            " WHERE id = 1", "SELECT total FROM orders",
+        ) == [(7,), (7,)]
+
+
+@pytest.mark.parametrize("key", ["", "UNIQUE", "PRIMARY KEY"])
+def test_waiting_child_insert_does_not_block_the_parents_holder(tenant: Tenant, key: str) -> None:
+    holder = open_session(
+        tenant, f"CREATE TABLE notes (id INT {key}, FOREIGN KEY (id) REFERENCES orders (id))",
+        "BEGIN", "SELECT * FROM orders WHERE id = 1 FOR UPDATE",
+    )
+    insert = start_blocked_statement(tenant, tenant.connect(), "INSERT INTO notes VALUES (1)")
+    query_rows(holder, "DELETE FROM orders WHERE id = 1")
+    holder.commit()
+    with pytest.raises(pymysql.IntegrityError, match="1452"):
+        insert.result()
+
+
+@pytest.mark.parametrize("committed_code, statement, expected_ids", [
+    ("b", "UPDATE users SET code = 'a' WHERE id = 2", [(1,), (2,)]),
+    ("a", "DELETE FROM users WHERE id = 2", [(1,)]),
+])
+def test_reused_unique_value_keeps_the_snapshots_row(
+    tenant: Tenant, committed_code: str, statement: str, expected_ids: list[Any]
+) -> None:
+    reader = open_session(
+        tenant, "CREATE TABLE users (id INT PRIMARY KEY, code CHAR UNIQUE)",
+        "INSERT INTO users VALUES (1, 'a'), (2, 'b')", BEGIN_WITH_SNAPSHOT,
+    )
+    tenant.execute("DELETE FROM users WHERE id = 1", f"UPDATE users SET code = '{committed_code}'")
+    query_rows(reader, statement)
+    query = "SELECT id FROM users FORCE INDEX (code) WHERE code >= 'a' ORDER BY id"
+    assert query_rows(reader, query) == expected_ids

@@ -2,6 +2,7 @@
 // valid, builds the indexes that are new, and copies the table otherwise.
 
 #include <algorithm>
+#include <exception>
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/foreign_keys.h"
@@ -312,6 +313,26 @@ void rename_view(SchemaChange& change, const Table& old_view, const QualifiedNam
   change.transfer_table_locks(old_view, &view);
 }
 
+// A refused commit ends the statement's transaction, so the clean-up locks the table's name again.
+void commit_alteration(SchemaChange& change, const ast::Statement& statement,
+                       const QualifiedName& name, const ExecutionResult& result = {}) {
+  std::exception_ptr refusal;
+  try {
+    return change.commit(result);
+  } catch (const StorageError& error) {
+    const ErrorCode code = error.cause().code;
+    if (code != ErrorCode::kResourceExhausted && code != ErrorCode::kNoSpace) {
+      throw;
+    }
+    refusal = std::current_exception();
+  }
+  SchemaChange cleanup(change.get_context(), statement);
+  if (const TablePtr table = cleanup.lock_name(name)) {
+    discard_pending_spaces(cleanup, *table);
+  }
+  std::rethrow_exception(refusal);
+}
+
 }  // namespace
 
 ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& statement) {
@@ -329,7 +350,7 @@ ExecutionResult alter_table(SessionContext& context, const ast::AlterTable& stat
   ExecutionResult result{.affected_rows = row_count,
                          .info = fmt::format("Records: {}  Duplicates: 0  Warnings: {}", row_count,
                                              context.get_diagnostics().count())};
-  change.commit(result);
+  commit_alteration(change, statement, context.resolve_table(statement.name), result);
   return result;
 }
 
@@ -339,7 +360,7 @@ void rebuild_table(SessionContext& context, const ast::MaintainTable& statement,
   TablePtr table = change.get_target(name, kSelectPrivilege | kInsertPrivilege);
   require_base_table(*table);
   TableAlteration(change, ast::AlterTable(), std::move(table)).repair_table();
-  change.commit();
+  commit_alteration(change, statement, name);
 }
 
 void rename_tables(SessionContext& context, const ast::RenameTable& statement) {

@@ -153,6 +153,11 @@ class TableCreation {
     ExecutionResult result = context_.get_executor().execute(
         insert, parameters_, context_.make_statement_context(), sink);
     context_.set_statement_table({});
+    if (table.is_temporary()) {
+      for (const SpaceId space : list_spaces(table)) {
+        get_or_throw(change_.get_transaction(table).preserve_space({table.database, space}));
+      }
+    }
     return result;
   }
 

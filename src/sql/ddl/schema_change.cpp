@@ -59,6 +59,12 @@ std::size_t count_spaces(const TableDefinition& definition) {
   return definition.indexes.size() + (definition.has_primary_key() ? 0 : 1);
 }
 
+std::set<SpaceId> list_spaces(const Table& table) {
+  std::set<SpaceId> spaces(table.index_spaces.begin(), table.index_spaces.end());
+  spaces.insert(table.row_space);
+  return spaces;
+}
+
 void assign_spaces(Table& table, std::vector<SpaceId> spaces) {
   table.row_space = spaces.front();
   if (!table.definition->has_primary_key()) {
@@ -224,8 +230,7 @@ void SchemaChange::drop_spaces(const Table& table, const Table* successor) {
   if (!is_base_table(&table)) {
     return;
   }
-  std::set<SpaceId> spaces(table.index_spaces.begin(), table.index_spaces.end());
-  spaces.insert(table.row_space);
+  std::set<SpaceId> spaces = list_spaces(table);
   if (!table.is_temporary()) {
     const std::vector<SpaceId> pending = get_store().exchange_pending_spaces(table, {});
     spaces.insert(pending.begin(), pending.end());
@@ -286,6 +291,7 @@ void SchemaChange::transfer_table_locks(const Table& old_table, const Table* new
   changes_session_ = true;
   if (new_table == nullptr) {
     std::erase_if(table_locks_, is_old);
+    dropped_table_locks_.push_back(get_lock_space(old_table));
     return;
   }
   for (TableLock& lock : table_locks_) {
@@ -323,6 +329,7 @@ void SchemaChange::commit(const ExecutionResult& result) {
     SessionSettings& settings = context_.change_settings();
     settings.temporary_tables = std::move(temporary_tables_);
     settings.table_locks = std::move(table_locks_);
+    context_.get_transactions().unlock_dropped_tables(dropped_table_locks_);
   }
 }
 

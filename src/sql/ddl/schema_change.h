@@ -88,6 +88,7 @@ class SchemaChange {
   std::vector<TablePtr> temporary_tables_;
   std::vector<TableLock> table_locks_;
   std::set<txn::Space> replaced_tables_;
+  std::vector<txn::Space> dropped_table_locks_;
   bool changes_session_ = false;
 };
 
@@ -96,6 +97,7 @@ class SchemaChange {
 void require_base_table(const Table& table);
 QualifiedName get_qualified_name(const Table& table);
 std::size_t count_spaces(const TableDefinition& definition);
+std::set<SpaceId> list_spaces(const Table& table);
 // Requires: spaces.size() == count_spaces(*table.definition).
 void assign_spaces(Table& table, std::vector<SpaceId> spaces);
 

@@ -39,23 +39,38 @@ std::vector<SpaceId> SpaceBuilder::create_spaces(std::size_t count) {
     create(change_.get_transaction(target_));
     return spaces_;
   }
-  transactions_.run_batch([&](txn::Transaction& transaction) {
-    create(transaction);
-    replace_pending_spaces(transaction, source_, spaces_);
-  });
+  transactions_.run_batch(
+      [&](txn::Transaction& transaction) {
+        create(transaction);
+        replace_pending_spaces(transaction, source_, spaces_);
+      },
+      count_source_bytes({}));
   return spaces_;
 }
 
 // Locks on whole spaces make locks on their keys unnecessary.
 void SpaceBuilder::run_batch(absl::FunctionRef<void(txn::Transaction&)> function) {
   change_.get_context().check_interrupt();
-  transactions_.run_batch([&](txn::Transaction& transaction) {
-    for (const SpaceId space : spaces_) {
-      get_or_throw(
-          transaction.lock_space({target_.database, space}, txn::SpaceLockMode::kExclusive));
+  transactions_.run_batch(
+      [&](txn::Transaction& transaction) {
+        for (const SpaceId space : spaces_) {
+          get_or_throw(
+              transaction.lock_space({target_.database, space}, txn::SpaceLockMode::kExclusive));
+        }
+        function(transaction);
+      },
+      count_source_bytes(list_spaces(target_)));
+}
+
+std::uint64_t SpaceBuilder::count_source_bytes(const std::set<SpaceId>& excluded_spaces) const {
+  std::uint64_t byte_count = 0;
+  for (const SpaceId space : list_spaces(source_)) {
+    if (!excluded_spaces.contains(space)) {
+      byte_count +=
+          change_.get_transaction().get_space_statistics({source_.database, space}).byte_count;
     }
-    function(transaction);
-  });
+  }
+  return byte_count;
 }
 
 void SpaceBuilder::fill_spaces(absl::FunctionRef<void(TableScan&)> process_rows) {
@@ -73,12 +88,15 @@ void SpaceBuilder::fill_spaces(absl::FunctionRef<void(TableScan&)> process_rows)
 }
 
 void SpaceBuilder::discard_spaces() {
-  if (!is_batched_ || spaces_.empty()) {
-    return;
+  if (is_batched_ && !spaces_.empty()) {
+    discard_pending_spaces(change_, source_);
   }
+}
+
+void discard_pending_spaces(SchemaChange& change, const Table& table) {
   try {
-    transactions_.run_batch([this](txn::Transaction& transaction) {
-      replace_pending_spaces(transaction, source_, {});
+    change.get_context().get_transactions().run_batch([&table](txn::Transaction& transaction) {
+      replace_pending_spaces(transaction, table, {});
     });
   } catch (const SqlError&) {
     // They stay pending.

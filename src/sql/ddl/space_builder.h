@@ -34,6 +34,8 @@ class SpaceBuilder {
   void discard_spaces();
 
  private:
+  std::uint64_t count_source_bytes(const std::set<SpaceId>& excluded_spaces) const;
+
   SchemaChange& change_;
   TransactionControl& transactions_;
   const Table& source_;
@@ -41,5 +43,8 @@ class SpaceBuilder {
   bool is_batched_;
   std::vector<SpaceId> spaces_;
 };
+
+// Drops the table's pending spaces, if that is possible. Requires: `change` has locked its name.
+void discard_pending_spaces(SchemaChange& change, const Table& table);
 
 }  // namespace tenantdb::sql

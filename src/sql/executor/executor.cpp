@@ -57,9 +57,10 @@ struct Executor::Preparation {
 
   // Calls `make_plan`, which must also resolve the tables, until they are locked as it found them.
   PlanPtr open(absl::FunctionRef<PlanPtr()> make_plan) {
+    TableLocker locker(context, resolver);
     while (true) {
       PlanPtr plan = make_plan();
-      if (plan && lock_tables(*plan, tables, context, resolver)) return plan;
+      if (plan && locker.lock_tables(*plan, tables)) return plan;
       context.session.check_interrupt();
       resolver.refresh();
     }

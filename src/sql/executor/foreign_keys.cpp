@@ -139,16 +139,35 @@ void ForeignKeyEnforcer::enforce(std::span<const Value> old_row, std::span<const
     }
   }
   if (new_row.empty()) return;
+  for (const ForeignKeyDefinition& foreign_key : table_.definition->foreign_keys) {
+    if (needs_parent_check(foreign_key, old_row, new_row)) {
+      check_parent(get_parent_link(foreign_key, nullptr), new_row);
+    }
+  }
+}
+
+bool ForeignKeyEnforcer::needs_parent_check(const ForeignKeyDefinition& foreign_key,
+                                            std::span<const Value> old_row,
+                                            std::span<const Value> new_row) const {
   // As in InnoDB, a row with a new primary key is checked like a new row.
   const TableDefinition& definition = *table_.definition;
   const bool is_new =
       old_row.empty() || (definition.has_primary_key() &&
                           TableWriter::has_changed(definition.indexes.front(), old_row, new_row));
-  for (const ForeignKeyDefinition& foreign_key : definition.foreign_keys) {
-    if (&foreign_key != cascade_.foreign_key &&
-        (is_new || has_changed(foreign_key.column_indexes, old_row, new_row))) {
-      check_parent(get_parent_link(foreign_key, nullptr), new_row);
-    }
+  return &foreign_key != cascade_.foreign_key &&
+         (is_new || has_changed(foreign_key.column_indexes, old_row, new_row));
+}
+
+void ForeignKeyEnforcer::lock_parents(std::uint32_t index, std::span<const Value> old_row,
+                                      std::span<const Value> new_row) {
+  const std::uint32_t first_column = table_.definition->indexes[index].parts.front().column_index;
+  for (const ForeignKeyDefinition& foreign_key : table_.definition->foreign_keys) {
+    if (foreign_key.column_indexes.front() != first_column ||
+        has_null(foreign_key.column_indexes, new_row) ||
+        !needs_parent_check(foreign_key, old_row, new_row))
+      continue;
+    const Link& link = get_parent_link(foreign_key, nullptr);
+    if (link.other_index) link.has_other_row(execution_.get_transaction(*link.other), new_row);
   }
 }
 

@@ -19,8 +19,8 @@ struct Cascade {
   MovedRows* moved_rows = nullptr;  // If set, is told of each changed row key.
 };
 
-// Enforces the foreign keys from and to one table, row by row as InnoDB does. Call its methods
-// after the row has been written. They throw error 1451 or 1452, and the caller must then undo the
+// Enforces the foreign keys from and to one table, row by row as InnoDB does. Call enforce()
+// after the row has been written. It throws error 1451 or 1452, and the caller must then undo the
 // row's writes.
 class ForeignKeyEnforcer {
  public:
@@ -34,6 +34,10 @@ class ForeignKeyEnforcer {
            (!table.definition->foreign_keys.empty() || !table.child_tables.empty());
   }
 
+  // Call before `index` is written. Locks the parent rows of the foreign keys that use it, so that
+  // a transaction which holds one of them never waits for this row's entry.
+  void lock_parents(std::uint32_t index, std::span<const Value> old_row,
+                    std::span<const Value> new_row);
   // `old_row` is empty for an insert, and `new_row` for a delete.
   void enforce(std::span<const Value> old_row, std::span<const Value> new_row);
 
@@ -45,6 +49,8 @@ class ForeignKeyEnforcer {
   struct Link;
 
   const Table* open_table(std::string_view database, std::string_view name);
+  bool needs_parent_check(const ForeignKeyDefinition& foreign_key, std::span<const Value> old_row,
+                          std::span<const Value> new_row) const;
   Link& get_parent_link(const ForeignKeyDefinition& foreign_key, const Table* known_parent);
   void check_parent(Link& link, std::span<const Value> row);
   std::vector<const Table*> open_child_tables();

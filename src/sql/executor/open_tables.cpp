@@ -71,30 +71,43 @@ bool resolve_tables(const Plan& plan, const StatementContext& context, TableReso
   return true;
 }
 
-bool lock_tables(const Plan& plan, const TableList& tables, const StatementContext& context,
-                 TableResolver& resolver) {
-  if (plan.lock_timeout_seconds) context.host.set_lock_timeout(*plan.lock_timeout_seconds);
-  txn::Transaction* transaction = nullptr;
+// As in MariaDB, a transaction that has done nothing yet gives way to DDL instead of failing.
+bool TableLocker::lock_space(txn::Space space, txn::SpaceLockMode mode, txn::LockWait wait) {
+  if (transaction_ == nullptr) {
+    transaction_ = &context_.host.get_transaction();
+    has_earlier_locks_ = transaction_->holds_locks();
+  }
+  Result<void> result = transaction_->lock_space(space, mode, wait);
+  if (has_earlier_locks_ || !result.has_error(ErrorCode::kDeadlock)) [[likely]] {
+    get_or_throw(std::move(result));
+    return true;
+  }
+  get_or_throw(transaction_->unlock_spaces());
+  get_or_throw(transaction_->lock_space(space, mode, wait));
+  return false;
+}
+
+bool TableLocker::lock_tables(const Plan& plan, const TableList& tables) {
+  if (plan.lock_timeout_seconds) context_.host.set_lock_timeout(*plan.lock_timeout_seconds);
   bool has_base_table = false;
   bool locks_rows = false;
   for (std::size_t index = 0; index < tables.size(); ++index) {
     const bool is_base_table = is_shared_base_table(*tables[index]);
     if (!is_base_table && !is_view_entry(tables[index])) continue;
-    if (transaction == nullptr) transaction = &context.host.get_transaction();
     const TableReference& reference = plan.tables[index];
     const txn::LockMode row_lock =
-        is_base_table ? get_lock_mode(reference, context) : txn::LockMode::kNone;
-    get_or_throw(transaction->lock_space(get_lock_space(*tables[index]),
-                                         get_space_lock_mode(row_lock), reference.wait));
+        is_base_table ? get_lock_mode(reference, context_) : txn::LockMode::kNone;
+    if (!lock_space(get_lock_space(*tables[index]), get_space_lock_mode(row_lock), reference.wait))
+      return false;
     has_base_table |= is_base_table;
     locks_rows |= row_lock != txn::LockMode::kNone;
   }
-  if (transaction != nullptr && !has_base_table) context.host.confirm_ownership();
-  if (!resolver.is_current()) return false;
+  if (transaction_ != nullptr && !has_base_table) context_.host.confirm_ownership();
+  if (!resolver_.is_current()) return false;
   if (locks_rows) {
-    serialize_statement(plan, tables, *transaction);
+    serialize_statement(plan, tables, *transaction_);
   } else if (has_base_table) {
-    get_or_throw(transaction->acquire_snapshot());
+    get_or_throw(transaction_->acquire_snapshot());
   }
   return true;
 }

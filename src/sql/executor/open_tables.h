@@ -15,10 +15,25 @@ using TableList = absl::InlinedVector<const Table*, 8>;
 bool resolve_tables(const Plan& plan, const StatementContext& context, TableResolver& resolver,
                     TableList& tables);
 
-// Locks the tables against DDL, and takes the snapshot if no row is locked. Returns false if the
-// catalog has changed meanwhile; the caller must then refresh the resolver and start again.
-bool lock_tables(const Plan& plan, const TableList& tables, const StatementContext& context,
-                 TableResolver& resolver);
+// Locks one statement's tables against DDL.
+class TableLocker {
+ public:
+  TableLocker(const StatementContext& context, TableResolver& resolver)
+      : context_(context), resolver_(resolver) {}
+
+  // Also takes the snapshot if no row is locked. Returns false if the catalog may have changed
+  // meanwhile; the caller must then refresh the resolver and start again.
+  bool lock_tables(const Plan& plan, const TableList& tables);
+
+ private:
+  // Returns false if it has released the locks to resolve a deadlock.
+  bool lock_space(txn::Space space, txn::SpaceLockMode mode, txn::LockWait wait);
+
+  const StatementContext& context_;
+  TableResolver& resolver_;
+  txn::Transaction* transaction_ = nullptr;
+  bool has_earlier_locks_ = false;
+};
 
 // Call before reading `space` of `table` without locks. Takes the snapshot unless there is one, and
 // throws error 1412 if the space was created after it, and so would look empty.

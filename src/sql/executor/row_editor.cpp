@@ -160,7 +160,9 @@ bool RowEditor::complete_row() {
 RowEditor::InsertOutcome RowEditor::insert_row() {
   InsertOutcome outcome;
   const auto write = [&] {
-    outcome.conflict = writer_.insert_row(row_);
+    outcome.conflict = writer_.insert_row(row_, [&](std::uint32_t index) {
+      if (foreign_keys_) foreign_keys_->lock_parents(index, {}, row_);
+    });
     return !outcome.conflict;
   };
   outcome.is_inserted = write_with_foreign_keys(write, {}, row_);
@@ -198,7 +200,9 @@ RowEditor::UpdateOutcome RowEditor::update_row(const StoredRow& old_row,
 
 bool RowEditor::replace_row(const StoredRow& old_row) {
   const auto write = [&] {
-    const auto conflict = writer_.update_row(old_row, row_);
+    const auto conflict = writer_.update_row(old_row, row_, [&](std::uint32_t index) {
+      if (foreign_keys_) foreign_keys_->lock_parents(index, old_row.values, row_);
+    });
     if (conflict) report(writer_.make_duplicate_error(*conflict, row_));
     return !conflict;
   };

@@ -73,6 +73,10 @@ std::string make_record_key(const Table& table, std::string_view row_key) {
   return key;
 }
 
+void record_stale_row(txn::Transaction& transaction, const Table& table, std::string_view row_key) {
+  get_or_throw(transaction.put(kStaleRowSpace, make_record_key(table, row_key), std::nullopt, ""));
+}
+
 bool can_have_stale_rows(const txn::Transaction& transaction, const Table& table) {
   const TableDefinition& definition = *table.definition;
   return transaction.has_lasting_snapshot() && !table.is_temporary() &&
@@ -95,9 +99,18 @@ void record_if_stale(txn::Transaction& transaction, const Table& table, std::str
                      txn::Transaction::OptionalValue newest_bytes, std::string& buffer) {
   if (can_have_stale_rows(transaction, table) &&
       get_or_throw(transaction.get(table.get_row_space(), row_key, buffer)) != newest_bytes) {
-    get_or_throw(
-        transaction.put(kStaleRowSpace, make_record_key(table, row_key), std::nullopt, ""));
+    record_stale_row(transaction, table, row_key);
   }
+}
+
+void record_hidden_entry(txn::Transaction& transaction, const Table& table, std::uint32_t index,
+                         std::string_view entry_key, std::string_view row_key) {
+  if (!table.definition->indexes[index].is_unique() || !can_have_stale_rows(transaction, table))
+    return;
+  std::string buffer;
+  const auto entry = get_or_throw(transaction.get(table.get_index_space(index), entry_key, buffer));
+  if (entry && get_entry_row_key(*entry) != row_key)
+    record_stale_row(transaction, table, get_entry_row_key(*entry));
 }
 
 std::unique_ptr<txn::Cursor> open_corrected_cursor(const Table& table, std::uint32_t index,

@@ -17,6 +17,11 @@ namespace tenantdb::sql {
 void record_if_stale(txn::Transaction& transaction, const Table& table, std::string_view row_key,
                      txn::Transaction::OptionalValue newest_bytes, std::string& buffer);
 
+// Call before writing the entry of row `row_key` in a unique index. In the snapshot, `entry_key`
+// may belong to another row, whose entry the write would hide.
+void record_hidden_entry(txn::Transaction& transaction, const Table& table, std::uint32_t index,
+                         std::string_view entry_key, std::string_view row_key);
+
 // Returns a cursor on a secondary index that must serve all reads of it with these options, or null
 // if the transaction's own cursors and lookups are right. Call reset() before next().
 std::unique_ptr<txn::Cursor> open_corrected_cursor(const Table& table, std::uint32_t index,

@@ -29,7 +29,8 @@ TableWriter::TableWriter(const Table& table, Execution& execution)
       entry_value_(execution.acquire_buffer()),
       read_buffer_(execution.acquire_buffer()) {}
 
-std::optional<TableWriter::Conflict> TableWriter::insert_row(std::span<const Value> row) {
+std::optional<TableWriter::Conflict> TableWriter::insert_row(std::span<const Value> row,
+                                                             IndexVisitor prepare_index) {
   for (std::uint32_t index = 0; checks_long_keys_first_ && index < definition_.indexes.size();
        ++index) {
     if (!is_long_unique_key(definition_, definition_.indexes[index])) continue;
@@ -37,6 +38,7 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row(std::span<const Val
   }
   row_key_.clear();
   if (definition_.has_primary_key()) {
+    prepare_index(0);
     append_index_key(row_key_, definition_, definition_.indexes.front(), row);
     if (is_row_key_taken()) return Conflict{0, row_key_};
   } else {
@@ -44,6 +46,7 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row(std::span<const Val
     append_big_endian(row_key_, get_or_throw(transaction_.advance_counter(counter, 1)));
   }
   for (std::uint32_t index = first_secondary_index_; index < definition_.indexes.size(); ++index) {
+    prepare_index(index);
     if (const auto conflict = find_index_conflict(index, row, {})) return conflict;
   }
 
@@ -57,16 +60,19 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row(std::span<const Val
 }
 
 std::optional<TableWriter::Conflict> TableWriter::update_row(const StoredRow& old_row,
-                                                             std::span<const Value> row) {
+                                                             std::span<const Value> row,
+                                                             IndexVisitor prepare_index) {
   const bool has_new_primary_values = definition_.has_primary_key() &&
                                       has_changed(definition_.indexes.front(), old_row.values, row);
   row_key_.assign(has_new_primary_values ? std::string_view() : old_row.key);
   if (has_new_primary_values) {
+    prepare_index(0);
     append_index_key(row_key_, definition_, definition_.indexes.front(), row);
   }
   const bool has_moved = row_key_ != old_row.key;
   if (has_moved && is_row_key_taken()) return Conflict{0, row_key_};
   for (std::uint32_t index = first_secondary_index_; index < definition_.indexes.size(); ++index) {
+    prepare_index(index);
     if (!has_changed(definition_.indexes[index], old_row.values, row)) continue;
     if (const auto conflict = find_index_conflict(index, row, old_row.key)) return conflict;
   }
@@ -183,6 +189,7 @@ std::optional<TableWriter::Conflict> TableWriter::find_index_conflict(
 void TableWriter::put_entries(std::uint32_t index, std::string_view row_key,
                               std::span<const Value> row) {
   const auto put = [&](std::string_view key, std::string_view value) {
+    record_hidden_entry(transaction_, table_, index, key, row_key);
     get_or_throw(transaction_.put(table_.get_index_space(index), key, std::nullopt, value));
   };
   visit_index_entries(definition_, definition_.indexes[index], row, row_key, entry_key_,
@@ -191,6 +198,7 @@ void TableWriter::put_entries(std::uint32_t index, std::string_view row_key,
 
 void TableWriter::erase_entries(std::uint32_t index, const StoredRow& row) {
   const auto erase = [&](std::string_view key, std::string_view value) {
+    record_hidden_entry(transaction_, table_, index, key, row.key);
     get_or_throw(transaction_.erase(table_.get_index_space(index), key, value));
   };
   visit_index_entries(definition_, definition_.indexes[index], row.values, row.key, entry_key_,

@@ -33,8 +33,11 @@ class TableWriter {
   // Of several rows that conflict, makes insert_row() report the one that MariaDB's upsert updates.
   void check_long_keys_first() { checks_long_keys_first_ = true; }
 
-  std::optional<Conflict> insert_row(std::span<const Value> row);
-  std::optional<Conflict> update_row(const StoredRow& old_row, std::span<const Value> row);
+  // Both call `prepare_index` with each index, before they lock any key of it.
+  using IndexVisitor = absl::FunctionRef<void(std::uint32_t)>;
+  std::optional<Conflict> insert_row(std::span<const Value> row, IndexVisitor prepare_index);
+  std::optional<Conflict> update_row(const StoredRow& old_row, std::span<const Value> row,
+                                     IndexVisitor prepare_index);
   void delete_row(const StoredRow& row);
   // Adds an existing row's entries to one secondary index.
   std::optional<Conflict> add_to_index(std::uint32_t index, std::string_view row_key,

@@ -66,6 +66,11 @@ const ast::Expression* parse_system_variable_value(TokenStream& tokens) {
              : value;
 }
 
+bool is_transaction_characteristic(std::string_view name) {
+  return name == "tx_isolation" || name == "transaction_isolation" || name == "tx_read_only" ||
+         name == "transaction_read_only";
+}
+
 // A scope keyword also applies to the assignments after it, so `scope` is updated.
 Assignment parse_assignment(TokenStream& tokens, ast::VariableScope& scope) {
   Assignment assignment;
@@ -89,6 +94,10 @@ Assignment parse_assignment(TokenStream& tokens, ast::VariableScope& scope) {
     const ast::SystemVariable* variable = parse_system_variable(tokens, start);
     assignment.scope = variable->scope;
     assignment.name = variable->name;
+    if (variable->scope == ast::VariableScope::kUnspecified &&
+        is_transaction_characteristic(variable->name)) {
+      assignment.type = Assignment::Type::kNextTransaction;
+    }
   } else {
     scope = parse_scope(tokens, scope);
     assignment.scope = scope;

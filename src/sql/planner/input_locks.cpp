@@ -1,15 +1,10 @@
 #include "sql/planner/input_locks.h"
 
-#include <algorithm>
-
 namespace tenantdb::sql {
 
 bool is_single_table_update(const Plan& plan) {
   const auto* modify = std::get_if<ModifyPlan>(&plan.body);
-  if (modify == nullptr || modify->is_delete || modify->block->join.sources.size() != 1)
-    return false;
-  const std::string& name = plan.tables[modify->targets.front().target.table].name;
-  return std::ranges::count(plan.tables, name, &TableReference::name) == 1;
+  return modify != nullptr && !modify->is_delete && modify->has_sequential_assignments;
 }
 
 void resolve_input_locks(Plan& plan) {

@@ -5,7 +5,7 @@
 // How a statement that writes locks the other tables that it reads.
 namespace tenantdb::sql {
 
-// Whether it is an UPDATE without a join, and without a subquery on its own table.
+// Whether it is an UPDATE without a join, whose subqueries do not read its table directly.
 bool is_single_table_update(const Plan& plan);
 
 // Replaces ReadLock::kWriteInput with kShared, except where InnoDB reads a snapshot under READ

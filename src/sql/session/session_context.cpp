@@ -189,7 +189,7 @@ void SessionContext::apply_limits() {
                                                          : inputs_.get_start_time();
   session_deadline_ = compute_deadline(first_start_time_, variables.max_statement_time);
   apply_account_time_limit();
-  set_lock_timeout(variables.row_lock_timeout_seconds);
+  set_lock_timeouts(variables.row_lock_timeout_seconds, variables.table_lock_timeout_seconds);
 }
 
 void SessionContext::restart_account_time_limit() {
@@ -206,15 +206,18 @@ void SessionContext::apply_account_time_limit() {
 
 void SessionContext::lift_account_time_limit() {
   deadline_ = session_deadline_;
-  set_lock_timeout(get_variables().row_lock_timeout_seconds);
+  set_lock_timeouts(get_variables().row_lock_timeout_seconds,
+                    get_variables().table_lock_timeout_seconds);
 }
 
-void SessionContext::set_lock_timeout(std::uint64_t seconds) {
+void SessionContext::set_lock_timeouts(std::uint64_t row_lock_seconds,
+                                       std::uint64_t metadata_lock_seconds) {
   transactions_.set_statement_options(
-      {.lock_timeout = limit_to_deadline(std::chrono::seconds(seconds)),
+      {.lock_timeout = limit_to_deadline(std::chrono::seconds(row_lock_seconds)),
        .cancelled = &is_cancelled_,
        .lock_wait = &lock_wait_,
-       .deadline = deadline_});
+       .deadline = deadline_,
+       .metadata_lock_timeout = limit_to_deadline(std::chrono::seconds(metadata_lock_seconds))});
 }
 
 Duration SessionContext::limit_to_deadline(Duration timeout) const {

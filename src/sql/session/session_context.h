@@ -148,7 +148,7 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   // Commits the open transaction, and returns one that commits when the statement ends.
   txn::Transaction& begin_schema_change();
   // Makes this statement's lock waits use a timeout other than innodb_lock_wait_timeout.
-  void set_lock_timeout(std::uint64_t seconds) override;
+  void set_lock_timeout(std::uint64_t seconds) override { set_lock_timeouts(seconds, seconds); }
   // Each setting holds until the statement ends or it is replaced.
   void set_statement_table(StatementTable table) { statement_table_ = table; }
   void set_local_file(std::string_view contents) { local_file_ = contents; }
@@ -238,6 +238,7 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   void set_settings_charge(std::size_t byte_count);
   void restart_statement(const InterruptedStatement& statement);
   void apply_account_time_limit();
+  void set_lock_timeouts(std::uint64_t row_lock_seconds, std::uint64_t metadata_lock_seconds);
   Duration limit_to_deadline(Duration timeout) const;
 
   Runtime& runtime_;

@@ -13,13 +13,6 @@ constexpr std::uint8_t kWriteAccess = kAccessInsert | kAccessUpdate | kAccessDel
 static_assert(+kAccessSelect == +kSelectPrivilege && +kAccessInsert == +kInsertPrivilege &&
               +kAccessUpdate == +kUpdatePrivilege && +kAccessDelete == +kDeletePrivilege);
 
-void require_writable(const TransactionControl& transactions) {
-  if (transactions.is_read_only()) {
-    throw_error(ErrorNumber::kReadOnlyTransaction,
-                "Cannot execute statement in a READ ONLY transaction");
-  }
-}
-
 }  // namespace
 
 void throw_table_lock_error(std::string_view name, bool is_locked_for_reading) {
@@ -64,8 +57,7 @@ TablePtr SessionContext::find_temporary_table(std::string_view database,
 txn::Transaction& SessionContext::begin_schema_change() {
   has_used_table_ = true;
   transactions_.isolate_statement();
-  require_writable(transactions_);
-  set_lock_timeout(get_variables().table_lock_timeout_seconds);
+  transactions_.require_writable();
   return get_transaction();
 }
 
@@ -191,7 +183,7 @@ void SessionContext::check_table_access(std::string_view database, std::string_v
     require_definer_privileges(scope, database, access);
   }
   if (is_write) {
-    require_writable(transactions_);
+    transactions_.require_writable();
     transactions_.note_base_table_write();
   }
   if (!settings_.table_locks.empty() && !is_information_schema(database)) [[unlikely]] {

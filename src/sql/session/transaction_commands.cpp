@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "sql/catalog/lock_space.h"
 #include "sql/ddl/schema_change.h"
 #include "sql/ddl/views.h"
 #include "sql/session/commands.h"
@@ -37,6 +38,9 @@ std::vector<TableLock> plan_table_locks(SessionContext& context, const ast::Lock
     }
     context.require_database_privilege(lock.table.database, kLockTablesPrivilege);
     context.require_table_privileges(lock.table.database, lock.table.name, kSelectPrivilege);
+    if (lock.is_write) {
+      context.get_transactions().require_writable();
+    }
     locks.push_back(lock);
     const TablePtr table = get_current_table(context, lock.table);
     if (table->definition->kind == TableKind::kView) {
@@ -59,9 +63,8 @@ void acquire_table_lock(SessionContext& context, const TableLock& lock) {
   txn::Transaction& transaction = context.get_transactions().get_session_transaction();
   std::optional<txn::Space> locked_space;
   for (TablePtr table = get_current_table(context, lock.table);
-       table->definition->kind == TableKind::kBase && table->get_row_space() != locked_space;
-       table = get_current_table(context, lock.table)) {
-    locked_space = table->get_row_space();
+       get_lock_space(*table) != locked_space; table = get_current_table(context, lock.table)) {
+    locked_space = get_lock_space(*table);
     get_or_throw(transaction.lock_space(*locked_space, lock.is_write
                                                            ? txn::SpaceLockMode::kExclusive
                                                            : txn::SpaceLockMode::kShared));
@@ -107,6 +110,7 @@ void end_transaction(SessionContext& context, const ast::EndTransaction& stateme
   }
   if (statement.is_chained) {
     transactions.get_overrides() = characteristics;
+    unlock_tables(context);
     transactions.begin(std::nullopt);
   }
 }

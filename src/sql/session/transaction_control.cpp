@@ -21,6 +21,13 @@ bool is_savepoint_found(Result<void> result) {
 
 }  // namespace
 
+void TransactionControl::require_writable() const {
+  if (is_read_only()) {
+    throw_error(ErrorNumber::kReadOnlyTransaction,
+                "Cannot execute statement in a READ ONLY transaction");
+  }
+}
+
 txn::Transaction& TransactionControl::enter_statement(Slot& slot, txn::StatementInputs* inputs) {
   if (!slot.is_in_statement) {
     txn::StatementOptions options = options_;
@@ -60,25 +67,45 @@ txn::Transaction& TransactionControl::enter_main_transaction() {
 }
 
 std::optional<TransactionId> TransactionControl::get_lock_group() const {
-  return session_.transaction ? std::optional(session_.transaction->get_id()) : std::nullopt;
+  const Slot& slot = session_.transaction ? session_ : main_;
+  return slot.transaction ? std::optional(slot.transaction->get_lock_group()) : std::nullopt;
 }
 
-void TransactionControl::run_batch(absl::FunctionRef<void(txn::Transaction&)> function) {
-  Slot other{
-      manager_->begin({.is_single_statement = true,
-                       .lock_group = get_lock_group().value_or(main_.transaction->get_id())})};
+void TransactionControl::run_batch(absl::FunctionRef<void(txn::Transaction&)> function,
+                                   std::uint64_t replaced_bytes) {
+  Slot other{manager_->begin({.is_single_statement = true, .lock_group = get_lock_group()})};
   std::swap(main_, other);
   const absl::Cleanup restore_main = [this, &other] { std::swap(main_, other); };
   function(enter_statement(main_));
-  get_or_throw(main_.transaction->commit());
+  constexpr std::uint64_t kUnlimited = txn::CommitLimits::kUnlimited;
+  // The rate counts only the statement's own commit, because batches may keep writers waiting.
+  get_or_throw(main_.transaction->commit(
+      {std::min(commit_limits_.max_data_bytes, kUnlimited - replaced_bytes) + replaced_bytes,
+       commit_limits_.max_commits_per_second == 0 ? 0 : kUnlimited}));
+}
+
+// An error must not make the committed statement run again. It means that the account has moved,
+// and on the new owner no statement waits for a dropped table.
+void TransactionControl::unlock_dropped_tables(std::span<const txn::Space> spaces) {
+  const auto unlock_spaces = [&]() -> Result<void> {
+    TDB_TRY(session_.transaction->begin_statement(options_));
+    for (const txn::Space space : spaces) {
+      TDB_TRY(session_.transaction->unlock_space(space));
+    }
+    return session_.transaction->end_statement();
+  };
+  if (!spaces.empty()) {
+    std::ignore = unlock_spaces();
+  }
 }
 
 txn::Transaction& TransactionControl::get_session_transaction() {
   get_or_throw(check_ownership());
   note_external_effect();
   if (session_.transaction == nullptr) {
-    session_.transaction =
-        manager_->begin({.isolation = txn::Isolation::kReadCommitted, .session_id = session_id_});
+    session_.transaction = manager_->begin({.isolation = txn::Isolation::kReadCommitted,
+                                            .lock_group = get_lock_group(),
+                                            .session_id = session_id_});
   }
   return enter_statement(session_, statement_.inputs);
 }

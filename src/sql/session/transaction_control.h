@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -53,6 +54,8 @@ class TransactionControl {
     return overrides_.isolation.value_or(variables_.isolation);
   }
   bool is_read_only() const { return overrides_.is_read_only.value_or(variables_.is_read_only); }
+  // Throws error 1792 if is_read_only().
+  void require_writable() const;
   Overrides& get_overrides() { return overrides_; }
 
   // Statements.
@@ -100,7 +103,11 @@ class TransactionControl {
   }
   // Runs `function` in a transaction that stands in for the main one and shares its locks, and
   // commits that at once. Requires: the statement has used the main transaction.
-  void run_batch(absl::FunctionRef<void(txn::Transaction&)> function);
+  // `replaced_bytes`, which the statement will drop, do not count towards the storage limit.
+  void run_batch(absl::FunctionRef<void(txn::Transaction&)> function,
+                 std::uint64_t replaced_bytes = 0);
+  // Releases locks of LOCK TABLES, after the statement has committed.
+  void unlock_dropped_tables(std::span<const txn::Space> spaces);
   txn::Transaction& get_session_transaction();
   // The session transaction, prepared so that ROLLBACK undoes its writes.
   txn::Transaction& get_temporary_transaction();

@@ -108,7 +108,7 @@ class VariableChange {
     }
     const VariableDefinition& definition = get_variable_definition(assignment.name);
     SystemVariables parsed;
-    assign_variable(parsed, definition, std::string(assignment.value->as<ast::Literal>().value));
+    assign_variable(parsed, definition, compute_text(definition, assignment));
     if (definition.kind == VariableDefinition::Kind::kBoolean) {
       overrides_.is_read_only = parsed.is_read_only;
     } else {

@@ -170,6 +170,7 @@ Result<CommitSummary> summarize_commit(const CommitRequest& request) {
   for (const Annotation& annotation : request.annotations) {
     add_mutation(annotation.database, annotation.bytes.size());
   }
+  summary.data_byte_change -= static_cast<std::int64_t>(request.dropped_bytes);
   summary.has_drops = !request.dropped_databases.empty() || !request.dropped_spaces.empty();
   TDB_CHECK(!summary.databases.empty(), "empty commit: transaction_id={}", to_number(request.id));
   return summary;

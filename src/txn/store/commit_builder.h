@@ -19,7 +19,7 @@ namespace tenantdb::txn {
 struct CommitSummary {
   absl::InlinedVector<DatabaseId, 4> databases;  // Ascending.
   std::uint64_t record_bytes = 0;                // A close estimate.
-  std::int64_t data_byte_change = 0;             // Without the drops.
+  std::int64_t data_byte_change = 0;             // Without the dropped databases.
   bool has_drops = false;
   bool has_writes = false;
 

@@ -10,9 +10,7 @@ namespace tenantdb::txn {
 
 Result<void> EngineParticipant::prepare(const PrepareRequest& request) {
   const std::int64_t growth = request.summary.data_byte_change;
-  // A commit with a drop passes, so that ALTER TABLE can replace a table at the quota.
-  if (growth > 0 && !request.summary.has_drops &&
-      request.data_bytes + growth > request.data_quota) {
+  if (growth > 0 && request.data_bytes + growth > request.data_quota) {
     return make_error(ErrorCode::kResourceExhausted,
                       "the account's disk quota is exceeded: data_bytes={} added_bytes={} "
                       "quota_bytes={}",

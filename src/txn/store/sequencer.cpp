@@ -74,6 +74,7 @@ Result<void> Sequencer::begin_term(std::shared_ptr<const Term> term) {
   term_ = std::move(term);
   confirmer_ = policy_.get_confirmer();
   end_ = storage_->get_end();
+  transactions_->reset_catalog_version();
   const changelog::LogSet& logs = storage_->get_logs();
   stub_position_ = logs.get_extent(changelog::kFragmentStubLog).last_position;
   for (const changelog::StagingId staging : logs.get_fragments().list_uncommitted()) {

@@ -12,7 +12,6 @@ namespace {
 
 // Named locks are key locks in a space that holds no data.
 constexpr Space kNamedLockSpace{kTemporaryDatabase, kCatalogSpace};
-constexpr std::size_t kMaxSavepointCount = 10'000;
 constexpr std::size_t kMaxNamedLockCount = 10'000;
 constexpr std::uint64_t kMaxIdentifier = 0xfffffff0;
 constexpr std::uint64_t kMaxExactKeyCount = 32;
@@ -181,51 +180,6 @@ Result<void> LocalTransaction::rollback_statement() {
     complete_named_lock_calls();
   }
   leave_statement(/*has_succeeded=*/false);
-  return {};
-}
-
-Result<std::vector<LocalTransaction::Savepoint>::iterator> LocalTransaction::find_savepoint(
-    std::string_view name) {
-  const auto savepoint = std::ranges::find(savepoints_, name, &Savepoint::name);
-  if (savepoint == savepoints_.end()) {
-    return make_error(ErrorCode::kNotFound, "savepoint does not exist: name={}", name);
-  }
-  return savepoint;
-}
-
-Result<void> LocalTransaction::set_savepoint(std::string_view name) {
-  TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  std::erase_if(savepoints_, [&](const Savepoint& savepoint) { return savepoint.name == name; });
-  if (savepoints_.size() == kMaxSavepointCount) {
-    return make_error(ErrorCode::kResourceExhausted, "too many savepoints: limit={}",
-                      kMaxSavepointCount);
-  }
-  complete_writes();
-  savepoints_.push_back({std::string(name), writes_.get_mark(), savepoint_metadata_locks_.size()});
-  return {};
-}
-
-Result<void> LocalTransaction::rollback_to_savepoint(std::string_view name) {
-  TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  TDB_ASSIGN(const auto savepoint, find_savepoint(name));
-  complete_writes(savepoint->mark);
-  for (; savepoint_metadata_locks_.size() > savepoint->metadata_lock_count;
-       savepoint_metadata_locks_.pop_back()) {
-    shared_.locks.unlock_space(locks_, savepoint_metadata_locks_.back(), SpaceLockMode::kMetadata);
-  }
-  savepoints_.erase(savepoint + 1, savepoints_.end());
-  ++version_;
-  return {};
-}
-
-Result<void> LocalTransaction::release_savepoint(std::string_view name) {
-  TDB_TRY(confirm_reads());
-  TDB_TRY(wait_for_dependencies());
-  TDB_ASSIGN(const Gate::Entry entry, begin_change());
-  TDB_ASSIGN(const auto savepoint, find_savepoint(name));
-  savepoints_.erase(savepoint, savepoints_.end());
-  ++version_;
-  has_released_savepoint_ = true;
   return {};
 }
 

@@ -59,6 +59,9 @@ class LocalTransaction final : public Transaction {
 
   TransactionId get_id() const override { return id_; }
   TransactionId get_lock_group() const override { return locks_.group; }
+  bool holds_locks() const override {
+    return !locks_.spaces.empty() || !locks_.metadata.spaces.empty();
+  }
   bool has_writes() const override { return writes_.get_mark() > 0; }
   std::uint64_t get_version() const override { return version_; }
   Sequence get_commit_sequence() const override { return commit_sequence_; }
@@ -74,6 +77,7 @@ class LocalTransaction final : public Transaction {
   Result<void> set_savepoint(std::string_view name) override;
   Result<void> rollback_to_savepoint(std::string_view name) override;
   Result<void> release_savepoint(std::string_view name) override;
+  Result<void> preserve_space(Space space) override;
 
   Result<Sequence> acquire_snapshot() override;
   Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,
@@ -139,6 +143,11 @@ class LocalTransaction final : public Transaction {
     std::size_t metadata_lock_count;  // Of `savepoint_metadata_locks_`.
   };
 
+  struct PreservedSpace {
+    Space space;
+    WriteSet::Mark mark;  // The end of its preserved writes.
+  };
+
   bool is_carried() const { return !options_.is_single_statement; }
   bool carries_snapshot() const {
     return is_carried() && options_.isolation == Isolation::kRepeatableRead;
@@ -149,6 +158,8 @@ class LocalTransaction final : public Transaction {
   Result<OptionalValue> get_locked(Space space, std::string_view key, std::string& buffer,
                                    ReadOptions options);
   Result<std::vector<Savepoint>::iterator> find_savepoint(std::string_view name);
+  // Rolls back to `mark`, except for preserved spaces and drops of temporary spaces.
+  Result<void> roll_back_writes(WriteSet::Mark mark);
   Counters& get_counters(Space space);
   Result<std::uint64_t> change_counter(Space space, std::uint64_t minimum, std::uint64_t count);
   Result<std::uint32_t> allocate_identifier(DatabaseId database, std::uint64_t minimum);
@@ -229,6 +240,7 @@ class LocalTransaction final : public Transaction {
   std::vector<Savepoint> savepoints_;
   // The kMetadata locks that were taken while a savepoint existed, in order.
   std::vector<Space> savepoint_metadata_locks_;
+  std::vector<PreservedSpace> preserved_spaces_;
   absl::btree_set<Space> changed_counters_;
   Counters temporary_counters_{nullptr};
   absl::btree_map<std::string, std::uint64_t> named_lock_counts_;

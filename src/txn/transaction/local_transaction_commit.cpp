@@ -119,6 +119,9 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
                         .annotations = effects.annotations,
                         .on_sequenced = on_sequenced,
                         .max_data_bytes = max_data_bytes};
+  for (const Space space : effects.dropped_spaces) {
+    request.dropped_bytes += get_space_statistics(space).byte_count;
+  }
   if (request.is_spilled) {
     ++shared_.large_commit_count;
   }

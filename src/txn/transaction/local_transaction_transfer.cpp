@@ -78,6 +78,11 @@ void LocalTransaction::export_state(carried::State& output) {
   for (const Space space : savepoint_metadata_locks_) {
     output.add_savepoint_metadata_locks(pack_space(space));
   }
+  for (const auto& [space, mark] : preserved_spaces_) {
+    carried::State::PreservedSpace& preserved = *output.add_preserved_spaces();
+    preserved.set_space(pack_space(space));
+    preserved.set_write_mark(mark);
+  }
   for (const Space space : changed_counters_) {
     output.add_changed_counters(pack_space(space));
   }
@@ -136,6 +141,10 @@ void LocalTransaction::import_state(const carried::State& input) {
   for (const auto& savepoint : input.savepoints()) {
     savepoints_.push_back(
         {savepoint.name(), savepoint.write_mark(), savepoint.metadata_lock_count()});
+  }
+  preserved_spaces_.clear();
+  for (const auto& preserved : input.preserved_spaces()) {
+    preserved_spaces_.push_back({unpack_space(preserved.space()), preserved.write_mark()});
   }
   savepoint_metadata_locks_.clear();
   for (const std::uint64_t space : input.savepoint_metadata_locks()) {

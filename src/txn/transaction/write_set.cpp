@@ -164,10 +164,10 @@ bool WriteSet::should_compact() const {
              std::max(2 * compacted_bytes_, environment_.limits.write_set_memory_bytes / 8);
 }
 
-Result<void> WriteSet::copy_changes(const View& source,
+Result<void> WriteSet::copy_changes(const View& source, KeyRange range,
                                     absl::FunctionRef<bool(const KeyChange&)> is_needed) {
   WriteSetCursor cursor;
-  cursor.reset(source, {}, Direction::kForward);
+  cursor.reset(source, range, Direction::kForward);
   while (true) {
     TDB_ASSIGN(const bool has_change, cursor.next());
     if (!has_change) {
@@ -187,7 +187,7 @@ bool WriteSet::compact(absl::FunctionRef<bool(const KeyChange&)> is_needed) {
   obsolete_bytes_ = 0;
   WriteSet copy(environment_);
   copy.set_hash_seed(hash_seed_);
-  if (!copy.copy_changes(view_, is_needed).ok()) {
+  if (!copy.copy_changes(view_, {}, is_needed).ok()) {
     return false;
   }
   view_ = std::move(copy.view_);

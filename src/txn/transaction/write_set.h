@@ -82,6 +82,10 @@ class WriteSet {
   Result<bool> has_write_after(std::string_view key, Mark mark) const;
   void roll_back_to(Mark mark);
 
+  // Writes the net changes of `source` in `range` that `is_needed` accepts. Spills only if it has.
+  Result<void> copy_changes(const View& source, KeyRange range,
+                            absl::FunctionRef<bool(const KeyChange&)> is_needed);
+
   // Both note writes that a compaction would remove. Only they make a spilled write set compact.
   void note_obsolete_bytes(std::uint64_t byte_count) { obsolete_bytes_ += byte_count; }
   Result<void> note_obsolete_range(KeyRange range);
@@ -108,8 +112,6 @@ class WriteSet {
   Result<LastWrite> find_last_write(const View& view, std::string_view key,
                                     std::vector<char>& block) const;
   void add_to_memtable(std::string_view key, Image before, Image after);
-  Result<void> copy_changes(const View& source,
-                            absl::FunctionRef<bool(const KeyChange&)> is_needed);
   bool should_spill() const;
   Result<void> spill();
   // Creates `file_`, and checks that it may grow.

@@ -1,0 +1,23 @@
+CREATE TABLE jobs (id INT PRIMARY KEY)
+CREATE TABLE results (id INT PRIMARY KEY)
+SET @@tx_read_only = 1
+BEGIN
+INSERT INTO jobs VALUES (1)
+SET @@tx_isolation = 'READ-COMMITTED'
+COMMIT
+INSERT INTO jobs VALUES (1)
+SET @@tx_isolation = CONCAT('READ-', 'COMMITTED')
+SELECT @@tx_isolation, @@tx_read_only
+SET @@tx_isolation = DEFAULT
+SET tx_read_only = 1
+LOCK TABLES jobs WRITE
+SET @@session.tx_read_only = 0
+LOCK TABLES jobs WRITE
+COMMIT AND CHAIN
+INSERT INTO results VALUES (1)
+LOCK TABLES jobs WRITE
+ROLLBACK AND CHAIN
+INSERT INTO jobs VALUES (2)
+UNLOCK TABLES
+ROLLBACK
+SELECT * FROM jobs, results
