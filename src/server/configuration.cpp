@@ -187,8 +187,8 @@ void bind_cluster_settings(Settings& settings, cluster::ClusterOptions& options)
                         "takeovers wait as long. Use 20ms, but only where servers are never "
                         "suspended: an owner whose clocks stop can then give stale reads.");
   settings.add_duration("replication.disk_timeout", options.disk_timeout, 100ms,
-                        "Standbys take over from a server on which one WAL write, of at most 4 "
-                        "MiB, takes this long.");
+                        "Standbys take over from a server on which one read or write of a disk "
+                        "takes this long.");
   settings.add_duration("replication.slow_sync_time", options.slow_sync_time, 1ms,
                         "A server gives up its accounts and standbys when its WAL syncs keep "
                         "taking this long, and eight times as long as those of most peers.");
@@ -319,6 +319,8 @@ Result<Configuration> load_configuration(ProcessKind kind, const std::string& pa
     TDB_TRY(check_server_settings(configuration));
   }
   apply_memory_limit(configuration);
+  configuration.store.guards_wal_end = configuration.cluster.copy_count == 1;
+  configuration.store.keeps_last_copy_serving = configuration.cluster.copy_count > 1;
   TDB_TRY(check_access_settings(configuration.access));
   TDB_TRY(check_listeners(configuration, kind));
   if (configuration.sql_socket.empty()) {

@@ -136,6 +136,8 @@ class Store {
   // The file system that the store was opened with, under its IoScheduler.
   virtual FileSystem& get_file_system() = 0;
   virtual StoreIdentity get_identity() const = 0;
+  // Keeps the next open from reporting StoreIdentity::may_lack_commits again.
+  virtual Result<void> accept_wal_end() = 0;
   virtual Lsn get_durable_lsn() const = 0;
   // How long the slowest running operation has been waiting for a disk. Never blocks.
   virtual Duration get_disk_delay() const = 0;
@@ -153,7 +155,7 @@ class Store {
   virtual std::shared_ptr<Account> find_copy(CopyKey key) const = 0;
   // Ascending by key.
   virtual std::vector<std::shared_ptr<Account>> list_copies() const = 0;
-  // `handler` runs on a task of its own whenever a copy is quarantined, or is found to have
+  // `handler` runs on a task of its own whenever a copy is quarantined, or gains or loses
   // tolerated damage. Replacing it waits for running calls.
   virtual void set_damage_handler(std::function<void(CopyKey)> handler) = 0;
 

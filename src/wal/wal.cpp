@@ -25,7 +25,7 @@ Result<std::unique_ptr<Wal>> Wal::open(Runtime& runtime, FileSystem& file_system
                                               to_number(start) / options.segment_bytes));
   TDB_ASSIGN(const EndMark previous_mark, read_end_mark(file_system, options.directory));
   TDB_ASSIGN(EndMarkWriter end_mark, EndMarkWriter::open(file_system, options.directory));
-  // Evidence of a loss stays until the next append. A full disk must not prevent a start.
+  // Evidence of a loss stays until the next batch. A full disk must not prevent a start.
   if (previous_mark.durable_lsn <= end && !previous_mark.is_copy_of_open_wal) {
     std::ignore = end_mark.write_mark(end);
   }
@@ -70,7 +70,7 @@ void Wal::append(std::string_view prefix, std::string_view body, DurabilityListe
 
 Result<void> Wal::sync() {
   const std::lock_guard guard(lock_);
-  const std::uint64_t batch_number = open_batch_number_ - (open_batch_.entries.empty() ? 1 : 0);
+  const std::uint64_t batch_number = open_batch_number_ - (is_batch_due() ? 0 : 1);
   while (durable_batch_number_ < batch_number && !has_writer_ended_) {
     sync_waiters_.wait(lock_, kNoDeadline);
   }
@@ -79,6 +79,15 @@ Result<void> Wal::sync() {
                       options_.directory);
   }
   return {};
+}
+
+Result<void> Wal::reset_end_mark() {
+  {
+    const std::lock_guard guard(lock_);
+    is_end_mark_due_ = true;
+    idle_writer_.wake_one();
+  }
+  return sync();
 }
 
 void Wal::limit_share(const DurabilityListener& listener, std::size_t byte_count) {
@@ -120,11 +129,12 @@ void Wal::stop() {
 void Wal::run_writer() {
   std::unique_lock lock(lock_);
   while (!is_stopping_) {
-    if (open_batch_.entries.empty()) {
+    if (!is_batch_due()) {
       wait_for_entries();
       continue;
     }
     std::swap(batch_, open_batch_);
+    is_end_mark_due_ = false;
     const std::uint64_t batch_number = open_batch_number_++;
     share_waiters_.wake_all();
     lock.unlock();

@@ -65,6 +65,8 @@ class Wal {
               DurabilityListener* listener = nullptr, std::uint64_t token = 0);
   // Returns once all earlier entries are durable and their listeners have been called.
   Result<void> sync();
+  // Replaces an EndMark that showed a loss at open(), and waits as sync() does.
+  Result<void> reset_end_mark();
   // Suspends while `listener` has `byte_count` bytes or more in the batch that is being collected.
   // It limits one writer's share of a group, and so its effect on everyone's commit latency.
   void limit_share(const DurabilityListener& listener, std::size_t byte_count);
@@ -93,6 +95,9 @@ class Wal {
   };
 
   void run_writer();
+  bool is_batch_due() const TDB_REQUIRES(lock_) {
+    return !open_batch_.entries.empty() || is_end_mark_due_;
+  }
   void wait_for_entries() TDB_REQUIRES(lock_);
   // Also empties `batch_` for reuse.
   void notify_durable(std::uint64_t batch_number);
@@ -122,6 +127,7 @@ class Wal {
   std::uint64_t open_batch_number_ TDB_GUARDED_BY(lock_) = 1;
   std::uint64_t durable_batch_number_ TDB_GUARDED_BY(lock_) = 0;
   bool is_stopping_ TDB_GUARDED_BY(lock_) = false;
+  bool is_end_mark_due_ TDB_GUARDED_BY(lock_) = false;
   bool has_writer_ended_ TDB_GUARDED_BY(lock_) = false;
   WaitQueue idle_writer_ TDB_GUARDED_BY(lock_);
   WaitQueue sync_waiters_ TDB_GUARDED_BY(lock_);

@@ -1,8 +1,8 @@
 """Damaged, outdated and full disks under an account's only copy."""
 
 import os
+import shutil
 import struct
-import subprocess
 from pathlib import Path
 from typing import Callable
 
@@ -10,6 +10,7 @@ import pytest
 
 from harness import Account, Cluster, wait_until
 from harness.raw_client import RawClient
+from test_disk_budget import mount_small_file_system
 
 MakeCluster = Callable[..., Cluster]
 
@@ -36,12 +37,53 @@ def damage_marker(path: Path, marker: bytes) -> None:
         file.write(bytes([marker[0] ^ 1]))
 
 
+def wait_for_problem(cluster: Cluster, problem: str) -> None:
+    wait_until(lambda: [problem] == [
+        entry["problem"] for entry in cluster.run_json("status")["degraded_accounts"]
+    ], problem, timeout=20)
+
+
+def test_damaged_last_wal_group_needs_an_operator(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=1, copies=1)
+    account, server = create_orders(cluster), cluster.servers[0]
+    insert_orders(account, range(1))
+    insert_orders(account, range(1, 2), "'last commit'")
+    server.kill()
+    damage_marker(min(server.data_directory.glob("wal/*.wal")), b"last commit")
+    server.start()
+    wait_for_problem(cluster, "needs_recovery")
+    cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    assert count_orders(account) == 1
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_copy_of_the_data_directory_is_trusted_only_after_a_stop(
+    make_cluster: MakeCluster, is_running: bool
+) -> None:
+    cluster = make_cluster(server_count=1, copies=1)
+    account, server = create_orders(cluster), cluster.servers[0]
+    insert_orders(account, range(1))
+    server.pause() if is_running else server.terminate()
+    image_directory = shutil.copytree(server.data_directory, server.directory / "image")
+    if is_running:
+        server.resume()
+        insert_orders(account, range(1, 2))
+        server.kill()
+    shutil.rmtree(server.data_directory)
+    image_directory.rename(server.data_directory)
+    server.start()
+    if is_running:
+        wait_for_problem(cluster, "needs_recovery")
+        cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
+    server.restart()
+    assert count_orders(account) == 1
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
 def test_wal_recycles_its_segments_on_a_full_device(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2500k", "wal", tmp_path], check=True)
-    try:
+    with mount_small_file_system(tmp_path, 2500 << 10):
         cluster = make_cluster(server_count=1, copies=1, settings={
             "storage.wal_directory": str(tmp_path), "storage.wal_segment_size": "1MiB",
         })
@@ -49,8 +91,38 @@ def test_wal_recycles_its_segments_on_a_full_device(
         insert_orders(account, range(150), "REPEAT('x', 40000)")
         cluster.servers[0].restart()
         assert count_orders(account) == 150
-    finally:
-        subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
+def test_replay_of_a_restore_leaves_the_headroom_free(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=1, copies=1, start=False)
+    directory = cluster.servers[0].data_directory
+    with mount_small_file_system(directory, 400 << 20):
+        cluster.start()
+        account = create_orders(cluster)
+        insert_orders(account, range(30), "REPEAT('x', 1000000)")
+        cluster.stop()
+        # The margin and the headroom are 40 MiB each.
+        (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - (90 << 20)))
+        cluster.start()
+        result = cluster.run(
+            "restore", "copy", "--from-account", account.name,
+            "--to-sequence", account.get_status()["sequence"], check=False,
+        )
+        assert "the rest is kept for its accounts" in result.stderr
+
+
+def test_status_lists_an_owner_with_a_damaged_change_log(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=1, copies=1)
+    account, server = create_orders(cluster), cluster.servers[0]
+    insert_orders(account, range(1), "'logged note'")
+    server.terminate()
+    damage_marker(next(server.data_directory.glob("accounts/*/log/1-1.log")), b"logged note")
+    server.start()
+    assert cluster.run("verify", account.name, check=False).returncode == 1
+    wait_for_problem(cluster, "damaged")
+    cluster.run("log", "discard", account.name, "--accept-history-loss")
+    wait_until(lambda: not cluster.run_json("status")["degraded_accounts"], timeout=20)
 
 
 def test_log_show_reads_an_unreadable_segment_from_the_standby(
@@ -66,6 +138,29 @@ def test_log_show_reads_an_unreadable_segment_from_the_standby(
     path.unlink()
     path.mkdir()
     assert account.read_change_log("shop") == expected
+
+
+@pytest.mark.parametrize("pattern", ["*.sst", "MANIFEST-*"])
+def test_restore_replays_the_change_logs_of_a_quarantined_copy(
+    make_cluster: MakeCluster, tmp_path: Path, pattern: str
+) -> None:
+    cluster = make_cluster(server_count=1, copies=1)
+    account, server = create_orders(cluster), cluster.servers[0]
+    insert_orders(account, range(10))
+    cluster.run("snapshot", "create", account.name, "--output", tmp_path / "snapshot")
+    insert_orders(account, range(10, 200))
+    server.terminate()
+    path = max(server.data_directory.glob(f"accounts/*/engine/{pattern}"), key=os.path.getsize)
+    damage_marker(path, path.read_bytes()[path.stat().st_size // 2:])
+    server.start()
+    assert cluster.run("verify", account.name, check=False).returncode == 1
+    wait_for_problem(cluster, "not_serving")
+    cluster.run("restore", "first", "--snapshot", tmp_path / "snapshot")
+    cluster.run("restore", "second", "--from-account", account.name)
+    assert count_orders(Account(cluster, "second", account.password)) == 200
+    cluster.run("account", "drop", account.name)
+    cluster.run("restore", account.name, "--from-account", "first")
+    assert count_orders(account) == 200
 
 
 def test_in_place_restore_to_a_time_after_the_last_removed_commit(account: Account) -> None:

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "cluster/directory/membership.h"
 #include "simulator/directory_rebuild.h"
+#include "simulator/file_damage.h"
 
 namespace tenantdb::simulator {
 namespace {
@@ -112,8 +113,9 @@ void FaultInjector::cancel_move(Machine& source, const SimulatedAccount& account
 void FaultInjector::disturb_move(Machine& machine) {
   const std::vector<Fault>& faults = world_.scenario.faults;
   if (!faults.empty() && random_.draw_chance(0.3)) {
-    if (const Fault fault = random_.pick(faults);
-        fault != Fault::kDiskReplacement && fault != Fault::kEmptyStart) {
+    if (const Fault fault = random_.pick(faults); fault != Fault::kDiskReplacement &&
+                                                  fault != Fault::kEmptyStart &&
+                                                  fault != Fault::kBitFlip) {
       inject_fault(fault, machine);
     }
   }
@@ -351,9 +353,9 @@ void FaultInjector::lose_directory() {
 }
 
 void FaultInjector::damage_file(Machine& machine) {
-  if (!has_damaged_file_ && machine.get_disk().flip_bit(".sst")) {
+  if (!has_damaged_file_ && damage_one_file(world_, machine)) {
     TDB_PROBE("fault.bit_flip");
-    log_info("bit flipped: machine={}", machine.get_name());
+    log_info("file damaged: machine={}", machine.get_name());
     has_damaged_file_ = true;
   }
 }

@@ -85,6 +85,9 @@ Result<ServerRecord> Registration::register_server() {
     return result.error();
   }
   has_registered_ = true;
+  if (store_.get_identity().may_lack_commits) {
+    TDB_TRY(store_.accept_wal_end());
+  }
   {
     const std::lock_guard reason_guard(reason_lock_);
     rebuild_reason_.reset();
@@ -214,6 +217,7 @@ ServerRecord Registration::make_successor(const DirectoryEntry& entry,
                                    ? !store_.list_copies().empty() && !has_missed_rebuild(entry)
                                    : disk->is_rolled_back || recovered_lsn < disk->wal_watermark ||
                                          record.disk.start_revision < disk->start_revision;
+  record.disk.is_rolled_back |= store_.get_identity().may_lack_commits;
   if (record.disk.is_rolled_back && disk != nullptr) {
     TDB_PROBE("cluster.disk_rolled_back");
     log_warning("the disk is older than the last registration: recovered_lsn={} wal_watermark={}",

@@ -242,6 +242,7 @@ void AccountController::publish_state() {
     state.status.detail = copies_.describe_copies(state.status.role);
   }
   std::shared_ptr<txn::Account> account = copies_.get_named_copy();
+  state.status.is_damaged = account && account->get_tolerated_damage();
   std::optional<Result<void>> command_result = executor_.take_command_result();
   const std::lock_guard guard(state_lock_);
   state.status.commits_per_second = state_.status.commits_per_second;

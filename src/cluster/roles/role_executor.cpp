@@ -126,6 +126,10 @@ Departure RoleExecutor::find_departure() {
   if (has_worse_disk && 3 * disks.get_peak_sync_time() > context_.get_options().handover_timeout) {
     return Departure::kByFailover;
   }
+  // A move would have to open the unreadable copy, which has no transactions to carry.
+  if (replicas_ && copies_.get_replacement_reason() && !get_account().get_statistics().is_open) {
+    return Departure::kByFailover;
+  }
   const bool is_draining = context_.replication.is_draining;
   const bool is_urgent =
       has_worse_disk || context_.replication.is_handing_over || copies_.get_replacement_reason();

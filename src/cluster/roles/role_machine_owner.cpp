@@ -59,9 +59,10 @@ void RoleMachine::advance_owner() {
   if (input_.departure == Departure::kByFailover && view.standby == ReplicaState::kReady &&
       can_write() && verify_directory()) {
     const AccountRecord next = promote_standby(record_);
-    return write_record(next, RecordChange::kOther,
-                        fmt::format("left a slow disk: account={} owner={} epoch={}", next.name,
-                                    next.owner.server, to_number(next.epoch)));
+    return write_record(
+        next, RecordChange::kOther,
+        fmt::format("left a slow disk or an unreadable copy: account={} owner={} epoch={}",
+                    next.name, next.owner.server, to_number(next.epoch)));
   }
   const OwnerDecision decision = choose_owner_action(view);
   // Storing the hand-over first shows that the directory accepts writes, before commits come to

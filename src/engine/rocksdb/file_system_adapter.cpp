@@ -7,7 +7,6 @@
 
 #include "base/log.h"
 #include "base/page_cache_reader.h"
-#include "engine/engine.h"
 #include "engine/rocksdb/sst_tail.h"
 
 namespace tenantdb::engine {
@@ -69,6 +68,11 @@ IOStatus record_manifest_outcome(const Result<void>& result, FileAccessState& st
 
 std::string_view get_file_name(std::string_view path) {
   return path.substr(path.rfind('/') + 1);
+}
+
+// See ManifestCache.
+bool is_cached_file_name(std::string_view name) {
+  return name == kCurrentFileName || name.starts_with(kManifestPrefix);
 }
 
 struct OpenFile {
@@ -345,7 +349,7 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
                              std::unique_ptr<rocksdb::FSSequentialFile>* file,
                              IODebugContext*) override {
     const std::string_view name = get_file_name(path);
-    if (name != kCurrentFileName && !name.starts_with(kManifestPrefix)) {
+    if (!is_cached_file_name(name)) {
       return open_file<SequentialFile>(path, OpenMode::kRead, *file);
     }
     std::optional<Manifest> manifest = state_.manifest->get_manifest();
@@ -363,8 +367,8 @@ class FileSystemAdapter final : public rocksdb::FileSystem {
     if (read_mode != ReadMode::kBlocking) {
       return refuse_read();
     }
-    // RocksDB opens other files this way only to test its options, and never reads them.
-    if (!is_sst_file_name(path)) {
+    // RocksDB opens these two this way only to test its options, and never reads them.
+    if (is_cached_file_name(get_file_name(path))) {
       return IOStatus::OK();
     }
     std::unique_ptr<SstFile> sst;

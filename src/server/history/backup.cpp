@@ -47,6 +47,17 @@ SnapshotManifest make_manifest(const LocalCopy& copy, const VerifiedSnapshot& sn
           .log_damage = snapshot.log_damage};
 }
 
+// Also returns a quarantined owner that no standby can replace, for its change logs.
+Result<LocalCopy> get_source_copy(const ServerParts& server, const std::string& account_name) {
+  TDB_ASSIGN(LocalCopy copy, get_local_copy(server, account_name));
+  const cluster::AccountRecord& record = copy.status.record;
+  if (copy.account->get_quarantine_reason() && record.owner.server == server.name &&
+      !record.standby && !record.needs_recovery) {
+    return copy;
+  }
+  return get_owned_copy(server, account_name);
+}
+
 class Restore {
  public:
   Restore(const ServerParts& server, Request& request)
@@ -57,7 +68,8 @@ class Restore {
 
   OperationResult run() {
     if (get_flag(parameters_, "has_source")) {
-      TDB_ASSIGN(source_, get_owned_copy(server_, get_text(parameters_, "source")));
+      TDB_ASSIGN(source_, get_source_copy(server_, get_text(parameters_, "source")));
+      is_source_quarantined_ = source_.account->get_quarantine_reason().has_value();
     }
     TDB_TRY(read_snapshot_manifest());
     TDB_TRY(open_history());
@@ -83,7 +95,7 @@ class Restore {
   Result<void> read_snapshot_manifest() {
     if (get_flag(parameters_, "has_snapshot")) {
       TDB_ASSIGN(manifest_, archive_.read_manifest());
-    } else if (source_.account && get_flag(parameters_, "replays") &&
+    } else if (source_.account && !is_source_quarantined_ && get_flag(parameters_, "replays") &&
                !find_number(parameters_, "to_sequence") && !find_text(parameters_, "to_time")) {
       // The latest state needs none of the history that retention may have removed.
       TDB_ASSIGN(source_snapshot_, create_verified_snapshot(server_, *source_.account));
@@ -104,7 +116,9 @@ class Restore {
     if (source_.account && get_flag(parameters_, "replays")) {
       TDB_ASSIGN(feed_, CommitFeed::open(*source_.account, start));
       end = source_.account->get_progress().sequenced.sequence;
-      TDB_TRY(source_.account->wait_until_applied(end, server_.runtime.now() + kOperationTimeout));
+      const TimePoint deadline = server_.runtime.now() + kOperationTimeout;
+      TDB_TRY(is_source_quarantined_ ? source_.account->wait_until_durable(end, deadline)
+                                     : source_.account->wait_until_applied(end, deadline));
       if (manifest_) {
         TDB_TRY(check_history_continues(*source_.account, manifest_->head));
       }
@@ -150,6 +164,8 @@ class Restore {
     if (feed_) {
       TDB_TRY(feed_->feed_commits(target_, [&](std::string_view records) -> Result<void> {
         TDB_TRY(request_.check_connected());
+        // Unlike a replica, a restore leaves the headroom of the other accounts free.
+        TDB_TRY(server_.store.reserve_disk(records.size(), /*file_count=*/1));
         TDB_TRY(account.append_records(records));
         const Sequence sequence = account.get_progress().sequenced.sequence;
         account.commit_through(sequence);
@@ -177,7 +193,9 @@ class Restore {
   // The passwords are read last, so that a change during a long restore counts too.
   Result<void> replace_logins(txn::Account& account) {
     std::optional<sql::LatestCredentials> latest;
-    if (source_.account) {
+    if (is_source_quarantined_) {
+      result_["has_old_passwords"] = target_ < source_.account->get_progress().durable;
+    } else if (source_.account) {
       TDB_ASSIGN(latest, sql::read_latest_credentials(*source_.account));
     }
     TDB_ASSIGN(const auto transactions, account.get_transactions());
@@ -219,7 +237,7 @@ class Restore {
     if (name == record.name) {
       return false;
     }
-    if (source_.account) {
+    if (source_.account && !is_source_quarantined_) {
       TDB_TRY(release_source_login(record.name, name));
     }
     const Result<void> claim =
@@ -242,6 +260,7 @@ class Restore {
   std::optional<SnapshotManifest> manifest_;
   std::unique_ptr<txn::DiskReservation> reservation_;
   LocalCopy source_;
+  bool is_source_quarantined_ = false;
   VerifiedSnapshot source_snapshot_;
   std::optional<CommitFeed> feed_;
   Sequence target_{};

@@ -223,15 +223,23 @@ void StorageManager::record_damage(const ToleratedDamage& damage) {
   context_.on_damage(key_);
 }
 
+void StorageManager::clear_damage() {
+  if (const std::lock_guard guard(lock_); !std::exchange(damage_, std::nullopt)) {
+    return;
+  }
+  context_.on_damage(key_);
+}
+
 void StorageManager::record_verification(const Result<void>& log_result) {
   {
     const std::lock_guard guard(lock_);
     verification_time_ = context_.runtime.now();
-    if (log_result.ok()) {
-      damage_.reset();
-    } else if (damage_) {
+    if (!log_result.ok() && damage_) {
       damage_ = {log_result.error()};
     }
+  }
+  if (log_result.ok()) {
+    clear_damage();
   }
   std::ignore = report_log_damage(log_result);
 }
@@ -269,9 +277,8 @@ Result<void> StorageManager::discard_history() {
   policy.max_total_bytes = 0;
   TDB_TRY(report_corruption(storage->flush(policy)));
   // The next read finds any damage in what remains.
-  const std::lock_guard guard(lock_);
-  if (damage_ && !damage_->affects_tables) {
-    damage_.reset();
+  if (const auto damage = get_tolerated_damage(); damage && !damage->affects_tables) {
+    clear_damage();
   }
   return {};
 }

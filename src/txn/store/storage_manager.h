@@ -100,6 +100,7 @@ class StorageManager {
   bool is_last_serving_copy() const;
   Result<void> check_descriptors(double min_reserve) const;
   void record_damage(const ToleratedDamage& damage);
+  void clear_damage();
   // Notes that the tables are intact. `log_result` is that of the change logs' check.
   void record_verification(const Result<void>& log_result);
   Result<std::shared_ptr<AccountStorage>> open_files();

@@ -105,6 +105,7 @@ class LocalStore final : public Store {
   Result<void> run_checkpoint() override { return checkpointer_->run_now(); }
   FileSystem& get_file_system() override { return file_system_; }
   StoreIdentity get_identity() const override { return identity_; }
+  Result<void> accept_wal_end() override { return wal_->reset_end_mark(); }
   Lsn get_durable_lsn() const override { return wal_->get_durable_lsn(); }
   Duration get_disk_delay() const override {
     return std::max(wal_->get_write_delay(), io_timer_.get_delay());

@@ -122,6 +122,18 @@ TEST(DamageTest, AReplacedCopyIsDeletedOnceItsReplacementIsTheStandby) {
   });
 }
 
+TEST(DamageTest, TheStandbyReplacesAnOwnerThatCannotBeOpened) {
+  ScriptedCluster::run(make_uncached_scenario(2), [](ScriptedCluster& cluster) {
+    create_flushed_account(cluster);
+    cluster.root.sleep_for(2 * cluster.scenario.store.idle_timeout);
+    const CopyId copy_id = cluster.get_record("shop").owner.copy_id;
+    cluster.get_machine("s0").get_disk().break_files(fmt::format("{:016x}", to_number(copy_id)),
+                                                     "CURRENT");
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.insert_key("shop", "key").ok(); }, 10s));
+    EXPECT_EQ(cluster.count_missing_keys("shop", {"fill0", "fill1048576"}), 0);
+  });
+}
+
 TEST(DamageTest, ACopyWithUnreadableFilesIsReplaced) {
   for (const char* suffix : {".sst", ".log"}) {
     ScriptedCluster::run(make_uncached_scenario(2), [&](ScriptedCluster& cluster) {

@@ -164,6 +164,14 @@ TEST_F(FileDamageTest, ScanOfATruncatedSstFileFails) {
   EXPECT_THAT(row_count.error().message, testing::HasSubstr(path));
 }
 
+TEST_F(FileDamageTest, MissingSstFileFailsTheNextFlushAndOpen) {
+  flush_rows(1).value();
+  reopen_engine().value();
+  std::filesystem::remove(find_path(".sst"));
+  EXPECT_TRUE(flush_rows(1).has_error(ErrorCode::kCorruption));
+  EXPECT_TRUE(reopen_engine().has_error(ErrorCode::kCorruption));
+}
+
 TEST_F(FileDamageTest, FailedReadDuringAnOpenIsNotDamage) {
   flush_rows(3).value();
   for (int read_number = 1; remaining_read_count_ <= 0; ++read_number) {
