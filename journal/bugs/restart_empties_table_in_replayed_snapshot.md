@@ -7,5 +7,5 @@
 - Symptom: A transaction whose snapshot preceded `CREATE INDEX` got no rows and no error.
 - Cause: The catalog version was set before redo, so it was older than the snapshot's.
 - Fix: Each term of ownership sets it again, after redo.
-- Test: `tests/integration/test_snapshots_across_restarts.py::test_replayed_snapshot_never_reads_a_new_index_as_empty`
+- Test: `tests/unit/txn_store/catalog_version_test.cpp::CoversTheCommitsThatRedoApplies`
 - Cost: None.

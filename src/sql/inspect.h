@@ -98,6 +98,11 @@ class ChangeDecoder {
                                                        DatabaseId database);
   virtual ~ChangeDecoder() = default;
 
+  // Whether the catalog may have dropped table versions that the commit `sequence` needs. If so,
+  // first pass the catalog images of that commit and all later ones to add_catalog_image().
+  virtual Result<bool> needs_catalog_images(Sequence sequence) = 0;
+  virtual Result<void> add_catalog_image(std::string_view key, std::string_view value) = 0;
+
   // Returns nullopt for a mutation that is not a table's row, such as an index entry. The images
   // have the columns that the table had at the commit `sequence`.
   virtual Result<std::optional<RowChange>> decode_mutation(

@@ -173,3 +173,13 @@ def test_first_statement_gives_way_to_a_schema_change(tenant: Tenant) -> None:
     ]
     query_rows(holder, "UNLOCK TABLES")
     assert [statement.result() for statement in statements] == [[], []]
+
+
+def test_rollback_to_savepoint_keeps_the_metadata_locks_of_a_writer(tenant: Tenant) -> None:
+    writer = open_session(
+        tenant, "BEGIN", "DELETE FROM products", "SAVEPOINT written", "SELECT * FROM archive",
+        "ROLLBACK TO written",
+    )
+    drop = start_blocked_statement(tenant, tenant.connect(), "DROP TABLE archive")
+    writer.commit()
+    drop.result()

@@ -89,7 +89,7 @@ class CommitFormatter {
 
   Result<void> add_record(const changelog::Record& record) {
     if (!decoder_ || record.header.sequence > decoder_sequence_) {
-      TDB_TRY(refresh_decoder());
+      TDB_TRY(refresh_decoder(record.header));
     }
     if (last_header_ && last_header_->position != record.header.position) {
       finish_commit();
@@ -122,7 +122,32 @@ class CommitFormatter {
     output_ += '\n';
   }
 
-  Result<void> refresh_decoder() {
+  Result<void> load_catalog_images(Sequence sequence, LogPosition first) {
+    TDB_ASSIGN(const bool is_needed, decoder_->needs_catalog_images(sequence));
+    if (!is_needed) {
+      return {};
+    }
+    // The engine may publish a commit before the change log does.
+    TDB_TRY(account_.wait_until_applied(decoder_sequence_, kNoDeadline));
+    TDB_ASSIGN(const auto reader, account_.open_log(database_, first));
+    while (true) {
+      TDB_ASSIGN(const auto record, reader->read_next());
+      if (!record || record->header.sequence > decoder_sequence_) {
+        return {};
+      }
+      TDB_TRY(record->visit_mutations([this](const changelog::Mutation& mutation) -> Result<void> {
+        const auto& image = mutation.before ? mutation.before : mutation.after;
+        if (mutation.kind != changelog::Mutation::Kind::kWrite ||
+            mutation.space != txn::kCatalogSpace || !image) {
+          return {};
+        }
+        return decoder_->add_catalog_image(mutation.key, *image);
+      }));
+      yield_if_due();
+    }
+  }
+
+  Result<void> refresh_decoder(const changelog::RecordHeader& header) {
     TDB_ASSIGN(const engine::Snapshot snapshot, account_.get_snapshot());
     TDB_ASSIGN(const auto databases, sql::list_databases(snapshot));
     for (const sql::DatabaseName& database : databases) {
@@ -131,13 +156,15 @@ class CommitFormatter {
     decoder_sequence_ = snapshot.get_sequence();
     if (std::ranges::count(databases, database_, &sql::DatabaseName::id) != 0) {
       decoder_ = sql::ChangeDecoder::create(snapshot, database_);
-      return {};
+      return load_catalog_images(header.sequence, header.position);
     }
     TDB_ASSIGN(const txn::DatabaseStatus status, get_database_status(account_, database_));
     TDB_ASSIGN(const sql::DroppedDatabase dropped, read_dropped_database(account_, status));
     database_names_[database_] = dropped.name;
     TDB_ASSIGN(decoder_, sql::ChangeDecoder::create(dropped, database_));
-    return {};
+    // Versions that were too large for the annotation are only in the commits that wrote them.
+    return load_catalog_images(header.sequence,
+                               dropped.table_versions ? header.position : LogPosition{1});
   }
 
   void start_commit(const changelog::Record& record) {

@@ -2,7 +2,10 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <set>
+
 #include "sql/catalog/stored_form.h"
+#include "sql/preemption.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -89,6 +92,44 @@ std::optional<std::vector<std::string>> CatalogStore::list_table_versions(const 
               });
   if (byte_count > max_bytes) return std::nullopt;
   return versions;
+}
+
+std::vector<std::string> CatalogStore::list_obsolete_versions(DatabaseId database,
+                                                              std::size_t retained_bytes) {
+  std::set<std::string, std::less<>> current_keys;
+  scan_prefix(transaction_, database, kTableKeyPrefix, read_options_,
+              [&](const txn::Cursor& cursor) {
+                const Table table = decode_table(cursor.value(), {.id = database});
+                current_keys.insert(make_table_version_key(table.row_space, table.version));
+                pass_preemption_point();
+              });
+  std::vector<std::string> keys;
+  std::vector<std::size_t> sizes;
+  scan_prefix(transaction_, database, kTableVersionKeyPrefix, read_options_,
+              [&](const txn::Cursor& cursor) {
+                if (!current_keys.contains(cursor.key())) {
+                  keys.emplace_back(cursor.key());
+                  sizes.push_back(cursor.value().size());
+                }
+                pass_preemption_point();
+              });
+  for (; !sizes.empty() && sizes.back() <= retained_bytes; sizes.pop_back())
+    retained_bytes -= sizes.back();
+  keys.resize(sizes.size());
+  return keys;
+}
+
+void CatalogStore::erase_versions(DatabaseId database, const std::vector<std::string>& keys) {
+  if (keys.empty()) return;
+  // Locked first, so that its value never decreases.
+  write_entry(database, kPrunedSequenceKey, "");
+  std::string sequence;
+  append_fixed(sequence, transaction_.get_latest_sequence());
+  write_entry(database, kPrunedSequenceKey, sequence);
+  for (const std::string& key : keys) {
+    write_entry(database, key, std::nullopt);
+    pass_preemption_point();
+  }
 }
 
 std::vector<QualifiedName> CatalogStore::list_child_tables(const Database& database,

@@ -31,6 +31,10 @@ class CatalogStore {
   // The retained versions of all tables, in stored form; nullopt if they exceed `max_bytes`.
   std::optional<std::vector<std::string>> list_table_versions(const Database& database,
                                                               std::size_t max_bytes);
+  // The keys of the replaced and dropped versions, except for the last `retained_bytes` of them.
+  std::vector<std::string> list_obsolete_versions(DatabaseId database, std::size_t retained_bytes);
+  // Readers of the change log then find these versions in this commit's before images.
+  void erase_versions(DatabaseId database, const std::vector<std::string>& keys);
   // The tables whose foreign keys name `parent_table`, which need not exist.
   std::vector<QualifiedName> list_child_tables(const Database& database,
                                                std::string_view parent_table);

@@ -16,6 +16,8 @@ inline constexpr std::string_view kDatabaseKeyPrefix = "d";
 inline constexpr std::string_view kTableKeyPrefix = "t";
 // In each other database: a row space and a version follow.
 inline constexpr std::string_view kTableVersionKeyPrefix = "v";
+// Its value is the last Sequence whose changes may need a version that has been removed.
+inline constexpr std::string_view kPrunedSequenceKey = "w";
 // In each other database: a row space follows.
 inline constexpr std::string_view kPendingSpacesKeyPrefix = "p";
 // In every database: the references to parent tables, described below.

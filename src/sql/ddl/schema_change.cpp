@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/lock_space.h"
+#include "sql/catalog/stored_form.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/scoped_value.h"
 #include "sql/storage_error.h"
@@ -12,6 +13,9 @@ namespace {
 
 // Each further database of a statement gets another copy of its text, all in one commit.
 constexpr std::size_t kMaxRepeatedTextBytes = std::size_t{32} << 20;
+// Whenever a catalog has grown by the first size, it keeps the second of obsolete table versions.
+constexpr std::size_t kPruningIntervalBytes = std::size_t{64} << 10;
+constexpr std::size_t kRetainedVersionBytes = std::size_t{256} << 10;
 
 bool is_base_table(const Table* table) {
   return table != nullptr && table->definition->kind == TableKind::kBase;
@@ -268,7 +272,19 @@ void SchemaChange::put_table(Table table) {
   }
   table.valid_after = get_transaction().get_latest_sequence();
   get_store().put_table(table);
+  schedule_pruning(table);
   annotate(table.database);
+}
+
+void SchemaChange::schedule_pruning(const Table& new_version) {
+  const DatabaseId database = new_version.database;
+  const std::uint64_t catalog_bytes =
+      get_transaction().get_space_statistics({database, txn::kCatalogSpace}).byte_count;
+  if (catalog_bytes > kRetainedVersionBytes &&
+      catalog_bytes % kPruningIntervalBytes + encode_table(new_version).size() >=
+          kPruningIntervalBytes) {
+    pruned_databases_.insert(database);
+  }
 }
 
 void SchemaChange::erase_table(const Table& table) {
@@ -305,6 +321,12 @@ void SchemaChange::transfer_table_locks(const Table& old_table, const Table* new
 }
 
 void SchemaChange::commit(const ExecutionResult& result) {
+  for (const DatabaseId database : pruned_databases_) {
+    // The change log would have no image of a version that this statement has written.
+    CatalogStore committed_store(context_.get_catalog_transaction(), txn::LockMode::kNone);
+    get_store().erase_versions(
+        database, committed_store.list_obsolete_versions(database, kRetainedVersionBytes));
+  }
   if (!annotations_.empty()) {
     const Charset charset = context_.get_dialect().charset;
     const std::string_view text =

@@ -76,6 +76,7 @@ class SchemaChange {
   void commit(const ExecutionResult& result = {});
 
  private:
+  void schedule_pruning(const Table& new_version);
   void wait_for_lock_tables(const QualifiedName& name);
   void lock_linked_names(const QualifiedName& name, std::set<QualifiedName> names);
 
@@ -89,6 +90,7 @@ class SchemaChange {
   std::vector<TableLock> table_locks_;
   std::set<txn::Space> replaced_tables_;
   std::vector<txn::Space> dropped_table_locks_;
+  std::set<DatabaseId> pruned_databases_;
   bool changes_session_ = false;
 };
 

@@ -20,7 +20,12 @@ using ColumnList = std::vector<std::uint32_t>;
 bool has_changed(const ColumnList& columns, std::span<const Value> old_row,
                  std::span<const Value> new_row) {
   return new_row.empty() || std::ranges::any_of(columns, [&](std::uint32_t column) {
-           return !are_identical(old_row[column], new_row[column]);
+           const Value old_value = old_row[column];
+           const Value new_value = new_row[column];
+           // The two zeros have one key.
+           return old_value.kind() == ValueKind::kDouble && !new_value.is_null()
+                      ? old_value.as_double() != new_value.as_double()
+                      : !are_identical(old_value, new_value);
          });
 }
 

@@ -219,6 +219,7 @@ class RestoreAttempt {
                                                       database, kMaxDroppedDefinitionBytes)});
     store_.erase_database(database);
     replace_keys({database.id, txn::kCatalogSpace}, nullptr, kTableVersionKeyPrefix);
+    replace_keys({database.id, txn::kCatalogSpace}, nullptr, kPrunedSequenceKey);
   }
 
   Table create_table(const Table& source, const Database& database) {

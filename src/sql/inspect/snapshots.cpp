@@ -50,11 +50,28 @@ class TableChangeDecoder final : public ChangeDecoder {
   TableChangeDecoder(const std::vector<std::string>& table_versions, DatabaseId database)
       : database_(database) {
     for (const std::string& bytes : table_versions) {
-      Table table = decode_table(bytes, {.id = database});
-      const SpaceId row_space = table.row_space;
-      versions_[row_space].push_back(std::move(table));
+      add_version(bytes);
       yield_if_due();
     }
+  }
+
+  Result<bool> needs_catalog_images(Sequence sequence) override {
+    if (!snapshot_) {
+      return true;
+    }
+    std::string key;
+    std::string buffer;
+    txn::append_engine_key(key, {database_, txn::kCatalogSpace}, kPrunedSequenceKey);
+    TDB_ASSIGN(const auto lookup, snapshot_->get(key, buffer, txn::kSpacePrefixBytes));
+    return lookup.value && sequence <= ByteReader(*lookup.value).read_fixed<Sequence>();
+  }
+
+  Result<void> add_catalog_image(std::string_view key, std::string_view value) override {
+    return catch_errors([&] {
+      if (key.starts_with(kTableVersionKeyPrefix)) {
+        add_version(value);
+      }
+    });
   }
 
   Result<std::optional<RowChange>> decode_mutation(Sequence sequence, SpaceId space,
@@ -73,8 +90,17 @@ class TableChangeDecoder final : public ChangeDecoder {
   }
 
  private:
+  void add_version(std::string_view bytes) {
+    Table table = decode_table(bytes, {.id = database_});
+    std::vector<Table>& versions = get_versions(table.row_space);
+    const auto position = std::ranges::lower_bound(versions, table.version, {}, &Table::version);
+    if (position == versions.end() || position->version != table.version) {
+      versions.insert(position, std::move(table));
+    }
+  }
+
   // Empty for a space that holds no rows.
-  const std::vector<Table>& get_versions(SpaceId space) {
+  std::vector<Table>& get_versions(SpaceId space) {
     auto entry = versions_.find(space);
     if (entry == versions_.end()) {
       std::vector<Table> versions;
@@ -138,13 +164,9 @@ std::unique_ptr<ChangeDecoder> ChangeDecoder::create(engine::Snapshot snapshot,
 
 Result<std::unique_ptr<ChangeDecoder>> ChangeDecoder::create(const DroppedDatabase& dropped,
                                                              DatabaseId database) {
-  if (!dropped.table_versions) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the dropped database had too many table definitions to keep: name={}",
-                      dropped.name);
-  }
   return catch_errors([&]() -> std::unique_ptr<ChangeDecoder> {
-    return std::make_unique<TableChangeDecoder>(*dropped.table_versions, database);
+    return std::make_unique<TableChangeDecoder>(
+        dropped.table_versions.value_or(std::vector<std::string>()), database);
   });
 }
 

@@ -41,7 +41,8 @@ Result<void> LocalTransaction::rollback_to_savepoint(std::string_view name) {
   TDB_ASSIGN(const Gate::Entry entry, begin_change());
   TDB_ASSIGN(const auto savepoint, find_savepoint(name));
   TDB_TRY(roll_back_writes(savepoint->mark));
-  for (; savepoint_metadata_locks_.size() > savepoint->metadata_lock_count;
+  for (; !locks_.holds_data_locks() &&
+         savepoint_metadata_locks_.size() > savepoint->metadata_lock_count;
        savepoint_metadata_locks_.pop_back()) {
     shared_.locks.unlock_space(locks_, savepoint_metadata_locks_.back(), SpaceLockMode::kMetadata);
   }
