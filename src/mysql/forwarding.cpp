@@ -47,6 +47,8 @@ void encode_statement(const sql::PreparedStatement& statement, wire::PreparedSta
   fields.set_database(statement.database);
   fields.set_sql_mode(statement.sql_mode);
   fields.set_parameter_count(statement.parameter_count);
+  fields.set_client_collation_id(statement.client_collation_id);
+  fields.set_connection_collation_id(statement.connection_collation_id);
 }
 
 void decode_statement(const wire::PreparedStatement& fields, std::string_view text,
@@ -55,6 +57,8 @@ void decode_statement(const wire::PreparedStatement& fields, std::string_view te
   statement.database = fields.database();
   statement.sql_mode = fields.sql_mode();
   statement.parameter_count = fields.parameter_count();
+  statement.client_collation_id = static_cast<std::uint16_t>(fields.client_collation_id());
+  statement.connection_collation_id = static_cast<std::uint16_t>(fields.connection_collation_id());
 }
 
 void encode_summary(const SessionSummary& session, wire::SessionSummary& fields) {

@@ -92,6 +92,9 @@ struct PreparedStatement {
   std::string database;
   std::uint64_t sql_mode = 0;
   std::uint32_t parameter_count = 0;
+  // The collations of `text` and of its literals. 0 stands for the session's current ones.
+  std::uint16_t client_collation_id = 0;
+  std::uint16_t connection_collation_id = 0;
 };
 
 // The SQL state of one client connection on the server that owns its account. One task at a time

@@ -14,6 +14,13 @@ def test_new_column_does_not_capture_alias_in_expression(account: Account) -> No
         "ALTER TABLE t ADD x INT AS (a)", "SELECT * FROM v") == [(-7,)]
 
 
+def test_stored_cast_takes_collation_of_compared_column(account: Account) -> None:
+    assert Tenant.create_in_account(account).execute(
+        "CREATE TABLE c (n INT, s CHAR(1) COLLATE utf8mb4_unicode_ci,"
+        " is_equal INT AS (s = CAST(n AS CHAR)))", "INSERT INTO c (n, s) VALUES (1, '1')",
+        "SELECT is_equal FROM c") == [(1,)]
+
+
 @pytest.mark.parametrize("query", [
     "SELECT a FROM t UNION SELECT id FROM t ORDER BY a LIMIT 1",
     f"SELECT * FROM (SELECT a{' + 1' * 20} FROM t) d",

@@ -74,6 +74,11 @@ std::set<std::uint32_t> list_used_columns(const std::string& text,
   return columns;
 }
 
+bool is_constant_expression(const std::string& text, const TableDefinition& definition) {
+  return !text.empty() && list_used_columns(text, definition).empty() &&
+         !contains_call(text, [](const ast::Call& call) { return !is_deterministic(call); });
+}
+
 void add_dependent_columns(const TableDefinition& definition, std::set<std::uint32_t>& columns) {
   // Generated columns are computed in column order, so one pass finds them all.
   for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {

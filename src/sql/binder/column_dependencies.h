@@ -22,6 +22,7 @@ bool calls_time_zone_function(const std::string& text);
 std::set<std::uint32_t> list_used_columns(const std::string& text,
                                           const TableDefinition& definition);
 
+bool is_constant_expression(const std::string& text, const TableDefinition& definition);
 // Adds to `columns` the generated columns that depend on them, directly or not.
 void add_dependent_columns(const TableDefinition& definition, std::set<std::uint32_t>& columns);
 

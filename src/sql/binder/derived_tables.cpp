@@ -32,9 +32,23 @@ bool prevents_writing(const ast::Expression& expression) {
   return is_volatile;
 }
 
+bool has_mergeable_clauses(const ast::Select& select) {
+  return select.from != nullptr && !select.is_distinct && select.group_by.empty() &&
+         !select.having && !select.limit.row_count;
+}
+
+// MariaDB also merges orders, subqueries, and expressions within outer joins.
+bool is_merged_by_mariadb(const ast::Select& select) {
+  return has_mergeable_clauses(select) &&
+         std::ranges::none_of(select.items, [](const ast::SelectItem& item) {
+           return contains_node(*item.expression, [](const ast::Expression& node) {
+             return node.kind != ast::ExpressionKind::kSubquery && prevents_merging(node);
+           });
+         });
+}
+
 bool can_merge(const ast::Select& select, bool is_nullable, bool is_target_view) {
-  if (select.from == nullptr || select.is_distinct || !select.group_by.empty() || select.having ||
-      (!select.order_by.empty() && !is_target_view) || select.limit.row_count ||
+  if (!has_mergeable_clauses(select) || (!select.order_by.empty() && !is_target_view) ||
       !select.common_tables.empty() || select.lock.mode != ast::RowLock::kNone) {
     return false;
   }
@@ -296,7 +310,9 @@ NamedTable& StatementBinder::bind_derived_table(const ast::Query& query, std::st
     return merge_derived_table(*select, alias, outer, join);
   }
   const ScopedValue lock(default_lock_, join.lock);
-  const ScopedValue materialized(is_in_materialized_table_, true);
+  const ScopedValue materialized(is_in_materialized_table_, is_in_materialized_table_ ||
+                                                                select == nullptr ||
+                                                                !is_merged_by_mariadb(*select));
   return add_derived_source(bind_query(query, outer, "DERIVED"), alias, join);
 }
 

@@ -55,6 +55,7 @@ ExpressionPtr StatementBinder::bind_subquery(const ast::Subquery& syntax, Scope&
   use_exact_outputs(*subquery.query);
   sql::Type type = subquery.query->columns.front().type.with_nullable(true);
   type.prints_value_digits = type.id == TypeId::kBit;
+  type.is_variable_text = true;  // MariaDB converts the cached text without warnings too.
   return make_subquery_node(std::move(subquery), type, {});
 }
 

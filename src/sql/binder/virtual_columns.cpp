@@ -33,15 +33,23 @@ ExpressionPtr StatementBinder::bind_table_expression(const std::string& text,
     Scope scope{.relation = &relation, .clause = Clause::kAssignment};
     return bind(parse_expression(text, arena_), scope);
   };
-  try {
-    return bind_with_collation(get_default_collation(Charset::kUtf8mb4));
-  } catch (const SqlError& error) {
-    if (error.number() < ErrorNumber::kIllegalMixOfTwoCollations ||
-        error.number() > ErrorNumber::kIllegalMixOfCollations)
-      throw;
+  // A cast to CHAR that conflicts with a column's collation can only have meant that collation.
+  const Collation* collation = &get_default_collation(Charset::kUtf8mb4);
+  for (std::set<const Collation*> failed_collations{nullptr};;) {
+    try {
+      return bind_with_collation(*collation);
+    } catch (const SqlError& error) {
+      if (error.number() < ErrorNumber::kIllegalMixOfTwoCollations ||
+          error.number() > ErrorNumber::kIllegalMixOfCollations)
+        throw;
+      failed_collations.insert(collation);
+      for (const std::uint32_t index : list_used_columns(text, definition)) {
+        if (failed_collations.contains(collation))
+          collation = definition.columns[index].type.collation;
+      }
+      if (failed_collations.contains(collation)) throw;
+    }
   }
-  // A cast to CHAR is compared with a column, so it can only have meant the table's collation.
-  return bind_with_collation(*definition.collation);
 }
 
 void StatementBinder::recompute_virtual_columns(NamedTable& table, const Source& source,

@@ -56,6 +56,15 @@ WriteTarget StatementBinder::bind_write_target(std::uint32_t reference, Slot fir
   for (const CheckDefinition& check : definition->checks) {
     target.checks.push_back({check.name, bind_text(check.expression)});
   }
+  for (std::uint32_t column = 0; column < definition->columns.size(); ++column) {
+    if (definition->columns[column].default_kind != DefaultKind::kExpression) continue;
+    for (const std::uint32_t input :
+         list_used_columns(definition->columns[column].default_expression, *definition)) {
+      if (input > column &&
+          is_constant_expression(definition->columns[input].default_expression, *definition))
+        target.early_default_columns.push_back(input);
+    }
+  }
   target.generated_columns = plan_generated_columns(*definition, target);
   return target;
 }

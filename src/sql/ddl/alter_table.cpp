@@ -291,6 +291,7 @@ bool changes_nothing(const ast::AlterTable& statement) {
   const ast::TableOptions& options = statement.options;
   return statement.changes.empty() && statement.new_name.name.empty() && options.engine.empty() &&
          options.defaults.character_set.empty() && options.defaults.collation.empty() &&
+         !options.defaults.has_default_character_set && !options.defaults.has_default_collation &&
          !options.auto_increment && !options.comment && options.row_format.empty();
 }
 

@@ -229,13 +229,17 @@ std::string print_table_expression(SessionContext& context, const ast::Expressio
     }
   };
   // A stored cast without a character set means utf8mb4.
-  const Charset charset = context.make_statement_context().typing.connection_collation->charset;
+  const Collation* collation = context.make_statement_context().typing.connection_collation;
+  const Charset charset = collation->charset;
+  const bool is_binary = charset != Charset::kBinary && collation == &get_bin_collation(charset);
   return print_expression(
       expression,
       {.literal_charset = context.get_dialect().charset,
        .map_column = [](const ast::Column& column) { return std::string(column.name); },
        .inspect = validate_node,
-       .cast_charset = charset == Charset::kUtf8mb4 ? std::nullopt : std::optional(charset)});
+       .cast_charset =
+           charset == Charset::kUtf8mb4 && !is_binary ? std::nullopt : std::optional(charset),
+       .has_binary_casts = is_binary});
 }
 
 std::string print_generated_expression(SessionContext& context, const ast::Expression& expression) {

@@ -64,30 +64,39 @@ class InsertRunner {
   }
 
  private:
-  // Whether each subquery reads only rows that a unique key or an index's end identifies. MariaDB
+  // Whether the query reads only rows that a unique key or an index's end identifies. MariaDB
   // reads those while it optimizes the statement.
-  bool has_only_constant_lookups(const Expression& expression) {
-    if (expression.kind() != ExpressionKind::kSubquery) {
-      return std::ranges::all_of(expression.arguments(), [this](const ExpressionPtr& argument) {
-        return has_only_constant_lookups(*argument);
-      });
-    }
-    const Query& query = *static_cast<const SubqueryNode&>(expression).subquery().query;
+  bool is_constant_lookup(const Query& query) {
     if (query.kind != Query::Kind::kBlock) return false;
     const auto& block = static_cast<const QueryBlock&>(query);
     return has_ordered_extrema(block, execution_) ||
-           std::ranges::all_of(execution_.get_order(block.join).steps, [](const JoinStep& step) {
-             return step.source == nullptr || step.path.method == AccessPath::Method::kUniqueLookup;
-           });
+           std::ranges::all_of(
+               execution_.get_order(block.join).steps, [this](const JoinStep& step) {
+                 return step.source == nullptr ||
+                        step.path.method == AccessPath::Method::kUniqueLookup ||
+                        (step.source->query && is_constant_lookup(*step.source->query));
+               });
+  }
+
+  void run_constant_lookups(const Expression& expression) {
+    for (const ExpressionPtr& argument : expression.arguments()) run_constant_lookups(*argument);
+    if (expression.kind() != ExpressionKind::kSubquery ||
+        expression.volatility() != Volatility::kPerRow)
+      return;
+    const Subquery& subquery = static_cast<const SubqueryNode&>(expression).subquery();
+    if (subquery.outer_slots.empty() && is_constant_lookup(*subquery.query))
+      expression.evaluate(execution_);
   }
 
   // Subqueries keep their first result, which must not include this statement's rows.
   void run_subqueries() {
     for (const InsertPlan::Cell& cell : plan_.cells) {
       const RowScope scope(execution_);
-      if (cell.expression && cell.expression->volatility() == Volatility::kPerRow &&
-          list_slots(*cell.expression).empty() &&
-          (plan_.reads_target || has_only_constant_lookups(*cell.expression))) {
+      if (!cell.expression) continue;
+      if (!plan_.reads_target) {
+        run_constant_lookups(*cell.expression);
+      } else if (cell.expression->volatility() == Volatility::kPerRow &&
+                 list_slots(*cell.expression).empty()) {
         cell.expression->evaluate(execution_);
       }
     }

@@ -37,6 +37,7 @@ void RowEditor::reset_row() {
     const bool has_constant = column.default_kind == DefaultKind::kValue || column.type.is_nullable;
     row_[index] = has_constant ? column.default_value.get() : get_implicit_default(column.type);
   }
+  for (const std::uint32_t column : target_.early_default_columns) assign_default(column);
 }
 
 void RowEditor::assign_value(std::uint32_t index, Value value, const Type& type) {

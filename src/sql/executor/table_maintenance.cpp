@@ -1,6 +1,8 @@
 #include "sql/executor/table_maintenance.h"
 
+#include <algorithm>
 #include "sql/executor/auto_increment.h"
+#include "sql/executor/standalone_editor.h"
 #include "sql/storage_error.h"
 #include "sql/types/conversion.h"
 #include "sql/types/numeric.h"
@@ -177,8 +179,26 @@ std::uint64_t copy_table_rows(const Table& source, const WriteTarget& target,
 
 void fill_index(std::uint32_t index, TableScan& scan, Execution& execution) {
   TableWriter writer(execution.get_table(0), execution);
+  // Without an index, a VIRTUAL column's warnings were ignored. From now on they can reject its
+  // row.
+  const TableDefinition& definition = *writer.table().definition;
+  std::optional<StandaloneEditor> validator;
+  if (execution.sql_mode.is_strict() &&
+      std::ranges::any_of(definition.indexes[index].parts, [&](const KeyPart& part) {
+        const ColumnDefinition& column = definition.columns[part.column_index];
+        return column.is_generated() && !column.is_declared_stored;
+      })) {
+    validator.emplace(writer.table(), execution.statement(), execution.resolver());
+    validator->get_execution().are_warnings_errors = true;
+  }
   scan_table(writer.table(), scan, execution,
              [&](std::string_view row_key, std::span<const Value> row) {
+               if (validator) {
+                 const RowScope scope(validator->get_execution());
+                 validator->get_editor().begin_row(scan.row_count + 1);
+                 std::ranges::copy(row, validator->get_editor().row().begin());
+                 validator->get_editor().compute_generated_columns();
+               }
                if (const auto conflict = writer.add_to_index(index, row_key, row)) {
                  throw writer.make_duplicate_error(*conflict, row);
                }

@@ -92,6 +92,17 @@ Type get_string_domain(const ExpressionList& operands, std::string_view operatio
   std::vector<Type> types;
   for (const ExpressionPtr& operand : operands) types.push_back(operand->type());
   const Collation& collation = *unify_collations(types, operation, true).collation;
+  // A derived table's literals can have characters that utf8mb3 lacks.
+  for (const ExpressionPtr& operand : operands) {
+    if (collation.charset != Charset::kUtf8mb3 || operand->kind() != ExpressionKind::kColumn ||
+        operand->type().get_charset() != Charset::kUtf8mb4 ||
+        operand->type().coercibility != Coercibility::kLiteral)
+      continue;
+    const std::string_view suffix =
+        std::string_view(collation.name).substr(collation.name.find('_'));
+    if (const Collation* wider = find_collation(fmt::format("utf8mb4{}", suffix)))
+      return make_string_type(TypeId::kLongText, *wider);
+  }
   // Comparing ordinals keeps an ENUM column's index usable. Ordinal 0 reads as ''.
   const Type& first = types.front();
   if (is_equality && first.id == TypeId::kEnum && first.collation == &collation &&

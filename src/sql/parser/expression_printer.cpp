@@ -340,6 +340,7 @@ void TreePrinter::write_cast(const ast::Cast& cast) {
     text_ += " charset " + quote_identifier(type.character_set);
   } else if (options_.cast_charset && type.collation.empty() && get_cast_keyword(type) == "char") {
     text_ += " charset " + quote_identifier(get_charset_name(*options_.cast_charset));
+    text_ += options_.has_binary_casts && !type.has_binary_collation ? " binary" : "";
   }
   if (!type.collation.empty()) {
     text_ += " collate " + quote_identifier(type.collation);

@@ -32,6 +32,7 @@ struct PrintOptions {
   const ResolvedNames* resolved_names = nullptr;
   // If set, is written in each cast to CHAR that names no character set.
   std::optional<Charset> cast_charset;
+  bool has_binary_casts = false;  // Such a cast also gets the attribute BINARY.
 };
 
 std::string print_expression(const ast::Expression& expression, const PrintOptions& options = {});

@@ -147,7 +147,9 @@ void TreePrinter::write_select_items(const ast::Select& select,
   };
   write_list(select.items, ",", [&](const ast::SelectItem& item) {
     const auto* star = item.expression->try_as<ast::Star>();
-    if (names != nullptr && names->stars.contains(star) && !keeps_star) {
+    if (names != nullptr && names->stars.contains(star)) {
+      if (keeps_star) return text_.push_back('*');  // Its table may have another alias.
+
       return write_list(names->stars.at(star), ",", [&](const ResolvedNames::Column& column) {
         write_resolved_column(column);
         write_item_name(make_storable_name(column.name));

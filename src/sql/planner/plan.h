@@ -30,7 +30,7 @@ struct TableReference {
   std::uint8_t access = 0;  // TableAccess bits.
   ReadLock lock = ReadLock::kNone;
   txn::LockWait wait = txn::LockWait::kWait;
-  bool is_in_materialized_table = false;
+  bool is_in_materialized_table = false;  // By the rules of MariaDB.
 };
 
 // What a `?` marker or a literal of the statement must be for a cached plan to apply.
@@ -75,7 +75,9 @@ struct WriteTarget {
   ExpressionList column_expressions;
   std::vector<CheckRule> checks;
   std::vector<GeneratedColumn> generated_columns;  // Each follows those that it reads.
-  RowDecoder decoder;                              // Of all columns.
+  // The columns with a constant default expression that the default of an earlier column reads.
+  std::vector<std::uint32_t> early_default_columns;
+  RowDecoder decoder;  // Of all columns.
   std::optional<std::uint32_t> auto_increment_column;
 };
 

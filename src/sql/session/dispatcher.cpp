@@ -135,8 +135,12 @@ PreparedStatement Dispatcher::prepare_statement(std::string_view text, ResultSin
       sink->send_columns(columns, {context.result_collation, context.time_zone, context.database});
     }
   }
-  return {std::string(text), std::string(context_.get_default_database()),
-          context_.get_sql_mode().flags, statement.parameter_count};
+  return {std::string(text),
+          std::string(context_.get_default_database()),
+          context_.get_sql_mode().flags,
+          statement.parameter_count,
+          get_default_collation(context_.get_variables().client_charset).id,
+          context_.get_variables().connection_collation->id};
 }
 
 const ExecutionResult& Dispatcher::run_statement(const ast::Statement& statement,

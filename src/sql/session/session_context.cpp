@@ -230,6 +230,8 @@ Duration SessionContext::limit_to_deadline(Duration timeout) const {
 void SessionContext::adopt_environment(const PreparedStatement& statement) {
   database_override_ = statement.database;
   sql_mode_override_ = SqlMode{statement.sql_mode};
+  client_collation_override_ = find_collation(statement.client_collation_id);
+  connection_collation_override_ = find_collation(statement.connection_collation_id);
 }
 
 void SessionContext::abandon_statement() {
@@ -285,6 +287,7 @@ void SessionContext::end_statement() {
   arena_.reset();
   database_override_.reset();
   sql_mode_override_.reset();
+  client_collation_override_ = connection_collation_override_ = nullptr;
   statement_table_ = {};
   local_file_.reset();
   table_observer_ = nullptr;
@@ -311,7 +314,8 @@ Dialect SessionContext::get_dialect() const {
           .pipes_as_concat = mode.has(SqlMode::kPipesAsConcat),
           .high_not_precedence = mode.has(SqlMode::kHighNotPrecedence),
           .real_as_float = mode.has(SqlMode::kRealAsFloat),
-          .charset = get_variables().client_charset};
+          .charset = client_collation_override_ ? client_collation_override_->charset
+                                                : get_variables().client_charset};
 }
 
 MemoryLimit SessionContext::get_memory_limit() const {
@@ -346,11 +350,13 @@ StatementContext SessionContext::make_statement_context() {
       .diagnostics = diagnostics_,
       .time_zone = &variables.time_zone,
       .database = get_default_database(),
-      .typing = {variables.connection_collation, get_sql_mode(),
+      .typing = {&get_connection_collation(), get_sql_mode(),
                  static_cast<int>(variables.division_scale_increment),
                  variables.time_zone.has_transitions()},
       .dialect = get_dialect(),
-      .client_charset = variables.client_charset,
+      .client_charset = get_dialect().charset,
+      .parameter_charset = variables.client_charset,
+      .parameter_collation = variables.connection_collation,
       .result_collation = variables.result_collation,
       .start_time = start_time_,
       .isolation = isolation >= IsolationLevel::kRepeatableRead ? txn::Isolation::kRepeatableRead

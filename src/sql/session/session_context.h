@@ -128,7 +128,15 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   void report_failure(bool is_tolerated, ErrorNumber number, std::string message);
   // In microseconds since 1970.
   std::int64_t get_start_time() const { return start_time_; }
-  SqlMode get_sql_mode() const { return sql_mode_override_.value_or(get_variables().sql_mode); }
+  const Collation& get_connection_collation() const {
+    return connection_collation_override_ ? *connection_collation_override_
+                                          : *get_variables().connection_collation;
+  }
+  SqlMode get_sql_mode() const {
+    const SqlMode mode = get_variables().sql_mode;
+    return {(sql_mode_override_.value_or(mode).flags & SqlMode::kSyntaxFlags) |
+            (mode.flags & ~SqlMode::kSyntaxFlags)};
+  }
   Dialect get_dialect() const;
   StatementContext make_statement_context();
   ConversionContext make_conversion_context();
@@ -278,6 +286,8 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   TimePoint session_deadline_ = kNoDeadline;
   std::optional<std::string_view> database_override_;
   std::optional<SqlMode> sql_mode_override_;
+  const Collation* client_collation_override_ = nullptr;
+  const Collation* connection_collation_override_ = nullptr;
   StatementTable statement_table_;
   std::optional<std::string_view> local_file_;
   TableObserver table_observer_;

@@ -43,6 +43,8 @@ void encode_settings(const SessionSettings& settings, exported::Settings& output
     named.set_database(statement.database);
     named.set_sql_mode(statement.sql_mode);
     named.set_parameter_count(statement.parameter_count);
+    named.set_client_collation_id(statement.client_collation_id);
+    named.set_connection_collation_id(statement.connection_collation_id);
   }
   for (const TablePtr& table : settings.temporary_tables) {
     exported::Settings::TemporaryTable& temporary = *output.add_temporary_tables();
@@ -68,8 +70,13 @@ void decode_settings(const exported::Settings& input, SessionSettings& settings)
     settings.user_variables[variable.name()] = decode_user_variable(variable);
   }
   for (const auto& named : input.prepared_statements()) {
-    settings.prepared_statements[named.name()] = {named.text(), named.database(), named.sql_mode(),
-                                                  named.parameter_count()};
+    settings.prepared_statements[named.name()] = {
+        named.text(),
+        named.database(),
+        named.sql_mode(),
+        named.parameter_count(),
+        static_cast<std::uint16_t>(named.client_collation_id()),
+        static_cast<std::uint16_t>(named.connection_collation_id())};
   }
   for (const auto& temporary : input.temporary_tables()) {
     const Database database{temporary.database(), txn::kTemporaryDatabase};
