@@ -26,3 +26,6 @@ foreach(directory simulator model fuzz)
     add_subdirectory(${directory})
   endif()
 endforeach()
+
+add_library(tenantdb-planted-crash MODULE faults/planted_crash.cpp)
+set_target_properties(tenantdb-planted-crash PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})

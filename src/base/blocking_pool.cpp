@@ -1,8 +1,8 @@
 #include "base/blocking_pool.h"
 
 #include <exception>
-#include <thread>
 
+#include "base/thread_starter.h"
 #include "base/wake_batch.h"
 
 namespace tenantdb {
@@ -88,7 +88,7 @@ bool BlockingPool::reserve_worker() {
 }
 
 void BlockingPool::start_worker() {
-  std::thread(workers_.track_task([this] { run_worker(); })).detach();
+  start_thread(workers_.track_task([this] { run_worker(); }));
 }
 
 void BlockingPool::run_worker() {

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <boost/context/detail/fcontext.hpp>
 #include <cerrno>
 #include <cstring>
@@ -12,6 +13,7 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
+#include "base/resources/process_memory.h"
 #include "base/sync.h"
 
 // Sanitizers must be told of stack switches. These symbols are null unless one is linked.
@@ -31,6 +33,11 @@ namespace tenantdb {
 namespace {
 
 namespace fcontext = boost::context::detail;
+
+// For libraries, the heap, threads, and the fibers that admitted work starts.
+constexpr std::size_t kReservedMappingCount = 12'000;
+
+constinit std::atomic<std::size_t> live_fiber_count = 0;
 
 // Reuses stacks, because mapping one costs two system calls, page faults and a TLB shootdown.
 class StackPool {
@@ -140,6 +147,7 @@ struct Fiber::Context {
 };
 
 Fiber::Fiber(TaskFunction function) : context_(new Context{std::move(function)}) {
+  ++live_fiber_count;
   Endpoint& fiber = context_->fiber;
   fiber.stack_bottom = context_->stack;
   fiber.stack_bytes = kFiberStackBytes;
@@ -151,6 +159,7 @@ Fiber::Fiber(TaskFunction function) : context_(new Context{std::move(function)})
 }
 
 Fiber::~Fiber() {
+  --live_fiber_count;
   if (__tsan_destroy_fiber != nullptr) {
     __tsan_destroy_fiber(context_->fiber.thread_sanitizer_state);
   }
@@ -159,6 +168,13 @@ Fiber::~Fiber() {
 
 void Fiber::unmap_unused_stacks() {
   get_stack_pool().unmap_unused_stacks();
+}
+
+double Fiber::get_capacity_usage() {
+  static const std::size_t mapping_count = read_max_mapping_count();
+  const std::size_t capacity =
+      (mapping_count - std::min(mapping_count / 3, kReservedMappingCount)) / 2;
+  return static_cast<double>(live_fiber_count) / static_cast<double>(capacity);
 }
 
 bool Fiber::resume() {

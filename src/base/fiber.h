@@ -28,6 +28,11 @@ class Fiber {
   // destructor so that a thousand fibers can end at once without stalling their event loops.
   static void unmap_unused_stacks();
 
+  // The live fibers, as a fraction of those that vm.max_map_count allows beside a reserve. The
+  // process aborts if it cannot map a stack, so whoever starts fibers for peers refuses them
+  // from 1.
+  static double get_capacity_usage();
+
  private:
   struct Context;
   std::unique_ptr<Context> context_;

@@ -57,6 +57,13 @@ void HeapTrimmer::release_free_pages() {
   }
 }
 
+void HeapTrimmer::release_own_free_pages() {
+  if (mallctl != nullptr) {
+    flush_thread_cache();
+    purge_arena(read_statistic<unsigned>("thread.arena"));
+  }
+}
+
 bool HeapTrimmer::trim_heap() {
   if (mallctl == nullptr) {
     return false;

@@ -23,6 +23,8 @@ class HeapTrimmer {
 
   // Returns all free pages at once.
   static void release_free_pages();
+  // The same for the calling thread's arena.
+  static void release_own_free_pages();
 
   // Call it every few seconds. May compute for tens of milliseconds. Returns true each time
   // that the memory in use has fallen by half.

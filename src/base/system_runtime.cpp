@@ -14,6 +14,7 @@
 #include "base/log.h"
 #include "base/resources/session_meter.h"
 #include "base/thread_setup.h"
+#include "base/thread_starter.h"
 
 namespace tenantdb {
 namespace {
@@ -86,10 +87,10 @@ void SystemRuntime::spawn(Placement placement, const char* name, TaskFunction fu
     select_loop(placement).spawn_fiber(std::move(function));
     return;
   }
-  std::thread([name, function = std::move(function)]() mutable {
+  start_thread([name, function = std::move(function)]() mutable {
     set_up_thread(name, ThreadKind::kInteractive);
     function();
-  }).detach();
+  });
 }
 
 void SystemRuntime::spawn_on_loop(std::size_t loop_index, const char* /*name*/,

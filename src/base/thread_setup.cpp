@@ -7,6 +7,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <csignal>
+#include <memory>
+
 #include "base/time.h"
 
 namespace tenantdb {
@@ -32,6 +35,25 @@ struct SchedulingAttributes {
   std::uint64_t time_slice_nanoseconds = 0;
   std::uint64_t deadline = 0;
   std::uint64_t period = 0;
+};
+
+// Lets a signal handler run after a stack overflow. A sanitizer's own stack stays in place.
+class SignalStack {
+ public:
+  SignalStack() {
+    sigaltstack(nullptr, &previous_);
+    const stack_t stack{.ss_sp = memory_.get(), .ss_flags = 0, .ss_size = kStackBytes};
+    if ((previous_.ss_flags & SS_DISABLE) != 0) {
+      sigaltstack(&stack, nullptr);
+    }
+  }
+  ~SignalStack() { sigaltstack(&previous_, nullptr); }
+
+ private:
+  static constexpr std::size_t kStackBytes = 64 << 10;
+
+  const std::unique_ptr<char[]> memory_ = std::make_unique_for_overwrite<char[]>(kStackBytes);
+  stack_t previous_{};
 };
 
 cpu_set_t get_process_affinity() {
@@ -63,6 +85,7 @@ std::vector<int> list_usable_cpus() {
 // Older kernels ignore the value. A yield forfeits the rest of a slice, so the others' is short
 // too.
 void set_up_thread(const char* name, ThreadKind kind, std::optional<int> cpu) {
+  thread_local const SignalStack signal_stack;
   prctl(PR_SET_NAME, name);
   cpu_set_t affinity = get_process_affinity();
   if (cpu.has_value()) {

@@ -572,6 +572,10 @@ Result<std::vector<ServerRecord>> Node::list_peers() {
   return implementation_->peers.list_peers();
 }
 
+std::optional<std::string> Node::find_peer_address(const std::string& server) const {
+  return implementation_->routes.get_addresses().find_address(server);
+}
+
 Result<void> Node::set_draining(bool draining, TimePoint deadline) {
   Implementation& node = *implementation_;
   TDB_TRY(node.retry_until(deadline, [&] { return node.registration.set_draining(draining); }));

@@ -98,6 +98,8 @@ class Node {
                             TimePoint deadline);
   // The servers on which this one places standbys.
   Result<std::vector<ServerRecord>> list_peers();
+  // The cached address of `server`. Never suspends.
+  std::optional<std::string> find_peer_address(const std::string& server) const;
 
   // A draining server receives no copies, moves its accounts away and has its standbys replaced, by
   // itself and across restarts. It is drained when list_copies() is empty.

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/coding.h"
+#include "base/fiber.h"
 #include "base/log.h"
 #include "base/sync.h"
 #include "base/task_group.h"
@@ -65,6 +66,12 @@ class FailedStream final : public RpcStream {
 
   static Error get_error() { return {ErrorCode::kUnavailable, "the RPC node has stopped"}; }
 };
+
+// Relayed sessions leave room for the process's own. Other lanes have few streams, or keep accounts
+// durable.
+bool has_capacity_for_stream(Lane lane, bool is_relayed) {
+  return lane != Lane::kSession || Fiber::get_capacity_usage() < (is_relayed ? 0.75 : 0.95);
+}
 
 }  // namespace
 
@@ -217,6 +224,12 @@ class RpcNode::Implementation {
     spawn_for_lane(reader, greeting, [&] {
       std::make_shared<RpcConnection>(runtime_, greeting.lane, RpcConnection::Side::kAcceptor)
           ->serve_transport(transport, Duration::max(), [&](std::string method, auto stream) {
+            if (!has_capacity_for_stream(greeting.lane,
+                                         find_next_hop(method, caller).has_value())) {
+              stream->close_with_result(
+                  Error{ErrorCode::kUnavailable, "vm.max_map_count allows no further streams"});
+              return;
+            }
             tasks_.spawn(
                 "rpc handler",
                 [this, caller, lane = greeting.lane, method = std::move(method),

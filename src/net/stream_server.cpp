@@ -1,5 +1,7 @@
 #include "net/stream_server.h"
 
+#include "base/fiber.h"
+
 namespace tenantdb::net {
 
 StreamServer::StreamServer(Runtime& runtime, std::unique_ptr<Listener> listener, Handler handler)
@@ -41,6 +43,10 @@ void StreamServer::stop() {
 
 void StreamServer::accept_connections() {
   while (auto accepted = listener_->accept()) {
+    if (Fiber::get_capacity_usage() >= 1) {
+      yield_if_due();
+      continue;
+    }
     std::unique_lock lock(mutex_);
     const auto entry = streams_.insert(streams_.end(), std::move(*accepted));
     lock.unlock();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/resources/process_memory.h"
 #include "base/wake_batch.h"
 
 namespace tenantdb {
@@ -11,8 +12,13 @@ constexpr Duration kInterruptCheckInterval = 100ms;
 
 }  // namespace
 
+// Commits, disk reads and admin operations need the other threads.
+RequestWorkers::RequestWorkers(std::size_t slot_count)
+    : slot_count_(slot_count),
+      max_thread_count_(std::min(kMaxThreadCount, read_max_thread_count() / 3)) {}
+
 BlockingPool* RequestWorkers::try_reserve_thread() {
-  if (++thread_count_ > kMaxThreadCount) {
+  if (++thread_count_ > max_thread_count_) {
     release_thread();
     return nullptr;
   }

@@ -17,7 +17,7 @@ namespace tenantdb {
 // however many requests each runs. Thread-safe.
 class RequestWorkers {
  public:
-  explicit RequestWorkers(std::size_t slot_count) : slot_count_(slot_count) {}
+  explicit RequestWorkers(std::size_t slot_count);
 
   // Returns nullptr if all threads are reserved. Otherwise, one job on the pool starts at once.
   BlockingPool* try_reserve_thread();
@@ -41,6 +41,7 @@ class RequestWorkers {
   bool wake_next_waiter() TDB_REQUIRES(lock_);
 
   const std::size_t slot_count_;
+  const std::size_t max_thread_count_;
   std::atomic<std::size_t> thread_count_ = 0;
   BlockingPool pool_{ThreadKind::kLongRequest, kMaxThreadCount};
 

@@ -12,6 +12,7 @@
 #include "base/resources/account_usage.h"
 #include "base/resources/preemption_ticker.h"
 #include "base/resources/request_workers.h"
+#include "base/resources/statement_quarantine.h"
 #include "base/sync.h"
 
 namespace tenantdb {
@@ -46,6 +47,7 @@ class ResourceGovernor {
 
   UsageReport get_usage(const std::string& account_name) const;
   ResourceStatistics get_statistics() const;
+  StatementQuarantine& get_quarantine() { return quarantine_; }
 
   // The rest is for SessionMeter.
 
@@ -82,6 +84,7 @@ class ResourceGovernor {
   std::atomic<std::uint64_t> eviction_count_ = 0;
   PreemptionTicker ticker_;
   RequestWorkers workers_;
+  StatementQuarantine quarantine_;
 
   mutable Mutex mutex_;
   absl::flat_hash_map<std::string, Account> accounts_ TDB_GUARDED_BY(mutex_);

@@ -1,6 +1,7 @@
 #include "base/resources/session_meter.h"
 
 #include "base/event_loop.h"
+#include "base/heap_trimmer.h"
 #include "base/resources/preemption_tick.h"
 #include "base/resources/resource_governor.h"
 
@@ -16,6 +17,9 @@ constexpr Duration kReportInterval = 50ms;
 constexpr Duration kMemoryPollInterval = 10ms;
 // A request of this size is never delayed or refused, so that a session can always free memory.
 constexpr std::int64_t kSmallRequestBytes = std::int64_t{1} << 20;
+// While sessions use more, a long request returns its freed pages. They would stay in its thread's
+// arena, while other requests take the same allowance from other arenas.
+constexpr std::int64_t kPageReleaseBytes = std::int64_t{512} << 20;
 
 thread_local constinit SessionMeter* current_meter = nullptr;
 
@@ -26,6 +30,12 @@ class NoStatementLimits final : public StatementLimits {
   std::uint64_t get_max_account_bytes() const override { return UINT64_MAX; }
   bool is_interrupted() const override { return false; }
 };
+
+void release_freed_pages() {
+  if (MemoryCharge::get_process_bytes() > kPageReleaseBytes) {
+    HeapTrimmer::release_own_free_pages();
+  }
+}
 
 TimePoint read_clock() {
   return std::chrono::steady_clock::now();
@@ -70,6 +80,7 @@ void SessionMeter::end_request() {
   state_.store(State::kIdle, std::memory_order_relaxed);
   restart_timer();
   if (is_on_worker_) [[unlikely]] {
+    release_freed_pages();
     release_slot();
     report_usage();
     is_on_worker_ = false;
@@ -137,6 +148,7 @@ void SessionMeter::renew_slot() {
   if (slot_deadline_ && timer_start_ < *slot_deadline_) {
     return;
   }
+  release_freed_pages();
   release_slot();
   if (governor_.get_workers().acquire_slot(*account_, [this] { return is_interrupted(); })) {
     slot_deadline_ = read_clock() + kSlotDuration;

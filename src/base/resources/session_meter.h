@@ -92,6 +92,10 @@ class SessionMeter {
   void set_limits(const StatementLimits* limits) { limits_ = limits; }
   bool is_interrupted() const { return limits_ != nullptr && limits_->is_interrupted(); }
 
+  // The running statement's text, for the report of a crash; empty if there is none.
+  std::string_view get_statement() const { return statement_; }
+  void set_statement(std::string_view text) { statement_ = text; }
+
   // Call it before the thread blocks. Only the next preemption point takes a slot again, because
   // the caller may wake with a lock that others need.
   void release_slot();
@@ -104,6 +108,7 @@ class SessionMeter {
   void count_written_bytes(std::uint64_t byte_count) { unreported_.written_bytes += byte_count; }
 
   // These are callable from any thread.
+  ResourceGovernor& get_governor() const { return governor_; }
   const std::shared_ptr<AccountUsage>& get_account() const { return account_; }
   // Includes the memory that it waits for. 0 once it is closed, since no eviction can free more.
   std::int64_t get_required_bytes() const {
@@ -151,6 +156,7 @@ class SessionMeter {
   std::atomic<std::int64_t> initial_bytes_ = 0;
   std::atomic<std::int64_t> awaited_bytes_ = 0;
   const StatementLimits* limits_ = nullptr;
+  std::string_view statement_;
   Duration request_cpu_time_{};  // Excludes `unreported_`.
   std::uint32_t preemption_point_count_ = 0;
   bool is_on_worker_ = false;

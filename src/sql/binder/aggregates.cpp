@@ -87,14 +87,8 @@ AggregatePtr StatementBinder::make_aggregate_call(const ast::Call& call, Scope& 
   if (call.limit.row_count != nullptr) bound.row_limit = get_row_count(*call.limit.row_count);
   if (call.separator) {
     admit_input(call.separator->size());
-    // The parser yields UTF-8, unless the separator is a hexadecimal literal.
-    const bool is_text =
-        get_valid_length(*call.separator, Charset::kUtf8mb4) == call.separator->size();
-    bound.separator = is_text
-                          ? convert_charset(*call.separator, Charset::kUtf8mb4,
-                                            context_.typing.connection_collation->charset, arena_)
-                                .text
-                          : *call.separator;
+    bound.separator = *call.separator;
+    bound.has_binary_separator = call.has_binary_separator;
   }
   return make_aggregate(factory_, std::move(bound));
 }

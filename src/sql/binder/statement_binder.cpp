@@ -113,6 +113,7 @@ void StatementBinder::count_nodes(std::size_t count) {
 }
 
 ScopedValue<std::size_t> StatementBinder::descend(std::size_t weight) {
+  poller_.poll_tick();
   if (depth_ + weight > kMaxDepth) {
     throw_error(ErrorNumber::kNestingTooDeep, "The statement and its views nest too deeply");
   }

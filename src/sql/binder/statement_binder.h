@@ -10,6 +10,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/scope.h"
 #include "sql/planner/nodes.h"
+#include "sql/preemption.h"
 #include "sql/scoped_value.h"
 
 namespace tenantdb::sql {
@@ -282,6 +283,7 @@ class StatementBinder {
   Arena arena_;  // For the syntax trees of stored text.
 
   TextContext text_;
+  InterruptPoller poller_;
   std::size_t depth_ = 0;
   std::size_t max_depth_ = 0;  // Within the innermost subquery.
   bool is_in_materialized_table_ = false;

@@ -1,7 +1,10 @@
 #include "sql/catalog/catalog_cache.h"
 
+#include "base/resources/resource_governor.h"
+#include "base/resources/session_meter.h"
 #include "base/sync.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/definition_size.h"
 #include "sql/storage_error.h"
 
 namespace tenantdb::sql {
@@ -9,6 +12,12 @@ namespace {
 
 // Database names cannot contain NUL, so this scope differs from that of every table.
 constexpr std::string_view kDatabaseScope("\0", 1);
+
+// The caches of all accounts together get this fraction of the sessions' memory.
+constexpr std::int64_t kMemoryBudgetDivisor = 4;
+constexpr std::int64_t kMinDiscardedBytes = std::int64_t{2} << 20;
+
+constinit std::atomic<std::int64_t> process_table_bytes = 0;
 
 struct CatalogAttachment final : txn::Attachment {
   AccountMemory account_memory = 0;
@@ -22,11 +31,22 @@ std::shared_ptr<CatalogCache> CatalogCache::get_current(txn::TransactionManager&
   auto& attachment = static_cast<CatalogAttachment&>(
       transactions.get_attachment([] { return std::make_unique<CatalogAttachment>(); }));
   const std::lock_guard lock(attachment.mutex);
-  if (!attachment.cache || !attachment.cache->is_current()) {
+  if (!attachment.cache || !attachment.cache->is_current() || attachment.cache->is_too_large()) {
     attachment.cache = std::make_shared<CatalogCache>(
         transactions, transactions.get_catalog_version(), attachment.account_memory);
   }
   return attachment.cache;
+}
+
+CatalogCache::~CatalogCache() {
+  process_table_bytes -= table_bytes_;
+}
+
+bool CatalogCache::is_too_large() const {
+  if (table_bytes_ < kMinDiscardedBytes) return false;
+  const SessionMeter* meter = SessionMeter::get_current();
+  return meter != nullptr &&
+         process_table_bytes > meter->get_governor().get_memory_budget() / kMemoryBudgetDivisor;
 }
 
 const Database* CatalogCache::find_database(std::string_view name) {
@@ -43,7 +63,11 @@ const Table* CatalogCache::find_table(std::string_view database, std::string_vie
       find_untyped_entry(database, name, [&](txn::Transaction& transaction) -> Entry {
         CatalogStore store(transaction, txn::LockMode::kNone);
         const std::optional<Database> found = store.find_database(database);
-        return found ? store.find_table(*found, name) : nullptr;
+        TablePtr table = found ? store.find_table(*found, name) : nullptr;
+        const std::int64_t byte_count = table ? estimate_definition_bytes(*table->definition) : 0;
+        table_bytes_ += byte_count;
+        process_table_bytes += byte_count;
+        return table;
       }));
 }
 

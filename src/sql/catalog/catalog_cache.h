@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -21,12 +22,15 @@ namespace tenantdb::sql {
 // may suspend, and throw SqlError.
 class CatalogCache {
  public:
-  // Returns the cache of the newest version. Uses the manager's attachment.
+  // Returns the cache of the newest version. Uses the manager's attachment. An empty cache replaces
+  // one that has grown too large.
   static std::shared_ptr<CatalogCache> get_current(txn::TransactionManager& transactions);
 
   CatalogCache(txn::TransactionManager& transactions, Sequence version,
                AccountMemory& account_memory)
       : transactions_(transactions), version_(version), account_memory_(account_memory) {}
+
+  ~CatalogCache();
 
   // The same for all versions. It lives as long as the transaction manager.
   AccountMemory& get_account_memory() const { return account_memory_; }
@@ -55,12 +59,14 @@ class CatalogCache {
     Entry entry;
   };
 
+  bool is_too_large() const;
   const void* find_untyped_entry(std::string_view scope, std::string_view name,
                                  absl::FunctionRef<Entry(txn::Transaction&)> load);
 
   txn::TransactionManager& transactions_;
   const Sequence version_;
   AccountMemory& account_memory_;
+  std::atomic<std::int64_t> table_bytes_ = 0;
   ThreadMutex mutex_;
   absl::flat_hash_map<Key, OwnedEntry> entries_ TDB_GUARDED_BY(mutex_);
 };

@@ -68,9 +68,16 @@ void validate_evaluation_order(const TableDefinition& definition, const TableDef
   if (error && !find_evaluation_order_error(original)) throw SqlError(*error);
 }
 
-void validate_volatile_columns(const TableDefinition& definition) {
+void validate_volatile_columns(const TableDefinition& definition, const TableDefinition& original) {
+  const auto is_existing = [&](const ColumnDefinition& column) {
+    return std::ranges::any_of(list_volatile_columns(original), [&](std::uint32_t index) {
+      return original.columns[index].name == column.name &&
+             original.columns[index].generated_expression == column.generated_expression &&
+             is_stored_or_checked(original, index);
+    });
+  };
   for (const std::uint32_t index : list_volatile_columns(definition)) {
-    if (is_stored_or_checked(definition, index)) {
+    if (is_stored_or_checked(definition, index) && !is_existing(definition.columns[index])) {
       throw_error(ErrorNumber::kExpressionNotAllowed,
                   "Generated column '{}' depends on the clock or the session and cannot be stored, "
                   "indexed or checked",

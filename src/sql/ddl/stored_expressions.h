@@ -15,7 +15,7 @@ namespace tenantdb::sql {
 inline constexpr std::string_view kSatisfiedCheck = "1";
 
 // Throws error 1901 if the stored value of a volatile generated column could be read.
-void validate_volatile_columns(const TableDefinition& definition);
+void validate_volatile_columns(const TableDefinition& definition, const TableDefinition& original);
 
 // Throws error 1901 or 4029 if an expression needs a value that is assigned after it is evaluated,
 // unless `original` has such an expression already.

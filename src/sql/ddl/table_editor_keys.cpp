@@ -249,7 +249,7 @@ TableDraft TableEditor::apply_key_changes(ast::List<Change> changes) {
   }
   update_index_expressions();
   normalize_indexes(context_, definition_);
-  validate_volatile_columns(definition_);
+  validate_volatile_columns(definition_, original_);
   validate_evaluation_order(definition_, original_);
   context_.get_executor().validate_expressions(definition_, context_.make_statement_context());
   return std::move(draft_);

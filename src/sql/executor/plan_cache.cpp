@@ -2,11 +2,15 @@
 
 #include "sql/types/comparison.h"
 
+#include "sql/catalog/definition_size.h"
+
 namespace tenantdb::sql {
 namespace {
 
 constexpr std::size_t kBytesPerPlan = 4096;
 constexpr std::size_t kBytesPerNode = 224;
+// This much of a definition is not counted, since the plans of a table share it.
+constexpr std::int64_t kSharedDefinitionBytes = 16 << 10;
 // One statement may not displace more than this fraction of the cache.
 constexpr std::size_t kMaxPlanFraction = 8;
 
@@ -36,6 +40,10 @@ std::size_t estimate_size(const Plan& plan, std::string_view key) {
     // A pinned value is also held by its node, and often by a column name.
     byte_count +=
         sizeof rule + 3 * (rule.literal_text.size() + rule.value.get().get_external_bytes().size());
+  }
+  for (const auto& table : plan.tables) {
+    byte_count += std::max<std::int64_t>(
+        estimate_definition_bytes(*table.definition) - kSharedDefinitionBytes, 0);
   }
   return byte_count;
 }

@@ -484,6 +484,20 @@ const AggregateDefinition* find_aggregate(std::string_view name) {
   return definition != std::end(kAggregates) ? definition : nullptr;
 }
 
+// A binary result gets the bytes that the client has sent.
+std::string convert_separator(const AggregateCall& call, Charset charset,
+                              const TypingOptions& options) {
+  const std::string& text = call.separator;
+  const bool is_utf8_text =
+      !call.has_binary_separator && get_valid_length(text, Charset::kUtf8mb4) == text.size();
+  const bool needs_client_bytes = is_utf8_text && charset == Charset::kBinary;
+  Arena arena;
+  const ConvertedText converted =
+      convert_charset(text, is_utf8_text ? Charset::kUtf8mb4 : Charset::kBinary,
+                      needs_client_bytes ? options.connection_collation->charset : charset, arena);
+  return needs_client_bytes && converted.error_offset ? text : std::string(converted.text);
+}
+
 }  // namespace
 
 bool is_aggregate_name(std::string_view name) {
@@ -510,13 +524,9 @@ AggregatePtr make_aggregate(const ExpressionFactory& factory, AggregateCall call
   }
   call.is_distinct = call.is_distinct && !is_extremum;
   Type type = definition->get_type({factory, definition->name, call.arguments});
-  Arena arena;
-  call.separator =
-      definition->name == "json_objectagg"
-          ? ", "
-          : convert_charset(call.separator, factory.options().connection_collation->charset,
-                            type.get_charset(), arena)
-                .text;
+  call.separator = definition->name == "json_objectagg"
+                       ? ", "
+                       : convert_separator(call, type.get_charset(), factory.options());
   ExpressionList all_arguments = call.arguments;
   for (AggregateOrder& order : call.order_by) {
     all_arguments.push_back(order.key = factory.make_result(order.key));

@@ -64,7 +64,8 @@ struct AggregateCall {
   ExpressionList arguments;  // Empty for COUNT(*).
   bool is_distinct = false;
   std::vector<AggregateOrder> order_by;  // GROUP_CONCAT and JSON_ARRAYAGG.
-  std::string separator = ",";           // GROUP_CONCAT, in the connection's character set.
+  std::string separator = ",";           // GROUP_CONCAT: UTF-8, or else bytes.
+  bool has_binary_separator = false;
   std::uint64_t offset = 0;  // With `row_limit`, the LIMIT of GROUP_CONCAT and JSON_ARRAYAGG.
   std::uint64_t row_limit = UINT64_MAX;
 };

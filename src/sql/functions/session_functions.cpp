@@ -55,7 +55,7 @@ ExpressionPtr build_sleep(const Call& call) {
 template <Value (*Evaluate)(SessionAccess&, std::string_view name, const Arguments&)>
 ExpressionPtr build_lock_function(const Call& call) {
   return call.build(
-      make_nullable(get_integer_result()),
+      make_nullable(get_integer_result(1)),
       [](const Arguments& arguments) {
         const std::string_view name = arguments.get_text(0);
         return name.empty() ? Value() : Evaluate(*arguments.context.session, name, arguments);

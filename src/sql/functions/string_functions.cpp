@@ -8,6 +8,13 @@
 namespace tenantdb::sql {
 namespace {
 
+// Connectors return a BIGINT in a type of its own.
+Type get_length_result() {
+  Type type = get_integer_result(10);
+  type.id = TypeId::kInt;
+  return type;
+}
+
 std::uint64_t sum_lengths(const Call& call) {
   std::uint64_t length = 0;
   for (const ExpressionPtr& argument : call.arguments) {
@@ -31,14 +38,14 @@ std::string_view skip_characters(std::string_view text, std::int64_t count, Char
 
 ExpressionPtr build_length(const Call& call) {
   const int factor = call.name == "bit_length" ? 8 : 1;
-  return call.build(get_integer_result(10), [factor](const Arguments& arguments) {
+  return call.build(get_length_result(), [factor](const Arguments& arguments) {
     return Value::from_integer(static_cast<std::int64_t>(arguments.get_bytes(0).size()) * factor);
   });
 }
 
 ExpressionPtr build_character_length(const Call& call) {
   return call.build(
-      get_integer_result(10),
+      get_length_result(),
       [](const Arguments& arguments) {
         return Value::from_integer(count_characters(arguments.get_text(0), arguments));
       },

@@ -199,6 +199,7 @@ struct Call : NodeOf<Expression, ExpressionKind::kCall> {
   // GROUP_CONCAT and JSON_ARRAYAGG.
   List<OrderItem> order_by;
   std::optional<std::string_view> separator;
+  bool has_binary_separator = false;  // A hexadecimal literal. Any other is in UTF-8.
   Limit limit;
   const Window* window = nullptr;
 };

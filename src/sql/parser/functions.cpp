@@ -243,8 +243,8 @@ void parse_concatenation_clauses(TokenStream& tokens, ast::Call& call) {
   call.order_by = parse_order_by(tokens);
   if (call.name == "group_concat" && tokens.accept("SEPARATOR")) {
     const TokenType type = tokens.get_token().type;
-    const bool is_binary = type == TokenType::kHexNumber || type == TokenType::kHexString;
-    call.separator = is_binary ? tokens.read_contents() : tokens.read_string();
+    call.has_binary_separator = type == TokenType::kHexNumber || type == TokenType::kHexString;
+    call.separator = call.has_binary_separator ? tokens.read_contents() : tokens.read_string();
   }
   call.limit = parse_limit(tokens);
 }

@@ -6,6 +6,7 @@
 #include "sql/parser/parser.h"
 #include "sql/preemption.h"
 #include "sql/session/commands.h"
+#include "sql/session/crash_guard.h"
 #include "sql/session/dispatcher.h"
 #include "sql/session/exported_state.pb.h"
 #include "sql/session/session_context.h"
@@ -122,6 +123,7 @@ class LocalSession final : public Session {
                        ResultSink& sink) override {
     return run_statement(&sink, std::nullopt, [&]() -> const ExecutionResult* {
       context_.get_transactions().avoid_implicit_begin();
+      const CrashGuard guard(text);
       statement = dispatcher_.prepare_statement(text, &sink_);
       return nullptr;
     });
@@ -368,6 +370,7 @@ class LocalSession final : public Session {
       }
       admit_input(text.value_or("").size());
       if (!text || !try_answer_from_recovery(*text)) {
+        const CrashGuard guard(text.value_or(""));
         has_run = true;
         repeat_interruption();
         finish_statement(body());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "sql/preemption.h"
 #include "sql/types/uuid.h"
 #include "sql/types/weight_table.h"
 
@@ -60,6 +61,9 @@ class WeightScanner {
     }
     if (last_weight_ != kEndOfText) return std::exchange(last_weight_, kEndOfText);
     while (!text_.empty()) {
+      if (text_.size() >= kLargeInputBytes) [[unlikely]] {
+        poller_.poll_tick();
+      }
       char32_t character = static_cast<std::uint8_t>(text_.front());
       std::size_t length = 1;
       if (character >= 0x80 && level_.weights != nullptr && is_multibyte(level_.charset)) {
@@ -111,6 +115,7 @@ class WeightScanner {
   std::string_view text_;
   std::span<const std::uint16_t> prefix_;
   int last_weight_ = kEndOfText;
+  InterruptPoller poller_;
 };
 
 int get_space_weight(const Level& level) {

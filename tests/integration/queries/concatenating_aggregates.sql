@@ -10,3 +10,8 @@ SET group_concat_max_len = 17;
 SELECT JSON_ARRAYAGG(name) FROM tags;
 SET group_concat_max_len = 4;
 SELECT GROUP_CONCAT(DISTINCT name) FROM tags;
+SET group_concat_max_len = 1000;
+CREATE VIEW lists AS SELECT GROUP_CONCAT(name ORDER BY id SEPARATOR '✓') AS marked, GROUP_CONCAT(BINARY name ORDER BY id SEPARATOR 0x7c) AS bytes FROM tags;
+SET NAMES latin1;
+SELECT HEX(marked), HEX(bytes) FROM lists;
+SELECT HEX(GROUP_CONCAT(BINARY name ORDER BY id SEPARATOR 0xe29c93)), HEX(GROUP_CONCAT(CONVERT(name USING latin1) ORDER BY id SEPARATOR 0xc3a9)) FROM tags;

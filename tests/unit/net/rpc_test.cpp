@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
+#include "base/fiber.h"
+#include "base/resources/process_memory.h"
 #include "base/task_group.h"
 #include "net/rpc_relay.h"
 #include "net/socket_network.h"
@@ -38,6 +42,36 @@ TEST_F(RpcTest, ConcurrentCallsOnEveryLaneGetTheirOwnReplies) {
     EXPECT_TRUE(client_.call(address_, lane, "echo", request, get_deadline()).value() == request);
   });
 }
+
+#ifndef __SANITIZE_THREAD__  // It supports fewer fibers.
+TEST_F(RpcTest, SessionsAndConnectionsAreRefusedBeforeMappingsRunOut) {
+  if (read_max_mapping_count() > 300'000) {
+    GTEST_SKIP() << "vm.max_map_count is too large to reach";
+  }
+  server_.enable_relaying([](const std::string&) { return true; });
+  const auto can_call = [&](const std::string& address, Lane lane) {
+    return client_.call(address, lane, "echo", "", get_deadline()).ok();
+  };
+  std::deque<Fiber> fibers;
+  const auto fill_capacity = [&](double usage) {
+    while (Fiber::get_capacity_usage() < usage) {
+      fibers.emplace_back([] {}).resume();
+    }
+  };
+  const std::string relayed = make_relayed_address(address_, address_);
+  EXPECT_TRUE(can_call(relayed, Lane::kSession));
+  fill_capacity(0.8);
+  EXPECT_FALSE(can_call(relayed, Lane::kSession));
+  EXPECT_TRUE(can_call(address_, Lane::kSession));
+  fill_capacity(0.97);
+  EXPECT_FALSE(can_call(address_, Lane::kSession));
+  EXPECT_TRUE(can_call(address_, Lane::kControl));
+  fill_capacity(1.01);
+  EXPECT_FALSE(can_call(address_, Lane::kProbe));
+  fibers.clear();
+  EXPECT_TRUE(can_call(relayed, Lane::kSession));
+}
+#endif
 
 TEST_F(RpcTest, HandlerErrorFollowsItsMessages) {
   server_.register_stream_handler("fail", [](RpcStream& stream) -> Result<void> {

@@ -1,0 +1,40 @@
+#include "sql/session/crash_guard.h"
+
+#include <algorithm>
+
+#include "base/resources/resource_governor.h"
+#include "base/resources/session_meter.h"
+#include "sql/error.h"
+#include "sql/types/ascii.h"
+
+namespace tenantdb::sql {
+namespace {
+
+// All of an account's sessions need these, and their text cannot be the cause of a crash.
+bool delimits_transaction(std::string_view text) {
+  static constexpr std::string_view kKeywords[] = {"begin", "start", "commit", "rollback"};
+  return std::ranges::any_of(kKeywords, [&](std::string_view keyword) {
+    return ascii::equals_ignoring_case(ascii::skip_spaces(text).substr(0, keyword.size()), keyword);
+  });
+}
+
+}  // namespace
+
+CrashGuard::CrashGuard(std::string_view text) : meter_(SessionMeter::get_current()) {
+  if (meter_ == nullptr) return;
+  StatementQuarantine& quarantine = meter_->get_governor().get_quarantine();
+  if (!quarantine.is_empty() && !delimits_transaction(text) &&
+      quarantine.contains_statement(meter_->get_account()->name, text,
+                                    std::chrono::steady_clock::now())) [[unlikely]] {
+    throw_error(ErrorNumber::kUnknownError,
+                "This statement has crashed a server, and is refused for {} seconds",
+                StatementQuarantine::kDuration / 1s);
+  }
+  meter_->set_statement(text);
+}
+
+CrashGuard::~CrashGuard() {
+  if (meter_ != nullptr) meter_->set_statement({});
+}
+
+}  // namespace tenantdb::sql
