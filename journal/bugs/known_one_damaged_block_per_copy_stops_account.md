@@ -6,8 +6,8 @@
 - Found by: the independent storage check
 - Symptom: After both copies had found their damage, a table that was intact on both could not be read.
 - Cause: Any damaged block quarantined its copy, also the last one.
-- Fix: In a cluster with two copies, an owner without a standby records the damage and keeps serving and flushing,
-  without compactions. `restore` then rebuilds the account from a snapshot and the change logs. If both copies find
-  their damage before the failover, both are still quarantined.
-- Test: `tests/unit/txn_store/disk_fault_test.cpp::TheLastCopyServesAndFlushesDespiteADamagedBlock`
-- Cost: Such an account gets no new standby and slows down until it is restored.
+- Fix: In a cluster with two copies, only an owner that has a standby is quarantined. Any other copy that opens records
+  the damage and keeps its role until an intact copy exists. Exempting only owners without a standby was too narrow:
+  `verify` reads both copies at once. `restore` rebuilds the account from a snapshot and the change logs.
+- Test: `tests/integration/test_damaged_backups.py::test_account_serves_intact_tables_if_both_copies_are_damaged`
+- Cost: Such an account gets no new standby and no compactions until it is restored.

@@ -176,6 +176,18 @@ class LayeredEngine final : public Engine {
     return disk != nullptr && disk->get_instance().is_compacting();
   }
 
+  Result<void> check_compactions() override {
+    const std::unique_lock lock(flush_mutex_, std::try_to_lock);
+    if (!lock.owns_lock() || instance_ == nullptr) {
+      return {};
+    }
+    has_read_error_ |= instance_->take_read_error();
+    if (std::exchange(has_read_error_, false)) {
+      return make_error(ErrorCode::kIoError, "cannot read an SST file: directory={}", directory_);
+    }
+    return instance_->get_damage();
+  }
+
   Result<void> resume_compaction() override {
     const std::lock_guard guard(flush_mutex_);
     if (instance_ == nullptr || instance_->is_writable()) {
@@ -455,6 +467,7 @@ class LayeredEngine final : public Engine {
         return {};
       }
       instance_->retire();
+      has_read_error_ |= instance_->take_read_error();
       // Later flushes go on without compactions, which would all fail.
       if (Result<void> damage = instance_->get_damage();
           !damage.ok() && !std::exchange(is_damaged_, true)) {
@@ -482,6 +495,7 @@ class LayeredEngine final : public Engine {
   std::shared_ptr<Instance> instance_;   // Guarded by `flush_mutex_`. Null without files.
   bool was_opened_for_writing_ = false;  // Guarded by `flush_mutex_`.
   bool is_damaged_ = false;              // Guarded by `flush_mutex_`.
+  bool has_read_error_ = false;          // Guarded by `flush_mutex_`.
   SpinLock write_lock_;
   std::atomic<std::size_t> unflushed_bytes_ = 0;
   alignas(64) mutable SpinLock generation_lock_;

@@ -100,6 +100,8 @@ class Engine {
   virtual std::size_t get_backlog_file_count() const = 0;
   // Whether a compaction is running or queued.
   virtual bool is_compacting() const = 0;
+  // Fails if a compaction has found damage or, since the last call, has failed to read a file.
+  virtual Result<void> check_compactions() = 0;
   // Does what otherwise waits for a flush: starts to compact the level 0 that open() has found, and
   // removes the files of flushes and compactions that a crash has interrupted.
   virtual Result<void> resume_compaction() = 0;

@@ -28,7 +28,7 @@ struct StoreOptions {
   // For a server whose accounts have no second copy that would reveal a lost end of the WAL. It
   // costs a second sync for each group of commits.
   bool guards_wal_end = false;
-  // Whether damaged tables are ToleratedDamage on an owner whose commits wait for no standby.
+  // Whether damaged tables are ToleratedDamage, except on an owner that has a standby.
   bool keeps_last_copy_serving = false;
 
   std::uint64_t wal_segment_bytes = std::uint64_t{16} << 20;

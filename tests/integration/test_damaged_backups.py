@@ -25,8 +25,8 @@ def create_orders(account: Account, snapshot_path: Path) -> Account:
     return account
 
 
-def damage_largest_file(cluster: Cluster, pattern: str) -> None:
-    paths = cluster.get_server("s0").data_directory.glob(f"accounts/*/{pattern}")
+def damage_largest_file(cluster: Cluster, pattern: str, server: str = "s0") -> None:
+    paths = cluster.get_server(server).data_directory.glob(f"accounts/*/{pattern}")
     with open(max(paths, key=lambda path: path.stat().st_size), "r+b") as file:
         contents = file.read()
         offset = file.seek(len(contents) // 2)
@@ -61,6 +61,27 @@ def test_snapshot_of_a_damaged_owner_comes_from_the_standby(
     damage_largest_file(cluster, "engine/*.sst")
     cluster.run("snapshot", "create", account.name, "--output", tmp_path / "second")
     cluster.run("restore", "copy", "--snapshot", tmp_path / "second", "--no-replay")
+    assert count_orders(Account(cluster, "copy", account.password)) == ROW_COUNT
+
+
+def test_account_serves_intact_tables_if_both_copies_are_damaged(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(server_count=2)
+    account = create_orders(cluster.create_account(server="s0"), tmp_path / "snapshot")
+    account.execute("CREATE TABLE shop.intact SELECT 1 AS id")
+    wait_until(lambda: account.get_status()["standby"])
+    cluster.stop()
+    for server in cluster.servers:
+        damage_largest_file(cluster, "engine/*.sst", server.name)
+    cluster.start()
+    wait_until(account.get_status)
+    assert cluster.run("verify", account.name, check=False).returncode == 1
+    wait_until(lambda: "damaged" in [
+        entry["problem"] for entry in cluster.run_json("status")["degraded_accounts"]
+    ], timeout=20)
+    assert account.execute("SELECT id FROM shop.intact") == [(1,)]
+    cluster.run("restore", "copy", "--snapshot", tmp_path / "snapshot")
     assert count_orders(Account(cluster, "copy", account.password)) == ROW_COUNT
 
 

@@ -79,6 +79,22 @@ def test_copy_of_the_data_directory_is_trusted_only_after_a_stop(
     assert count_orders(account) == 1
 
 
+# Not strict: the server may renew its watermark between the commit and the kill.
+@pytest.mark.xfail(reason="journal/bugs/known_recent_disk_image_is_not_detected.md", strict=False)
+def test_recent_image_that_keeps_the_birth_times_is_detected(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=1, copies=1)
+    account, server = create_orders(cluster), cluster.servers[0]
+    server.pause()
+    image = {path: path.read_bytes() for path in server.data_directory.glob("wal/*")}
+    server.resume()
+    insert_orders(account, range(1))
+    server.kill()
+    for path, contents in image.items():
+        path.write_bytes(contents)
+    server.start()
+    assert "the disk is older than the last registration" in server.read_log()
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
 def test_wal_recycles_its_segments_on_a_full_device(
     make_cluster: MakeCluster, tmp_path: Path

@@ -44,7 +44,9 @@ TimePoint DamageReview::step(Actor& actor, const AccountRecord& record,
   if (condition == nullptr) {
     return kNoDeadline;
   }
-  if (condition->ok() && **condition == CopyCondition::kIntact) {
+  // Intact tables outweigh an intact change log.
+  if (condition->ok() && (**condition == CopyCondition::kIntact ||
+                          (**condition == CopyCondition::kLogDamaged && damage->affects_tables))) {
     TDB_PROBE("cluster.damaged_copy_given_up");
     replacement_reason_ = Error{ErrorCode::kCorruption, damage->error.message};
     return kNoDeadline;

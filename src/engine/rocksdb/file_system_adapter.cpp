@@ -160,6 +160,9 @@ class SstFile : public rocksdb::FSRandomAccessFile {
             ? file_.file->read_at(offset, {scratch, size})
             : file_system_.read_in_background(*file_.file, offset, {scratch, size}),
         scratch, slice);
+    if (status.IsIOError() && options.rate_limiter_priority != rocksdb::Env::IO_TOTAL) {
+      file_.state.has_background_read_error = true;
+    }
     // RocksDB's read-ahead fails an assertion if a short read is not at the expected end.
     if (status.ok() && slice->size() < size && offset + slice->size() < size_) {
       *slice = Slice();

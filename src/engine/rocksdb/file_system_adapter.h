@@ -32,6 +32,7 @@ struct FileAccessState {
   std::atomic<std::uint64_t> error_count = 0;
   // After such an error, the MANIFEST on disk may list files that the instance does not.
   std::atomic<bool> has_manifest_error = false;
+  std::atomic<bool> has_background_read_error = false;
   std::shared_ptr<ManifestCache> manifest;  // Null if the instance is never opened.
 
   // Used by the running compaction only.

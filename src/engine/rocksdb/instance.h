@@ -64,6 +64,8 @@ class Instance {
   bool is_writable() const { return !files_.is_read_only; }
   // kCorruption if a compaction has found a damaged file.
   Result<void> get_damage();
+  // Whether a compaction or verification has failed to read a file since the last call.
+  bool take_read_error() { return files_.has_background_read_error.exchange(false); }
 
   // Adds the files atomically and durably. After an error they may or may not have been added.
   // Blocks.

@@ -50,6 +50,9 @@ AccountCopy::AccountCopy(StoreContext& context, const CopyImage& image)
 void AccountCopy::close_if_idle() {
   const TimePoint now = context_.runtime.now();
   take_prepared_sequencer(now - kPreparationLifetime);
+  if (const std::shared_ptr<AccountStorage> storage = storage_manager_.get_if_open()) {
+    std::ignore = storage_manager_.report_table_read(storage->get_engine().check_compactions());
+  }
   bool is_used = storage_manager_.take_usage();
   {
     const std::lock_guard guard(lock_);

@@ -29,8 +29,8 @@ class AccountCopy final : public Account, public std::enable_shared_from_this<Ac
   AccountLog& get_log() { return log_; }
   CopyCheckpointer& get_checkpointer() { return checkpointer_; }
   const std::string& get_directory() const { return storage_manager_.get_directory(); }
-  // Flushes and closes the copy if it has been unused for the idle timeout. One task calls it
-  // periodically. Suspends.
+  // Reports damage that compactions have found. Flushes and closes the copy if it has been unused
+  // for the idle timeout. One task calls it periodically. Suspends.
   void close_if_idle();
   Result<void> remove_unfinished_files() { return storage_manager_.remove_unfinished_files(); }
   // Writes the deletion to the WAL, and fails all later calls.

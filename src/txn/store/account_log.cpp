@@ -298,9 +298,9 @@ Sequence AccountLog::set_acknowledgement_required(bool is_required) {
   return end_.head.sequence;
 }
 
-bool AccountLog::is_owner_without_standby() const {
+bool AccountLog::is_owner_with_standby() const {
   const std::lock_guard guard(lock_);
-  return term_ != nullptr && !requires_acknowledgement_;
+  return term_ != nullptr && requires_acknowledgement_;
 }
 
 void AccountLog::decide_through(Sequence sequence, bool as_owner) {

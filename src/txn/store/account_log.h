@@ -95,7 +95,7 @@ class AccountLog final : private wal::DurabilityListener {
   Result<std::shared_ptr<Term>> begin_term(bool requires_acknowledgement);
   void end_term(TimePoint decision_deadline);
   Sequence set_acknowledgement_required(bool is_required);
-  bool is_owner_without_standby() const;
+  bool is_owner_with_standby() const;
   // Has no effect unless `as_owner` says whether a term is active.
   void decide_through(Sequence sequence, bool as_owner);
 

@@ -11,6 +11,7 @@ using changelog::Mutation;
 
 // A tag, a space and up to three lengths, as typical varints.
 constexpr std::size_t kMutationOverheadBytes = 12;
+constexpr std::size_t kDatabaseIdBytes = 2;
 
 std::size_t get_entry_bytes(std::string_view key, std::optional<std::string_view> value) {
   return value.has_value() ? key.size() + value->size() : 0;
@@ -171,6 +172,9 @@ Result<CommitSummary> summarize_commit(const CommitRequest& request) {
     add_mutation(annotation.database, annotation.bytes.size());
   }
   summary.data_byte_change -= static_cast<std::int64_t>(request.dropped_bytes);
+  // Each database's record lists all databases.
+  summary.record_bytes +=
+      kDatabaseIdBytes * summary.databases.size() * (summary.databases.size() - 1);
   summary.has_drops = !request.dropped_databases.empty() || !request.dropped_spaces.empty();
   TDB_CHECK(!summary.databases.empty(), "empty commit: transaction_id={}", to_number(request.id));
   return summary;

@@ -119,8 +119,8 @@ Result<void> StorageManager::check_descriptors(double min_reserve) const {
   return {};
 }
 
-bool StorageManager::is_last_serving_copy() const {
-  return context_.options.keeps_last_copy_serving && log_.is_owner_without_standby() &&
+bool StorageManager::may_be_last_copy() const {
+  return context_.options.keeps_last_copy_serving && !log_.is_owner_with_standby() &&
          get_if_open() != nullptr;
 }
 

@@ -78,7 +78,7 @@ class StorageManager {
   // As report_corruption(), except for StoreOptions::keeps_last_copy_serving.
   template <typename T>
   Result<T> report_table_damage(Result<T> result) {
-    if (result.has_error(ErrorCode::kCorruption) && is_last_serving_copy()) {
+    if (result.has_error(ErrorCode::kCorruption) && may_be_last_copy()) {
       record_damage({result.error(), /*affects_tables=*/true});
       return result;
     }
@@ -97,7 +97,7 @@ class StorageManager {
   std::optional<TimePoint> get_verification_time() const;
 
  private:
-  bool is_last_serving_copy() const;
+  bool may_be_last_copy() const;
   Result<void> check_descriptors(double min_reserve) const;
   void record_damage(const ToleratedDamage& damage);
   void clear_damage();

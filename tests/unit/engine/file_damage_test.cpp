@@ -6,6 +6,7 @@
 
 #include "base/system_runtime.h"
 #include "engine/engine.h"
+#include "engine/shared_resources.h"
 #include "support/faulty_file_system.h"
 #include "support/temporary_directory.h"
 
@@ -170,6 +171,20 @@ TEST_F(FileDamageTest, MissingSstFileFailsTheNextFlushAndOpen) {
   std::filesystem::remove(find_path(".sst"));
   EXPECT_TRUE(flush_rows(1).has_error(ErrorCode::kCorruption));
   EXPECT_TRUE(reopen_engine().has_error(ErrorCode::kCorruption));
+}
+
+TEST_F(FileDamageTest, CompactionReportsAnUnreadableFile) {
+  for (int flush_count = 0; flush_count < 6; ++flush_count) {
+    flush_rows(100).value();
+  }
+  EXPECT_TRUE(engine_->check_compactions().ok());
+  fail_one_read(".sst", 1);
+  environment_.get_resources().compaction_limiter.release();
+  while (engine_->is_compacting()) {
+    runtime_.sleep_for(1ms);
+  }
+  flush_rows(1).value();
+  EXPECT_TRUE(engine_->check_compactions().has_error(ErrorCode::kIoError));
 }
 
 TEST_F(FileDamageTest, FailedReadDuringAnOpenIsNotDamage) {

@@ -25,6 +25,21 @@ TEST_F(DiskFaultTest, AHungReadCountsAsADiskDelay) {
   wait_until([&] { return server.get_store().get_disk_delay() == 0ms; });
 }
 
+TEST_F(DiskFaultTest, DiskAdmissionCountsTheDatabaseListOfEachRecord) {
+  TestServer server(runtime_);
+  Account& account = server.create_owner();
+  server.get_file_system().set_disk_space(DiskSpace{1000 << 20, 102 << 20});
+  wait_until([&] { return server.get_store().get_statistics().disk_usable_bytes <= 2 << 20; });
+  const Result<void> result =
+      run_transaction(account, [](Transaction& transaction) -> Result<void> {
+        for (std::uint32_t number = 1; number <= 2000; ++number) {
+          TDB_TRY(write_row(transaction, {DatabaseId{number}, kShop.id}, "key", "value"));
+        }
+        return {};
+      });
+  EXPECT_TRUE(result.has_error(ErrorCode::kNoSpace));
+}
+
 TEST_F(DiskFaultTest, AMissingOrUnusableChangeLogFailsNoCheckpoint) {
   for (const bool is_missing : {true, false}) {
     TestServer server(runtime_);
