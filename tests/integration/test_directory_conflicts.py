@@ -1,6 +1,7 @@
 """Copies and names that conflict after a loss of etcd's data or a start on the wrong disk."""
 
 import shutil
+import time
 
 import pymysql
 import pytest
@@ -124,6 +125,7 @@ def test_old_image_of_an_undecided_account_needs_recovery(make_cluster):
 def test_rebuild_waits_for_the_volume_of_the_last_owner(make_cluster):
     cluster = make_cluster(server_count=2)
     ledger, (owner, standby) = Ledger(cluster), cluster.servers
+    time.sleep(2)  # The standby saves its label once a second.
     standby.kill()
     assert ledger.try_insert("s0")
     owner.kill()

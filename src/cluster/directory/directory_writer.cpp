@@ -44,7 +44,7 @@ Result<void> DirectoryWriter::check_replacement(const DirectoryEntry& entry) {
   const bool is_rewritten =
       get_generation(entry.revision) == get_generation(incarnation) && entry.revision > incarnation;
   if (incarnation != kAbsent && holder != start_revision_ &&
-      (holder > start_revision_ || is_rewritten)) {
+      (holder > incarnation || is_rewritten)) {
     is_replaced_ = true;
     end_incarnation();
   }

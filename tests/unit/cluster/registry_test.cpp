@@ -233,5 +233,19 @@ TEST(RecordsTest, RefusesAnUnknownFormat) {
   EXPECT_TRUE(decode_account({"key", "\x08\x02", Revision{1}}).has_error(ErrorCode::kCorruption));
 }
 
+TEST_F(RegistryTest, OnlyAProcessFromAfterTheIncarnationIsAReplacement) {
+  const std::string key = make_incarnation_key("a");
+  add_account("shop");
+  const Revision earlier_revision = writer_.read_entry(key)->read_revision;
+  writer_.begin_incarnation(writer_.read_entry(key).value()).value();
+  const Revision rebuilt_revision = make_revision(Generation{1}, Revision{1});
+  EXPECT_TRUE(
+      writer_.check_replacement({key, encode_start_revision(earlier_revision), rebuilt_revision})
+          .ok());
+  EXPECT_FALSE(
+      writer_.check_replacement({key, encode_start_revision(rebuilt_revision), rebuilt_revision})
+          .ok());
+}
+
 }  // namespace
 }  // namespace tenantdb::cluster
