@@ -82,7 +82,20 @@ Result<void> revoke_certificate(const std::string& directory, const std::string&
     return make_error(ErrorCode::kInvalidArgument, "not a holder's certificate: name={}", name);
   }
   TDB_ASSIGN(const auto list, net::extend_revocation_list(authority, previous_list, certificate));
-  return replace_file(file_system, list_path, list);
+  TDB_TRY(replace_file(file_system, list_path, list));
+  return file_system.get_status(get_merged_list_path(directory)).ok() ? write_merged_list(directory)
+                                                                      : Result<void>();
+}
+
+std::string get_merged_list_path(const std::string& directory) {
+  return directory + "/revoked.etcd";
+}
+
+Result<void> write_merged_list(const std::string& directory) {
+  FileSystem& file_system = get_posix_file_system();
+  TDB_ASSIGN(const std::string lists, read_file(file_system, get_revocation_list_path(directory)));
+  TDB_ASSIGN(const std::string list, net::merge_revocation_lists(lists));
+  return replace_file(file_system, get_merged_list_path(directory), list);
 }
 
 }  // namespace tenantdb::cli

@@ -21,4 +21,9 @@ Result<void> write_certificate(const std::string& directory,
                                const net::CertificateRequest& request);
 Result<void> revoke_certificate(const std::string& directory, const std::string& name);
 
+std::string get_merged_list_path(const std::string& directory);
+// Writes that file, which revoke_certificate() then keeps current; see
+// net::merge_revocation_lists().
+Result<void> write_merged_list(const std::string& directory);
+
 }  // namespace tenantdb::cli

@@ -116,9 +116,10 @@ Result<Credentials> create_credentials(const CertificateRequest& request, X509* 
     TDB_TRY(add_extension(subject, issuer, NID_basic_constraints, "critical,CA:FALSE"));
     TDB_TRY(add_extension(subject, issuer, NID_key_usage, "critical,digitalSignature"));
     // etcd refuses a client without clientAuth, also before its access control is enabled.
-    TDB_TRY(
-        add_extension(subject, issuer, NID_ext_key_usage,
-                      request.role == PeerRole::kMonitor ? "serverAuth" : "serverAuth,clientAuth"));
+    TDB_TRY(add_extension(subject, issuer, NID_ext_key_usage,
+                          request.role == PeerRole::kMonitor || request.role == PeerRole::kGateway
+                              ? "serverAuth"
+                              : "serverAuth,clientAuth"));
     TDB_TRY(add_extension(subject, issuer, NID_authority_key_identifier, "keyid"));
   }
   TDB_TRY(add_extension(subject, issuer, NID_subject_key_identifier, "hash"));
@@ -182,6 +183,17 @@ Result<void> add_revoked_entry(X509_CRL* list, const Issuer& issuer, X509* certi
       "add to the revocation list");
 }
 
+Result<void> sign_revocation_list(X509_CRL* list, const Issuer& issuer) {
+  const X509* signer = issuer.certificate.get();
+  const Time update_time(X509_gmtime_adj(nullptr, -kBackdateSeconds));
+  return check_openssl(X509_CRL_set_version(list, X509_CRL_VERSION_2) == 1 &&
+                           X509_CRL_set_issuer_name(list, X509_get_subject_name(signer)) &&
+                           X509_CRL_set1_lastUpdate(list, update_time.get()) == 1 &&
+                           X509_CRL_set1_nextUpdate(list, X509_get0_notAfter(signer)) == 1 &&
+                           X509_CRL_sign(list, issuer.key.get(), EVP_sha256()) > 0,
+                       "sign the revocation list");
+}
+
 }  // namespace
 
 Result<Credentials> create_authority(std::chrono::days validity) {
@@ -214,20 +226,35 @@ Result<std::string> extend_revocation_list(const Credentials& authority,
     TDB_ASSIGN(const Certificate revoked, parse_certificate(certificate));
     TDB_TRY(add_revoked_entry(list.get(), issuer, revoked.get()));
   }
-  const X509* signer = issuer.certificate.get();
-  const Time update_time(X509_gmtime_adj(nullptr, -kBackdateSeconds));
+  TDB_TRY(sign_revocation_list(list.get(), issuer));
   const Buffer text(BIO_new(BIO_s_mem()));
-  TDB_TRY(check_openssl(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) == 1 &&
-                            X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(signer)) &&
-                            X509_CRL_set1_lastUpdate(list.get(), update_time.get()) == 1 &&
-                            X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(signer)) == 1 &&
-                            X509_CRL_sign(list.get(), issuer.key.get(), EVP_sha256()) > 0,
-                        "sign the revocation list"));
   for (const RevocationList& entry : lists) {
     TDB_TRY(check_openssl(PEM_write_bio_X509_CRL(text.get(), entry.get()) == 1,
                           "write the revocation list"));
   }
   return get_text(text);
+}
+
+Result<std::string> merge_revocation_lists(const std::string& text) {
+  TDB_ASSIGN(const std::vector<RevocationList> lists, parse_revocation_lists(text));
+  const RevocationList merged_list(X509_CRL_new());
+  TDB_TRY(check_openssl(!lists.empty() && merged_list, "find a revocation list"));
+  for (const RevocationList& list : lists) {
+    const auto* entries = X509_CRL_get_REVOKED(list.get());
+    for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
+      X509_REVOKED* entry = X509_REVOKED_dup(sk_X509_REVOKED_value(entries, index));
+      TDB_TRY(
+          check_openssl(entry != nullptr && X509_CRL_add0_revoked(merged_list.get(), entry) == 1,
+                        "add to the revocation list"));
+    }
+  }
+  TDB_ASSIGN(const Credentials authority, create_authority(std::chrono::days(3650)));
+  TDB_ASSIGN(const Issuer issuer, parse_issuer(authority));
+  TDB_TRY(sign_revocation_list(merged_list.get(), issuer));
+  const Buffer output(BIO_new(BIO_s_mem()));
+  TDB_TRY(check_openssl(PEM_write_bio_X509_CRL(output.get(), merged_list.get()) == 1,
+                        "write the revocation list"));
+  return get_text(output);
 }
 
 }  // namespace tenantdb::net

@@ -36,4 +36,8 @@ Result<std::string> extend_revocation_list(const Credentials& authority,
                                            const std::string& previous_list,
                                            const std::string& certificate);
 
+// Returns one list with the entries of all lists in `text`, signed by a temporary key. It is for
+// etcd, which reads only the first list of a file and checks no signature.
+Result<std::string> merge_revocation_lists(const std::string& text);
+
 }  // namespace tenantdb::net

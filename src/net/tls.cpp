@@ -300,6 +300,10 @@ PeerRole TlsContext::get_own_role() const {
   return read_role(SSL_CTX_get0_certificate(context_));
 }
 
+bool TlsContext::has_client_usage() const {
+  return (X509_get_extended_key_usage(SSL_CTX_get0_certificate(context_)) & XKU_SSL_CLIENT) != 0;
+}
+
 void TlsContext::offer_protocol(std::string_view name) {
   const std::string list = static_cast<char>(name.size()) + std::string(name);
   SSL_CTX_set_alpn_protos(context_, reinterpret_cast<const unsigned char*>(list.data()),

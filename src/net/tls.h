@@ -33,6 +33,8 @@ class TlsContext {
   // Without an authority, it checks only the period of validity.
   Result<void> check_own_certificate() const;
   PeerRole get_own_role() const;
+  // Whether the certificate has the key usage that etcd requires of its clients.
+  bool has_client_usage() const;
   ssl_ctx_st* get_handle() const { return context_; }
 
  private:

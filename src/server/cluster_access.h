@@ -9,6 +9,7 @@
 #include "cluster/directory/registry.h"
 #include "cluster/etcd/directory.h"
 #include "net/network.h"
+#include "net/rpc.h"
 #include "net/tls.h"
 #include "server/settings.h"
 
@@ -16,11 +17,14 @@ namespace tenantdb::server {
 
 struct AccessOptions {
   std::vector<std::string> directory_endpoints;
+  std::vector<std::string> directory_servers;
   net::TlsFiles tls;
 };
 
 void bind_access_settings(Settings& settings, AccessOptions& options);
 Result<void> check_access_settings(const AccessOptions& options);
+// Fails if neither etcd nor `directory_servers` is open to the certificate of `context`.
+Result<void> check_directory_access(const AccessOptions& options, const net::TlsContext& context);
 
 // What servers, gateways and the command line all need to reach a cluster.
 class ClusterAccess {
@@ -43,6 +47,7 @@ class ClusterAccess {
   net::PeerRole role_ = net::PeerRole::kNone;
   std::unique_ptr<net::Network> plain_network_;
   std::unique_ptr<net::Network> tls_network_;
+  std::unique_ptr<net::RpcNode> proxy_rpc_;  // For `AccessOptions::directory_servers`.
   std::unique_ptr<cluster::etcd::Store> store_;
   std::unique_ptr<cluster::CheckedDirectory> directory_;
 };

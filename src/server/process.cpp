@@ -138,9 +138,10 @@ Result<void> check_credentials(ProcessKind kind, const Configuration& configurat
   // A gateway may replace a retired server, with that server's configuration.
   const net::PeerRole role = context->get_own_role();
   const bool needs_server_role = kind == ProcessKind::kServer || role == net::PeerRole::kServer;
-  return net::require_role(role,
-                           needs_server_role ? net::PeerRole::kServer : net::PeerRole::kGateway,
-                           "tls.certificate=" + configuration.access.tls.certificate);
+  TDB_TRY(net::require_role(role,
+                            needs_server_role ? net::PeerRole::kServer : net::PeerRole::kGateway,
+                            "tls.certificate=" + configuration.access.tls.certificate));
+  return check_directory_access(configuration.access, *context);
 }
 
 Result<void> run_process(ProcessKind kind, const Configuration& configuration) {

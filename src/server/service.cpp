@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "cluster/directory/membership.h"
+#include "cluster/etcd/read_proxy.h"
 #include "server/admin/api.h"
 #include "server/metrics.h"
 #include "server/version.h"
@@ -86,6 +87,7 @@ Result<void> Service::open() {
   rpc_ = std::make_unique<net::RpcNode>(runtime_, access_->get_tls_network());
   if (kind_ == ProcessKind::kServer) {
     TDB_TRY(open_storage());
+    cluster::etcd::register_read_proxy(runtime_, *rpc_, access_->get_directory().get_store());
   } else {
     gateway_router_ = cluster::make_gateway_router(runtime_, access_->get_directory(), *rpc_);
   }

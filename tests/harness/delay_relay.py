@@ -60,6 +60,7 @@ def delay_cluster_traffic(cluster: Cluster, round_trip_ms: float) -> DelayRelay:
     addresses = {port: f"127.0.0.1:{relay_port}" for port, relay_port in relay.ports.items()}
     for server, port in zip(cluster.servers, rpc_ports):
         server.configure({"rpc.advertise": addresses[port]})
-    for member in [*cluster.servers, *cluster.gateways]:
-        member.configure({"directory.endpoints": [addresses[port] for port in etcd_ports]})
+        server.configure({"directory.endpoints": [addresses[port] for port in etcd_ports]})
+    for gateway in cluster.gateways:
+        gateway.configure({"directory.servers": [addresses[port] for port in rpc_ports]})
     return relay

@@ -219,38 +219,37 @@ def test_revoked_certificate_is_refused(make_cluster: MakeCluster) -> None:
     cluster.create_account().execute("CREATE DATABASE d")
 
 
-def is_write_denied(cluster: Cluster, holder: str) -> bool:
-    result = run_etcd_client(cluster, holder, "etcdctl", "put", "key", "value")
-    return "permission denied" in result.stderr
-
-
 def test_server_restricts_an_etcd_that_has_lost_its_data(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(server_count=1, gateway_count=1)
+    def is_write_denied() -> bool:
+        result = run_etcd_client(cluster, "etcd0", "etcdctl", "put", "key", "value")
+        return "permission denied" in result.stderr
+
+    cluster = make_cluster(server_count=1)
     etcd = cluster.etcd_members[0]
     command = Path(f"/proc/{etcd.pid}/cmdline").read_text().split("\0")[:-1]
     etcd.kill()
     shutil.rmtree(etcd.directory / "data")
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:  # Without the launcher.
         try:
-            wait_until(lambda: is_write_denied(cluster, "g0"), "the gateway cannot write")
+            wait_until(is_write_denied, "access control is enabled")
         finally:
             process.kill()
 
 
-def test_etcd_permissions_leave_gateways_read_only(make_cluster: MakeCluster) -> None:
+def test_etcd_refuses_gateways_and_monitors_even_without_access_control(
+    make_cluster: MakeCluster,
+) -> None:
     cluster = make_cluster(server_count=2, gateway_count=1)
     issue_certificate(cluster, "prometheus", "monitor")
-    assert run_etcd_client(cluster, "s0", "etcdctl", "put", "key", "value").returncode == 0
-    assert is_write_denied(cluster, "g0")
-    assert run_etcd_client(cluster, "prometheus", "etcdctl", "get", "key").returncode != 0
-
-    for disables_access_control in (False, True):
-        if disables_access_control:
-            run_etcd_client(cluster, "operator", "etcdctl", "auth", "disable").check_returncode()
-            assert run_etcd_client(cluster, "prometheus", "etcdctl", "put", "a", "b").returncode
-        result = run_etcd_client(cluster, "operator", REPOSITORY / "packaging/restrict-etcd")
-        assert result.returncode == 0, result.stderr
-        assert is_write_denied(cluster, "g0")
+    for server in cluster.servers:
+        server.kill()  # A running server would enable access control again.
+    run_etcd_client(cluster, "operator", "etcdctl", "auth", "disable").check_returncode()
+    for holder, is_accepted in (("etcd0", True), ("g0", False), ("prometheus", False)):
+        for command in (["put", "key", "value"], ["lease", "grant", "60"]):
+            timeout = "--command-timeout=" + ("30s" if is_accepted else "2s")
+            result = run_etcd_client(cluster, holder, "etcdctl", timeout, *command)
+            assert (result.returncode == 0) == is_accepted, result.stderr
+    assert "incompatible key usage" in cluster.etcd_members[0].read_log()
 
     cluster.stop()
     cluster.start()
@@ -259,3 +258,55 @@ def test_etcd_permissions_leave_gateways_read_only(make_cluster: MakeCluster) ->
         query_rows(connection, "SET @value = 7")
         account.move_to("s1")
         assert query_rows(connection, "SELECT @value") == [(7,)]
+
+
+def test_etcd_refuses_a_key_that_a_second_authority_has_revoked(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(server_count=1)
+    certificates = cluster.directory / "certificates"
+    run_tenantdb("certificate", "create-authority", "--directory", tmp_path)
+    for name in ("valid", "leaked"):
+        run_tenantdb("certificate", "issue", name, "--role", "operator", "--directory", tmp_path)
+        for suffix in ("pem", "key"):
+            shutil.copy(tmp_path / f"{name}.{suffix}", certificates)
+    run_tenantdb("certificate", "revoke", "leaked", "--directory", tmp_path)
+    for name in ("authority.pem", "revoked.pem"):
+        with open(certificates / name, "a") as file:
+            file.write((tmp_path / name).read_text())
+    cluster.etcd_members[0].restart()
+    run_etcd_client(cluster, "valid", "etcdctl", "get", "key").check_returncode()
+    assert run_etcd_client(cluster, "leaked", "etcdctl", "get", "key").returncode != 0
+    run_tenantdb("certificate", "merge-lists", "--directory", certificates)
+    assert (certificates / "revoked.etcd").read_text().count("BEGIN X509 CRL") == 1
+
+
+def test_gateway_reads_the_directory_through_any_of_its_servers(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(server_count=3, gateway_count=1, copies=1)
+    accounts = [cluster.create_account(server="s2") for _ in range(2)]
+    cluster.servers[0].kill()
+    cluster.servers[1].pause()
+    for account in accounts:
+        with account.connect(server="g0") as connection:
+            assert query_rows(connection, "SELECT 1") == [(1,)]
+
+
+def test_gateway_without_directory_servers_is_refused_or_migrated(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(start=False, server_count=1, gateway_count=1)
+    path, certificates = cluster.gateways[0].configuration_path, cluster.directory / "certificates"
+    settings = toml.load(path)
+    del settings["directory"]["servers"]
+    path.write_text(toml.dumps(settings))
+    result = run_tenantdb("gateway", "--config", path, "--check", check=False)
+    assert result.returncode == 1 and "directory.servers" in result.stderr
+    for suffix in ("pem", "key"):
+        shutil.copy(certificates / f"g0.{suffix}", certificates / f"former.{suffix}")
+
+    cluster.start()
+    with cluster.create_account().connect(server="g0") as connection:
+        assert query_rows(connection, "SELECT 1") == [(1,)]
+    with pytest.raises(OSError):
+        port = cluster.servers[0].get_port("admin.listen")
+        send_request(port, make_tls_context(certificates, "former"), "/metrics")

@@ -43,6 +43,14 @@ Result<void> run_revoke(Context& context, const CertificateOptions& options) {
   return {};
 }
 
+Result<void> run_merge(Context& context, const CertificateOptions& options) {
+  TDB_TRY(write_merged_list(options.directory));
+  const std::string path = get_merged_list_path(options.directory);
+  print_result(context, {{"revocation_list", path}},
+               fmt::format("Wrote {}. Install it as revoked.pem of each etcd member.", path));
+  return {};
+}
+
 void add_directory_option(Command& command, CertificateOptions& options) {
   command.add_parameter("--directory", options.directory, "The directory of the authority's files")
       .set_required();
@@ -74,6 +82,10 @@ void add_certificate_commands(Command root) {
   CertificateOptions& revoke_options = revoke.set_action(run_revoke);
   revoke.add_parameter("NAME", revoke_options.name, "The holder").set_required();
   add_directory_option(revoke, revoke_options);
+
+  Command merge = group.add_subcommand(
+      "merge-lists", "Merge the revocation lists of several authorities for etcd");
+  add_directory_option(merge, merge.set_action(run_merge));
 }
 
 }  // namespace tenantdb::cli

@@ -45,6 +45,9 @@ class Starter {
 
  private:
   Result<void> try_start(const Member& member) {
+    if (member.kind == MemberKind::kEtcd) {
+      TDB_TRY(layout_.write_revocation_list());
+    }
     TDB_ASSIGN(const bool has_started,
                BackgroundProcess(member.directory).try_start(layout_.make_command(member)));
     if (has_started) {

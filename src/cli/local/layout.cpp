@@ -127,6 +127,9 @@ Result<void> Layout::write_files(const std::vector<std::string>& assignments) {
       ignore_existing(write_certificate(certificates, {kOperatorName, net::PeerRole::kOperator})));
   for (const Member& member : list_members()) {
     TDB_TRY(create_directories(get_posix_file_system(), member.directory));
+    if (member.kind == MemberKind::kGateway && does_exist(member.get_configuration_path())) {
+      TDB_TRY(migrate_gateway(member, certificates));
+    }
     TDB_TRY(ignore_existing(write_certificate(
         certificates, {member.name, get_role(member.kind), {kHost, "localhost"}})));
     if (member.kind != MemberKind::kEtcd) {
@@ -142,6 +145,37 @@ Result<void> Layout::write_files(const std::vector<std::string>& assignments) {
   }
   return replace_file(get_posix_file_system(), directory_ + kLayoutFileName,
                       bind_parameters(parameters_).format_current_values());
+}
+
+// A gateway of an earlier release lacks `directory.servers`, and has a certificate that etcd
+// accepts.
+Result<void> Layout::migrate_gateway(const Member& member,
+                                     const std::string& certificate_directory) const {
+  server::Configuration configuration;
+  server::Settings settings = server::bind_settings(configuration);
+  TDB_TRY(settings.load_file(member.get_configuration_path()));
+  if (!configuration.access.directory_servers.empty()) {
+    return {};
+  }
+  if (const auto path = get_certificate_path(certificate_directory, member.name);
+      does_exist(path)) {
+    TDB_TRY(revoke_certificate(certificate_directory, member.name));
+    TDB_TRY(remove_tree(get_posix_file_system(),
+                        get_private_key_path(certificate_directory, member.name)));
+    TDB_TRY(remove_tree(get_posix_file_system(), path));
+  }
+  return write_settings(settings, member.get_configuration_path(),
+                        {make_directory_servers_assignment()});
+}
+
+std::string Layout::make_directory_servers_assignment() const {
+  constexpr std::uint64_t kMaxAddressCount = 5;
+  std::vector<std::string> addresses;
+  for (std::uint64_t index = 0; index < std::min(parameters_.server_count, kMaxAddressCount);
+       ++index) {
+    addresses.push_back(get_address(kRpc, index));
+  }
+  return fmt::format("directory.servers=['{}']", fmt::join(addresses, "','"));
 }
 
 // A new member starts from the first server's file, so that it shares the cluster's settings.
@@ -179,6 +213,7 @@ std::vector<std::string> Layout::make_initial_assignments(const Member& member) 
     assignments.push_back("rpc.listen=" + get_address(kRpc, member.index));
     assignments.push_back("admin.listen=" + get_address(kAdmin, member.index));
   } else {
+    assignments.push_back(make_directory_servers_assignment());
     assignments.push_back("sql.listen=" + get_address(kShared, kGatewaySql + member.index));
     assignments.push_back("admin.listen=" + get_address(kShared, kGatewayAdmin + member.index));
   }
@@ -258,9 +293,13 @@ std::vector<std::string> Layout::make_etcd_command(const Member& member) const {
     command.push_back(prefix + "key-file=" + get_private_key_path(certificates, member.name));
   }
   command.push_back(fmt::format("--peer-cert-allowed-cn={}", get_role_name(net::PeerRole::kEtcd)));
-  command.push_back("--client-crl-file=" + get_revocation_list_path(certificates));
-  command.push_back("--peer-crl-file=" + get_revocation_list_path(certificates));
+  command.push_back("--client-crl-file=" + get_merged_list_path(certificates));
+  command.push_back("--peer-crl-file=" + get_merged_list_path(certificates));
   return command;
+}
+
+Result<void> Layout::write_revocation_list() const {
+  return write_merged_list(fmt::format("{}/{}", directory_, kCertificateDirectoryName));
 }
 
 std::string Layout::get_etcd_client_address(std::uint64_t index) const {

@@ -44,6 +44,8 @@ class Layout {
   // The etcd members come first.
   std::vector<Member> list_members() const;
   std::vector<std::string> make_command(const Member& member) const;
+  // Call it before an etcd member starts.
+  Result<void> write_revocation_list() const;
   std::string get_etcd_client_address(std::uint64_t index) const;
 
  private:
@@ -53,6 +55,9 @@ class Layout {
   Result<void> write_files(const std::vector<std::string>& assignments);
   Result<void> write_configuration(const Member& member,
                                    const std::vector<std::string>& assignments) const;
+  Result<void> migrate_gateway(const Member& member,
+                               const std::string& certificate_directory) const;
+  std::string make_directory_servers_assignment() const;
   std::vector<std::string> make_initial_assignments(const Member& member) const;
   std::vector<std::string> make_access_assignments(const std::string& certificate_directory,
                                                    const std::string& holder) const;

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "cluster/etcd/access_control.h"
 #include "cluster/etcd/api.pb.h"
+#include "cluster/etcd/methods.h"
 #include "cluster/etcd/read_coalescer.h"
 
 namespace tenantdb::cluster::etcd {
@@ -12,8 +13,6 @@ namespace {
 
 namespace protobuf = google::protobuf;
 
-constexpr const char* kRangeMethod = "/etcdserverpb.KV/Range";
-constexpr const char* kTransactionMethod = "/etcdserverpb.KV/Txn";
 constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
 
 constexpr Duration kWarmInterval = 15s;
