@@ -50,7 +50,6 @@ class FenceTimer {
  public:
   // Returns whether to fence now.
   bool add_probe(TimePoint now, Duration latency, Duration link_round_trip);
-  TimePoint get_improvement_time() const { return improvement_time_; }
   // Slow probes are further apart, which spares a busy destination.
   TimePoint get_next_probe_time() const { return next_probe_time_; }
 

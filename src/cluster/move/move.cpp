@@ -46,6 +46,10 @@ Move::Step Move::choose_step(TimePoint now, const ReplicaView& destination, bool
     step = choose_probe_step(now, *destination.following_feed, destination.feed);
     wake_time_ = probed_feed_ == destination.following_feed ? kNoDeadline : next_probe_time_;
   }
+  if (destination.feed.phase == FeedPhase::kQueued ||
+      destination.feed.phase == FeedPhase::kCopying) {
+    slow_probe_time_ = kNoDeadline;
+  }
   update_status(now, destination);
   return step;
 }
@@ -59,7 +63,8 @@ std::optional<std::string> Move::find_failure(TimePoint now, const ReplicaView& 
     return describe_copy_failures(*destination.error);
   }
   const Duration timeout = options_.move_stall_timeout;
-  if (destination.stall_duration > timeout || now - progress_time_ > timeout) {
+  if (destination.stall_duration > timeout ||
+      now - std::min(progress_time_, slow_probe_time_) > timeout) {
     return fmt::format("no progress for {:.0f} s: {}", to_seconds(timeout), status_.detail);
   }
   if (destination.pinned_tail_bytes >= kMinAbortedTailBytes && destination.exceeds_pinned_budget) {
@@ -113,8 +118,11 @@ Move::Step Move::evaluate_probe(TimePoint now, const FeedStatus& feed) {
   }
   partial_probe_count_ = max_partial_probe_count_ = 0;
   has_converged_ = fence_timer_.add_probe(now, *feed.probe_latency, feed.round_trip);
-  if (has_converged_ || fence_timer_.get_improvement_time() == now) {
+  if (has_converged_) {
     progress_time_ = now;
+    slow_probe_time_ = kNoDeadline;
+  } else {
+    slow_probe_time_ = std::min(slow_probe_time_, now);
   }
   next_probe_time_ = fence_timer_.get_next_probe_time();
   // A converged move that stays in this phase lacks only its destination's publication.

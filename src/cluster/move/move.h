@@ -74,6 +74,9 @@ class Move {
   Sequence probed_applied_{};
   TimePoint next_probe_time_;
   TimePoint progress_time_;  // When a probe last passed, or probing began.
+  // Since when probes have been too slow. A slow disk also ends feeds, so a new
+  // feed does not reset it.
+  TimePoint slow_probe_time_ = kNoDeadline;
   Duration backoff_;
   std::string delay_reason_;
   std::optional<TimePoint> first_fence_time_;

@@ -103,13 +103,18 @@ TEST(ProgressTest, CopyToAFailingDiskIsGivenUp) {
 TEST(ProgressTest, MoveFailsIfItsProbesStaySlow) {
   Scenario scenario = make_scripted_scenario(2, 1);
   scenario.disk.min_sync_time = scenario.disk.max_sync_time = 1ms;
-  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
-    cluster.create_account("shop", "s0", kAccountBytes);
-    cluster.get_machine("s1").get_disk().set_sync_time_factor(400);
-    Writer writer(cluster, "shop", 20ms, 3000);
-    EXPECT_EQ(cluster.move_account("shop", "s1")->phase, MovePhase::kFailed);
-    EXPECT_EQ(writer.get_error_count(), 0);
-  });
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    ScriptedCluster::run(
+        scenario,
+        [](ScriptedCluster& cluster) {
+          cluster.create_account("shop", "s0", kAccountBytes);
+          cluster.get_machine("s1").get_disk().set_sync_time_factor(400);
+          Writer writer(cluster, "shop", 20ms, 3000);
+          EXPECT_EQ(cluster.move_account("shop", "s1")->phase, MovePhase::kFailed);
+          EXPECT_EQ(writer.get_error_count(), 0);
+        },
+        seed);
+  }
 }
 
 TEST(ProgressTest, PlannedStopEndsAMoveToAThirdServer) {
