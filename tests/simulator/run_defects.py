@@ -46,6 +46,12 @@ DEFECTS = [
         "recycle_wal_before_change_log_sync", "src/changelog/log_set.cpp",
         "TDB_TRY(file->sync());", "TDB_TRY(file->get_size());"),
     Defect(
+        "delete_source_before_history_arrives", "src/cluster/replication/copy_check.cpp",
+        "if (!history_sources.empty()) {", "if (false) {"),
+    Defect(
+        "name_history_file_before_sync", "src/txn/store/history_backfill.cpp",
+        "TDB_TRY(output->sync());", ""),
+    Defect(
         "recycle_wal_before_fragment_sync", "src/changelog/fragment_store.cpp",
         "TDB_TRY(file->sync());", ""),
     Defect(

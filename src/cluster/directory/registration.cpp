@@ -416,7 +416,7 @@ Result<void> Registration::report_load(const ServerLoad& load, Revision placemen
 Result<void> Registration::write_record(ServerRecord record) {
   const txn::StoreStatistics statistics = store_.get_statistics();
   record.load.total_disk_bytes = statistics.disk_total_bytes;
-  record.load.available_disk_bytes = statistics.disk_usable_bytes;
+  record.load.available_disk_bytes = statistics.disk_spare_bytes;
   record.disk.wal_watermark = store_.get_durable_lsn();
   record.update_time = runtime_.get_wall_time();
   DirectoryTransaction transaction{.conditions = {{key_, revision_}},

@@ -131,10 +131,13 @@ Result<void> DiskBudget::check_new_log(std::uint64_t account_file_count) const {
   return {};
 }
 
+std::int64_t DiskBudget::get_spare_bytes() const {
+  return get_usable_bytes() - static_cast<std::int64_t>(std::min(
+                                  kHeadroomMarginCount * get_margin_bytes(), total_bytes_ / 10));
+}
+
 Result<void> DiskBudget::check_headroom(std::uint64_t byte_count, std::uint64_t file_count) const {
-  const auto headroom_bytes = static_cast<std::int64_t>(
-      std::min(kHeadroomMarginCount * get_margin_bytes(), total_bytes_ / 10));
-  const std::int64_t spare_bytes = get_usable_bytes() - headroom_bytes;
+  const std::int64_t spare_bytes = get_spare_bytes();
   const std::int64_t spare_inodes = get_usable_inodes() - get_margin_inodes();
   if (std::cmp_less(spare_bytes, byte_count) || std::cmp_less(spare_inodes, file_count)) {
     return make_error(ErrorCode::kNoSpace,

@@ -30,6 +30,8 @@ class DiskBudget final : public engine::CompactionBudget {
   // Negative once the margin is in use.
   std::int64_t get_usable_bytes() const;
   std::int64_t get_usable_inodes() const;
+  // Usable beyond the headroom for the commits of the resident accounts.
+  std::int64_t get_spare_bytes() const;
   std::int64_t get_spare_compaction_bytes() const override;
   void add_compaction_bytes(std::int64_t byte_count) override;
 

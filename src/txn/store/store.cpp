@@ -133,6 +133,8 @@ class LocalStore final : public Store {
         .disk_reserved_bytes = disk_budget_->get_reserved_bytes(),
         .disk_usable_bytes =
             static_cast<std::uint64_t>(std::max<std::int64_t>(disk_budget_->get_usable_bytes(), 0)),
+        .disk_spare_bytes =
+            static_cast<std::uint64_t>(std::max<std::int64_t>(disk_budget_->get_spare_bytes(), 0)),
         .engine = environment_.get_statistics()};
     for (const std::shared_ptr<AccountCopy>& copy : copies_.list()) {
       const AccountStatistics account = copy->get_statistics();

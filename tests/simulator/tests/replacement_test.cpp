@@ -67,6 +67,34 @@ TEST(ReplacementTest, ReplacedStandbyAcknowledgesNothing) {
   });
 }
 
+TEST(ReplacementTest, ReplacedOwnerGivesNoStaleRead) {
+  ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const auto can_original_read = [&] {
+      const auto read_key = [](txn::Account& copy) -> Result<void> {
+        TDB_ASSIGN(const auto manager, copy.get_transactions());
+        const auto transaction = manager->begin({.is_single_statement = true});
+        TDB_TRY(transaction->begin_statement({}));
+        std::string buffer;
+        TDB_TRY(transaction->get({kSystemDatabase, SpaceId{9}}, "key", buffer));
+        return transaction->commit();
+      };
+      bool can_read = false;
+      cluster.get_machine("s0").call("script", [&](Server& server) {
+        can_read = read_key(*server.store->list_copies().at(0)).ok();
+      });
+      return can_read;
+    };
+    ASSERT_TRUE(can_original_read());
+    cluster.get_machine("s0").pause(20s);
+    replace_server(cluster, "s0");
+    ASSERT_EQ(cluster.move_account("shop", "s0")->phase, cluster::MovePhase::kCompleted);
+    cluster.insert_key_locally("replacement", cluster.get_record("shop").id, "key").value();
+    cluster.fabric.unblock_all_links();
+    EXPECT_FALSE(cluster.wait_until(can_original_read));
+  });
+}
+
 TEST(ReplacementTest, ReplacedStandbyNeverTakesOver) {
   ScriptedCluster::run(make_scripted_scenario(2, 2), [](ScriptedCluster& cluster) {
     cluster.create_account("shop", "s0");

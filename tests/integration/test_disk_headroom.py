@@ -1,0 +1,26 @@
+"""Placement on a server whose free space is only the headroom for its own accounts."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system requires root")
+def test_rebalance_plans_no_move_into_the_headroom(make_cluster):
+    cluster = make_cluster(server_count=2, copies=1, start=False)
+    directory = cluster.servers[1].data_directory
+    directory.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1000m", "small", directory], check=True)
+    try:
+        cluster.start()
+        for _ in range(4):
+            cluster.create_account(server="s0")
+        # The margin and the headroom are 100 MiB each.
+        with open(directory / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(directory).free - (190 << 20))
+        cluster.servers[1].restart()
+        assert "s1" not in cluster.run("rebalance", "--dry-run").stdout
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
