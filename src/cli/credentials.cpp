@@ -1,6 +1,7 @@
 #include "cli/credentials.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/file_system.h"
 #include "cluster/directory/records.h"
@@ -95,7 +96,11 @@ Result<void> write_merged_list(const std::string& directory) {
   FileSystem& file_system = get_posix_file_system();
   TDB_ASSIGN(const std::string lists, read_file(file_system, get_revocation_list_path(directory)));
   TDB_ASSIGN(const std::string list, net::merge_revocation_lists(lists));
-  return replace_file(file_system, get_merged_list_path(directory), list);
+  // The commands that start etcd members may run at the same time.
+  const std::string path = get_merged_list_path(directory);
+  const std::string temporary_path = fmt::format("{}.{}", path, getpid());
+  TDB_TRY(replace_file(file_system, temporary_path, list));
+  return file_system.rename_path(temporary_path, path);
 }
 
 }  // namespace tenantdb::cli
