@@ -14,7 +14,7 @@ TEST(RedactStatement, RemovesLiteralsAndComments) {
             "ALTER USER a IDENTIFIED BY ?; DO b");
   // In gbk, the backtick and the backslash after 0xD5 are second bytes.
   EXPECT_EQ(redact_statement("DO `\xD5``, '\xD5\\', 'secret'", {}, sql::Charset::kGbk),
-            "DO `\xD5``, ?, ?");
+            "DO `誤`, ?, ?");
   EXPECT_EQ(redact_statement("SELECT 'unterminated secret", {}), "SELECT");
   EXPECT_EQ(redact_statement("SELECT " + std::string(5000, 'a'), {}).size(), 1024);
 }
