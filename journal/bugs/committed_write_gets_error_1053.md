@@ -7,8 +7,9 @@
 - Symptom: With no owner for 30 s, a write in flight got an error although it was stored.
 - Cause: The gateway reported the routing timeout, and any refusal of the resumption, whatever the outcome of the
   statement.
-- Fix: Once any attempt of a statement has had an unknown outcome, a failed resumption closes the connection without
-  a packet.
+- Fix: Once any attempt of a statement has had an unknown outcome, or has ended the open transaction, a failed
+  resumption closes the connection without a packet.
 - Test:
-  `tests/integration/test_replay_evidence.py::test_unknown_outcome_closes_the_connection_without_an_error_packet`
+  `tests/integration/test_replay_evidence.py::test_unknown_outcome_closes_the_connection_without_an_error_packet`,
+  `tests/integration/test_replay_evidence.py::test_missing_owner_denies_no_implicit_commit`
 - Cost: A read in flight also gets error 2013 in place of 1053, since the gateway does not parse statements.

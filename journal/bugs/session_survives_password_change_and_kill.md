@@ -12,3 +12,5 @@
 - Test: `tests/integration/test_session_identity.py::test_session_killed_behind_a_paused_gateway_never_resumes`
 - Cost: Each kill is a commit, and empties the account's catalog cache. An account keeps its last 10,000
   identifiers.
+  After `account kill` or `account suspend`, a session that comes from an owner of an earlier release is closed,
+  since it has no generation.

@@ -485,11 +485,11 @@ Result<void> Node::claim_login(AccountId account_id, const std::string& login, T
   });
 }
 
-Result<void> Node::release_login(AccountId account_id, const std::string& login,
-                                 TimePoint deadline) {
+Result<void> Node::release_login(AccountId account_id, const std::string& login, TimePoint deadline,
+                                 const std::function<Result<void>()>& confirm) {
   Implementation& node = *implementation_;
-  return node.retry_until(deadline,
-                          [&] { return cluster::release_login(node.writer, account_id, login); });
+  return node.retry_until(
+      deadline, [&] { return cluster::release_login(node.writer, account_id, login, confirm); });
 }
 
 Result<MoveStatus> Node::start_move(const std::string& account_name, const std::string& destination,

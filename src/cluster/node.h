@@ -75,8 +75,11 @@ class Node {
   // account holds the name already, and fails with kAlreadyExists if another one does.
   Result<void> claim_login(AccountId account_id, const std::string& login, TimePoint deadline,
                            LoginOrigin origin = LoginOrigin::kCreated);
-  // Call it after committing DROP USER. Succeeds if the account does not hold the name.
-  Result<void> release_login(AccountId account_id, const std::string& login, TimePoint deadline);
+  // Call it after committing DROP USER. Succeeds if the account does not hold the name. Each
+  // attempt calls `confirm`, which must prove that no newer owner exists, since that could have
+  // claimed it again.
+  Result<void> release_login(AccountId account_id, const std::string& login, TimePoint deadline,
+                             const std::function<Result<void>()>& confirm = {});
 
   // Records a move in the directory, or attaches to the account's move to the same destination.
   // The move then runs by itself, also after a restart. A move to this server is complete at once.

@@ -67,6 +67,7 @@ void encode_summary(const SessionSummary& session, wire::SessionSummary& fields)
   fields.set_is_autocommit(session.status.is_autocommit);
   fields.set_has_no_backslash_escapes(session.status.has_no_backslash_escapes);
   fields.set_has_ansi_quotes(session.status.has_ansi_quotes);
+  fields.set_has_session_state(session.status.has_session_state);
   fields.set_wait_timeout_seconds(session.wait_timeout / 1s);
   fields.set_known_sequence(to_number(session.known_sequence));
   fields.set_transaction_id(to_number(session.transaction_id));
@@ -75,7 +76,7 @@ void encode_summary(const SessionSummary& session, wire::SessionSummary& fields)
 
 SessionSummary decode_summary(const wire::SessionSummary& fields) {
   return {{fields.is_in_transaction(), fields.is_read_only_transaction(), fields.is_autocommit(),
-           fields.has_no_backslash_escapes(), fields.has_ansi_quotes()},
+           fields.has_no_backslash_escapes(), fields.has_ansi_quotes(), fields.has_session_state()},
           fields.wait_timeout_seconds() * 1s,
           Sequence{fields.known_sequence()},
           TransactionId{fields.transaction_id()},

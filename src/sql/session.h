@@ -83,6 +83,7 @@ struct SessionStatus {
   bool is_autocommit = true;
   bool has_no_backslash_escapes = false;
   bool has_ansi_quotes = false;
+  bool has_session_state = false;  // Named locks, table locks or temporary tables.
 };
 
 // Plain data that is not tied to a session or a server.

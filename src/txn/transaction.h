@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
@@ -101,12 +102,13 @@ struct StatementInputs {
   std::optional<Snapshot> snapshot;
   absl::InlinedVector<CounterRange, 1> counter_ranges;
   std::size_t used_range_count = 0;
+  absl::flat_hash_set<std::uint64_t> skipped_key_hashes;  // Of LockWait::kSkipLocked.
   // Others may have had the transaction's locks, so `snapshot` cannot be restored under them.
   bool has_interrupted_locks = false;
 
   // The remaining members are results.
 
-  // Of the rows that the statement has written, or else of those that it has locked.
+  // Of the rows that the statement has locked or written.
   std::uint64_t row_hash = 0;
   // Set if it has locked rows without writing, or has restored `snapshot` under locks. Such locks
   // guard other rows, so a replay needs proof that nobody had them meanwhile; see SessionHistory.

@@ -115,6 +115,11 @@ class LocalTransactionManager final : public TransactionManager,
     return *attachment_;
   }
 
+  Result<void> confirm_serving() override {
+    TDB_TRY(cutover_guard_.get_outer_gate().pass());
+    return check_ownership();
+  }
+
   Result<void> check_ownership() override { return shared_.pipeline.confirm_ownership(); }
 
   AdvanceExport export_ahead(bool is_first) override {

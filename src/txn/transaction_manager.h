@@ -121,6 +121,9 @@ class TransactionManager {
                                                       Sequence after) = 0;
   virtual ReplayBarrier& get_replay_barrier() = 0;
   virtual CutoverGuard& get_cutover_guard() = 0;
+  // As check_ownership(), but it first waits while the account is fenced, since a move's
+  // destination may serve by then.
+  virtual Result<void> confirm_serving() = 0;
 
   // Rises with each visible commit that changes a catalog (Space::is_catalog). Views with equal
   // versions have equal catalogs, so key caches by it. A statement that has locked its tables and

@@ -54,20 +54,30 @@ def test_cutover_needs_no_etcd(make_cluster, frozen_member_count):
     account.verify()
 
 
-def test_a_cold_catalog_needs_the_standby_only_to_report_an_absent_table(make_cluster):
+def test_a_cold_catalog_needs_no_confirmation_before_an_autocommit_write(make_cluster):
+    def count_wal_bytes():
+        return cluster.servers[0].read_metrics()["tenantdb_wal_written_bytes_total"]
+
     cluster = make_cluster(server_count=2, settings=SETTINGS)
-    connection = cluster.create_account(server="s0").connect()
+    account = cluster.create_account(server="s0")
+    writer, in_transaction, connection = (account.connect() for _ in range(3))
     query_rows(connection, "CREATE DATABASE shop")
     # A schema change empties the catalog cache, as a change of owner does.
     query_rows(connection, "CREATE TABLE shop.orders (id INT PRIMARY KEY)")
     cluster.servers[1].pause()
-    query_rows(connection, "BEGIN")
-    query_rows(connection, "INSERT INTO shop.orders VALUES (1)")
-    assert "removed the standby" not in cluster.servers[0].read_log()
+    wal_bytes = count_wal_bytes()
+    query_rows(in_transaction, "BEGIN")
 
-    with ThreadPoolExecutor(1) as executor:
+    with ThreadPoolExecutor(4) as executor:
+        writes = [
+            executor.submit(query_rows, client, f"REPLACE INTO shop.orders VALUES ({row_id})")
+            for client, row_id in [(writer, 1), (in_transaction, 2)]
+        ]
         insert = executor.submit(query_rows, connection, "INSERT INTO shop.absent VALUES (1)")
-        assert not wait([insert], timeout=0.3).done
+        wait_until(lambda: count_wal_bytes() > wal_bytes, "the autocommit write is sequenced")
+        assert not wait([*writes, insert], timeout=0.3).done
+        assert "removed the standby" not in cluster.servers[0].read_log()
         cluster.servers[1].resume()
+        assert [write.result() for write in writes] == [[]] * len(writes)
         with pytest.raises(pymysql.ProgrammingError, match="1146"):
             insert.result()

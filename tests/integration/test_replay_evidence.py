@@ -32,7 +32,10 @@ def test_replay_that_selects_other_rows_is_rolled_back(shop):
     statements = [
         "DELETE FROM {} ORDER BY id LIMIT 1", "UPDATE {} SET n = 0 ORDER BY id LIMIT 1",
         "SELECT 1 FROM {} ORDER BY id LIMIT 1 FOR UPDATE", "SET @time = SYSDATE(6); DELETE FROM {}",
+        "INSERT INTO log VALUES (1); SELECT 1 FROM {} ORDER BY id LIMIT 1 FOR UPDATE",
+        "INSERT INTO orders (note) SELECT n FROM {} ORDER BY id LIMIT 1 FOR UPDATE",
     ]
+    shop.execute("CREATE TABLE shop.log (n INT)")
     connections = []
     for index, statement in enumerate(statements):
         table = f"shop.jobs{index}"
@@ -51,6 +54,19 @@ def test_replay_is_rolled_back_after_another_commit_under_its_lock(shop):
     connection = open_session(shop, *GUARDED_READ[:2])
     fail_over_behind_gateway(shop, *GUARDED_UPDATE)
     assert get_error_number(connection, "COMMIT") == ROLLED_BACK
+
+
+def test_replay_is_rolled_back_after_a_change_of_a_row_that_a_write_only_locked(shop):
+    shop.execute("UPDATE shop.stock SET amount = 1 WHERE id = 9")
+    connections = [
+        open_session(shop, "BEGIN", statement) for statement in [
+            "INSERT INTO orders (note) SELECT id FROM stock WHERE id = 0 FOR UPDATE",
+            "UPDATE stock a, stock b SET b.amount = 1 WHERE a.id = 1 AND b.id = 8",
+            "DELETE FROM stock WHERE id IN (2, 9) AND amount = 1",
+        ]
+    ]
+    fail_over_behind_gateway(shop, "UPDATE stock SET amount = 5 WHERE id < 3")
+    assert [get_error_number(client, "COMMIT") for client in connections] == [ROLLED_BACK] * 3
 
 
 @pytest.mark.parametrize("ending", ["unchanged_commit", "failed_commit", "deadlock"])
@@ -106,6 +122,20 @@ def test_unknown_outcome_closes_the_connection_without_an_error_packet(make_clus
         error_number = pool.submit(get_error_number, connection, "INSERT INTO orders VALUES ()")
         wait_until(lambda: account.execute("SELECT * FROM shop.orders"), "the row is committed")
         cluster.servers[0].kill()
+        assert error_number.result() in CONNECTION_ERRORS
+
+
+def test_missing_owner_denies_no_implicit_commit(make_cluster):
+    cluster = make_cluster(server_count=2, settings={"sql.routing_timeout": "3s"})
+    account, (first, second) = create_shop(cluster), cluster.servers
+    connection = open_session(account, "BEGIN", "INSERT INTO orders VALUES ()", member="s0")
+    with open_session(account, "LOCK TABLES stock READ", member="s0"), ThreadPoolExecutor() as pool:
+        error_number = pool.submit(get_error_number, connection, "LOCK TABLES stock WRITE")
+        wait_until(lambda: account.execute("SELECT * FROM shop.orders"), "the row is committed")
+        first.pause()
+        open_session(account, "INSERT INTO orders VALUES ()", member="s1")
+        second.kill()
+        first.resume()
         assert error_number.result() in CONNECTION_ERRORS
 
 
@@ -166,3 +196,29 @@ def test_blocked_replay_lasts_as_long_as_its_gateway(make_cluster, event):
             commit.result(timeout=5)
         blocker.rollback()
         commit.result()
+
+
+def test_replay_skips_the_same_locked_rows(shop):
+    claim = "SELECT id FROM stock ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+    lost_worker = open_session(shop, "BEGIN", claim, member="s0")
+    workers = [
+        open_session(shop, f"SET TRANSACTION ISOLATION LEVEL {level}", "BEGIN", claim)
+        for level in ["READ COMMITTED", "REPEATABLE READ"] * 2
+    ]
+    kill_owner(shop)
+    assert get_error_number(lost_worker, "COMMIT") in CONNECTION_ERRORS
+    assert [get_error_number(worker, "COMMIT") for worker in workers] == [None] * len(workers)
+
+
+def test_replay_uses_the_same_plan(shop):
+    """The later rows make the range so large that a scan of the table would be cheaper."""
+    insert = (
+        "INSERT INTO items SELECT NULL, {} FROM stock a STRAIGHT_JOIN stock b"
+        " STRAIGHT_JOIN stock c")
+    shop.execute(
+        "CREATE TABLE items (id SERIAL PRIMARY KEY, price INT, name TEXT, KEY (price))",
+        insert.format("-(a.id * 400 + b.id * 20 + c.id), ''"), database="shop")
+    connection = open_session(shop, "BEGIN", "SELECT * FROM items WHERE price > -5")
+    shop.execute(*[insert.format("1, ''")] * 4, database="shop")
+    kill_owner(shop)
+    connection.commit()

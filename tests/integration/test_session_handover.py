@@ -1,11 +1,13 @@
 """Results, locks and temporary tables through moves, orderly stops and lost requests."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
 import pytest
 
 from harness import query_rows, query_value, wait_until
+from harness.background import run_in_background
 from harness.shop import create_shop, open_session
 from harness.sql import get_error_number
 
@@ -76,3 +78,18 @@ def test_move_carries_a_statement_with_many_named_lock_calls(make_cluster):
         holder.close()
         assert lock_count.result() == 20 ** 4 + 1
     assert query_value(neighbour, "SELECT RELEASE_LOCK('job')") == 1
+
+
+def test_move_keeps_no_lock_of_a_session_that_ends_during_it(make_cluster):
+    cluster = make_cluster(server_count=2, gateway_count=1)
+    account = create_shop(cluster)
+
+    def close_sessions_with_locks(stop_event):
+        while not stop_event.is_set():
+            open_session(account, "DO GET_LOCK(CONNECTION_ID(), 0)").close()
+
+    for move_count in range(1, 7):
+        with run_in_background(*[close_sessions_with_locks] * 16):
+            account.move_to(f"s{move_count % 2}")
+        time.sleep(1.2)  # Longer than the resume timeout of a carried transaction.
+    assert "no session resumed" not in "".join(server.read_log() for server in cluster.servers)

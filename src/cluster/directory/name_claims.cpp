@@ -131,10 +131,13 @@ Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
 }
 
 Result<void> release_login(DirectoryWriter& directory, AccountId account_id,
-                           const std::string& login) {
+                           const std::string& login, const std::function<Result<void>()>& confirm) {
   TDB_ASSIGN(const DirectoryEntry entry, directory.read_entry(make_login_key(login)));
   if (entry.revision == kAbsent) {
     return {};
+  }
+  if (confirm) {
+    TDB_TRY(confirm());
   }
   TDB_ASSIGN(const LoginRecord holder, decode_login(entry));
   if (holder.account_id == account_id) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/result.h"
@@ -27,7 +28,9 @@ Result<AccountRecord> claim_account(DirectoryWriter& directory, AccountRecord re
 // kAlreadyExists if another account holds `login`.
 Result<void> claim_login(DirectoryWriter& directory, const LoginRecord& holder,
                          const std::string& login, LoginOrigin origin = LoginOrigin::kCreated);
+// Keeps the name if `confirm` fails, or if it is claimed again after that call has begun.
 Result<void> release_login(DirectoryWriter& directory, AccountId account_id,
-                           const std::string& login);
+                           const std::string& login,
+                           const std::function<Result<void>()>& confirm = {});
 
 }  // namespace tenantdb::cluster

@@ -16,26 +16,21 @@ constexpr Duration kReportInterval = 100ms;
 constexpr Duration kReportTimeout = 250ms;
 // Lets a move's held statements go first. It is well below txn::ReplayBarrier's timeouts.
 constexpr Duration kFirstReportDelay = 3ms;
+// By then, a new owner has rolled back the transactions that nobody reports.
+constexpr Duration kRecentEndLifetime = 1s;
 
 }  // namespace
 
-void HandoverTracker::track_session(const std::shared_ptr<cluster::AccountRoute>& route,
-                                    Session& session) {
+void HandoverTracker::update_account(const std::shared_ptr<cluster::AccountRoute>& route,
+                                     absl::FunctionRef<void(Account&)> update) {
   std::unique_lock lock(lock_);
   const auto [entry, is_new] = accounts_.try_emplace(route.get());
   if (is_new) {
     entry->second = std::make_unique<Account>();
+    entry->second->report_time = runtime_.now() + kReportInterval;
   }
   Account& account = *entry->second;
-  account.sessions.insert(&session);
-  session.is_tracked = true;
-  session.is_woken = false;
-  // COM_CHANGE_USER starts a new session under the same identifier.
-  std::erase(account.ended_sessions, session.id);
-  if (!std::exchange(account.is_first_report, true) || is_new) {
-    account.report_time = runtime_.now() + kFirstReportDelay;
-    account.changed.notify_one();
-  }
+  update(account);
   lock.unlock();
   if (is_new) {
     tasks_.spawn(
@@ -44,24 +39,56 @@ void HandoverTracker::track_session(const std::shared_ptr<cluster::AccountRoute>
   }
 }
 
-void HandoverTracker::remove_session(const cluster::AccountRoute& route, Session& session) {
-  if (!session.is_tracked) {
-    return;
-  }
+void HandoverTracker::add_session(const cluster::AccountRoute& route, Session& session) {
   const std::lock_guard guard(lock_);
-  if (session.is_tracked) {
-    Account& account = *accounts_.at(&route);
-    account.sessions.erase(&session);
-    if (session.route_version != route.get_version()) {
-      account.ended_sessions.push_back(session.id);
+  if (const auto entry = accounts_.find(&route); entry != accounts_.end()) {
+    session.may_leave_locks = entry->second->recent_ends.erase(session.id) != 0;
+  }
+}
+
+void HandoverTracker::track_session(const std::shared_ptr<cluster::AccountRoute>& route,
+                                    Session& session) {
+  update_account(route, [&](Account& account) {
+    account.sessions.insert(&session);
+    session.is_tracked = true;
+    session.is_woken = false;
+    // COM_CHANGE_USER starts a new session under the same identifier.
+    std::erase(account.ended_sessions, session.id);
+    if (!std::exchange(account.is_first_report, true)) {
+      account.report_time = runtime_.now() + kFirstReportDelay;
       account.changed.notify_one();
     }
+  });
+}
+
+void HandoverTracker::remove_session(const std::shared_ptr<cluster::AccountRoute>& route,
+                                     Session& session) {
+  const bool may_leave_locks = session.may_leave_locks || session.has_transaction;
+  if (!session.is_tracked && !may_leave_locks) {
+    return;
   }
+  update_account(route, [&](Account& account) {
+    account.sessions.erase(&session);
+    if (session.route_version != route->get_version()) {
+      account.ended_sessions.push_back(session.id);
+      account.changed.notify_one();
+    } else if (may_leave_locks) {
+      account.recent_ends[session.id] = {session.route_version,
+                                         runtime_.now() + kRecentEndLifetime};
+    }
+  });
 }
 
 void HandoverTracker::collect_pending_sessions(const cluster::AccountRoute& route, Account& account,
                                                HandoverReport& report) {
   const bool wakes_sessions = !std::exchange(account.is_first_report, false);
+  absl::erase_if(account.recent_ends, [&, now = runtime_.now()](const auto& entry) {
+    const bool has_moved = entry.second.route_version != route.get_version();
+    if (has_moved) {
+      report.ended_sessions.push_back(entry.first);
+    }
+    return has_moved || entry.second.expiry_time <= now;
+  });
   const WakeBatch wake_batch;
   absl::erase_if(account.sessions, [&](Session* session) {
     if (session->route_version == route.get_version()) {
@@ -97,7 +124,8 @@ void HandoverTracker::apply_reply(Account& account, const HandoverReply& reply,
 
 void HandoverTracker::send_reports(cluster::AccountRoute& route, Account& account) {
   std::unique_lock lock(lock_);
-  while (!account.sessions.empty() || !account.ended_sessions.empty()) {
+  while (!account.sessions.empty() || !account.ended_sessions.empty() ||
+         !account.recent_ends.empty()) {
     if (account.ended_sessions.empty()) {
       account.changed.wait_until(lock, account.report_time);
     }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstdint>
@@ -42,6 +43,8 @@ class HandoverTracker {
     // The newest version of the route that is known to result from a takeover.
     std::atomic<std::uint64_t> takeover_version = 0;
     std::atomic<bool> has_transaction = false;
+    // Whether a move may carry locks of it that it releases on the former owner. For its own task.
+    bool may_leave_locks = false;
     std::atomic<bool> is_tracked = false;  // Changes under the tracker's lock.
     bool is_woken = false;                 // Guarded by the tracker's lock.
 
@@ -52,25 +55,37 @@ class HandoverTracker {
   HandoverTracker(Runtime& runtime, net::RpcNode& rpc, SessionRegistry& registry)
       : runtime_(runtime), rpc_(rpc), registry_(registry), tasks_(runtime) {}
 
+  // Call it for a new session. After COM_CHANGE_USER, that has the identifier of an ended one.
+  void add_session(const cluster::AccountRoute& route, Session& session);
   // Call it after each change of the route. Never suspends.
   void track_session(const std::shared_ptr<cluster::AccountRoute>& route, Session& session);
   // Call it before `session` is destroyed, and after its last track_session(). Never suspends.
-  void remove_session(const cluster::AccountRoute& route, Session& session);
+  void remove_session(const std::shared_ptr<cluster::AccountRoute>& route, Session& session);
   // Waits for the last reports. Requires: all sessions have been removed.
   void join() { tasks_.join(); }
 
  private:
+  // A session that may have ended after the export of a move which this process has not seen yet.
+  struct RecentEnd {
+    std::uint64_t route_version = 0;
+    TimePoint expiry_time;
+  };
+
   struct Account {
+    absl::flat_hash_map<SessionId, RecentEnd> recent_ends;
     absl::flat_hash_set<Session*> sessions;
     std::vector<SessionId> ended_sessions;
-    TimePoint report_time = kNoDeadline;
-    bool is_first_report = true;  // Since the last change of the route.
+    TimePoint report_time;
+    bool is_first_report = false;  // Since the last change of the route.
     ConditionVariable changed;
   };
 
+  // Calls `update` under the lock, and then starts the account's task unless it runs.
+  void update_account(const std::shared_ptr<cluster::AccountRoute>& route,
+                      absl::FunctionRef<void(Account&)> update);
   // Returns when the account has nothing more to report.
   void send_reports(cluster::AccountRoute& route, Account& account);
-  // Adds the pending sessions to `report`, and forgets the others.
+  // Adds the sessions of earlier routes to `report`, and forgets the others.
   void collect_pending_sessions(const cluster::AccountRoute& route, Account& account,
                                 HandoverReport& report) TDB_REQUIRES(lock_);
   // `route_version` is that of the server that has replied.

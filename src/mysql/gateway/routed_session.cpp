@@ -38,13 +38,15 @@ RoutedSession::RoutedSession(Context& context, net::Stream& client,
       account_(std::move(account)),
       header_(std::move(header)),
       subscription_(
-          account_->subscribe([this] { context_.handovers.track_session(account_, *this); })) {}
+          account_->subscribe([this] { context_.handovers.track_session(account_, *this); })) {
+  context_.handovers.add_session(*account_, *this);
+}
 
 RoutedSession::~RoutedSession() {
   replace_backend(nullptr);
   abandoned_backends_.clear();
   subscription_.reset();
-  context_.handovers.remove_session(*account_, *this);
+  context_.handovers.remove_session(account_, *this);
 }
 
 Response RoutedSession::log_in(const Request& request, ReplyChannel& channel) {
@@ -82,6 +84,7 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
   }
   std::string trace;
   may_have_committed_ = false;
+  const bool had_transaction = has_transaction;
   for (int failed_owner_count = 0;;) {
     const Response response = attempt_request(request, failed_owner_count, channel);
     if (response.completion == Completion::kClosed && !trace.empty()) {
@@ -91,7 +94,8 @@ Response RoutedSession::execute_statement(Request request, ReplyChannel& channel
       return response;
     }
     is_outcome_unknown_ |= response.completion != Completion::kNotOwner;
-    may_have_committed_ |= is_outcome_unknown_;
+    // A statement may commit the open transaction before it meets kNotOwner.
+    may_have_committed_ |= is_outcome_unknown_ || (had_transaction && !has_transaction);
     if (response.has_sent_rows) {
       request.trace = trace = response.trace;
       request.is_outcome_only |= trace.empty();
@@ -302,9 +306,12 @@ Response RoutedSession::resume_session(ReplyChannel& channel, TimePoint deadline
 }
 
 Response RoutedSession::run_on_backend(const Request& request, ReplyChannel& channel) {
+  may_leave_locks |= request.kind == RequestKind::kReset && has_transaction;
   const Response response = backend_->execute(request, channel);
+  may_leave_locks |= !has_reply(response.completion);
   if (response.session) {
     summary_ = *response.session;
+    may_leave_locks |= summary_.status.has_session_state;
     has_transaction.store(summary_.transaction_id != TransactionId{}, std::memory_order_relaxed);
     journal_.record_request(request, response, state_.progress);
     if (std::optional<std::string> old_settings = backend_->update_state(state_)) {

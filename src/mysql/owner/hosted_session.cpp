@@ -373,7 +373,8 @@ Result<void> HostedSession::claim_login_name(std::string_view name) {
 
 Result<void> HostedSession::release_login_name(std::string_view name) {
   return context_.node->release_login(header_.account_id, std::string(name),
-                                      context_.runtime.now() + kDirectoryTimeout);
+                                      context_.runtime.now() + kDirectoryTimeout,
+                                      [this] { return transactions_->confirm_serving(); });
 }
 
 std::vector<sql::ProcessInfo> HostedSession::list_processes() {

@@ -56,9 +56,8 @@ Result<ListedSession> SessionKiller::find_session(std::uint64_t connection_id) {
       return std::move(sessions.front());
     }
     // The session may have left for a newer owner.
-    TDB_TRY(transactions_.get_cutover_guard().get_outer_gate().pass());
+    TDB_TRY(transactions_.confirm_serving());
     if (runtime_.now() >= deadline) {
-      TDB_TRY(transactions_.check_ownership());
       return make_error(ErrorCode::kNotFound, "the account has no such session: id={}",
                         connection_id);
     }

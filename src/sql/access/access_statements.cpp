@@ -177,23 +177,12 @@ class LoginChange {
     }
   }
 
-  // Frees those of the statement's names that have no committed login. Their keys stay locked
-  // meanwhile, so that a concurrent CREATE USER cannot lose its claim.
-  void release_unused_names() {
-    TransactionControl& transactions = context_.get_transactions();
-    try {
-      LoginStore store(context_.get_transaction(), txn::LockMode::kExclusive);
-      for (const auto& entry : logins_by_name_) {
-        if (store.find_logins(entry.first).empty()) {
-          get_or_throw(context_.get_host().release_login_name(entry.first));
-        }
-      }
-      transactions.commit();
-    } catch (const SqlError& error) {
-      transactions.discard_transaction();
-      context_.add_note(error.number(), "A login name stays reserved until DROP USER IF EXISTS: " +
-                                            error.message());
+  std::vector<std::string> list_names() const {
+    std::vector<std::string> names;
+    for (const auto& [name, logins] : logins_by_name_) {
+      names.push_back(name);
     }
+    return names;
   }
 
  private:
@@ -212,7 +201,7 @@ class LoginChange {
   void release_claimed_names() {
     if (!created_users_.empty()) {
       context_.get_transactions().discard_transaction();
-      release_unused_names();
+      release_unused_login_names(context_, list_names());
     }
   }
 
@@ -300,6 +289,27 @@ void grant_privileges(Login& login, const ast::Grant& statement, std::string_vie
 
 }  // namespace
 
+// The names' keys stay locked meanwhile, so that a concurrent CREATE USER cannot lose its claim.
+void release_unused_login_names(SessionContext& context, std::span<const std::string> names) {
+  TransactionControl& transactions = context.get_transactions();
+  transactions.avoid_implicit_begin();
+  try {
+    LoginStore store(context.get_transaction(), txn::LockMode::kExclusive);
+    for (const std::string& name : names) {
+      if (store.find_logins(name).empty()) {
+        get_or_throw(context.get_host().release_login_name(name));
+      }
+    }
+    transactions.commit();
+  } catch (const SqlError& error) {
+    // The next owner completes the statement.
+    get_or_throw(transactions.renew_confirmation());
+    transactions.discard_transaction();
+    context.add_note(error.number(),
+                     "A login name stays reserved until DROP USER IF EXISTS: " + error.message());
+  }
+}
+
 void create_users(SessionContext& context, const ast::CreateUser& statement) {
   context.require_account_privilege(kCreateUserPrivilege);
   LoginChange change(context, "CREATE USER");
@@ -350,8 +360,9 @@ void drop_users(SessionContext& context, const ast::DropUser& statement) {
       change.drop_login(user);
     }
   }
+  context.get_commit_description().dropped_login_names = change.list_names();
   change.commit();
-  change.release_unused_names();
+  release_unused_login_names(context, change.list_names());
 }
 
 void change_grants(SessionContext& context, const ast::Grant& statement) {

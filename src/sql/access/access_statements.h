@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,9 @@
 namespace tenantdb::sql {
 
 class SessionContext;
+
+// Frees those of `names` that have no committed login.
+void release_unused_login_names(SessionContext& context, std::span<const std::string> names);
 
 void create_users(SessionContext& context, const ast::CreateUser& statement);
 void alter_users(SessionContext& context, const ast::AlterUser& statement);

@@ -118,14 +118,20 @@ const JoinOrder& Execution::get_estimated_order(const Join& join) {
 txn::SpaceStatistics Execution::get_table_statistics(const Source& source) {
   const Table& table = get_table(source.table);
   if (table.is_temporary()) return kAssumedTemporaryStatistics;
-  return get_transaction(table).get_space_statistics(table.get_row_space());
+  const txn::SpaceStatistics statistics =
+      get_transaction(table).get_space_statistics(table.get_row_space());
+  const auto record_count = [this](std::uint64_t count) {
+    return static_cast<std::uint64_t>(get_host().record_estimate(static_cast<double>(count)));
+  };
+  return {record_count(statistics.key_count), record_count(statistics.byte_count)};
 }
 
 double Execution::estimate_key_count(const Source& source, const IndexOption& index,
                                      txn::KeyRange range) {
   const Table& table = get_table(source.table);
   if (table.is_temporary()) return kAssumedRangeCount;
-  return get_range_size(statement_, get_transaction(table), get_index_space(table, index), range);
+  return get_host().record_estimate(
+      get_range_size(statement_, get_transaction(table), get_index_space(table, index), range));
 }
 
 double Execution::estimate_rows_per_key(const Source& source, const IndexOption& index,
@@ -133,14 +139,15 @@ double Execution::estimate_rows_per_key(const Source& source, const IndexOption&
   if (index.unique_part_count != 0 && part_count >= index.unique_part_count) return 1;
   const Table& table = get_table(source.table);
   if (table.is_temporary()) return kAssumedRangeCount;
+  double row_count = kAssumedRangeCount;
   try {
-    return get_rows_per_key(resolver_.get_cache(), table, index, part_count,
-                            get_table_statistics(source).key_count);
+    row_count = get_rows_per_key(resolver_.get_cache(), table, index, part_count,
+                                 get_table_statistics(source).key_count);
   } catch (const StorageError& error) {
     // A plain read finishes on its snapshot after a move, when no new transaction can sample.
     if (error.cause().code != ErrorCode::kNotOwner) throw;
-    return kAssumedRangeCount;
   }
+  return get_host().record_estimate(row_count);
 }
 
 }  // namespace tenantdb::sql

@@ -51,6 +51,9 @@ class StatementHost {
   // For the rest of the statement. Call it before get_transaction().
   virtual void set_lock_timeout(std::uint64_t seconds) = 0;
 
+  // Plan with the result: it is the same when another server repeats the statement.
+  virtual double record_estimate(double estimate) = 0;
+
   // Returns a table that hides the catalog, or null: a temporary table, a virtual table, or the
   // target of CREATE TABLE ... SELECT. It must stay valid until the statement ends.
   virtual const Table* find_session_table(std::string_view database, std::string_view name) = 0;

@@ -159,8 +159,10 @@ class LocalSession final : public Session {
     const SystemVariables& variables = context_.get_variables();
     return {transactions.is_in_transaction(),
             transactions.is_in_transaction() && transactions.is_read_only(),
-            variables.is_autocommit, variables.sql_mode.has(SqlMode::kNoBackslashEscapes),
-            variables.sql_mode.has(SqlMode::kAnsiQuotes)};
+            variables.is_autocommit,
+            variables.sql_mode.has(SqlMode::kNoBackslashEscapes),
+            variables.sql_mode.has(SqlMode::kAnsiQuotes),
+            transactions.has_session_transaction()};
   }
 
   std::string_view get_database() const override { return context_.get_settings().database; }

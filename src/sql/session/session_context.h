@@ -42,6 +42,7 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   struct CommitDescription {
     const ExecutionResult* result = nullptr;  // Null for an OK without counts.
     bool drops_default_database = false;
+    std::vector<std::string> dropped_login_names;  // To be released in the directory.
     bool is_repeatable = false;  // Running it again does no harm, so it needs no outcome.
   };
   using TableObserver =
@@ -185,6 +186,7 @@ class SessionContext final : public StatementHost, public SessionAccess, private
   txn::Transaction& get_temporary_transaction() override {
     return transactions_.get_temporary_transaction();
   }
+  double record_estimate(double estimate) override { return inputs_.record_estimate(estimate); }
   const Table* find_session_table(std::string_view database, std::string_view name) override;
   void check_table_access(std::string_view database, std::string_view name, std::string_view alias,
                           std::uint8_t access, const ViewScope& scope) override;

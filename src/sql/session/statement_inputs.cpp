@@ -15,12 +15,14 @@ namespace tenantdb::sql {
 void StatementInputs::start_statement() {
   draw_count_ = 0;
   session_effect_hash_ = 0;
+  used_estimate_count_ = 0;
   if (is_imported_) [[unlikely]] {
     return;
   }
   start_time_ = runtime_.get_wall_time().time_since_epoch().count();
   random_seed_.reset();
   secret_seed_.clear();
+  estimates_.clear();
   interruption_.reset();
   transaction_inputs_ = {};
 }
@@ -28,11 +30,14 @@ void StatementInputs::start_statement() {
 void StatementInputs::restart_statement(std::string_view bytes) {
   draw_count_ = 0;
   session_effect_hash_ = 0;
+  used_estimate_count_ = 0;
   if (!is_imported_) {
     import_inputs(bytes);
     discard_import();
     transaction_inputs_.is_repeated = false;
     transaction_inputs_.snapshot.reset();
+    transaction_inputs_.skipped_key_hashes.clear();
+    estimates_.clear();
   }
 }
 
@@ -56,6 +61,9 @@ void StatementInputs::export_inputs(std::string& output) const {
     range.set_count(values.count);
     range.set_counter_instance(values.counter_instance);
   }
+  const auto& skipped_hashes = transaction_inputs_.skipped_key_hashes;
+  message.mutable_skipped_key_hashes()->Add(skipped_hashes.begin(), skipped_hashes.end());
+  message.mutable_estimates()->Add(estimates_.begin(), estimates_.end());
   message.set_effect_hash(compute_effect_hash());
   if (interruption_) {
     message.set_interruption_number(static_cast<std::uint32_t>(interruption_->number()));
@@ -77,6 +85,9 @@ void StatementInputs::import_inputs(std::string_view bytes) {
                           message.interruption_message());
   }
   transaction_inputs_ = {.is_repeated = true};
+  transaction_inputs_.skipped_key_hashes.insert(message.skipped_key_hashes().begin(),
+                                                message.skipped_key_hashes().end());
+  estimates_.assign(message.estimates().begin(), message.estimates().end());
   if (message.has_snapshot_sequence()) {
     transaction_inputs_.snapshot = {Sequence{message.snapshot_sequence()},
                                     Sequence{message.snapshot_catalog_version()}};
@@ -90,6 +101,17 @@ void StatementInputs::import_inputs(std::string_view bytes) {
 
 void StatementInputs::record_effect(std::string_view bytes) {
   session_effect_hash_ = compute_hash64(bytes, session_effect_hash_);
+}
+
+double StatementInputs::record_estimate(double estimate) {
+  constexpr std::size_t kMaxEstimateCount = 1024;
+  if (used_estimate_count_ == kMaxEstimateCount) {
+    return estimate;
+  }
+  if (used_estimate_count_ == estimates_.size()) {
+    estimates_.push_back(estimate);
+  }
+  return estimates_[used_estimate_count_++];
 }
 
 std::uint64_t StatementInputs::generate_random() {

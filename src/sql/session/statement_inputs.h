@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/runtime.h"
 #include "sql/error.h"
@@ -12,8 +13,9 @@
 
 namespace tenantdb::sql {
 
-// All that a statement gets from its server besides data: the time, random numbers, its snapshot
-// and its auto-increment values. With the same inputs, another server can repeat the statement.
+// All that a statement gets from its server besides data: the time, random numbers, its snapshot,
+// estimates, skipped rows and auto-increment values. With the same inputs, another server can
+// repeat the statement.
 class StatementInputs {
  public:
   explicit StatementInputs(Runtime& runtime) : runtime_(runtime) {}
@@ -42,6 +44,8 @@ class StatementInputs {
   std::uint64_t generate_random();
   // Suitable for cryptographic use.
   void generate_secret_bytes(std::span<char> output);
+  // Returns `estimate`, or that which the original of a repeated statement got at this call.
+  double record_estimate(double estimate);
   txn::StatementInputs& get_transaction_inputs() { return transaction_inputs_; }
   const txn::StatementInputs& get_transaction_inputs() const { return transaction_inputs_; }
 
@@ -57,6 +61,8 @@ class StatementInputs {
   std::optional<std::uint64_t> random_seed_;
   std::string secret_seed_;
   std::uint64_t draw_count_ = 0;
+  std::vector<double> estimates_;
+  std::size_t used_estimate_count_ = 0;
   std::uint64_t session_effect_hash_ = 0;
   std::uint64_t imported_effect_hash_ = 0;
   std::optional<SqlError> interruption_;

@@ -1,5 +1,6 @@
 #include "sql/session/statement_outcome.h"
 
+#include "sql/access/access_statements.h"
 #include "sql/session/exported_state.pb.h"
 
 namespace tenantdb::sql {
@@ -49,6 +50,9 @@ std::string encode_outcome(SessionContext& context, ResultSink& sink,
   outcome.set_is_complete(true);
   outcome.set_remaining_text_bytes(remaining_text_bytes);
   outcome.set_drops_default_database(description.drops_default_database);
+  for (const std::string& name : description.dropped_login_names) {
+    outcome.add_dropped_login_names(name);
+  }
   outcome.set_has_session_state(context.get_transactions().may_have_changed_session());
   if (context.has_assigned_last_insert_id()) {
     outcome.set_last_insert_id(context.get_last_insert_id());
@@ -76,6 +80,9 @@ std::optional<RestoredOutcome> restore_outcome(SessionContext& context, std::str
   }
   context.note_table_use();
   context.get_diagnostics() = decode_diagnostics(message.diagnostics());
+  if (const auto& names = message.dropped_login_names(); !names.empty()) {
+    release_unused_login_names(context, std::vector<std::string>(names.begin(), names.end()));
+  }
   if (message.has_session_state()) {
     context.get_transactions().reset();
     context.note_session_state_loss();

@@ -207,8 +207,7 @@ void TransactionControl::discard_transaction() {
 }
 
 Result<void> TransactionControl::renew_confirmation() {
-  TDB_TRY(manager_->get_cutover_guard().get_outer_gate().pass());
-  TDB_TRY(manager_->check_ownership());
+  TDB_TRY(manager_->confirm_serving());
   statement_.is_confirmed = true;
   return {};
 }

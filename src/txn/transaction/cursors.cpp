@@ -114,7 +114,7 @@ class LockingCursor final : public SpaceCursor {
       (direction_ == Direction::kForward ? range_.lower : range_.upper).swap(boundary_);
       if (outcome == LockOutcome::kLocked) {
         if (options_.scan_locking == ScanLocking::kAllKeys) {
-          transaction_.record_locked_key(space_, key_);
+          TDB_TRY(transaction_.record_locked_entry(space_, key_, value_));
         }
         return true;
       }

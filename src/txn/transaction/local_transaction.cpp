@@ -13,6 +13,7 @@ namespace {
 // Named locks are key locks in a space that holds no data.
 constexpr Space kNamedLockSpace{kTemporaryDatabase, kCatalogSpace};
 constexpr std::size_t kMaxNamedLockCount = 10'000;
+constexpr std::size_t kMaxRecordedSkipCount = 1024;
 constexpr std::uint64_t kMaxIdentifier = 0xfffffff0;
 constexpr std::uint64_t kMaxExactKeyCount = 32;
 // The ExportThrottle never delays a transaction with a smaller write set.
@@ -25,6 +26,28 @@ bool is_temporary(Space space) {
 // A space that holds no data, and whose lock is the statement lock of `space`.
 Space get_statement_lock_space(Space space) {
   return {DatabaseId{to_number(space.database) | 0x80000000U}, space.id};
+}
+
+// Calls `lock`, unless the statement is repeated and had skipped `key`: its holder may not have
+// been replayed yet.
+Result<LockOutcome> lock_unless_skipped(StatementInputs* inputs, Space space,
+                                        std::optional<std::string_view> key, LockWait wait,
+                                        absl::FunctionRef<Result<LockOutcome>()> lock) {
+  if (wait != LockWait::kSkipLocked || inputs == nullptr || !key) [[likely]] {
+    return lock();
+  }
+  const std::uint64_t hash = RowEvidence::hash_key(space, *key);
+  auto& skipped_hashes = inputs->skipped_key_hashes;
+  if (inputs->is_repeated && skipped_hashes.contains(hash)) {
+    return LockOutcome::kSkipped;
+  }
+  TDB_ASSIGN(const LockOutcome outcome, lock());
+  if (outcome != LockOutcome::kSkipped) {
+    skipped_hashes.erase(hash);
+  } else if (skipped_hashes.size() < kMaxRecordedSkipCount) {
+    skipped_hashes.insert(hash);
+  }
+  return outcome;
 }
 
 }  // namespace
@@ -283,8 +306,11 @@ Result<Transaction::OptionalValue> LocalTransaction::get_locked(Space space, std
                                                                 ReadOptions options) {
   require_confirmation();
   evidence_.note_locking_read();
-  TDB_ASSIGN(const LockOutcome outcome,
-             shared_.locks.lock_key(locks_, space, key, options.lock, {options.wait, statement_}));
+  TDB_ASSIGN(
+      const LockOutcome outcome,
+      lock_unless_skipped(statement_.inputs, space, key, options.wait, [&] {
+        return shared_.locks.lock_key(locks_, space, key, options.lock, {options.wait, statement_});
+      }));
   TDB_TRY(shared_.gate.pass());
   if (outcome == LockOutcome::kSkipped) {
     return std::nullopt;
@@ -294,7 +320,7 @@ Result<Transaction::OptionalValue> LocalTransaction::get_locked(Space space, std
              check_read(latest.get(engine_key_, buffer, kSpacePrefixBytes)));
   add_dependency(lookup.sequence);
   if (lookup.value) {
-    record_locked_key(space, key);
+    TDB_TRY(record_locked_entry(space, key, *lookup.value));
   }
   if (lookup.value && lookup.value->data() != buffer.data()) {
     buffer.assign(*lookup.value);  // It points into `latest`.
@@ -323,7 +349,9 @@ Result<LockOutcome> LocalTransaction::lock_scan_step(Space space, KeyRange passe
   const ScanStep step{passed, key, options.lock, options_.isolation == Isolation::kRepeatableRead,
                       options.scan_locking == ScanLocking::kAllKeys};
   TDB_ASSIGN(const LockOutcome outcome,
-             shared_.locks.lock_scan_step(locks_, space, step, {options.wait, statement_}));
+             lock_unless_skipped(statement_.inputs, space, key, options.wait, [&] {
+               return shared_.locks.lock_scan_step(locks_, space, step, {options.wait, statement_});
+             }));
   TDB_TRY(shared_.gate.pass());
   return outcome;
 }
@@ -373,10 +401,20 @@ Result<void> LocalTransaction::write(Space space, std::string_view key, Optional
   return writes_.write(make_engine_key(space, key), before, after);
 }
 
-void LocalTransaction::record_locked_key(Space space, std::string_view key) {
-  if (is_carried() && !has_hidden_keys_ && !space.is_catalog()) {
-    evidence_.add_locked_key(space, key);
+Result<void> LocalTransaction::record_locked_entry(Space space, std::string_view key,
+                                                   std::string_view value) {
+  if (!is_carried() || space.is_catalog()) {
+    return {};
   }
+  if (has_hidden_keys_) {
+    std::string buffer;
+    TDB_ASSIGN(const auto own_write, writes_.find(make_engine_key(space, key), buffer));
+    if (own_write) {
+      return {};
+    }
+  }
+  evidence_.add_locked_entry(space, key, value);
+  return {};
 }
 
 void LocalTransaction::record_row_write(Space space, std::string_view key, OptionalValue before,

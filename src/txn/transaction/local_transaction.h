@@ -124,7 +124,7 @@ class LocalTransaction final : public Transaction {
   Result<const ReadView*> prepare_read_view(Space space);
   Result<LockOutcome> lock_scan_step(Space space, KeyRange passed,
                                      std::optional<std::string_view> key, ReadOptions options);
-  void record_locked_key(Space space, std::string_view key);
+  Result<void> record_locked_entry(Space space, std::string_view key, std::string_view value);
   // Returns `result`, after reporting it if it shows that the engine's files are damaged.
   template <typename T>
   Result<T> check_read(Result<T> result) {

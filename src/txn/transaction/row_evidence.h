@@ -12,7 +12,9 @@ class RowEvidence {
   using OptionalValue = Transaction::OptionalValue;
 
   void note_locking_read() { has_locking_reads_ = true; }
-  void add_locked_key(Space space, std::string_view key) { locked_hash_ += hash_key(space, key); }
+  void add_locked_entry(Space space, std::string_view key, std::string_view value) {
+    locked_hash_ += hash_image(value, hash_key(space, key));
+  }
   void add_written_row(Space space, std::string_view key, OptionalValue before,
                        OptionalValue after) {
     written_hash_ += hash_image(after, hash_image(before, hash_key(space, key)));
@@ -23,14 +25,15 @@ class RowEvidence {
     const bool keeps_writes = has_succeeded && written_hash_ != 0;
     inputs.needs_unbroken_locks |= has_locking_reads_ && !keeps_writes;
     if (has_succeeded) {
-      inputs.row_hash += keeps_writes ? written_hash_ : locked_hash_;
+      inputs.row_hash += written_hash_ + locked_hash_;
     }
   }
 
- private:
   static std::uint64_t hash_key(Space space, std::string_view key) {
     return compute_hash64(key, pack_space(space));
   }
+
+ private:
   static std::uint64_t hash_image(OptionalValue image, std::uint64_t seed) {
     return compute_hash64(image.value_or(""), image ? seed : ~seed);
   }
