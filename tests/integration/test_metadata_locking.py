@@ -183,3 +183,16 @@ def test_rollback_to_savepoint_keeps_the_metadata_locks_of_a_writer(tenant: Tena
     drop = start_blocked_statement(tenant, tenant.connect(), "DROP TABLE archive")
     writer.commit()
     drop.result()
+
+
+def test_lock_tables_gives_way_to_a_schema_change(tenant: Tenant) -> None:
+    holder = open_session(tenant, "CREATE TABLE offers (id INT)", "LOCK TABLES offers WRITE")
+    with tenant.connect() as locker:
+        lock = start_blocked_statement(
+            tenant, locker, "LOCK TABLES archive READ, offers READ, products READ")
+        swap = start_blocked_statement(
+            tenant, tenant.connect(),
+            "RENAME TABLE products TO swapped, archive TO products, swapped TO archive")
+        query_rows(holder, "UNLOCK TABLES")
+        lock.result()
+    swap.result()

@@ -251,6 +251,11 @@ txn::Transaction::OptionalValue TableReader::read_value(txn::Space space, std::s
 
 bool TableReader::load_entry(std::string_view key, std::string_view value) {
   if (path_.index->is_row_space) {
+    // A cascade of this statement may have changed the row since the cursor was opened.
+    if (options_.lock == txn::LockMode::kExclusive && !table_.child_tables.empty() &&
+        !table_.definition->foreign_keys.empty() && transaction_.has_writes()) {
+      return fetch_row(key);
+    }
     load_row(key, value);
     return true;
   }

@@ -71,6 +71,26 @@ void acquire_table_lock(SessionContext& context, const TableLock& lock) {
   }
 }
 
+// After a deadlock it releases all locks, and starts again with the one that it could not get.
+void acquire_table_locks(SessionContext& context, std::vector<TableLock> locks) {
+  constexpr int kMaxDeadlockCount = 100;  // A cycle through a named lock persists.
+  int deadlock_count = 0;
+  for (auto lock = locks.begin(); lock != locks.end();) {
+    try {
+      acquire_table_lock(context, *lock);
+      ++lock;
+      continue;
+    } catch (const StorageError& error) {
+      if (error.cause().code != ErrorCode::kDeadlock || ++deadlock_count == kMaxDeadlockCount) {
+        throw;
+      }
+    }
+    get_or_throw(context.get_transactions().get_session_transaction().unlock_spaces());
+    std::rotate(locks.begin(), lock, lock + 1);
+    lock = locks.begin();
+  }
+}
+
 void release_table_locks(SessionContext& context) {
   TransactionControl& transactions = context.get_transactions();
   get_or_throw(transactions.get_session_transaction().unlock_spaces());
@@ -141,9 +161,7 @@ void lock_tables(SessionContext& context, const ast::LockTables& statement) {
   context.set_lock_timeout(
       statement.timeout_seconds.value_or(context.get_variables().table_lock_timeout_seconds));
   try {
-    for (const TableLock& lock : locks) {
-      acquire_table_lock(context, lock);
-    }
+    acquire_table_locks(context, locks);
   } catch (const SqlError&) {
     release_table_locks(context);
     throw;

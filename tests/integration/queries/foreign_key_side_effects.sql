@@ -14,3 +14,7 @@ INSERT INTO comments VALUES (1, NULL), (2, 1), (3, 2), (4, NULL), (5, NULL), (6,
 DELETE FROM comments ORDER BY id LIMIT 0
 DELETE FROM comments ORDER BY id LIMIT 3
 SELECT * FROM comments
+CREATE TABLE replies (id INT PRIMARY KEY, parent_id INT, FOREIGN KEY (parent_id) REFERENCES replies (id) ON DELETE SET NULL)
+INSERT INTO replies VALUES (1, NULL), (2, 1), (3, 2), (4, 3)
+DELETE FROM replies WHERE parent_id + 0 IS NOT NULL
+SELECT * FROM replies
