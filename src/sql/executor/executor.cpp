@@ -147,8 +147,9 @@ const ExecutionResult& Executor::execute(const NormalizedStatement& statement,
                                          const StatementContext& context, ResultSink& sink) {
   Preparation preparation(context, parameters, statement.literals, statement.database);
   const PlanPtr plan = preparation.open([&]() -> PlanPtr {
-    PlanCache& cache = PlanCache::get_for_thread();
-    for (PlanPtr& cached : cache.find_plans(statement, preparation.parameters, context)) {
+    // Binding can continue on another thread, so no reference to the cache is kept.
+    for (PlanPtr& cached :
+         PlanCache::get_for_thread().find_plans(statement, preparation.parameters, context)) {
       if (resolve_tables(*cached, context, preparation.resolver, preparation.tables)) {
         return std::move(cached);
       }
@@ -161,7 +162,8 @@ const ExecutionResult& Executor::execute(const NormalizedStatement& statement,
       input.literals = statement.literals;
       bind_statement(syntax, input, new_plan);
     });
-    if (bound && bound->is_cacheable) cache.add_plan(statement, context, bound);
+    if (bound && bound->is_cacheable)
+      PlanCache::get_for_thread().add_plan(statement, context, bound);
     return bound;
   });
   return run_plan(plan, preparation, sink);
