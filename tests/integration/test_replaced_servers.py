@@ -17,6 +17,7 @@ class Image:
 
     def __init__(self, cluster, server, data_directory):
         shutil.copytree(server.data_directory, data_directory)
+        self.data_directory = data_directory
         self.sql_port = cluster.base_port + PORT_OFFSET
         self.log_path = data_directory.with_suffix(".log")
         self.process = None
@@ -94,6 +95,8 @@ def test_disk_of_a_dead_server_moves_and_the_original_cannot_return(make_cluster
     account, server = create_account(cluster), cluster.servers[0]
     server.kill()
     image = make_image(cluster, server)
+    # The operator declares that the copy was made after the crash.
+    (image.data_directory / "wal/durable-end").unlink()
     image.start()
     assert read_rows(account, image.sql_port) == [(1,)]
     image.kill()

@@ -1,0 +1,345 @@
+# Bugs
+
+One file for each bug: its symptom, cause, fix, test and cost. The reproducers that the files name belong to the
+independent checks; those of open bugs are in `tests/known_bugs/`.
+
+## Open
+
+- [A damaged owner keeps failing reads although its intact standby has returned](damaged_owner_ignores_returned_intact_standby.md)
+- [A transaction that indexes 50,000 full-text words blocks the table's other inserts](fulltext_words_escalate_locks.md)
+- [With one copy, a server started from an image under 5 s old serves without the later commits](known_recent_disk_image_is_not_detected.md)
+- [A move kept a closed connection's locks for a second](move_keeps_locks_of_ended_session.md)
+- [A rollback to a transaction's opening savepoint keeps its row locks](opening_savepoint_keeps_row_locks.md)
+- [A read-only transaction accepts `SELECT … FOR UPDATE`](read_only_transaction_locks_for_update.md)
+
+## Fixed: lost data
+
+- [A change of type rounded values silently](alter_text_to_integer_drops_fractions.md)
+- [Bytes beside a UTF-8 column became question marks](binary_operand_becomes_question_mark.md)
+- [`bit_column = x'31'` matched the row that holds 1](bit_bytes_of_digits_match_other_row.md)
+- [After a restore of etcd with a raised revision, an existing name could be created again](bumped_etcd_restore_frees_account_names.md)
+- ['20240131T120000Z' was read as the zero date](compact_datetime_with_suffix_becomes_zero_date.md)
+- [`CREATE OR REPLACE TABLE t LIKE t` emptied the table](create_or_replace_like_itself_empties_table.md)
+- [The remedy for a damaged change log left no usable backup](damaged_log_remedy_leaves_no_usable_backup.md)
+- [One damaged byte in the MANIFEST of an open account silently lost rows](damaged_manifest_of_open_account_loses_rows.md)
+- [The remedy for a damaged table file lost commits that the change logs held](damaged_table_file_remedy_loses_logged_commits.md)
+- [`account discard` deleted two accounts of one name](discard_deletes_both_accounts_of_one_name.md)
+- [An image of a hung server's disk started beside it, and both acknowledged commits](disk_image_at_new_address_gives_two_owners.md)
+- [An account with two copies lost its history with the disk of a third server](disk_replacements_lose_unfetched_history.md)
+- [A dropped undecided account kept serving beside its successor](dropped_undecided_account_keeps_serving.md)
+- [After a restore of etcd, the source of a finished move served again](etcd_restore_gives_two_owners.md)
+- [A failed MANIFEST sync followed by a crash silently lost rows](failed_manifest_sync_then_crash_loses_rows.md)
+- [Inserts overwrote rows that an in-place restore had brought back](in_place_restore_lets_inserts_overwrite_rows.md)
+- [A strict `UPDATE` with `FROM_BASE64` replaced invalid input with NULL](invalid_base64_overwrites_value_with_null.md)
+- [An emoji on a utf8mb3 connection matched question marks](invalid_search_text_matches_question_marks.md)
+- [`JSON_EQUALS` equated different 64-bit ids](json_equals_rounds_large_integers.md)
+- [With one copy, damage to the WAL's last group silently dropped commits](known_damaged_last_wal_group_drops_commit.md)
+- [`LIKE` with one emoji matched every emoji](like_matches_any_emoji.md)
+- [An open account became empty when its CURRENT file disappeared](missing_current_file_empties_open_account.md)
+- [A server started without its newest WAL segment and lost its commits](missing_last_wal_segment_is_not_detected.md)
+- [A mistyped clause made DELETE remove every row](mistyped_clause_deletes_every_row.md)
+- [A move hid a deadlock's rollback, and COMMIT stored half a transaction](move_hides_deadlock_rollback.md)
+- [A multi-table DELETE removed rows from another database's table](multi_table_delete_picks_other_databases_table.md)
+- [A multi-table UPDATE skipped or misplaced assignments after a cascade](multi_table_update_loses_assignments_of_moved_rows.md)
+- [A rebuild replaced a running owner by a candidate](rebuild_chooses_unpublished_candidate.md)
+- [A rebuild without the owner's volume led to the deletion of the newest copy](rebuild_deletes_newest_copy_on_unmounted_volume.md)
+- [A rebuild without some servers freed the names of their accounts](rebuild_gives_name_to_newer_account.md)
+- [A regular expression did not match a long value](regexp_heap_limit_misses_matches.md)
+- [`DROP TABLE t, t` dropped a temporary table and the table that it hid](repeated_name_in_drop_table_drops_hidden_table.md)
+- [A replaced standby acknowledged commits that its replacement lacked](replaced_standby_acknowledges_commits.md)
+- [A replaced standby registered again and took over with an old copy](replaced_standby_registers_again_and_takes_over.md)
+- [A replayed DELETE removed another client's committed row](replay_deletes_row_committed_later.md)
+- [A replay locked another row, and overwrote a committed update](replay_locks_other_row_and_loses_update.md)
+- [A commit without changes was replayed, and undid a later update](replay_of_commit_without_changes_loses_update.md)
+- [A failed commit was replayed, and overwrote a later update](replay_of_failed_commit_loses_update.md)
+- [A deadlock victim was replayed, and overwrote a later update](replay_revives_deadlock_victim_and_loses_update.md)
+- [A write was acknowledged with the reply of an earlier one](resume_on_replaced_server_acknowledges_unexecuted_write.md)
+- [Updates that a `FOR UPDATE` lock on another row guarded were lost](row_lock_released_before_commit_is_visible.md)
+- [A self-join UPDATE dropped assignments to a row whose key it changed](self_join_update_drops_assignment.md)
+- [An account that was set aside kept accepting writes under its former name](set_aside_account_keeps_serving.md)
+- [`snapshot create` wrote a backup that could not be restored](snapshot_of_damaged_file_is_unrestorable.md)
+- [Losing a move's source just after the switch lost the change logs](source_loss_after_switch_loses_history.md)
+- [Retention on a move's source removed history that the new owner lacked](source_retention_removes_unfetched_history.md)
+- [A drain put both copies of an account on mount points without their volumes](start_without_volume_hides_moved_account.md)
+- [A multi-row upsert with id = VALUES(id) overwrote its own rows](upsert_reuses_generated_id_and_loses_rows.md)
+- [An upsert from a query overwrote a value with 0](upsert_select_overwrites_value_with_zero.md)
+- [`verify --snapshot` accepted a backup that `restore` refused](verify_accepts_unrestorable_snapshot.md)
+- [A view confused tables of one name in two databases](view_drops_database_qualifier.md)
+- [Setting `storage.wal_directory` to the directory of the WAL deleted the WAL](wal_directory_inside_old_wal_deletes_wal.md)
+- [A `YEAR` column was less than a date in the same year](year_column_is_less_than_date_in_that_year.md)
+
+## Fixed: wrong answers
+
+- [`ADDTIME` added at most 838 hours](addtime_clamps_long_interval.md)
+- [`ALTER IGNORE TABLE` deleted referenced rows](alter_ignore_deletes_referenced_parents.md)
+- [ALTER TABLE ... COLLATE DEFAULT alone did nothing](alter_table_collate_default_does_nothing.md)
+- [A binary `ENUM` ignored trailing spaces](binary_enum_ignores_trailing_space.md)
+- [A `BIT` column was copied to text as control bytes](bit_column_converts_to_raw_bytes.md)
+- [A cascade stored a value that the child's type cannot hold](cascade_stores_unconverted_value.md)
+- [`UPPER` and `LOWER` left newer letters unchanged](case_conversion_ignores_collation_version.md)
+- [After COM_CHANGE_USER, an old handle ran a new statement](change_user_reuses_statement_ids.md)
+- [`CHECKSUM TABLE` ignored the transaction and table locks](checksum_table_ignores_transaction.md)
+- [A waiting child insert deadlocked with the holder of its parent's lock](child_insert_deadlocks_with_parents_lock_holder.md)
+- [`COMMIT AND CHAIN` kept table locks](commit_and_chain_keeps_table_locks.md)
+- [A committed write got error 1053](committed_write_gets_error_1053.md)
+- [Concurrent `account limits` commands overwrote each other](concurrent_limit_changes_are_lost.md)
+- [`IF(c, 0x01, 0x02)` was 0 as a number](conditional_hex_literal_is_read_as_zero.md)
+- [CONVERT TO CHARACTER SET DEFAULT did nothing](convert_to_default_character_set_does_nothing.md)
+- [`CREATE TABLE … SELECT` stored the nil UUID for NULL](create_table_select_stores_nil_uuid.md)
+- [`CREATE TABLE … SELECT` stored values in the wrong columns](create_table_select_swaps_columns_behind_alter.md)
+- [Time functions misread the date that `DATE_ADD` returns](date_add_result_is_read_as_time.md)
+- [`DATE_FORMAT` wrapped a duration at 24 hours](date_format_wraps_duration.md)
+- [A date's year was read as minutes and seconds](date_text_is_read_as_minutes.md)
+- [A `DELETE` removed rows that its own cascade had made no longer match](delete_filters_rows_from_before_its_cascade.md)
+- [`DELETE … LIMIT` deleted too few rows under a cascade into its own table](delete_limit_counts_cascaded_rows.md)
+- [A derived table's literals overrode a column's collation](derived_literal_has_implicit_collation.md)
+- [A derived table's RANDOM_BYTES() changed at each use](derived_random_bytes_changes_at_each_use.md)
+- [DESCRIBE listed the columns of a broken view](describe_succeeds_on_broken_view.md)
+- [Dropped temporary tables filled the transaction size limit](dropped_temporary_tables_are_never_freed.md)
+- [SET autocommit = 1, autocommit = 0 did not commit](enabling_and_disabling_autocommit_does_not_commit.md)
+- [A join of equally named tables mixed or omitted their columns](equal_table_names_in_two_databases_mix_columns.md)
+- [A move and a failover gave error 1213 for a transaction that DDL had committed](error_1213_after_implicit_commit.md)
+- [A committed transaction got error 1213, so its retry wrote twice](error_1213_for_committed_transaction.md)
+- [A cursor returned a wrong value after a failed write to its file](failed_cursor_write_back_returns_wrong_value.md)
+- [A lone `SELECT` could get error 1213 beside `RENAME TABLE`](first_statement_deadlocks_with_schema_change.md)
+- [A `FLOAT` copied to `VARCHAR` lost digits](float_copied_to_varchar_loses_digits.md)
+- [`FOR UPDATE` also locked the rows of derived tables](for_update_locks_derived_table.md)
+- [A foreign key between two character sets was not enforced](foreign_key_charset_change_breaks_constraint.md)
+- [FOUND_ROWS() ignored INSERT ... SELECT](found_rows_ignores_insert_select.md)
+- [A generated column read the AUTO_INCREMENT id as 0](generated_column_reads_auto_increment_as_zero.md)
+- [A generated column could read one that was computed later](generated_column_reads_later_generated_column.md)
+- [A table's expressions followed the writer's session](generated_column_uses_writers_character_set.md)
+- [A `GROUP_CONCAT` separator became '?' for a `latin1` client](group_concat_separator_follows_reader_charset.md)
+- [A clone with the advertised address of a running server took its name](image_with_same_advertised_address_stops_server.md)
+- [An in-place restore issued `AUTO_INCREMENT` values again](in_place_restore_lowers_auto_increment.md)
+- [A `BIT` column compared with bytes matched the rows that hold 0](indexed_bit_column_matches_other_row.md)
+- [`INET6_NTOA` did not abbreviate a single zero group](inet6_ntoa_keeps_single_zero_group.md)
+- [A constant lookup in INSERT ... VALUES saw the earlier rows](insert_constant_subquery_sees_earlier_rows.md)
+- [Another session's row got an id among those of an `INSERT … SELECT`](insert_select_ids_are_not_consecutive.md)
+- [INSERT ... SELECT with VALUES copied its own rows](insert_select_with_values_copies_its_own_rows.md)
+- [An insert through a view exposed a hidden id](insert_through_view_changes_last_insert_id.md)
+- [A catalog-only ALTER TABLE left a generated column stale](instant_alter_leaves_generated_column_stale.md)
+- [An invalid byte also replaced later `gbk` characters](invalid_byte_replaces_unmapped_gbk_character.md)
+- [A joined UPDATE evaluated an assignment for every match](joined_update_evaluates_assignment_per_match.md)
+- [`JSON_ARRAY_INSERT` inserted one element too early at `$[last]`](json_array_insert_from_end_is_off_by_one.md)
+- [`NOT JSON_CONTAINS` missed documents without the path](json_contains_missing_path_is_null.md)
+- [`MAX` of a condition was a number in JSON](json_of_max_condition_is_number.md)
+- [`JSON_SEARCH` missed escaped strings](json_search_misses_escaped_strings.md)
+- [JSON paths ignored later occurrences of a key](json_value_picks_other_match.md)
+- [During a move, KILL missed its victim or had no effect](kill_is_lost_in_cutover.md)
+- [A killed transaction was replayed and committed](killed_transaction_is_replayed_and_commits.md)
+- [Writes overtook a table swap that waited behind `LOCK TABLES`](later_writes_overtake_waiting_rename.md)
+- [A latin1 statement made JSON output invalid](latin1_statement_breaks_json_output.md)
+- [`LEAST` returned zero for an invalid time](least_returns_invalid_temporal_as_zero.md)
+- [`LIKE` escaped with a backslash under `NO_BACKSLASH_ESCAPES`](like_ignores_no_backslash_escapes.md)
+- [Two large imports into one table deadlocked](lock_escalation_deadlocks_disjoint_inserts.md)
+- [After a lock wait, a transaction did not see the previous holder's commit](lock_wait_misses_holders_commit.md)
+- [A locking read returned the new row beside the old result of its subquery](locking_select_takes_snapshot_before_lock_wait.md)
+- [A transaction that had only locked rows committed on a replaced owner](locking_transaction_commits_on_replaced_owner.md)
+- [A hexadecimal literal of over 8 bytes wrapped around in a numeric column](long_hex_literal_wraps_in_integer_column.md)
+- [`status --check` passed for an account that did not serve](missing_history_hides_outage_in_status.md)
+- [A move repeated rows of a streamed result](move_duplicates_result_rows.md)
+- [After a move during a schema change, an older snapshot read the table as empty](move_during_ddl_commit_empties_snapshot.md)
+- [A subquery in INSERT ... VALUES missed the earlier rows](multi_row_insert_subquery_misses_earlier_rows.md)
+- [Concurrent `INSERT … SELECT MAX() + 1` on `MyISAM` gave deadlocks and duplicates](myisam_statements_are_not_serialized.md)
+- [`CREATE INDEX` or `RENAME TABLE` made older snapshots fail with error 1412](new_index_fails_older_snapshots.md)
+- [`NOT IN` between a `UUID` and text missed rows](not_in_with_malformed_uuid_finds_nothing.md)
+- [ORDER BY of an alias reordered variable assignments](order_by_alias_reorders_variable_assignments.md)
+- [An integer parameter in ORDER BY or GROUP BY was ignored](order_by_parameter_is_ignored.md)
+- [A full-text prefix with an apostrophe missed rows](prefix_search_with_apostrophe_misses_rows.md)
+- [A prepared statement ignored the current sql_mode](prepared_statement_ignores_current_sql_mode.md)
+- [A prepared statement's literals changed with SET NAMES](prepared_statement_text_changes_character_set.md)
+- [A `READ COMMITTED` scan missed a row that was committed while it waited](read_committed_scan_skips_committed_row.md)
+- [A `READ COMMITTED` update that read its table through a derived table deadlocked](read_committed_update_locks_derived_table.md)
+- [A `READ COMMITTED` update computed its value from before its lock wait](read_committed_update_recomputes_from_old_snapshot.md)
+- [A `READ COMMITTED` write with a join or subquery overwrote an acknowledged update](read_committed_write_uses_stale_join_rows.md)
+- [A rebuild served an account from a disk image that was known to be old](rebuild_accepts_detected_old_disk_image.md)
+- [`account recover` failed although it had recovered the account](recover_fails_after_recovering_account.md)
+- [`account recover` served an older account of the same name](recover_serves_older_account_of_same_name.md)
+- [Renaming a child during its parent's `DELETE` left orphans](renamed_child_escapes_foreign_key.md)
+- [A generated column kept the values of a replaced input](replaced_column_leaves_generated_column_stale.md)
+- [A replaced owner answered from an outdated catalog](replaced_owner_copies_stale_definition.md)
+- [Two sessions held one named lock, and neither got an error](replaced_owner_hides_lost_named_lock.md)
+- [A replaced owner gave stale reads](replaced_owner_process_confirms_stale_reads.md)
+- [A former owner deleted the names of logins that had been created again](replaced_owner_releases_recreated_logins.md)
+- [A replay continued after another session had changed a row that it had locked](replay_ignores_used_locks_of_writing_statement.md)
+- [Two holders of one row lock both committed after a pause of the owner](replay_misses_lost_locks.md)
+- [After a restart, a replayed snapshot read a new index as empty](restart_empties_table_in_replayed_snapshot.md)
+- [`restore --to-time` returned commits that `account recover` had abandoned](restore_to_time_returns_abandoned_history.md)
+- [After two recoveries, an INSERT got the reply of an earlier one](resume_on_recovered_copy_repeats_earlier_reply.md)
+- [Commands for a lost server reached the one that had taken its address](reused_address_hides_dead_server.md)
+- [Reusing a unique value hid a row of the snapshot from its index](reused_unique_value_hides_snapshot_row.md)
+- [`ROLLBACK` emptied a table from `CREATE TEMPORARY TABLE … SELECT`](rollback_empties_temporary_table_select.md)
+- [ROLLUP repeated a detail row as its subtotal](rollup_keeps_repeated_key.md)
+- [A row comparison evaluated a volatile operand repeatedly](row_comparison_repeats_volatile_operand.md)
+- [`SET @v = (SELECT …)` read the snapshot, so writing `@v` lost an update](set_with_subquery_reads_old_snapshot.md)
+- [SHOW WARNINGS reset FOUND_ROWS()](show_warnings_resets_found_rows.md)
+- [A `SKIP LOCKED` scan admitted phantom rows](skip_locked_scan_locks_no_gaps.md)
+- [`SKIP LOCKED` waited for a transaction with many row locks](skip_locked_waits_for_escalated_lock.md)
+- [A skipped row's explicit id changed the next generated id](skipped_row_advances_generated_id.md)
+- [A snapshot or `log show` during a restart omitted acknowledged commits](snapshot_during_redo_omits_commits.md)
+- [`status --check` passed after the removal of a server with the only copy of an account](status_check_passes_after_forced_server_removal.md)
+- [`status` never listed a damaged owner](status_never_lists_damaged_owner.md)
+- [`STR_TO_DATE` made a datetime of a duration with days](str_to_date_drops_days_of_duration.md)
+- [`SUBSTRING_INDEX` matched overlapping delimiters from the left](substring_index_counts_overlaps_from_left.md)
+- [`log show --json` printed invalid UTF-8](surrogate_in_row_breaks_log_show_json.md)
+- [A stored cast lost the binary collation of its session](table_cast_ignores_defining_binary_collation.md)
+- [A wait behind `LOCK TABLES` ended at `innodb_lock_wait_timeout`](table_lock_wait_uses_row_lock_timeout.md)
+- [Swapping a table with two equal indexes damaged the change log](table_swap_with_duplicate_index_corrupts_change_log.md)
+- ['+05:30' was no time](time_with_plus_sign_is_invalid.md)
+- [A time zone name in another letter case was unknown](time_zone_names_are_case_sensitive.md)
+- [A copied `TIMESTAMP` could be 1970-01-01 00:00:00](timestamp_copy_stores_invalid_epoch.md)
+- [A suspended account's data changed after account suspend had returned](transaction_commits_after_suspension.md)
+- [Rounding the largest double printed uninitialized memory](truncate_to_infinity_reads_stale_stack.md)
+- [JSON aggregates were invalid beyond `group_concat_max_len`](truncated_json_aggregate_is_invalid_json.md)
+- [An upsert that changed nothing skipped WITH CHECK OPTION](unchanged_upsert_skips_view_check_option.md)
+- [`SET @@tx_isolation` changed the whole session](unscoped_transaction_variable_changes_session.md)
+- [An UPDATE with a subquery on an ordered view did not swap two columns](update_swap_beside_merged_view_loses_value.md)
+- [An UPDATE with a subquery ignored its earlier assignments](update_with_subquery_ignores_earlier_assignments.md)
+- [An assignment to a variable had its operand's coercibility](variable_assignment_keeps_coercibility.md)
+- [`verify` and `snapshot create` accepted a copy that could never be opened again](verify_misses_damaged_manifest.md)
+- [A view returned other rows after ADD COLUMN](view_changes_meaning_after_add_column.md)
+- [A view's column list broke references to its aliases](view_column_list_replaces_aliases.md)
+- [A view changed its meaning within a transaction](view_replaced_under_open_transaction.md)
+- [A window's key read a column instead of the alias](window_key_prefers_column_to_alias.md)
+- [A large transaction stopped seeing some of its own writes](write_set_compaction_hides_own_writes.md)
+
+## Fixed: crashes
+
+- [A chain of aliases through subqueries overflowed the stack](alias_chain_overflows_stack.md)
+- [Conditions on a long UNION took unbounded memory](condition_pushdown_exhausts_owner_and_standby.md)
+- [An update of a parent crashed owner and standby after its key's type changed](foreign_key_type_change_crashes_both_copies.md)
+- [An `INSERT` crashed owner and standby after one side of a foreign key changed its type](foreign_key_type_change_crashes_insert.md)
+- [One failed read of a new SST file ended the server](known_failed_read_of_new_sst_stops_server.md)
+- [A very long alias took unbounded memory](long_alias_exhausts_owner_and_standby.md)
+- [Subqueries above long chains of set operations overflowed the stack](nested_set_operations_overflow_stack.md)
+- [An aggregate over an outer column and a recursive table ended the server](outer_aggregate_of_recursive_table_aborts.md)
+- [A server crashed in the plan cache under concurrent queries](plan_cache_is_used_from_two_threads.md)
+- [A server that relayed many sessions aborted at `vm.max_map_count`](relayed_sessions_exhaust_mappings.md)
+- [A subquery in RETURNING that read an alias ended the server](returning_alias_in_subquery_crashes.md)
+- [A server aborted when it could not start a thread](thread_limit_aborts_owner_and_standby.md)
+- [A scan of a truncated SST file aborted the server](truncated_sst_aborts_server.md)
+
+## Fixed: security
+
+- [account sessions printed a password](account_sessions_prints_literals.md)
+- [A dual-stack listener ignored logins' IPv4 hosts](dual_stack_listener_ignores_ipv4_hosts.md)
+- [`--password ''` created a login without a password](empty_password_option_disables_authentication.md)
+- [A gateway's key could grant itself write access on an empty etcd](gateway_keeps_etcd_role_after_servers_start.md)
+- [A gateway's key could change records in etcd](gateway_key_writes_etcd_records.md)
+- [etcd accepted a revoked key of the second authority](known_etcd_accepts_revoked_key_of_second_authority.md)
+- [A login without SELECT read columns through ORDER BY](order_by_reads_columns_without_select_privilege.md)
+- [`restore --password` dropped `REQUIRE SSL`](restore_with_password_drops_require_ssl.md)
+- [An open session took another login's privileges](session_adopts_another_login.md)
+- [A session outlasted account kill and account suspend](session_survives_password_change_and_kill.md)
+
+## Fixed: hangs
+
+- [After a crash during a compaction, other accounts' commits were refused](crash_during_compaction_keeps_disk_full.md)
+- [`CREATE TABLE … SELECT` ignored `innodb_lock_wait_timeout`](create_table_select_ignores_row_lock_timeout.md)
+- [Clients waited for a cut link although another server reached the owner](cut_link_finds_no_relay.md)
+- [A deadlock through a session's first named lock was not detected](deadlock_with_named_lock_is_not_detected.md)
+- [A restore of etcd stopped a server that nothing had replaced](etcd_restore_stops_server_that_nothing_replaced.md)
+- [A compaction filled the disk, and all of the server's commits failed for good](failed_compaction_keeps_disk_full.md)
+- [A copy to a server with write errors was retried for ever](failing_copy_is_retried_for_ever.md)
+- [`log show --follow` stayed on a replaced owner](follower_stays_on_replaced_owner.md)
+- [A gateway kept routing a name to an account that was set aside](gateway_keeps_route_to_set_aside_account.md)
+- [With the WAL on its own device, a hung data disk never caused a takeover](hung_data_disk_never_fails_over.md)
+- [A disk that hung on a read never caused a takeover](known_hung_read_never_fails_over.md)
+- [One damaged block in each copy stopped the whole account](known_one_damaged_block_per_copy_stops_account.md)
+- [`log show` of a large row stalled other accounts](log_show_of_large_row_stalls_other_accounts.md)
+- [A long replay ended in error 1053 although the account had an owner](long_replay_closes_connection.md)
+- [All commits hung after a used WAL segment was deleted](missing_old_wal_segment_hangs_commits.md)
+- [A move to a slow disk never ended, and throttled its account](move_to_slow_disk_throttles_account_for_ever.md)
+- [Many GET_LOCK calls stopped a server during a move](named_lock_calls_stop_server_during_move.md)
+- [One account's missing change log stopped the commits of all accounts](one_accounts_missing_log_blocks_all_commits.md)
+- [One failed stat() quarantined an intact account](one_failed_stat_quarantines_intact_account.md)
+- [Open accounts used up the file descriptors, and all commits hung](open_accounts_exhaust_descriptors_and_hang_wal.md)
+- [An owner whose RPC port was blocked never failed over](owner_with_blocked_rpc_port_never_fails_over.md)
+- [Quadratic functions of small arguments stalled other accounts](quadratic_functions_block_event_loop.md)
+- [`directory rebuild` took a minute for each account with missing history](rebuild_waits_for_unfetched_history.md)
+- [The recovery of a server with many accounts deadlocked](recovery_deadlocks_blocking_pool.md)
+- [A short regular expression stalled other accounts](regexp_compilation_blocks_event_loop.md)
+- [A removed server became a standby that could not take over](removed_server_becomes_standby_that_cannot_take_over.md)
+- [A replaced server that ran for a moment blocked all reads on the owner](replaced_server_blocks_reads_when_it_resumes.md)
+- [A dump blocked DDL on the tables that it had finished](rollback_to_savepoint_keeps_metadata_locks.md)
+- [`JSON_SEARCH` and phrase searches ignored `KILL`](searches_ignore_kill_and_time_limit.md)
+- [A server could not start while one of three etcd members was down](server_cannot_start_with_one_etcd_member_down.md)
+- [One silent name server stopped all accounts](silent_first_name_server_stops_accounts.md)
+- [A replay ran a cancelled query in full](slow_replay_never_completes.md)
+- [A copying `ALTER TABLE` failed after 100 copies beside one client](table_copy_never_finishes_beside_one_writer.md)
+- [Sessions waited 30 s after a takeover by a standby without history](takeover_with_missing_history_stalls_sessions.md)
+- [No read succeeded while the standby accepted no new connections](unconfirmed_reads_never_remove_standby.md)
+- [A table that was dropped under `LOCK TABLES` kept its waiters blocked](unlock_tables_keeps_lock_of_dropped_table.md)
+- [A server with an unreachable IPv6 address was never tried over IPv4](unreachable_first_address_is_never_skipped.md)
+- [An idle account with an unreadable file never failed over](unreadable_idle_account_never_fails_over.md)
+- [Commits hung when the WAL's file system was full](wal_device_full_hangs_commits.md)
+
+## Fixed: other promises
+
+- [`--check` accepted settings with which the server does not start](check_accepts_wal_segment_size_that_stops_start.md)
+- [One account's statements took twice its memory limit](concurrent_in_lists_exceed_account_memory.md)
+- [A crash while the WAL moved left a copy of it](crash_during_wal_move_leaks_copy.md)
+- [CREATE TABLE ... SELECT added a JSON check](create_table_select_adds_json_check.md)
+- [A move to a server that had been cut off stalled writes for 4.5 s](cutover_stalls_on_stale_session_connection.md)
+- [Schema changes exceeded the storage limit](ddl_bypasses_storage_limit.md)
+- [A dead candidate pinned the change log and throttled its account for good](dead_candidate_pins_log_and_throttles_owner.md)
+- [Deleting large rows freed no disk space while small rows were inserted](deletes_beside_inserts_free_no_disk_space.md)
+- [A derived table with an emoji could not be joined with utf8mb3](derived_emoji_fails_join_with_utf8mb3.md)
+- [The documented swap failed after it had dropped the original](documented_swap_fails_after_dropping_original.md)
+- [`drain` ended while the server held the only history of an account](drain_ends_before_history_has_arrived.md)
+- [A dropped database's change log could not be shown](dropped_database_log_is_unreadable.md)
+- [A dump whose foreign key links different types did not load](dump_with_mismatched_foreign_key_is_refused.md)
+- [MariaDB refused a dumped view with a named window](dumped_window_view_does_not_load.md)
+- [A takeover by a server that had been cut off stalled writes for 4 s](failover_after_healed_partition_stalls_writes.md)
+- [A failover failed the dump of a busy account with error 1213](failover_fails_dump_of_busy_account.md)
+- [A failover rolled back workers that had used SKIP LOCKED](failover_rolls_back_skip_locked_workers.md)
+- [A takeover by a standby that had just returned took 6 s](failover_to_returned_standby_replays_backlog.md)
+- [GROUP BY of an alias gave error 1052](group_by_alias_is_ambiguous.md)
+- [An idle connection kept a dropped account's files on the disk](idle_connection_keeps_dropped_account_on_disk.md)
+- [`restore --in-place --to-time` refused a recent time on an account that had been idle](in_place_restore_refuses_time_after_idle_period.md)
+- [An unnamed index after a foreign key got a `_2` suffix](index_after_foreign_key_gets_other_name.md)
+- [A new index on a VIRTUAL column made a row unwritable](index_on_virtual_column_makes_row_unwritable.md)
+- [One `DROP TABLE` made other accounts fail over](large_ddl_commit_causes_false_failover.md)
+- [A large DELETE was refused on a nearly full disk](large_delete_refused_on_nearly_full_disk.md)
+- [`log show` failed on an unreadable segment beside an intact standby](log_show_fails_on_unreadable_segment.md)
+- [An application kept writing to the temporary copy after a swap](login_stays_with_temporary_restore_copy.md)
+- [Some long regular expressions were refused below the documented limit](long_regexp_is_refused_below_limit.md)
+- [Long savepoint names made other accounts fail over during a move](long_savepoint_names_cause_false_failover.md)
+- [A move just after a cut link had healed gave error 1213](move_after_healed_link_loses_session_state.md)
+- [A move after a healed partition stalled writes and lost named locks](move_after_healed_partition_stalls_writes.md)
+- [A move failed the first streamed read of a transaction with error 1213](move_fails_first_read_without_autocommit.md)
+- [A move during DROP USER kept the login's name reserved](move_keeps_dropped_login_reserved.md)
+- [A move's history did not fit into the space that was reserved for it](move_releases_disk_reserved_for_history.md)
+- [A move made RELEASE SAVEPOINT fail with error 1305](move_repeats_release_savepoint.md)
+- [One `DROP TABLE` exceeded the server's memory limit](multi_database_ddl_exceeds_server_memory.md)
+- [A DELETE of a child and its parent failed with error 1451](multi_table_delete_ignores_join_order.md)
+- [Negating an indexed zero broke the change log's replay](negative_zero_breaks_change_log_replay.md)
+- [An orderly stop of the owner failed a running dump with error 1213](orderly_stop_fails_running_dump.md)
+- [An orderly stop failed other processes' reads with error 1317](orderly_stop_interrupts_forwarded_query.md)
+- [Simultaneous `verify` commands exceeded `limits.server_memory`](parallel_verify_exceeds_server_memory.md)
+- [A parameter with COLLATE could not be prepared](parameter_with_collate_is_refused.md)
+- [A PHP client with compression lost its connection at the first statement](php_client_with_compression_is_disconnected.md)
+- [`rebalance` planned moves to a server that could not take them](rebalance_plans_moves_without_headroom.md)
+- [A refused `CREATE INDEX` left the account over its storage limit](refused_index_build_blocks_all_inserts.md)
+- [A repeated `move` succeeded at once although history was missing](repeated_move_ignores_missing_history.md)
+- [A read-only transaction got error 1213 because its replay chose another plan](replay_fails_on_other_plan.md)
+- [A replay kept its locks after its gateway had died](replay_keeps_locks_of_dead_gateway.md)
+- [A restore filled the disk and failed other accounts' commits](restore_fills_disk_and_fails_other_accounts.md)
+- [A restored account refused its own snapshot after retention](restored_account_refuses_its_own_snapshot.md)
+- [`certificate revoke` deleted the second authority's list](revoke_drops_second_revocation_list.md)
+- [A running move kept an account on a full disk](running_move_blocks_evacuation_of_full_disk.md)
+- [The stop of a former relay gave its sessions error 1213](session_stays_on_relay_after_healing.md)
+- [SIGTERM did not hand over an account that was moving](sigterm_skips_handover_of_moving_account.md)
+- [Readers of a large value exceeded their account's memory limit](slow_blob_readers_exhaust_memory.md)
+- [A standby stayed in its owner's zone after the other zone had returned](standby_stays_in_zone_of_owner.md)
+- [A power loss during a MANIFEST append quarantined an intact copy](torn_manifest_record.md)
+- [Repeated `TRUNCATE` filled an account's storage limit](truncate_leaks_storage_quota.md)
+- [Views that MariaDB can write through refused writes](updatable_view_refuses_writes.md)
+- [An UPDATE that collects its ids in a variable failed](update_collecting_ids_in_variable_fails.md)
+- [A stored cast conflicted with the collation of a column](upgraded_table_with_cast_is_unreadable.md)
+- [`verify` made a running move fail](verify_fails_running_move.md)
+- [`verify` filled the disk and failed other accounts' commits](verify_uses_disk_headroom.md)
+- [A view with EXISTS (SELECT t.* ...) was unreadable](view_exists_star_keeps_replaced_alias.md)
+- [A VIRTUAL column rejected rows that MariaDB stores](virtual_column_rejects_valid_rows.md)
+- [A strict `UPDATE` failed on `DATEDIFF` of a zero date column](zero_date_column_fails_strict_update.md)
