@@ -14,7 +14,12 @@ add_executable(simulator_test ${test_sources} rocksdb_overrides.cpp)
 set_target_properties(simulator_test PROPERTIES ENABLE_EXPORTS ON)
 target_compile_options(simulator_test PRIVATE -O0)
 target_link_libraries(simulator_test PRIVATE tenantdb_simulation GTest::gmock_main)
-add_test(NAME simulator_parts COMMAND simulator_test)
+# A simulated crash leaks its fibers, and one process for all tests would reach vm.max_map_count.
+foreach(shard RANGE 7)
+  add_test(NAME simulator_parts_${shard} COMMAND simulator_test)
+  set_tests_properties(simulator_parts_${shard} PROPERTIES TIMEOUT 900
+    ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+endforeach()
 
 add_test(NAME simulator_seeds COMMAND tenantdb-simulator --count 200 --jobs 2 --log-lines 30)
 # Separate processes, so that addresses and hash seeds differ between the two runs.
@@ -22,4 +27,4 @@ add_test(NAME simulator_determinism
   COMMAND sh -c "first=$(\"$0\" --count 20) && test \"$first\" = \"$(\"$0\" --count 20)\""
     $<TARGET_FILE:tenantdb-simulator>)
 add_test(NAME simulator_defects_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_defects.py --check)
-set_tests_properties(simulator_parts simulator_seeds simulator_determinism PROPERTIES TIMEOUT 900)
+set_tests_properties(simulator_seeds simulator_determinism PROPERTIES TIMEOUT 900)
