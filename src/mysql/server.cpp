@@ -90,7 +90,7 @@ class Server::Implementation {
     return statistics;
   }
 
-  const ResourceGovernor& get_governor() const { return context_.governor; }
+  ResourceGovernor& get_governor() { return context_.governor; }
   SessionRegistry& get_session_registry() { return context_.registry; }
 
  private:
@@ -149,7 +149,7 @@ void Server::stop() {
   implementation_->stop();
 }
 
-const ResourceGovernor& Server::get_governor() const {
+ResourceGovernor& Server::get_governor() const {
   return implementation_->get_governor();
 }
 

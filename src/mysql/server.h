@@ -53,7 +53,7 @@ class Server {
   void stop();
 
   ServerStatistics get_statistics() const;
-  const ResourceGovernor& get_governor() const;
+  ResourceGovernor& get_governor() const;
   SessionRegistry& get_session_registry();
 
  private:

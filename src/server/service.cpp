@@ -2,9 +2,9 @@
 
 #include <unistd.h>
 #include <csignal>
-#include <fstream>
 
 #include "base/log.h"
+#include "base/resources/process_memory.h"
 #include "cluster/directory/membership.h"
 #include "cluster/etcd/read_proxy.h"
 #include "server/admin/api.h"
@@ -31,13 +31,11 @@ cluster::ServerIdentity make_identity(const Configuration& configuration) {
 std::size_t limit_connections_to_mappings(std::size_t max_connections) {
   // For libraries, the heap, workers, and connections that have changed their loop.
   constexpr std::size_t kOtherMappingCount = 20'384;
-  std::size_t mapping_count = 0;
-  if (!(std::ifstream("/proc/sys/vm/max_map_count") >> mapping_count)) {
-    return max_connections;
-  }
+  const std::size_t mapping_count = read_max_mapping_count();
   const std::size_t stack_count =
       (mapping_count - std::min(mapping_count / 2, kOtherMappingCount)) / 2;
-  const std::size_t limit = stack_count * 10 / 11;  // Resumed sessions may exceed it by a tenth.
+  const std::size_t limit =
+      stack_count - stack_count / 11;  // Resumed sessions may exceed it by a tenth.
   if (limit < max_connections) {
     log_warning(
         "vm.max_map_count is too low for sql.max_connections: max_map_count={} "
@@ -172,6 +170,8 @@ Result<void> Service::create_mysql_server() {
   if (parts_) {
     parts_->governor = &mysql_server_->get_governor();
     parts_->sessions = &mysql_server_->get_session_registry();
+    crash_reporter_.emplace(runtime_, *rpc_, *node_,
+                            mysql_server_->get_governor().get_quarantine());
   }
   return {};
 }

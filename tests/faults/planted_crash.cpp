@@ -1,13 +1,13 @@
 #include <cstdlib>
 
-// Preloaded into a server, these replace OpenSSL's functions, so that SHA2() crashes it.
+// Preloaded into a server, these replace libm's functions, so that ACOS() and ASIN() crash it.
 
-extern "C" const void* EVP_sha224() {  // NOLINT(readability-identifier-naming)
+extern "C" double acos(double) noexcept {
   std::abort();
 }
 
 // Overflows the stack.
-extern "C" const void* EVP_sha384() {  // NOLINT(readability-identifier-naming)
+extern "C" double asin(double) noexcept {
   while (true) {
     *static_cast<volatile char*>(__builtin_alloca(1024)) = 0;
   }

@@ -214,23 +214,27 @@ class DefinitionPool {
       // Not make_shared, with which the weak reference would keep the object's memory.
       definition = std::make_unique<const TableDefinition>(decode_definition(bytes));
       entry = definition;
+      key_bytes_ += bytes.size();
       remove_expired_entries();
     }
     return definition;
   }
 
  private:
-  static constexpr std::size_t kMinimumSweepSize = 256;
+  static constexpr std::size_t kMinimumSweepBytes = 256 << 10;
 
   void remove_expired_entries() {
-    if (definitions_.size() < sweep_size_) return;
+    if (key_bytes_ < sweep_bytes_) return;
     absl::erase_if(definitions_, [](const auto& entry) { return entry.second.expired(); });
-    sweep_size_ = kMinimumSweepSize + 2 * definitions_.size();
+    key_bytes_ = 0;
+    for (const auto& entry : definitions_) key_bytes_ += entry.first.size();
+    sweep_bytes_ = kMinimumSweepBytes + key_bytes_ + key_bytes_ / 4;
   }
 
   std::mutex mutex_;
   absl::flat_hash_map<std::string, std::weak_ptr<const TableDefinition>> definitions_;
-  std::size_t sweep_size_ = kMinimumSweepSize;
+  std::size_t key_bytes_ = 0;  // An upper bound.
+  std::size_t sweep_bytes_ = kMinimumSweepBytes;
 };
 
 DefinitionPool& get_definition_pool() {

@@ -324,6 +324,10 @@ ColumnDefinition make_column(SessionContext& context, const ResultColumn& result
       column.default_kind = source->default_kind;
       column.default_value = source->default_value;
     }
+  } else if (type.id == TypeId::kDecimal && type.length > Decimal::kMaxPrecision) {
+    const int excess_digit_count = type.get_precision() - Decimal::kMaxPrecision;
+    type.scale = static_cast<std::uint8_t>(std::max(type.scale - excess_digit_count, 0));
+    type.length = Decimal::kMaxPrecision;
   } else if (type.id == TypeId::kNull) {
     type = make_string_type(TypeId::kChar, get_bin_collation(Charset::kBinary), 0);
   } else if (type.id == TypeId::kBigInt && type.length <= kMaxIntWidth) {

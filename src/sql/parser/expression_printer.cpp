@@ -304,7 +304,9 @@ void TreePrinter::write_call(const ast::Call& call) {
   write_list(call.arguments, ",", [this](const ast::Expression* item) { write_expression(*item); });
   write_order(" order by ", call.order_by);
   if (call.separator) {
-    text_ += " separator " + quote_string(*call.separator);
+    text_ +=
+        " separator " + (call.has_binary_separator ? "X'" + to_hexadecimal(*call.separator) + "'"
+                                                   : quote_string(*call.separator));
   }
   write_limit(call.limit);
   text_ += ')';

@@ -1,0 +1,31 @@
+"""A statement that crashes every server that runs it takes down only the first."""
+
+import pymysql
+import pytest
+
+from harness import query_rows, wait_until
+from harness.commands import get_build_directory
+
+
+@pytest.mark.parametrize("expression", [
+    "ACOS(id)", "ASIN(id)", "ASIN(LENGTH(REPEAT(id, 300000)) > 0)",
+], ids=["abort", "stack-overflow", "on-worker"])
+def test_standby_refuses_the_statement(make_cluster, monkeypatch, expression):
+    cluster = make_cluster(server_count=2, gateway_count=1, settings={"threads": 1})
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(get_build_directory() / "libtenantdb-planted-crash.so"))
+        for server in cluster.servers:
+            server.restart()
+    account = cluster.create_account(server="s0")
+    account.execute(
+        "CREATE DATABASE shop", "CREATE TABLE shop.files (id INT PRIMARY KEY, digest TEXT)")
+    with account.connect("shop", server="g0") as connection:
+        query_rows(connection, "BEGIN")
+        query_rows(connection, "INSERT INTO files VALUES (1, 'none')")
+        for _ in ["replay by the gateway", "retry by the client"]:
+            with pytest.raises(pymysql.Error, match="has crashed a server"):
+                query_rows(connection, f"UPDATE files SET digest = {expression}")
+        query_rows(connection, "COMMIT")
+        assert query_rows(connection, "SELECT * FROM files") == [(1, "none")]
+    wait_until(lambda: not cluster.get_server("s0").is_running())
+    assert cluster.get_server("s1").is_running()
