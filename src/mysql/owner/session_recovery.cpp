@@ -50,7 +50,14 @@ Result<void> SessionRecovery::recover_session() {
 
 Result<void> SessionRecovery::import_state(std::string_view settings, std::string_view progress) {
   settings.remove_prefix(std::min(settings.size(), resume_token_bytes_));
-  return session_.import_state(settings, progress, request_.is_outcome_unknown);
+  TDB_TRY(session_.import_state(settings, progress, request_.is_outcome_unknown));
+  const sql::Authentication& authentication = session_.get_authentication();
+  if (!authentication.login && authentication.generation == 0) {
+    // An owner of an earlier release exports neither field, so the session counts as a new login.
+    TDB_ASSIGN(const std::uint64_t generation, sql::get_session_generation(transactions_));
+    session_.set_authentication({std::nullopt, generation});
+  }
+  return {};
 }
 
 Result<void> SessionRecovery::recover_outcome() {
