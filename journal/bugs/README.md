@@ -5,12 +5,19 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Open
 
+- [A cut-off one-copy server that is replaced at its own address keeps acknowledging commits](cut_off_server_replaced_at_own_address_loses_commits.md)
 - [A damaged owner keeps failing reads although its intact standby has returned](damaged_owner_ignores_returned_intact_standby.md)
 - [A transaction that indexes 50,000 full-text words blocks the table's other inserts](fulltext_words_escalate_locks.md)
+- [A hung one-copy server that is replaced at its own address acknowledges commits that are lost](hung_server_replaced_at_own_address_loses_commits.md)
 - [With one copy, a server started from an image under 5 s old serves without the later commits](known_recent_disk_image_is_not_detected.md)
 - [A move kept a closed connection's locks for a second](move_keeps_locks_of_ended_session.md)
 - [A rollback to a transaction's opening savepoint keeps its row locks](opening_savepoint_keeps_row_locks.md)
 - [A read-only transaction accepts `SELECT … FOR UPDATE`](read_only_transaction_locks_for_update.md)
+- [After a failover, a replayed transaction can wait 50 s and then get error 1213](replay_waits_for_lock_taken_later.md)
+- [A diverged copy that returns after retention is not set aside](retention_lets_diverged_copy_be_deleted.md)
+- [A crash of an f901cce owner rolls back open transactions on an upgraded standby](rolling_upgrade_fails_sessions.md)
+- [Readers of a large value exceeded their account's memory limit](slow_blob_readers_exhaust_memory.md)
+- [Rows that f901cce stored can violate checks and generated columns whose functions were corrected](upgrade_changes_results_of_stored_expressions.md)
 
 ## Fixed: lost data
 
@@ -85,6 +92,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [Concurrent `account limits` commands overwrote each other](concurrent_limit_changes_are_lost.md)
 - [`IF(c, 0x01, 0x02)` was 0 as a number](conditional_hex_literal_is_read_as_zero.md)
 - [CONVERT TO CHARACTER SET DEFAULT did nothing](convert_to_default_character_set_does_nothing.md)
+- [`CREATE TABLE … SELECT` made a `DECIMAL` of 81 digits](create_table_select_exceeds_decimal_precision.md)
 - [`CREATE TABLE … SELECT` stored the nil UUID for NULL](create_table_select_stores_nil_uuid.md)
 - [`CREATE TABLE … SELECT` stored values in the wrong columns](create_table_select_swaps_columns_behind_alter.md)
 - [Time functions misread the date that `DATE_ADD` returns](date_add_result_is_read_as_time.md)
@@ -208,6 +216,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 - [A chain of aliases through subqueries overflowed the stack](alias_chain_overflows_stack.md)
 - [Conditions on a long UNION took unbounded memory](condition_pushdown_exhausts_owner_and_standby.md)
+- [A statement that crashed its owner also crashed the standby](crashing_statement_is_repeated_on_standby.md)
 - [An update of a parent crashed owner and standby after its key's type changed](foreign_key_type_change_crashes_both_copies.md)
 - [An `INSERT` crashed owner and standby after one side of a foreign key changed its type](foreign_key_type_change_crashes_insert.md)
 - [One failed read of a new SST file ended the server](known_failed_read_of_new_sst_stops_server.md)
@@ -277,7 +286,9 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 
 ## Fixed: other promises
 
+- [Cached table definitions grew past `limits.server_memory`](catalog_cache_escapes_server_memory_limit.md)
 - [`--check` accepted settings with which the server does not start](check_accepts_wal_segment_size_that_stops_start.md)
+- [Comparing long strings ignored the time limit](collated_comparison_ignores_time_limit.md)
 - [One account's statements took twice its memory limit](concurrent_in_lists_exceed_account_memory.md)
 - [A crash while the WAL moved left a copy of it](crash_during_wal_move_leaks_copy.md)
 - [CREATE TABLE ... SELECT added a JSON check](create_table_select_adds_json_check.md)
@@ -302,6 +313,7 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A new index on a VIRTUAL column made a row unwritable](index_on_virtual_column_makes_row_unwritable.md)
 - [One `DROP TABLE` made other accounts fail over](large_ddl_commit_causes_false_failover.md)
 - [A large DELETE was refused on a nearly full disk](large_delete_refused_on_nearly_full_disk.md)
+- [`LENGTH` and `GET_LOCK` were reported as `BIGINT`](lengths_and_lock_results_are_bigint.md)
 - [`log show` failed on an unreadable segment beside an intact standby](log_show_fails_on_unreadable_segment.md)
 - [An application kept writing to the temporary copy after a swap](login_stays_with_temporary_restore_copy.md)
 - [Some long regular expressions were refused below the documented limit](long_regexp_is_refused_below_limit.md)
@@ -331,7 +343,6 @@ independent checks; those of open bugs are in `tests/known_bugs/`.
 - [A running move kept an account on a full disk](running_move_blocks_evacuation_of_full_disk.md)
 - [The stop of a former relay gave its sessions error 1213](session_stays_on_relay_after_healing.md)
 - [SIGTERM did not hand over an account that was moving](sigterm_skips_handover_of_moving_account.md)
-- [Readers of a large value exceeded their account's memory limit](slow_blob_readers_exhaust_memory.md)
 - [A standby stayed in its owner's zone after the other zone had returned](standby_stays_in_zone_of_owner.md)
 - [A power loss during a MANIFEST append quarantined an intact copy](torn_manifest_record.md)
 - [Repeated `TRUNCATE` filled an account's storage limit](truncate_leaks_storage_quota.md)

@@ -15,9 +15,11 @@ FIRST_PORT = 21000
 PORTS_PER_SCRIPT = 200
 
 
-@pytest.mark.xfail(strict=False, reason="an open bug that depends on timing")
+@pytest.mark.xfail(strict=False, reason="an open bug; most depend on timing")
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
 def test_reproducer_passes(script):
+    if "OLD_TENANTDB" in script.read_text() and "OLD_TENANTDB" not in os.environ:
+        pytest.skip("OLD_TENANTDB must name a build of f901cce")
     subprocess.run([sys.executable, script], check=True, env=os.environ | {
         "TENANTDB": str(get_build_directory() / "tenantdb"),
         "BASE_PORT": str(FIRST_PORT + PORTS_PER_SCRIPT * SCRIPTS.index(script)),
