@@ -61,7 +61,6 @@ def test_damaged_last_wal_group_needs_an_operator(make_cluster: MakeCluster) -> 
     assert count_orders(account) == 1
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/follower_skips_commits_after_recovery.md")
 def test_follower_omits_no_commit_after_a_recovery(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(server_count=1, copies=1)
     account, server = create_orders(cluster), cluster.servers[0]
@@ -75,8 +74,9 @@ def test_follower_omits_no_commit_after_a_recovery(make_cluster: MakeCluster) ->
     cluster.run("account", "recover", account.name, "--server", "s0", "--accept-data-loss")
     insert_orders(account, range(1), "'first new commit'")
     insert_orders(account, range(1, 2), "'second new commit'")
-    line = follower.stdout.readline()
-    assert "first new commit" in line if line else follower.wait() == 1
+    assert follower.stdout.readline() == ""
+    assert follower.wait() == 1
+    assert "has been recovered" in follower.stderr.read()
 
 
 def test_log_is_not_exported_until_the_account_is_recovered(make_cluster: MakeCluster) -> None:

@@ -25,9 +25,11 @@ bool is_unreadable_copy(const Result<T>& result) {
   return result.has_error(ErrorCode::kCorruption) || result.has_error(ErrorCode::kIoError);
 }
 
-// The standby supplies the commits that the owner cannot read.
+// The standby supplies the commits that the owner cannot read. `output_epoch` is the account's
+// epoch at the latest output.
 Result<void> read_from_copies(const ClusterClient& cluster, const cluster::AccountRecord& account,
-                              json::object parameters, LogPrinter& printer) {
+                              json::object parameters, LogPrinter& printer,
+                              std::optional<Epoch>& output_epoch) {
   TDB_ASSIGN(const cluster::AccountRecord record, cluster.get_account(account.name));
   if (record.id != account.id) {
     return make_error(ErrorCode::kNotFound, "account={} has been dropped", account.name);
@@ -35,8 +37,12 @@ Result<void> read_from_copies(const ClusterClient& cluster, const cluster::Accou
   const auto read_from_server = [&](const std::string& server) -> Result<void> {
     printer.restart_stream();
     parameters["from"] = printer.get_next_position();
+    if (output_epoch) {
+      parameters["epoch"] = to_number(*output_epoch);
+    }
     TDB_TRY(cluster.call_server(
         server, {.operation = "log/read", .parameters = parameters, .on_output = [&](auto part) {
+                   output_epoch = record.epoch;
                    return printer.add_output(part);
                  }}));
     return {};
@@ -85,9 +91,11 @@ Result<void> run_show(Context& context, const LogOptions& options) {
   Runtime& runtime = cluster->get_runtime();
   TimePoint deadline = kNoDeadline;
   bool starts_at_oldest = !options.first;
+  std::optional<Epoch> output_epoch;
   while (printer.get_next_position() <= last) {
     const std::uint64_t first = printer.get_next_position();
-    Result<void> result = read_from_copies(*cluster, account.record, parameters, printer);
+    Result<void> result =
+        read_from_copies(*cluster, account.record, parameters, printer, output_epoch);
     starts_at_oldest &= printer.get_next_position() == first && !printer.has_partial_commit();
     // Retention may have advanced since the lookup.
     if (starts_at_oldest && result.has_error(ErrorCode::kNotFound)) {

@@ -307,7 +307,8 @@ OperationResult discard_change_logs(const ServerParts& server, Request& request)
 }
 
 // Waits for commits up to position "to". A copy that does not own the account, or no longer does,
-// sends what it has applied and ends with kNotOwner.
+// sends what it has applied and ends with kNotOwner. A request that continues earlier output has
+// that output's "epoch".
 OperationResult export_change_log(const ServerParts& server, Request& request) {
   const json::object& parameters = request.get_parameters();
   TDB_ASSIGN(const LocalCopy copy, get_local_copy(server, get_text(parameters, "account")));
@@ -321,6 +322,13 @@ OperationResult export_change_log(const ServerParts& server, Request& request) {
   if (copy.status.record.needs_recovery) {
     return make_error(ErrorCode::kNotOwner, "the account needs recovery: account={} server={}",
                       copy.status.record.name, server.name);
+  }
+  if (const auto epoch = find_number(parameters, "epoch");
+      epoch && cluster::is_recovered_between(Epoch{*epoch}, copy.status.record.epoch)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "account={} has been recovered, so commits that were printed may be lost and "
+                      "their positions reused: next_position={}",
+                      copy.status.record.name, get_number(parameters, "from"));
   }
   ExpiringPin pin(server.runtime, account);
   TDB_ASSIGN(const auto reader,
