@@ -68,6 +68,9 @@ struct CommitRequest {
   std::uint64_t max_data_bytes = UINT64_MAX;  // See CommitLimits.
   std::uint64_t dropped_bytes = 0;            // Of the keys and values in `dropped_spaces`.
   StagedChanges* staged = nullptr;            // The result of stage_changes() for this request.
+  // For a small commit without which a statement that stores nothing would fail. It needs only room
+  // in the WAL's allocated segments.
+  bool ignores_disk_budget = false;
 };
 
 // What transactions need from the layer that orders, logs and applies an account's commits.

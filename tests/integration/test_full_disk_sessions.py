@@ -35,8 +35,6 @@ def fill_disk(cluster, server):
             f"a DELETE on server={server.name} gets error {DISK_FULL}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/full_disk_omits_abort_receipt.md")
 def test_replay_is_rolled_back_after_a_conflicting_lock_on_a_full_disk(make_cluster):
     cluster = make_cluster(start=False, server_count=2, gateway_count=1)
     intermediate_owner = cluster.servers[1]

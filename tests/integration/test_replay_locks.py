@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import query_rows
+from harness import query_rows, wait_until
 from harness.shop import (
     ROLLED_BACK, create_shop, fail_over_behind_gateway, kill_owner, open_session, wait_for_standby,
     wait_for_statement,
@@ -243,8 +243,7 @@ def test_unrelated_abort_does_not_fail_a_replay(shop):
     connection.commit()
 
 
-@pytest.mark.parametrize("discards_logs", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/trimmed_change_log_fails_replay.md"))])
+@pytest.mark.parametrize("discards_logs", [False, True])
 def test_replay_does_not_need_the_change_logs_of_unrelated_commits(make_cluster, discards_logs):
     shop = create_shop(make_cluster(server_count=1, gateway_count=1))
     shop.execute("CREATE TABLE shop.files (body LONGTEXT)")
@@ -255,3 +254,26 @@ def test_replay_does_not_need_the_change_logs_of_unrelated_commits(make_cluster,
     shop.cluster.servers[0].kill()
     shop.cluster.servers[0].start()
     assert get_error_number(connection, "COMMIT") is None
+
+
+@pytest.mark.parametrize("body_bytes, moves", [(None, False), (1, False), (1, True), (5e6, False)])
+def test_use_of_a_lock_outlasts_the_change_logs(shop, body_bytes, moves):
+    """The abort is recorded without changes, with a small commit, or before a staged one."""
+    shop.execute("CREATE TABLE shop.files (body LONGTEXT) SELECT '' AS body")
+    connection = open_session(shop, "BEGIN", "UPDATE stock SET amount = 1 WHERE id = 0")
+    shop.cluster.gateways[0].pause()
+    kill_owner(shop).start()
+    shop.execute(
+        f"UPDATE files, stock SET body = REPEAT(amount, {body_bytes}) WHERE id = 0" if body_bytes
+        else "SELECT * FROM stock FOR UPDATE", database="shop")
+    wait_for_standby(shop)
+    kill_owner(shop).start()
+    wait_for_standby(shop)
+    if moves:
+        shop.move_to("s1")
+    shop.cluster.run("log", "discard", shop.name, "--accept-history-loss")
+    shop.cluster.gateways[0].resume()
+    # A COMMIT that went to the first owner would have an unknown outcome.
+    owner = shop.cluster.get_server(shop.get_owner())
+    wait_until(lambda: "cannot replay a transaction" in owner.read_log(), "the replay has failed")
+    assert get_error_number(connection, "COMMIT") == ROLLED_BACK

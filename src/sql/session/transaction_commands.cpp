@@ -166,11 +166,11 @@ void lock_tables(SessionContext& context, const ast::LockTables& statement) {
       statement.timeout_seconds.value_or(context.get_variables().table_lock_timeout_seconds));
   try {
     acquire_table_locks(context, locks);
+    context.get_transactions().finish_statement();
   } catch (const SqlError&) {
     release_table_locks(context);
     throw;
   }
-  context.get_transactions().finish_statement();
   context.change_settings().table_locks = std::move(locks);
 }
 

@@ -207,7 +207,11 @@ Result<void> TransactionControl::abort_statement(bool rolls_back_transaction) {
   if (rolls_back_transaction || (!is_open_ && main_.transaction != nullptr)) {
     return roll_back_main();
   }
-  return leave_statement(main_, &txn::Transaction::rollback_statement);
+  Result<void> result = leave_statement(main_, &txn::Transaction::rollback_statement);
+  if (result.has_error(ErrorCode::kAborted)) {
+    TDB_TRY(roll_back_main());
+  }
+  return result;
 }
 
 void TransactionControl::abandon_statement() {

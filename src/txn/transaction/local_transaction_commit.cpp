@@ -132,11 +132,20 @@ Result<Sequence> LocalTransaction::sequence_commit(const Effects& effects,
   };
   TDB_ASSIGN(const auto staged, shared_.pipeline.stage_changes(request, shared_.gate));
   request.staged = staged.get();
+  if (staged != nullptr) {
+    TDB_TRY(record_aborts());  // The fragments have fixed the commit's databases.
+  }
 
   TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
   const absl::Cleanup unregister = [this] { stop_being_carried(); };
   const LockLosses lock_losses = shared_.lock_losses.get_losses();
-  const LockLosses aborts = shared_.lock_aborts.get_losses();
+  const LockLosses aborts = staged == nullptr ? shared_.lock_aborts.get_losses() : LockLosses();
+  if (!aborts.is_empty()) [[unlikely]] {
+    const auto next =
+        std::ranges::lower_bound(counters, kAbortCounterSpace, {}, &CounterValue::space);
+    counters.insert(next, shared_.make_abort_counter());
+    request.counters = counters;
+  }
   const std::string receipt = encode_receipt(options_.session_id, outcome, lock_losses, aborts);
   request.receipt = receipt;
   TDB_ASSIGN(const Sequence sequence, shared_.pipeline.sequence_commit(request));
@@ -152,19 +161,14 @@ Result<void> LocalTransaction::record_aborts() {
     TDB_ASSIGN(const Gate::Entry entry, shared_.gate.enter());
     const LockLosses aborts = shared_.lock_aborts.get_losses();
     const std::string receipt = encode_receipt({}, {}, {}, aborts);
-    // A commit needs an effect, and nothing reads this counter.
-    constexpr Space kSpace{kSystemDatabase, kReservationSpace};
-    const CounterValue counter{kSpace, shared_.pipeline.get_stored_counter(kSpace) + 1};
+    const CounterValue counter = shared_.make_abort_counter();
     const Result<Sequence> sequence = shared_.pipeline.sequence_commit(
         {.id = shared_.allocate_transaction_id(),
          .visit_changes = [](ChangeVisitor) { return Result<void>(); },
          .counters = {&counter, 1},
          .receipt = receipt,
-         .on_sequenced = [](Sequence) {}});
-    // Locking reads, and the deletions that follow them, must work on a full disk.
-    if (sequence.has_error(ErrorCode::kNoSpace)) {
-      return {};
-    }
+         .on_sequenced = [](Sequence) {},
+         .ignores_disk_budget = true});
     if (!sequence.ok()) {
       return Error{
           sequence.has_error(ErrorCode::kNotOwner) ? ErrorCode::kNotOwner : ErrorCode::kAborted,
@@ -180,7 +184,7 @@ bool LocalTransaction::proves_locks_unused(TransactionId lost_id, Sequence known
   if (!locks_.holds_data_locks()) {
     return true;
   }
-  if (known_sequence < shared_.lock_history_start) {
+  if (known_sequence < std::min(shared_.lock_history_start, shared_.initial_abort_counter)) {
     const Result<SessionHistory> history = shared_.receipts.find_session_history(
         options_.session_id, lost_id, known_sequence, shared_.lock_history_start);
     if (!history.ok() || history->is_aborted) {

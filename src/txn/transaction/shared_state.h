@@ -22,6 +22,10 @@ namespace tenantdb::txn {
 
 class LocalTransaction;
 
+// Each commit whose receipt has aborts raises this counter above every sequence that the aborted
+// transactions have seen. Unlike the receipts, it outlasts the change logs' retention.
+inline constexpr Space kAbortCounterSpace{kSystemDatabase, kReservationSpace};
+
 // The part of a TransactionManager that its transactions use.
 struct SharedState {
   explicit SharedState(const TransactionManager::Dependencies& dependencies)
@@ -47,7 +51,13 @@ struct SharedState {
 
   void reset_sequences() {
     lock_history_start = engine.get_published_sequence();
+    initial_abort_counter = Sequence{pipeline.get_stored_counter(kAbortCounterSpace)};
     catalog_versions.reset(lock_history_start);
+  }
+
+  // Call it after reading the aborts that the commit records.
+  CounterValue make_abort_counter() const {
+    return {kAbortCounterSpace, to_number(engine.get_latest().get_sequence()) + 1};
   }
 
   TransactionId allocate_transaction_id() {
@@ -68,6 +78,7 @@ struct SharedState {
   ReceiptIndex receipts;
   // Of the last commit before the LockHistory began, here or on a move's source.
   Sequence lock_history_start{};
+  Sequence initial_abort_counter{};  // Of kAbortCounterSpace, at `lock_history_start`.
   ExportThrottle export_throttle;
   Gate gate;
   alignas(64) std::atomic<std::uint64_t> open_count = 0;

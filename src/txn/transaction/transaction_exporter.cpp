@@ -187,6 +187,7 @@ Result<std::string> TransactionExporter::export_transactions(Sequence catalog_ve
   shared_.counters.export_values([&] { return output.add_counters(); });
   const LockLosses losses = shared_.lock_losses.get_losses();
   output.set_lock_history_start(to_number(shared_.lock_history_start));
+  output.set_initial_abort_counter(to_number(shared_.initial_abort_counter));
   const LockLosses aborts = shared_.lock_aborts.get_losses();
   for (const TransactionId id : aborts.transaction_ids) {
     output.add_aborted_transaction_ids(to_number(id));

@@ -185,6 +185,9 @@ Result<void> TransactionImporter::import_transactions(std::string_view exported,
   if (input.has_lock_history_start()) {
     shared_.lock_history_start = Sequence{input.lock_history_start()};
   }
+  if (input.has_initial_abort_counter()) {
+    shared_.initial_abort_counter = Sequence{input.initial_abort_counter()};
+  }
   shared_.catalog_versions.reset(Sequence{input.catalog_version()});
   parked_.add_transactions(std::move(entries));
   return {};

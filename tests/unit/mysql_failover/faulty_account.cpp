@@ -42,6 +42,9 @@ class FaultyAccount::Owner final : public txn::CommitPipeline {
     if (request.byte_count > kMaxCommitBytes) {
       return Error{ErrorCode::kResourceExhausted, "the commit exceeds kMaxCommitBytes"};
     }
+    if (is_disk_full) {
+      return Error{ErrorCode::kNoSpace, "is_disk_full is set"};
+    }
     return pipeline_.sequence_commit(request);
   }
   Result<void> wait_until_applied(Sequence sequence) override {
@@ -67,6 +70,7 @@ class FaultyAccount::Owner final : public txn::CommitPipeline {
   std::shared_ptr<txn::TransactionManager> manager;
   std::atomic<bool> has_handed_over = false;
   std::atomic<bool> is_replaced = false;
+  std::atomic<bool> is_disk_full = false;
 
  private:
   txn::EnginePipeline& pipeline_;
@@ -99,6 +103,11 @@ bool FaultyAccount::try_move() {
 
 void FaultyAccount::take_over() {
   replace_owner(std::nullopt);
+}
+
+void FaultyAccount::set_disk_full(bool is_full) {
+  const std::lock_guard guard(mutex_);
+  owners_.back().is_disk_full = is_full;
 }
 
 void FaultyAccount::replace_owner(const std::optional<std::string>& exported) {

@@ -29,6 +29,8 @@ class FaultyAccount {
   bool try_move();
   // Replaces the owner without a hand-over.
   void take_over();
+  // While `is_full` is set, the current owner's commits fail with kNoSpace.
+  void set_disk_full(bool is_full);
 
  private:
   class Owner;

@@ -25,7 +25,8 @@ TEST_F(CommitTest, LogsACommitInEachDatabaseThatItWrote) {
   EXPECT_EQ(ledger_record.header.position, LogPosition{1});
   EXPECT_EQ(shop_record.header.transaction_id, ledger_record.header.transaction_id);
   EXPECT_THAT(shop_record.get_databases(), ElementsAre(kShop.database, kLedger.database));
-  EXPECT_EQ(account.get_contents()->databases.front().checksum, shop_record.header.checksum);
+  // Index 0 is the system database.
+  EXPECT_EQ(account.get_contents()->databases[1].checksum, shop_record.header.checksum);
 }
 
 TEST_F(CommitTest, SyncsOnlyTheWal) {
@@ -68,7 +69,7 @@ TEST_F(CommitTest, DropsSpacesAndDatabasesWithTheirChecksums) {
   Account& account = server.create_owner();
   const Space index{kShop.database, SpaceId{2}};
   commit_rows(account, "key", 3);
-  const Checksum expected = account.get_contents()->databases.front().checksum;
+  const Checksum expected = account.get_contents()->databases[1].checksum;
   run_transaction(account, [&](Transaction& transaction) -> Result<void> {
     return write_row(transaction, index, "entry", "");
   }).value();
@@ -79,9 +80,9 @@ TEST_F(CommitTest, DropsSpacesAndDatabasesWithTheirChecksums) {
 
   Account& recovered = server.restart_as_owner();
   const AccountContents contents = recovered.get_contents().value();
-  EXPECT_EQ(contents.databases[0].checksum, expected);
-  EXPECT_TRUE(contents.databases[1].is_dropped);
-  EXPECT_EQ(contents.databases[1].checksum, Checksum{});
+  EXPECT_EQ(contents.databases[1].checksum, expected);
+  EXPECT_TRUE(contents.databases[2].is_dropped);
+  EXPECT_EQ(contents.databases[2].checksum, Checksum{});
   EXPECT_TRUE(read_rows(recovered, kLedger).empty());
   verify_history(server.get_store(), recovered).value();
 }
