@@ -32,6 +32,7 @@ struct ResultFormat {
   const Collation* collation = nullptr;  // Null when @@character_set_results is NULL.
   const TimeZone* time_zone = nullptr;
   std::string_view default_database;
+  std::uint16_t warning_count = 0;  // The statement's count so far. The session sets it.
 };
 
 // Receives the result set of one statement. Both calls may suspend, and may throw SqlError.

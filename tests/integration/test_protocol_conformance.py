@@ -1,6 +1,7 @@
 """Packet sequences that tenantdb and MariaDB must answer alike. Each test runs on both."""
 
 import uuid
+from typing import Iterator
 
 import pytest
 
@@ -32,6 +33,51 @@ def test_temporal_parameters(tenant: Tenant) -> None:
         ]:
             command = b"\x17" + statement + b"\0\1\0\0\0\0\1" + bytes([field_type, 0] * 2)
             assert [row[3:] for row in client.read_rows(command + value * 2)] == [expected]
+
+
+@pytest.fixture
+def table_client(tenant: Tenant) -> Iterator[RawClient]:
+    """Its default database has the table `t` and the view `v`."""
+    database = f"d{uuid.uuid4().hex}"
+    tenant.execute(
+        f"CREATE DATABASE {database}", f"CREATE TABLE {database}.t (a INT)",
+        f"CREATE VIEW {database}.v AS SELECT 1")
+    with RawClient(tenant.port) as client:
+        client.log_in(tenant.user, tenant.password, database)
+        yield client
+
+
+def describe_preparation(client: RawClient, statement: str) -> tuple[int, bool]:
+    """Returns the column count, and whether the preparation clears earlier warnings."""
+    client.run_command(b"\3DROP TABLE IF EXISTS missing")
+    header = client.run_command(b"\x16" + statement.encode())
+    assert header and header[0] == 0, header
+    column_count = len(client.read_until_eof()) if header[5] else 0
+    return column_count, client.read_rows(b"\3SHOW WARNINGS") == []
+
+
+def test_preparation_reports_columns_and_clears_warnings(table_client: RawClient) -> None:
+    expected = {
+        "CHECK TABLE missing": (4, True), "CHECKSUM TABLE t": (2, True),
+        "DROP TABLE t": (0, True), "DROP VIEW v": (0, True), "TRUNCATE t": (0, True),
+        "CREATE TABLE u (a INT)": (0, True), "CREATE VIEW w AS SELECT 1": (0, True),
+        "CREATE INDEX i ON t (a)": (0, True), "RENAME TABLE t TO u": (0, True),
+        "LOCK TABLES t READ": (0, True), "CREATE DATABASE e": (0, False), "SELECT 1": (1, False),
+        "SHOW FULL TABLES FROM missing": (2, True), "SHOW COLUMNS FROM missing": (6, True),
+        "SHOW CREATE TABLE t": (2, True), "SHOW CREATE TABLE v": (4, True),
+        "SHOW VARIABLES WHERE Value = 'x'": (2, True), "SHOW GRANTS": (1, False),
+        "SHOW WARNINGS": (0, False), "SHOW COUNT(*) WARNINGS": (1, False),
+        "SHOW PROCESSLIST": (0, False), "SHOW ENGINES": (0, True),
+    }
+    assert {text: describe_preparation(table_client, text) for text in expected} == expected
+
+
+def test_end_of_columns_counts_the_warnings_so_far(table_client: RawClient) -> None:
+    table_client.run_command(b"\3SET sql_mode = 'ERROR_FOR_DIVISION_BY_ZERO'")
+    statement = table_client.prepare("SELECT 1 FROM DUAL WHERE 1 / 0")
+    table_client.run_command(b"\x17" + statement + b"\0\1\0\0\0")
+    _, end_of_columns, end_of_rows = (table_client.read_packet() for _ in range(3))
+    assert end_of_columns == end_of_rows == b"\xfe\1\0\2\0"
 
 
 @pytest.mark.parametrize("plugin, expected_marker", [(NATIVE_PASSWORD.upper(), 0), (b"", 0xFE)])

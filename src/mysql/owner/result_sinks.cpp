@@ -40,7 +40,7 @@ void StreamingSink::send_columns(std::span<const sql::ResultColumn> columns,
     encoder_.append_column_definition(writer.begin_packet(), index);
     writer.end_packet();
   }
-  write_end_of_columns(writer, capabilities_, status_flags_);
+  write_end_of_columns(writer, capabilities_, status_flags_, format.warning_count);
 }
 
 void StreamingSink::send_row(std::span<const sql::Value> row) {

@@ -85,9 +85,9 @@ void write_end_of_rows(PacketWriter& writer, std::uint32_t capabilities, std::ui
 }
 
 void write_end_of_columns(PacketWriter& writer, std::uint32_t capabilities,
-                          std::uint16_t status_flags) {
+                          std::uint16_t status_flags, std::uint16_t warning_count) {
   if ((capabilities & kClientDeprecateEof) == 0) {
-    write_eof(writer, status_flags, 0);
+    write_eof(writer, status_flags, warning_count);
   }
 }
 

@@ -54,6 +54,6 @@ void write_end_of_rows(PacketWriter& writer, std::uint32_t capabilities, std::ui
                        std::uint16_t warning_count);
 // Ends column definitions, unless the client's `capabilities` make that implicit.
 void write_end_of_columns(PacketWriter& writer, std::uint32_t capabilities,
-                          std::uint16_t status_flags);
+                          std::uint16_t status_flags, std::uint16_t warning_count = 0);
 
 }  // namespace tenantdb::mysql

@@ -21,15 +21,18 @@ using Operation = ast::MaintainTable::Operation;
 constexpr std::array<std::string_view, 5> kOperationNames{"analyze", "check", "checksum",
                                                           "optimize", "repair"};
 
+ResultTable make_empty_result(Operation operation) {
+  return ResultTable(parse_columns(
+      operation == Operation::kChecksum ? "Table,Checksum#" : "Table,Op,Msg_type,Msg_text*"));
+}
+
 class Maintenance {
  public:
   Maintenance(SessionContext& context, const ast::MaintainTable& statement)
       : context_(context),
         statement_(statement),
         operation_(statement.operation),
-        result_(parse_columns(operation_ == Operation::kChecksum ? "Table,Checksum#"
-                                                                 : "Table,Op,Msg_type,Msg_text*")) {
-  }
+        result_(make_empty_result(operation_)) {}
 
   ResultTable& get_result() { return result_; }
 
@@ -132,6 +135,11 @@ class Maintenance {
 };
 
 }  // namespace
+
+void describe_maintenance(SessionContext& context, const ast::MaintainTable& statement,
+                          ResultSink& sink) {
+  make_empty_result(statement.operation).send_columns(context, sink);
+}
 
 ExecutionResult maintain_tables(SessionContext& context, const ast::MaintainTable& statement,
                                 ResultSink& sink) {

@@ -34,6 +34,8 @@ void drop_program(SessionContext& context, const ast::DropProgram& statement);
 void truncate_table(SessionContext& context, const ast::TruncateTable& statement);
 
 // maintenance.cpp
+void describe_maintenance(SessionContext& context, const ast::MaintainTable& statement,
+                          ResultSink& sink);
 ExecutionResult maintain_tables(SessionContext& context, const ast::MaintainTable& statement,
                                 ResultSink& sink);
 

@@ -56,6 +56,14 @@ bool is_preparable(const ast::Statement& statement) {
          statement.kind != Kind::kDeallocate && find_local_file(statement) == nullptr;
 }
 
+// Preparing these clears the warnings, as in MariaDB, although it opens no table.
+bool is_table_command(const ast::Statement& statement) {
+  constexpr std::array kKinds{Kind::kAlterTable,  Kind::kCreateTable,  Kind::kCreateView,
+                              Kind::kDropTable,   Kind::kLockTables,   Kind::kMaintainTable,
+                              Kind::kRenameTable, Kind::kTruncateTable};
+  return std::ranges::count(kKinds, statement.kind) != 0;
+}
+
 // A schema change is a transaction of its own, so a deadlock's victim can start again. The locks of
 // LOCK TABLES and changes to temporary tables would outlast the rollback.
 void retry_after_deadlock(SessionContext& context, absl::FunctionRef<void()> change_schema,
@@ -157,6 +165,13 @@ PreparedStatement Dispatcher::prepare_statement(std::string_view text, ResultSin
     if (sink != nullptr && !columns.empty()) {
       sink->send_columns(columns, {context.result_collation, context.time_zone, context.database});
     }
+  } else if (sink != nullptr && statement.kind == Kind::kMaintainTable) {
+    describe_maintenance(context_, statement.as<ast::MaintainTable>(), *sink);
+  } else if (sink != nullptr && statement.kind == Kind::kShow) {
+    describe_show(context_, statement.as<ast::Show>(), *sink);
+  }
+  if (is_table_command(statement)) {
+    context_.note_table_use();
   }
   return {std::string(text),
           std::string(context_.get_default_database()),

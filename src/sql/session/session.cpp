@@ -43,6 +43,11 @@ bool is_interruption(ErrorNumber number) {
          number == ErrorNumber::kStatementTimeout;
 }
 
+std::uint16_t get_warning_count(SessionContext& context) {
+  return static_cast<std::uint16_t>(
+      std::min<std::uint64_t>(context.get_diagnostics().count(), UINT16_MAX));
+}
+
 // Reports the progress of a large result.
 class TrackingSink final : public ResultSink {
  public:
@@ -54,7 +59,9 @@ class TrackingSink final : public ResultSink {
   }
 
   void send_columns(std::span<const ResultColumn> columns, const ResultFormat& format) override {
-    target_->send_columns(columns, format);
+    ResultFormat current_format = format;
+    current_format.warning_count = get_warning_count(context_);
+    target_->send_columns(columns, current_format);
   }
   void send_row(std::span<const Value> row) override {
     std::size_t row_bytes = 0;
@@ -407,8 +414,7 @@ class LocalSession final : public Session {
          is_transaction_control(try_parse_first_statement(text.value_or(""))))) [[unlikely]] {
       reply_ = {.outcome = Outcome::kClosed};  // The error would deny the statement's commit.
     }
-    reply_.warning_count = static_cast<std::uint16_t>(
-        std::min<std::uint64_t>(context_.get_diagnostics().count(), UINT16_MAX));
+    reply_.warning_count = get_warning_count(context_);
     if (text && reply_.outcome != Outcome::kNotOwner && reply_.outcome != Outcome::kUnknown) {
       RecoveryState& recovery = get_recovery();
       recovery.recovered_outcome.reset();

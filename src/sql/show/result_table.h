@@ -45,6 +45,7 @@ class ResultTable {
   explicit ResultTable(std::vector<ColumnDefinition> columns) : columns_(std::move(columns)) {}
 
   void add_row(std::vector<Cell> row) { rows_.push_back(std::move(row)); }
+  void send_columns(SessionContext& context, ResultSink& sink) const;
   // Sends the rows that satisfy `where` and `limit`, which may be empty.
   ExecutionResult send(SessionContext& context, ResultSink& sink,
                        const ast::Expression* where = nullptr, ast::Limit limit = {},

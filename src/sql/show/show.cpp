@@ -22,15 +22,13 @@ using Titles = std::vector<std::pair<std::string_view, std::string>>;
 
 class ShowRunner {
  public:
-  ShowRunner(SessionContext& context, const ast::Show& statement)
-      : context_(context), statement_(statement) {}
+  // Without `lists_rows`, only the result's columns are complete.
+  ShowRunner(SessionContext& context, const ast::Show& statement, bool lists_rows = true)
+      : context_(context), statement_(statement), lists_rows_(lists_rows) {}
 
   ResultTable compute_result() {
     switch (statement_.type) {
       case Form::kColumns:
-        if (const Table& table = get_visible_table(); table.definition->kind == TableKind::kView) {
-          refresh_view_columns(context_, table, /*must_be_valid=*/true);
-        }
         return show_columns();
       case Form::kIndexes:
         return show_indexes();
@@ -89,7 +87,9 @@ class ShowRunner {
                              [row](std::uint32_t index) { return row[index]; });
       result.add_row(std::move(projected));
     };
-    add_rows({context_, add_row, true});
+    if (lists_rows_) {
+      add_rows({context_, add_row, true});
+    }
     return result;
   }
 
@@ -100,6 +100,9 @@ class ShowRunner {
 
   std::string_view get_visible_database() const {
     const std::string_view name = context_.resolve_database(statement_.table.database);
+    if (!lists_rows_) {
+      return name;
+    }
     if (!context_.can_see_database(name)) {
       context_.throw_database_access_denied(name);
     }
@@ -174,6 +177,9 @@ class ShowRunner {
       titles.insert(titles.end(), {{"PRIVILEGES", "Privileges"}, {"COLUMN_COMMENT", "Comment"}});
     }
     return project("COLUMNS", titles, [this](const RowOutput& output) {
+      if (const Table& table = get_visible_table(); table.definition->kind == TableKind::kView) {
+        refresh_view_columns(context_, table, /*must_be_valid=*/true);
+      }
       add_column_rows(output, get_visible_table());
     });
   }
@@ -214,7 +220,9 @@ class ShowRunner {
                   table.database_name, name);
     }
     ResultTable result(parse_columns("Table,Create Table*"));
-    result.add_row({name, format_create_table(context_, table)});
+    if (lists_rows_) {  // Reading the auto-increment counter needs a transaction.
+      result.add_row({name, format_create_table(context_, table)});
+    }
     return result;
   }
 
@@ -349,6 +357,7 @@ class ShowRunner {
 
   SessionContext& context_;
   const ast::Show& statement_;
+  const bool lists_rows_;
 };
 
 // Whether MariaDB runs the statement as a SELECT.
@@ -371,6 +380,20 @@ bool obeys_select_limit(const ast::Show& statement) {
 }
 
 }  // namespace
+
+void describe_show(SessionContext& context, const ast::Show& statement, ResultSink& sink) {
+  constexpr std::array kUndescribedForms{Form::kCreateUser, Form::kEngines,     Form::kErrors,
+                                         Form::kPrivileges, Form::kProcessList, Form::kWarnings};
+  if ((obeys_select_limit(statement) && !statement.is_count) ||
+      statement.type == Form::kCreateTable || statement.type == Form::kCreateView) {
+    context.note_table_use();
+  }
+  if (statement.is_count || std::ranges::count(kUndescribedForms, statement.type) == 0) {
+    ShowRunner(context, statement, /*lists_rows=*/false)
+        .compute_result()
+        .send_columns(context, sink);
+  }
+}
 
 ExecutionResult run_show(SessionContext& context, const ast::Show& statement,
                          std::span<const Value> parameters, ResultSink& sink) {
