@@ -211,6 +211,40 @@ TEST_F(KillTest, CancellationWhoseCommitIsLostReachesNoClient) {
   EXPECT_EQ(channel_.get_writer().get_bytes(), "");
 }
 
+TEST_F(KillTest, SparesBothSessionsWithOneConnectionId) {
+  SessionHeader other_header = victim_header_;
+  other_header.identity.session_id = SessionId{2};
+  HostedSession other(
+      context_, other_header, [] {}, net::PeerRole::kServer);
+  resume_victim();
+  other.execute({.kind = RequestKind::kResume, .statement_number = kStatementNumber}, channel_);
+  for (const bool is_query_only : {true, false}) {
+    EXPECT_TRUE(kill_victim(is_query_only).has_error(ErrorCode::kFailedPrecondition));
+    for (HostedSession* session : {&victim_, &other}) {
+      const Response response =
+          session->execute({.text = "DO 1", .statement_number = kStatementNumber}, channel_);
+      ASSERT_EQ(response.completion, Completion::kAnswered);
+      ASSERT_EQ(response.error_code, 0);
+    }
+  }
+  EXPECT_EQ(sql::get_session_generation(*transactions_).value(), 0);  // Nothing was revoked.
+}
+
+TEST_F(KillTest, ResumptionCancelsTheStatementOfAnAbandonedBackend) {
+  resume_victim();
+  std::thread statement([this] {
+    EXPECT_EQ(victim_.execute({.text = "SELECT SLEEP(20)"}, channel_).error_code, 1317);
+  });
+  while (context_.registry.list_processes(header_.account_id).front().statement.empty()) {
+    std::this_thread::yield();
+  }
+  DiscardingChannel channel;
+  HostedSession(
+      context_, victim_header_, [] {}, net::PeerRole::kServer)
+      .execute({RequestKind::kResume}, channel);
+  statement.join();
+}
+
 TEST_F(KillTest, KilledConnectionCannotChangeItsUser) {
   context_.registry.add_pending_session(header_.account_id, 1, {.connection_id = 7});
   ASSERT_TRUE(kill_victim(/*is_query_only=*/false));

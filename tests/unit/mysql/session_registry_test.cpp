@@ -80,6 +80,7 @@ TEST_F(SessionRegistryTest, KillsNeitherOfTwoSessionsWithOneConnectionId) {
   registry_.add_session(kAccount, 1, first, {}).value();
   registry_.add_session(kAccount, 2, second, {}).value();
   EXPECT_TRUE(registry_.find_session(kAccount, 7).has_error(ErrorCode::kFailedPrecondition));
+  EXPECT_FALSE(first.is_cancelled || second.is_cancelled || first.is_closed || second.is_closed);
 }
 
 TEST(PendingSessionTest, KillOfAQueryEndsWithItsStatement) {
