@@ -1,5 +1,7 @@
 #include "engine/rocksdb/file_system_adapter.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <string>
 #include <utility>
@@ -8,6 +10,12 @@
 #include "base/log.h"
 #include "base/page_cache_reader.h"
 #include "engine/rocksdb/sst_tail.h"
+
+// Null unless ThreadSanitizer is linked.
+extern "C" {
+[[gnu::weak]] void __tsan_acquire(const void* address);
+[[gnu::weak]] void __tsan_release(const void* address);
+}
 
 namespace tenantdb::engine {
 namespace {
@@ -143,6 +151,13 @@ class SstFile : public rocksdb::FSRandomAccessFile {
         page_cache_(dynamic_cast<PageCacheReader*>(file_.file.get())),
         file_system_(file_system),
         path_(std::move(path)) {}
+  // RocksDB's reference counts order this after all reads, but are not instrumented. The
+  // annotations cover only reads that have returned, and do not order reads among themselves.
+  ~SstFile() override {
+    if (__tsan_acquire != nullptr) {
+      __tsan_acquire(&file_);
+    }
+  }
 
   // Must succeed before the first read.
   virtual IOStatus prepare_reads() {
@@ -155,6 +170,11 @@ class SstFile : public rocksdb::FSRandomAccessFile {
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, Slice* slice, char* scratch,
                 IODebugContext*) const override {
+    const absl::Cleanup annotate_read_end = [this] {
+      if (__tsan_release != nullptr) {
+        __tsan_release(&file_);
+      }
+    };
     if (read_mode != ReadMode::kBlocking) {
       const bool is_read = read_mode == ReadMode::kNonBlocking && page_cache_ != nullptr &&
                            size <= kMaxNonBlockingReadBytes &&
