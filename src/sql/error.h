@@ -191,6 +191,7 @@ enum class ErrorNumber : std::uint16_t {
   kDuplicateConstraintName = 1826,
   kForeignKeyColumnDrop = 1828,
   kReferencedColumnDrop = 1829,
+  kForeignKeyColumnNotNull = 1830,
   kForeignKeyColumnChange = 1832,
   kReferencedColumnChange = 1833,
   kReferencedRowsDropped = 1834,

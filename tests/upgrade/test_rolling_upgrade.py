@@ -90,3 +90,27 @@ def test_session_tracking_is_offered_after_the_last_upgrade(make_cluster, monkey
     with RawClient(cluster.servers[1].sql_port, SESSION_TRACK) as client:
         client.log_in(account.name, account.password)
         assert get_changes(client, "USE shop") == {"database": "shop"}
+
+
+def test_old_owner_refuses_tables_that_it_would_evaluate_differently(make_cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("TENANTDB_BUILD", OLD_BUILD_DIRECTORY)
+        cluster = make_cluster(server_count=2)
+    old_server, new_server = cluster.servers
+    new_server.restart()
+    account = cluster.create_account(server=new_server.name)
+    account.execute("CREATE DATABASE shop COLLATE utf8mb4_bin")
+    elements = {
+        "flags": "matches INT AS (CONCAT(id, 'a') = '1A') STORED",
+        "profiles": "body TEXT CHARSET latin1, KEY ((LENGTH(JSON_VALUE(body, '$.b'))))",
+        "stock": "body JSON, total INT AS (id * 2), day DATE DEFAULT (CURDATE()), CHECK (id > 0)",
+    }
+    for table, element in elements.items():
+        account.execute(f"CREATE TABLE shop.{table} (id INT, {element})")
+
+    for server, expected in [(old_server, [1030, 1030, None]), (new_server, [None] * 3)]:
+        wait_until_healthy(cluster.directory)
+        cluster.run("move", account.name, "--to", server.name)
+        with account.connect("shop") as connection:
+            assert [get_error_number(connection, f"INSERT INTO {table} (id) VALUES (1)")
+                    for table in elements] == expected

@@ -72,10 +72,17 @@ bool may_depend_on_table_collation(const std::string& text) {
     constexpr std::string_view kColumnCollatedNames =
         " < <= <=> <> = > >= between char_length date in length year ";
     const std::string name = fmt::format(" {} ", call.name);
-    return kIndependentNames.find(name) == std::string_view::npos &&
-           (kColumnCollatedNames.find(name) == std::string_view::npos || call.arguments.empty() ||
+    return !call.arguments.empty() && kIndependentNames.find(name) == std::string_view::npos &&
+           (kColumnCollatedNames.find(name) == std::string_view::npos ||
             call.arguments.front()->kind != ast::ExpressionKind::kColumn);
   });
+}
+
+bool may_depend_on_expression_rules(const std::string& text) {
+  return may_depend_on_table_collation(text) || contains_call(text, [](const ast::Call& call) {
+           return call.name == "/" || call.name == "between" ||
+                  (call.name.starts_with("json_") && call.name != "json_valid");
+         });
 }
 
 std::set<std::uint32_t> list_used_columns(const std::string& text,
@@ -105,7 +112,8 @@ void add_dependent_columns(const TableDefinition& definition, std::set<std::uint
 }
 
 std::vector<GeneratedColumn> plan_generated_columns(const TableDefinition& definition,
-                                                    const WriteTarget& target) {
+                                                    const WriteTarget& target,
+                                                    const SlotList& read_slots) {
   const auto reads_any = [&](std::uint32_t column, const std::set<std::uint32_t>& inputs) {
     return std::ranges::any_of(list_slots(*target.column_expressions[column]), [&](Slot slot) {
       return inputs.contains(slot - target.first_slot);
@@ -131,6 +139,7 @@ std::vector<GeneratedColumn> plan_generated_columns(const TableDefinition& defin
 
   std::set<std::uint32_t> enforced;
   const auto enforce_slot = [&](Slot slot) { enforced.insert(slot - target.first_slot); };
+  std::ranges::for_each(read_slots, enforce_slot);
   for (const CheckRule& check : target.checks) visit_slots(*check.condition, enforce_slot);
   for (const IndexDefinition& index : definition.indexes) {
     for (const KeyPart& part : index.parts) enforced.insert(part.column_index);

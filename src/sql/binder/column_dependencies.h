@@ -19,6 +19,8 @@ bool uses_time_locale(const ast::Call& call);
 bool calls_time_zone_function(const std::string& text);
 // False only if the result is the same under every collation of the table.
 bool may_depend_on_table_collation(const std::string& text);
+// False only if TableDefinition::has_legacy_expressions has no effect on the result.
+bool may_depend_on_expression_rules(const std::string& text);
 
 // Returns the indexes of the columns of `definition` that the expression `text` names.
 std::set<std::uint32_t> list_used_columns(const std::string& text,
@@ -28,9 +30,11 @@ bool is_constant_expression(const std::string& text, const TableDefinition& defi
 // Adds to `columns` the generated columns that depend on them, directly or not.
 void add_dependent_columns(const TableDefinition& definition, std::set<std::uint32_t>& columns);
 
-// Requires: the other members of `target` are set.
+// `read_slots` are those that the statement reads from the new row. Requires: the other members of
+// `target` are set.
 std::vector<GeneratedColumn> plan_generated_columns(const TableDefinition& definition,
-                                                    const WriteTarget& target);
+                                                    const WriteTarget& target,
+                                                    const SlotList& read_slots = {});
 // Returns the generated columns that are not deterministic or that follow lc_time_names.
 std::set<std::uint32_t> list_volatile_columns(const TableDefinition& definition);
 // Returns the volatile columns, and those whose values depend on the time zone.

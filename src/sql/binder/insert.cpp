@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/binder/column_dependencies.h"
 #include "sql/binder/statement_binder.h"
 
 namespace tenantdb::sql {
@@ -51,6 +52,13 @@ InsertPlan StatementBinder::bind_insert(const ast::InsertStatement& statement) {
     bind_on_duplicate_key(statement, relation, relation, insert);
   }
   insert.returning = bind_returning(statement.returning, relation);
+  if (!statement.returning.empty()) {
+    SlotList read_slots;
+    for (const ExpressionPtr& output : insert.returning.outputs)
+      visit_slots(*output, [&](Slot slot) { read_slots.push_back(slot); });
+    insert.target.generated_columns = plan_generated_columns(
+        *plan_.tables[insert.target.table].definition, insert.target, read_slots);
+  }
   return insert;
 }
 

@@ -141,6 +141,8 @@ struct TableDefinition {
   // utf8mb4_general_ci instead of `collation`, JSON functions return utf8mb4, and quotients are
   // rounded for every comparison.
   bool has_legacy_expressions = false;
+  // An expression may have another result under those rules, so f901cce must not open the table.
+  bool requires_current_expressions = false;
 
   bool has_primary_key() const {
     return !indexes.empty() && indexes.front().kind == IndexKind::kPrimary;

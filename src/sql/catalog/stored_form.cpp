@@ -15,6 +15,8 @@ namespace {
 constexpr std::uint32_t kDatabaseFormatVersion = 1;
 // Version 1 is a subset, in which every table's engine is InnoDB.
 constexpr std::uint32_t kTableFormatVersion = 2;
+// Has the same fields, and marks TableDefinition::requires_current_expressions.
+constexpr std::uint32_t kCurrentExpressionsFormatVersion = 3;
 
 void require(bool condition, std::string_view subject) {
   if (!condition) {
@@ -164,6 +166,7 @@ std::string encode_definition(const TableDefinition& definition) {
   message.set_row_format(definition.row_format);
   message.set_comment(definition.comment);
   message.set_has_current_expressions(!definition.has_legacy_expressions);
+  message.set_requires_current_expressions(definition.requires_current_expressions);
   message.set_view_query_text(definition.view.query_text);
   message.set_view_has_qualified_columns(definition.view.has_qualified_columns);
   message.set_view_is_materialized(definition.view.is_materialized);
@@ -188,7 +191,8 @@ TableDefinition decode_definition(std::string_view bytes) {
                message.view_allows_missing_definer(),
                decode_enumeration(message.view_check_option(), CheckOption::kCascaded),
                message.view_has_qualified_columns(), message.view_is_materialized()},
-      .has_legacy_expressions = !message.has_current_expressions()};
+      .has_legacy_expressions = !message.has_current_expressions(),
+      .requires_current_expressions = message.requires_current_expressions()};
   for (const stored::Column& column : message.columns()) {
     require(definition.kind != TableKind::kBase || column.field_index() < message.field_count(),
             "field index");
@@ -313,7 +317,9 @@ Database decode_database(std::string_view bytes) {
 
 std::string encode_table(const Table& table) {
   stored::Table message;
-  message.set_format_version(kTableFormatVersion);
+  message.set_format_version(table.definition->requires_current_expressions
+                                 ? kCurrentExpressionsFormatVersion
+                                 : kTableFormatVersion);
   message.set_definition(encode_definition(*table.definition));
   message.set_row_space(to_number(table.row_space));
   for (const SpaceId space : table.index_spaces) message.add_index_spaces(to_number(space));
@@ -325,8 +331,9 @@ std::string encode_table(const Table& table) {
 
 Table decode_table(std::string_view bytes, const Database& database) {
   const auto message = parse_message<stored::Table>(bytes);
-  require(message.format_version() >= 1 && message.format_version() <= kTableFormatVersion,
-          "format version");
+  require(
+      message.format_version() >= 1 && message.format_version() <= kCurrentExpressionsFormatVersion,
+      "format version");
   Table table{.definition = get_definition_pool().intern(message.definition()),
               .database_name = database.name,
               .database = database.id,

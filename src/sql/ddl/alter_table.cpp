@@ -320,11 +320,16 @@ class TableAlteration {
     if (is_repair_) {
       target.definition = make_repair_definition(draft_.definition);
     }
-    const std::vector<OwnedValue> null_replacements = list_null_replacements();
+    std::vector<OwnedValue> null_replacements = list_null_replacements();
     // A rebuild in place drops no row, so there IGNORE only turns strict mode off.
     const bool ignores_duplicates =
         statement_.is_ignore &&
         std::ranges::all_of(null_replacements, &Value::is_null, &OwnedValue::get);
+    if (const auto column = draft_.definition.find_auto_increment_column();
+        column && !is_in_place_in_innodb()) {
+      null_replacements[*column] =
+          OwnedValue(get_implicit_default(draft_.definition.columns[*column].type));
+    }
     StatementContext statement_context = context_.make_statement_context();
     if (statement_.is_ignore && !ignores_duplicates) {
       statement_context.typing.sql_mode.flags &=

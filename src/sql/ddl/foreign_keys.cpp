@@ -9,14 +9,28 @@
 namespace tenantdb::sql {
 namespace {
 
+bool sets_null(const ForeignKeyDefinition& foreign_key) {
+  return foreign_key.on_delete == ReferentialAction::kSetNull ||
+         foreign_key.on_update == ReferentialAction::kSetNull;
+}
+
+// As in MariaDB, strict mode refuses a key that could cascade a NULL into a NOT NULL column.
+bool requires_nullable_child(SchemaChange& change, const ForeignKeyDefinition& foreign_key,
+                             const TableDefinition* parent, std::size_t part) {
+  if (parent == nullptr || foreign_key.on_update != ReferentialAction::kCascade ||
+      !change.get_context().get_variables().sql_mode.is_strict()) {
+    return false;
+  }
+  const std::optional<std::uint32_t> column = parent->find_column(foreign_key.parent_columns[part]);
+  return column && parent->columns[*column].type.is_nullable;
+}
+
 // Returns what is wrong with the foreign key, or an empty string. `parent` may be null.
 std::string find_defect(const TableDefinition& child, const ForeignKeyDefinition& foreign_key,
                         const TableDefinition* parent) {
-  const bool sets_null = foreign_key.on_delete == ReferentialAction::kSetNull ||
-                         foreign_key.on_update == ReferentialAction::kSetNull;
   for (const std::uint32_t index : foreign_key.column_indexes) {
     const ColumnDefinition& column = child.columns[index];
-    if ((sets_null && !column.type.is_nullable) || column.type.is_large_object()) {
+    if ((sets_null(foreign_key) && !column.type.is_nullable) || column.type.is_large_object()) {
       return fmt::format("column '{}' is NOT NULL with SET NULL, or is TEXT or BLOB", column.name);
     }
   }
@@ -90,10 +104,11 @@ class ForeignKeyUpdate {
       if (index < foreign_keys.size() - draft_.added_foreign_key_count) {
         require_usable_columns(foreign_key, foreign_key.column_indexes,
                                ErrorNumber::kForeignKeyColumnChange);
-        require_no_defect(new_name_, find_defect(draft_.definition, foreign_key, nullptr));
         if (parent == old_name_) {
-          follow_parent_columns(foreign_key);
+          follow_parent_columns(foreign_key, draft_.definition);
         }
+        require_nullable_columns(foreign_key, parent);
+        require_no_defect(new_name_, find_defect(draft_.definition, foreign_key, nullptr));
       }
       set_parent_name(foreign_key, new_name_.database, parent == old_name_ ? new_name_ : parent);
       if (foreign_key.name.starts_with(old_prefix)) {
@@ -104,9 +119,7 @@ class ForeignKeyUpdate {
 
   // A child is locked only if it changes, so that most alterations do not stop its writers.
   void update_child(const QualifiedName& name) {
-    const std::optional<Database> database = change_.find_database(name.database);
-    CatalogStore store(change_.get_transaction(), txn::LockMode::kShared);
-    const TablePtr unlocked = database ? store.find_table(*database, name.name) : nullptr;
+    const TablePtr unlocked = find_unlocked_table(name);
     if (unlocked == nullptr || follow_parent(*unlocked) == unlocked->definition) {
       return;
     }
@@ -117,18 +130,53 @@ class ForeignKeyUpdate {
   }
 
  private:
+  TablePtr find_unlocked_table(const QualifiedName& name) {
+    const std::optional<Database> database = change_.find_database(name.database);
+    CatalogStore store(change_.get_transaction(), txn::LockMode::kShared);
+    return database ? store.find_table(*database, name.name) : nullptr;
+  }
+
   TableDefinitionPtr follow_parent(const Table& child) {
     TableDefinition definition = *child.definition;
     for (ForeignKeyDefinition& foreign_key : definition.foreign_keys) {
       if (get_parent_name(child.database_name, foreign_key) == old_name_) {
-        follow_parent_columns(foreign_key);
+        follow_parent_columns(foreign_key, definition);
         set_parent_name(foreign_key, child.database_name, new_name_);
       }
     }
     return intern_definition(definition);
   }
 
-  void follow_parent_columns(ForeignKeyDefinition& foreign_key) {
+  bool was_nullable(std::uint32_t column) const {
+    return old_table_.definition->columns[*draft_.source_columns[column]].type.is_nullable;
+  }
+
+  // Refuses to make a column NOT NULL that the key's actions can set to NULL.
+  void require_nullable_columns(const ForeignKeyDefinition& foreign_key,
+                                const QualifiedName& parent_name) {
+    for (std::size_t part = 0; part < foreign_key.column_indexes.size(); ++part) {
+      const std::uint32_t index = foreign_key.column_indexes[part];
+      const ColumnDefinition& column = draft_.definition.columns[index];
+      if (column.type.is_nullable || !was_nullable(index)) {
+        continue;
+      }
+      const bool is_own_parent = parent_name == old_name_;
+      const TablePtr other = !is_own_parent && foreign_key.on_update == ReferentialAction::kCascade
+                                 ? find_unlocked_table(parent_name)
+                                 : nullptr;
+      const TableDefinition* parent = is_own_parent ? &draft_.definition
+                                      : other       ? other->definition.get()
+                                                    : nullptr;
+      if (sets_null(foreign_key) || requires_nullable_child(change_, foreign_key, parent, part)) {
+        throw_error(
+            ErrorNumber::kForeignKeyColumnNotNull,
+            "Column '{}' cannot be NOT NULL: the foreign key constraint '{}' can set it to NULL",
+            column.name, foreign_key.name);
+      }
+    }
+  }
+
+  void follow_parent_columns(ForeignKeyDefinition& foreign_key, const TableDefinition& child) {
     if (find_parent_columns(foreign_key, *old_table_.definition).empty()) {
       return;
     }
@@ -145,6 +193,16 @@ class ForeignKeyUpdate {
       name = draft_.definition.columns[columns.back()].name;
     }
     require_usable_columns(foreign_key, columns, ErrorNumber::kReferencedColumnChange);
+    for (std::size_t part = 0; part < columns.size(); ++part) {
+      if (!was_nullable(columns[part]) &&
+          !child.columns[foreign_key.column_indexes[part]].type.is_nullable &&
+          requires_nullable_child(change_, foreign_key, &draft_.definition, part)) {
+        throw_error(ErrorNumber::kReferencedColumnChange,
+                    "Cannot change column '{}': the foreign key constraint '{}' would cascade NULL "
+                    "into a NOT NULL column of '{}'",
+                    foreign_key.parent_columns[part], foreign_key.name, child.name);
+      }
+    }
   }
 
   // With @@foreign_key_checks off, an index can be dropped before its replacement exists.
@@ -261,6 +319,17 @@ void resolve_new_foreign_keys(SchemaChange& change, const QualifiedName& name, T
     }
     resolve_parent_columns(foreign_key, parent);
     require_no_defect(name, find_defect(draft.definition, foreign_key, parent));
+    for (std::size_t part = 0; part < foreign_key.column_indexes.size(); ++part) {
+      const ColumnDefinition& column = draft.definition.columns[foreign_key.column_indexes[part]];
+      // A dump must load even if its source allowed such a key.
+      if (!column.type.is_nullable && context.get_variables().checks_foreign_keys &&
+          requires_nullable_child(change, foreign_key, parent, part)) {
+        require_no_defect(
+            name,
+            fmt::format("column '{}' is NOT NULL with ON UPDATE CASCADE from a nullable column",
+                        column.name));
+      }
+    }
   }
 }
 

@@ -92,6 +92,7 @@ class Executor {
   // and checks of INSERT except foreign keys, and returns their number. Column i of `target` takes
   // column source_columns[i] of `source`, or else its default or implicit default. If it is NOT
   // NULL, it takes null_replacements[i] for a NULL, or its implicit default if that is NULL too.
+  // Only an AUTO_INCREMENT column takes its replacement without a warning.
   std::uint64_t copy_rows(const Table& source, const Table& target,
                           std::span<const std::optional<std::uint32_t>> source_columns,
                           std::span<const OwnedValue> null_replacements, bool ignores_duplicates,

@@ -136,8 +136,8 @@ class RowCopier {
     if (value.is_null() && !target.type.is_nullable &&
         (!target.is_auto_increment || keeps_counter_values_) &&
         target.type.id != TypeId::kTimestamp) {
-      warn_truncated(target);
       const Value replacement = null_replacements_[column].get();
+      if (!target.is_auto_increment || replacement.is_null()) warn_truncated(target);
       editor_.row()[column] = !replacement.is_null()            ? replacement
                               : target.type.id == TypeId::kEnum ? Value::from_unsigned(0)
                                                                 : get_implicit_default(target.type);

@@ -53,7 +53,8 @@ struct CheckRule {
 
 struct GeneratedColumn {
   std::uint32_t column = 0;
-  // It is VIRTUAL, and no index, check or STORED column depends on it, so it cannot reject a row.
+  // It is VIRTUAL, and no index, check, STORED column or RETURNING clause depends on it, so it
+  // cannot reject a row.
   bool ignores_warnings = false;
   bool reads_auto_increment = false;
 };

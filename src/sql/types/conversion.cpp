@@ -308,7 +308,15 @@ Value parse_numeric_literal(std::string_view text, Arena& arena) {
     return make_integer_value(integer, integer > kMaxSigned);
   }
   if (text.find_first_of("eE") == std::string_view::npos) {
-    return Value::from_decimal(Decimal::parse(text).number, arena);
+    // MariaDB gives the integer digits whole words, and truncates the fraction to the other words.
+    constexpr int kDigitsPerWord = 9;
+    const Decimal number = Decimal::parse(text).number;
+    const int max_scale = (Decimal::kMaxDigits -
+                           std::max(number.count_integer_digits(), text.starts_with('.') ? 0 : 1)) /
+                          kDigitsPerWord * kDigitsPerWord;
+    return Value::from_decimal(
+        number.scale() > max_scale ? number.round(max_scale, Rounding::kTowardZero) : number,
+        arena);
   }
   const ParsedDouble parsed = parse_double(text);
   if (parsed.has_overflowed) {

@@ -1,0 +1,23 @@
+-- Strict mode refuses a foreign key that could cascade NULL into a NOT NULL column.
+CREATE TABLE parents (optional INT, required INT NOT NULL, KEY (optional), KEY (required));
+CREATE TABLE refused (code INT NOT NULL, FOREIGN KEY (code) REFERENCES parents (optional) ON UPDATE CASCADE);
+CREATE TABLE children (optional INT, required INT NOT NULL, FOREIGN KEY (optional) REFERENCES parents (optional) ON UPDATE CASCADE, FOREIGN KEY (required) REFERENCES parents (required) ON UPDATE CASCADE);
+ALTER TABLE children ADD FOREIGN KEY (required) REFERENCES parents (optional) ON UPDATE CASCADE;
+ALTER TABLE children MODIFY optional INT NOT NULL;
+ALTER TABLE children ADD PRIMARY KEY (optional);
+ALTER TABLE parents MODIFY required INT;
+CREATE TABLE tree (code INT, parent INT, KEY (code), FOREIGN KEY (parent) REFERENCES tree (code) ON UPDATE CASCADE);
+ALTER TABLE tree CHANGE code number INT, MODIFY parent INT NOT NULL;
+CREATE TABLE cleared (code INT, FOREIGN KEY (code) REFERENCES parents (required) ON DELETE SET NULL);
+ALTER TABLE cleared MODIFY code INT NOT NULL;
+-- A dump's mode accepts such a key, and its tables remain alterable.
+SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO';
+CREATE TABLE loaded (code INT NOT NULL, FOREIGN KEY (code) REFERENCES parents (optional) ON UPDATE CASCADE);
+SET sql_mode = DEFAULT;
+ALTER TABLE loaded MODIFY code INT NOT NULL DEFAULT 1, ADD note INT;
+ALTER TABLE parents MODIFY optional INT DEFAULT 1;
+INSERT INTO parents VALUES (1, 1);
+INSERT INTO loaded VALUES ();
+UPDATE parents SET optional = 2;
+UPDATE parents SET optional = NULL;
+SELECT * FROM loaded;
