@@ -18,7 +18,7 @@ namespace {
 // MALLCTL_ARENAS_ALL.
 constexpr unsigned kAllArenas = 4096;
 // Free pages beyond this, and beyond the pages in use, are returned at once.
-constexpr std::size_t kMinReserveBytes = std::size_t{256} << 20;
+constexpr std::size_t kMinReserveBytes = std::size_t{32} << 20;
 
 // Zero for an arena that does not exist.
 template <typename T = std::size_t>

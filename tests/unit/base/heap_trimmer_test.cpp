@@ -27,18 +27,28 @@ TEST(HeapTrimmerTest, KeepsPagesThatAreBeingReused) {
   EXPECT_TRUE(HeapTrimmer::has_unused_pages({100, 90, 95, 80, 100}));
 }
 
-TEST(HeapTrimmerTest, ReturnsPagesThatStayUnused) {
+// Frees `mebibyte_count` MiB, and expects call number `call_count` of trim_heap() to return them.
+void expect_trimmed_after(std::size_t mebibyte_count, std::size_t call_count) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "sanitizers replace the allocator";
 #endif
-  const std::size_t initial_mebibytes = get_resident_mebibytes();
-  { const std::vector<std::string> blocks(100, std::string(1 << 20, 'x')); }
+  HeapTrimmer::release_free_pages();
+  const std::size_t threshold_mebibytes = get_resident_mebibytes() + mebibyte_count / 2;
+  { const std::vector<std::string> blocks(mebibyte_count, std::string(1 << 20, 'x')); }
   HeapTrimmer trimmer;
-  for (std::size_t index = 0; index < HeapTrimmer::Samples().size(); ++index) {
-    EXPECT_GT(get_resident_mebibytes(), initial_mebibytes + 50);
+  for (std::size_t index = 0; index < call_count; ++index) {
+    EXPECT_GT(get_resident_mebibytes(), threshold_mebibytes);
     trimmer.trim_heap();
   }
-  EXPECT_LT(get_resident_mebibytes(), initial_mebibytes + 50);
+  EXPECT_LT(get_resident_mebibytes(), threshold_mebibytes);
+}
+
+TEST(HeapTrimmerTest, ReturnsPagesThatStayUnused) {
+  expect_trimmed_after(24, HeapTrimmer::Samples().size());
+}
+
+TEST(HeapTrimmerTest, ReturnsPagesBeyondTheReserveAtOnce) {
+  expect_trimmed_after(100, 1);
 }
 
 }  // namespace
