@@ -1,11 +1,11 @@
-# Four kinds of partial rollback keep locks that MariaDB releases
+# Some partial rollbacks keep locks that MariaDB releases
 
 - Status: open
 - Kind: hang
 - Reproducer: the tests
 - Found by: [random interleavings](../interleavings.md) (`IGNORE`), and reading the code
-- Symptom: Other sessions wait, or get error 1205, until the transaction ends. It keeps the primary key of a row that `INSERT IGNORE` skipped for a duplicate in another index, and the keys of an insert that is undone after a move. A rollback to an opening savepoint keeps all row locks if the session has temporary tables, or if 32 savepoints precede it.
-- Cause: [An insert's keys are released](undone_insert_keeps_key_locks.md) only when its statement is undone, and only if no move has carried them. `TransactionControl` records no [opening savepoint](opening_savepoint_keeps_row_locks.md) in a session with temporary tables, or beyond `kMaxOpeningSavepointCount`.
-- Fix: None was attempted for these cases, which the two linked fixes leave out.
-- Test: In `tests/integration/test_lock_release.py`, these pass on MariaDB and are expected to fail on tenantdb: `test_row_that_ignore_skips_releases_its_primary_key`, `test_insert_undone_after_a_move_releases_its_keys` (MariaDB runs it without the move), `test_opening_savepoint_releases_row_locks_despite_a_temporary_table`, `test_33rd_opening_savepoint_releases_row_locks`
-- Cost: None.
+- Symptom: Other sessions wait, or get error 1205, until the transaction ends. A rollback to an opening savepoint keeps all row locks if 32 savepoints precede it. By reading, keys stay locked if their insert is undone during a move's cutover, if `INSERT IGNORE` has already skipped 1,024 rows, or if `UPDATE IGNORE` or an upsert leaves them unused.
+- Cause: Each reply to a gateway carries the names of the [opening savepoints](opening_savepoint_keeps_row_locks.md) and the indexes of the skipped rows, so both are bounded. A move's export cannot withdraw a single lock.
+- Fix: Partial. Three cases are fixed. `INSERT IGNORE` releases a skipped row's keys and records its index, so that [a replay does not lock them](undone_insert_keeps_key_locks.md). A move carries which keys were locked for an insert. A session with temporary tables has opening savepoints until it uses one. The bounds were kept: without them a reply could carry 2.5 MB of names, and exporting all locks again after each failed insert could keep a move from finishing.
+- Test: In `tests/integration/test_lock_release.py`: `test_row_that_ignore_skips_releases_its_primary_key`, `test_insert_undone_after_a_move_releases_its_keys`, `test_opening_savepoint_releases_row_locks_despite_a_temporary_table`, and `test_33rd_opening_savepoint_releases_row_locks`, which is expected to fail. `tests/integration/test_replay_locks.py::test_replay_does_not_lock_the_keys_of_skipped_rows`
+- Cost: If another session has committed a skipped row's key, a failover gives error 1213.

@@ -111,6 +111,8 @@ struct StatementInputs {
   absl::flat_hash_set<std::uint64_t> skipped_key_hashes;  // Of LockWait::kSkipLocked.
   // The engine keys of other transactions' inserts, below which it has left a gap unlocked.
   absl::btree_set<std::string> skipped_inserts;
+  // The indexes of the optional inserts that have released their keys.
+  absl::btree_set<std::uint64_t> released_insert_indexes;
   // Others may have had the transaction's locks, so `snapshot` cannot be restored under them.
   bool has_interrupted_locks = false;
   // It is replayed, and the replay undoes it. Its inserts lock no key, since others may have those.
@@ -258,12 +260,19 @@ class Transaction {
   // Undoes part of the current statement: the writes made since get_write_mark() returned `mark`.
   virtual std::uint64_t get_write_mark() const = 0;
   virtual Result<void> undo_writes(std::uint64_t mark) = 0;
+  // Call these around the insert of a row that may be skipped. Without `is_inserted`, which
+  // requires that its writes have been undone, the absent keys that were locked for it are
+  // released.
+  virtual void begin_optional_insert() = 0;
+  virtual Result<void> end_optional_insert(bool is_inserted) = 0;
 
   // Reads.
 
   // Takes the snapshot now unless there is one, and returns its catalog version (see
   // TransactionManager::get_catalog_version).
   virtual Result<Sequence> acquire_snapshot() = 0;
+  // As acquire_snapshot(), but a new snapshot outlasts the statement only if a read has used it.
+  virtual Result<Sequence> prepare_snapshot() = 0;
   // The value is valid until `buffer` changes, the snapshot is released or the statement ends. A
   // locking read locks the key even if it is absent: use it for uniqueness checks.
   virtual Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,

@@ -82,24 +82,26 @@ def expect_tenantdb_failure(bug_name: str) -> pytest.MarkDecorator:
         "tenant", [pytest.param("tenantdb", marks=mark), "mariadb"], indirect=True)
 
 
-@expect_tenantdb_failure("partial_rollback_keeps_locks")
 def test_row_that_ignore_skips_releases_its_primary_key(tenant: Tenant) -> None:
-    with open_session(tenant, "BEGIN", "INSERT IGNORE INTO posts VALUES (5, 1, 5)"):
+    insert = "INSERT IGNORE INTO posts VALUES (4, 4, 4), (5, 1, 5), (4, 7, 7), (6, 6, 6)"
+    with open_session(tenant, "BEGIN", insert):
         other = open_session(tenant, "SET innodb_lock_wait_timeout = 0")
-        assert get_error_number(other, "SELECT * FROM posts WHERE id = 5 FOR UPDATE") is None
+        errors = [get_error_number(other, f"SELECT * FROM posts WHERE {condition} FOR UPDATE")
+                  for condition in ("id = 5", "id = 4", "id = 6", "code = 1")]
+        assert errors == [None] + [LOCK_TIMEOUT] * 3
 
 
-@expect_tenantdb_failure("partial_rollback_keeps_locks")
 def test_insert_undone_after_a_move_releases_its_keys(tenant: Tenant) -> None:
     insert = "INSERT INTO posts VALUES (5, 5, 5)"
-    with open_session(tenant, "BEGIN", LOCK_POST, "SAVEPOINT later", insert) as connection:
+    earlier_insert = "INSERT INTO posts VALUES (2, 2, 2)"
+    with open_session(tenant, "BEGIN", earlier_insert, "SAVEPOINT later", insert) as connection:
         tenant.move()
         query_rows(connection, "ROLLBACK TO later")
         other = open_session(tenant, "SET innodb_lock_wait_timeout = 0")
         assert get_error_number(other, insert) is None
+        assert get_error_number(other, earlier_insert) == LOCK_TIMEOUT
 
 
-@expect_tenantdb_failure("partial_rollback_keeps_locks")
 def test_opening_savepoint_releases_row_locks_despite_a_temporary_table(tenant: Tenant) -> None:
     with open_session(
         tenant, "CREATE TEMPORARY TABLE drafts (id INT)", "BEGIN", "SAVEPOINT opening", LOCK_POST,
@@ -108,8 +110,40 @@ def test_opening_savepoint_releases_row_locks_despite_a_temporary_table(tenant: 
         assert get_error_number(open_session(tenant), LOCK_POST) is None
 
 
+def test_savepoint_after_use_of_a_temporary_table_keeps_row_locks(tenant: Tenant) -> None:
+    with open_session(
+        tenant, "CREATE TEMPORARY TABLE drafts (id INT)", "BEGIN", "SAVEPOINT opening",
+        "INSERT INTO drafts VALUES (1)", "SAVEPOINT later", LOCK_POST, "ROLLBACK TO later",
+    ) as connection:
+        assert get_error_number(open_session(tenant), LOCK_POST) == LOCK_TIMEOUT
+        tenant.move()
+        query_rows(connection, "ROLLBACK TO opening")
+        assert get_error_number(open_session(tenant), LOCK_POST) is None
+        assert query_rows(connection, "SELECT * FROM drafts") == []
+
+
 @expect_tenantdb_failure("partial_rollback_keeps_locks")
 def test_33rd_opening_savepoint_releases_row_locks(tenant: Tenant) -> None:
     savepoints = [f"SAVEPOINT opening{number}" for number in range(1, 34)]
     with open_session(tenant, "BEGIN", *savepoints, LOCK_POST, "ROLLBACK TO opening33"):
         assert get_error_number(open_session(tenant), LOCK_POST) is None
+
+
+def keeps_snapshot(tenant: Tenant, clauses: str) -> bool:
+    read = "SELECT topic FROM posts"
+    with open_session(tenant, "BEGIN", f"{read} {clauses}") as connection:
+        tenant.execute("UPDATE posts SET topic = topic + 1")
+        return query_rows(connection, read) != tenant.execute(read)
+
+
+def test_select_keeps_the_snapshot_only_if_it_searches_a_table(tenant: Tenant) -> None:
+    expected = {
+        "WHERE 1 = 0": False, "WHERE id = NULL": False, "WHERE id BETWEEN 5 AND 3": False,
+        "LIMIT 0": False, "WHERE id = 9": True, "WHERE id > 9": True,
+    }
+    assert {clauses: keeps_snapshot(tenant, clauses) for clauses in expected} == expected
+
+
+@expect_tenantdb_failure("impossible_where_takes_snapshot")
+def test_contradictory_equalities_take_no_snapshot(tenant: Tenant) -> None:
+    assert not keeps_snapshot(tenant, "WHERE id = 1 AND id = 2")

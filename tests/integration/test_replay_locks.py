@@ -204,6 +204,57 @@ def test_savepoint_keeps_its_kind_through_a_move_and_a_failover(shop, is_opening
     assert get_error_number(connection, "ROLLBACK TO b") == 1305
 
 
+@pytest.mark.parametrize("late_gateway", [0, 1])
+def test_replay_does_not_lock_the_keys_of_skipped_rows(shop, late_gateway):
+    shop.execute(
+        "CREATE TABLE items (id INT PRIMARY KEY, stock_id INT UNIQUE,"
+        " FOREIGN KEY (stock_id) REFERENCES stock (id))", database="shop")
+    setup = ["SET innodb_lock_wait_timeout = 1", "BEGIN"]
+    connections = [
+        open_session(shop, *setup, "INSERT IGNORE items VALUES (1, 1), (2, 1), (3, 99), (4, 4)"),
+        open_session(shop, *setup, "INSERT items VALUES (2, 2), (3, 3)", member="g1"),
+    ]
+    shop.cluster.gateways[late_gateway].pause()
+    kill_owner(shop)
+    query_rows(connections[1 - late_gateway], "DO 0")
+    shop.cluster.gateways[late_gateway].resume()
+    query_rows(connections[late_gateway], "DO 0")
+    other = open_session(shop, "SET innodb_lock_wait_timeout = 0")
+    for row_id in range(1, 5):
+        assert get_error_number(other, f"INSERT items VALUES ({row_id}, NULL)") == 1205
+    for connection in connections:
+        connection.commit()
+    assert query_rows(other, "SELECT * FROM items") == [(1, 1), (2, 2), (3, 3), (4, 4)]
+
+
+@pytest.mark.parametrize("event", ["move", "failover"])
+def test_unused_snapshot_stays_discarded_on_the_next_owner(shop, event):
+    read, update = "SELECT amount FROM stock WHERE id = 1", "UPDATE shop.stock SET amount = {}"
+    reader, idle = (open_session(shop, "BEGIN", f"{read} AND FALSE") for _ in range(2))
+    shop.execute(update.format(1))
+    query_rows(reader, "SELECT * FROM orders")
+    query_rows(reader, f"{read} AND FALSE")
+    shop.execute(update.format(2))
+    if event == "move":
+        shop.move_to("s1")
+    else:
+        kill_owner(shop)
+    assert query_rows(reader, read) + query_rows(idle, read) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("event", ["move", "stop"])
+def test_planned_change_of_owner_repeats_no_statement(shop, event):
+    connection = open_session(
+        shop, "BEGIN", "DELETE FROM orders", "SHOW TABLES", "SHOW TABLE STATUS",
+        "SELECT SYSDATE(6) FROM stock a, stock b, stock c")
+    shop.execute("CREATE TABLE shop.invoices (id INT)")
+    if event == "move":
+        shop.move_to("s1")
+    else:
+        shop.cluster.servers[0].terminate()
+    assert get_error_number(connection, "COMMIT") is None
+
+
 def test_replay_gets_the_same_clock_readings_and_relevances(shop):
     shop.execute(
         "CREATE TABLE posts (body TEXT, FULLTEXT (body))",

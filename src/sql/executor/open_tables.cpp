@@ -111,7 +111,7 @@ bool TableLocker::lock_tables(const Plan& plan, const TableList& tables) {
   if (locks_rows) {
     serialize_statement(plan, tables, *transaction_);
   } else if (has_base_table) {
-    get_or_throw(transaction_->acquire_snapshot());
+    get_or_throw(transaction_->prepare_snapshot());
   }
   return true;
 }
@@ -132,7 +132,7 @@ void open_snapshot(const Table& table, txn::Space space, txn::Transaction& trans
                    TableResolver& resolver) {
   if (table.is_temporary()) return;
   // Its lock keeps the table as it is, so a newer snapshot is as good as a current one.
-  if (get_or_throw(transaction.acquire_snapshot()) >= resolver.get_cache().version()) return;
+  if (get_or_throw(transaction.prepare_snapshot()) >= resolver.get_cache().version()) return;
   const TablePtr earlier = find_table_in_snapshot(table, transaction);
   if (earlier == nullptr ||
       (space.id != table.row_space && std::ranges::count(earlier->index_spaces, space.id) == 0)) {

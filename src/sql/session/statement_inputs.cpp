@@ -46,6 +46,7 @@ void StatementInputs::restart_statement(std::string_view bytes) {
     transaction_inputs_.snapshot.reset();
     transaction_inputs_.skipped_key_hashes.clear();
     transaction_inputs_.skipped_inserts.clear();
+    transaction_inputs_.released_insert_indexes.clear();
     estimates_.clear();
     clock_readings_.clear();
     imported_clock_call_count_ = 0;
@@ -77,6 +78,8 @@ void StatementInputs::export_inputs(std::string& output) const {
   for (const std::string& key : transaction_inputs_.skipped_inserts) {
     message.add_skipped_inserts(key);
   }
+  const auto& released_indexes = transaction_inputs_.released_insert_indexes;
+  message.mutable_released_insert_indexes()->Add(released_indexes.begin(), released_indexes.end());
   message.mutable_estimates()->Add(estimates_.begin(), estimates_.end());
   for (const auto& [first_call_index, time] : clock_readings_) {
     message.add_clock_call_indexes(first_call_index);
@@ -115,6 +118,8 @@ void StatementInputs::import_inputs(std::string_view bytes) {
                                                 message.skipped_key_hashes().end());
   transaction_inputs_.skipped_inserts.insert(message.skipped_inserts().begin(),
                                              message.skipped_inserts().end());
+  transaction_inputs_.released_insert_indexes.insert(message.released_insert_indexes().begin(),
+                                                     message.released_insert_indexes().end());
   estimates_.assign(message.estimates().begin(), message.estimates().end());
   clock_readings_.clear();
   for (int index = 0;

@@ -116,6 +116,11 @@ txn::Transaction& TransactionControl::get_session_transaction() {
 }
 
 txn::Transaction& TransactionControl::get_temporary_transaction() {
+  main_.is_unused = false;
+  return enter_temporary_transaction();
+}
+
+txn::Transaction& TransactionControl::enter_temporary_transaction() {
   txn::Transaction& transaction = get_session_transaction();
   if (is_multi_statement() && !has_temporary_savepoint_) {
     if (!is_open_) {
@@ -330,7 +335,7 @@ void TransactionControl::roll_back() {
 }
 
 txn::Transaction& TransactionControl::get_savepoint_transaction() {
-  const bool is_unused = main_.transaction == nullptr || main_.is_unused;
+  const bool is_unused = main_.transaction == nullptr ? !has_temporary_savepoint_ : main_.is_unused;
   const absl::Cleanup restore_flag = [&] { main_.is_unused = is_unused; };
   return get_main_transaction();
 }
@@ -344,6 +349,7 @@ void TransactionControl::restart_main() {
   for (const std::string& name : opening_savepoints_) {
     get_or_throw(get_savepoint_transaction().set_savepoint(name));
   }
+  main_.is_unused = true;
 }
 
 void TransactionControl::set_savepoint(const std::string& name, bool has_temporary_tables) {
@@ -352,13 +358,12 @@ void TransactionControl::set_savepoint(const std::string& name, bool has_tempora
   }
   get_or_throw(get_savepoint_transaction().set_savepoint(name));
   std::erase(opening_savepoints_, name);
-  main_.is_unused &=
-      !has_temporary_tables && opening_savepoints_.size() < kMaxOpeningSavepointCount;
+  main_.is_unused &= opening_savepoints_.size() < kMaxOpeningSavepointCount;
   if (main_.is_unused) {
     opening_savepoints_.push_back(name);
   }
   if (has_temporary_tables) {
-    get_or_throw(get_temporary_transaction().set_savepoint(name));
+    get_or_throw(enter_temporary_transaction().set_savepoint(name));
   }
 }
 

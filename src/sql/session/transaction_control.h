@@ -182,8 +182,9 @@ class TransactionControl {
   };
 
   txn::Transaction& enter_main_transaction();
-  // As get_main_transaction(), but it does not count as a use.
+  // As get_main_transaction() and get_temporary_transaction(), but they do not count as a use.
   txn::Transaction& get_savepoint_transaction();
+  txn::Transaction& enter_temporary_transaction();
   // Replaces the main transaction with an empty one that has the opening savepoints.
   void restart_main();
   txn::Transaction& enter_statement(Slot& slot, txn::StatementInputs* inputs = nullptr);

@@ -104,6 +104,7 @@ Result<void> LocalTransaction::begin_statement(const StatementOptions& options) 
   statement_ = options;
   initial_grant_count_ = locks_.grant_count;
   initial_key_count_ = locks_.keys.size();
+  optional_insert_ = {};
   is_statement_confirmed_ = false;
   TDB_TRY(shared_.pipeline.check_ownership());
   return shared_.gate.pass();
@@ -136,6 +137,9 @@ Result<void> LocalTransaction::finish_statement(bool keeps_writes) {
   }
   if (std::exchange(has_locked_data_, false) && !statement_.is_repeated()) {
     TDB_TRY(record_aborts());
+  }
+  if (std::exchange(is_view_unused_, false)) {
+    discard_unused_view();
   }
   set_view_in_use(false);
   if (options_.isolation == Isolation::kReadCommitted) {
@@ -224,6 +228,33 @@ Result<void> LocalTransaction::undo_writes(std::uint64_t mark) {
   return {};
 }
 
+void LocalTransaction::begin_optional_insert() {
+  const std::uint64_t index = optional_insert_.index + 1;
+  optional_insert_ = {
+      index, writes_.get_mark(), locks_.keys.size(),
+      statement_.is_repeated() && statement_.inputs->released_insert_indexes.contains(index)};
+}
+
+// Others may take a released key, so a repetition of the statement must know not to lock it.
+Result<void> LocalTransaction::end_optional_insert(bool is_inserted) {
+  const bool is_undone = std::exchange(optional_insert_.is_undone, false);
+  if (is_inserted && is_undone) {
+    return Error{ErrorCode::kAborted, "a repeated statement inserts a row that it had skipped"};
+  }
+  StatementInputs* const inputs = statement_.inputs;
+  const bool can_record = inputs != nullptr && !inputs->is_repeated &&
+                          inputs->released_insert_indexes.size() < kMaxRecordedSkipCount;
+  if (is_undone || (!is_inserted && can_record)) {
+    const std::size_t key_count = locks_.keys.size();
+    release_inserts(optional_insert_.mark, optional_insert_.key_lock_count,
+                    /*keeps_unwritten=*/false);
+    if (can_record && locks_.keys.size() < key_count) {
+      inputs->released_insert_indexes.insert(optional_insert_.index);
+    }
+  }
+  return {};
+}
+
 void LocalTransaction::set_view_in_use(bool is_in_use) {
   if (is_view_in_use_ != is_in_use) {
     const std::lock_guard guard(view_lock_);
@@ -247,6 +278,7 @@ void LocalTransaction::visit_idle_view(absl::FunctionRef<void(ReadView&)> visito
 }
 
 Result<Sequence> LocalTransaction::acquire_snapshot() {
+  is_view_unused_ = false;
   set_view_in_use(true);
   if (!read_view_) {
     require_confirmation();
@@ -260,6 +292,30 @@ Result<Sequence> LocalTransaction::acquire_snapshot() {
     statement_.inputs->snapshot = {read_view_->get_sequence(), read_view_->get_catalog_version()};
   }
   return read_view_->get_catalog_version();
+}
+
+Result<Sequence> LocalTransaction::prepare_snapshot() {
+  const bool is_new = carries_snapshot() && !read_view_;
+  if (is_new && statement_.is_repeated() && !statement_.inputs->snapshot) [[unlikely]] {
+    // The original has discarded its snapshot.
+    return shared_.catalog_versions.get_version(shared_.engine.get_published_sequence());
+  }
+  const bool is_unused = is_view_unused_ || (is_new && !statement_.is_repeated());
+  TDB_ASSIGN(const Sequence catalog_version, acquire_snapshot());
+  is_view_unused_ = is_unused;
+  return catalog_version;
+}
+
+void LocalTransaction::discard_unused_view() {
+  std::optional<ReadView> view;  // Destroyed outside the lock.
+  const std::lock_guard guard(view_lock_);
+  // A move's destination keeps the first snapshot that it gets.
+  if (!is_view_exported_) {
+    view.swap(read_view_);
+    if (statement_.inputs != nullptr) {
+      statement_.inputs->snapshot.reset();
+    }
+  }
 }
 
 Result<void> LocalTransaction::create_read_view() {
@@ -303,6 +359,7 @@ Result<Transaction::OptionalValue> LocalTransaction::get(Space space, std::strin
   const std::string_view engine_key = make_engine_key(space, key);
   TDB_ASSIGN(const auto written, writes_.find(engine_key, buffer));
   if (written || is_temporary(space)) {
+    is_view_unused_ &= is_temporary(space);
     return written.value_or(std::nullopt);
   }
   if (options.precedes_insert) {
@@ -353,7 +410,7 @@ Result<Transaction::OptionalValue> LocalTransaction::get_before_insert(Space spa
                                                                        std::string_view key,
                                                                        std::string& buffer,
                                                                        ReadOptions options) {
-  if (statement_.is_undone()) [[unlikely]] {
+  if (is_insert_undone()) [[unlikely]] {
     TDB_ASSIGN(const OptionalValue value, get_locked(space, key, buffer, {}));
     if (!value) {
       return value;
@@ -465,7 +522,7 @@ Result<void> LocalTransaction::write(Space space, std::string_view key, Optional
   if (!is_temporary(space)) {
     const LockWaitOptions options{.statement = statement_};
     has_locked_data_ |= !space.is_catalog();
-    if (statement_.is_undone() && (!before || is_unlocked_insert(space, key))) [[unlikely]] {
+    if (is_insert_undone() && (!before || is_unlocked_insert(space, key))) [[unlikely]] {
       TDB_TRY(shared_.locks.lock_space(locks_, space, SpaceLockMode::kIntentionExclusive, options));
       unlocked_inserts_.try_emplace(RowEvidence::hash_key(space, key), writes_.get_mark());
     } else if (before) {

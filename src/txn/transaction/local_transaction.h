@@ -69,6 +69,8 @@ class LocalTransaction final : public Transaction {
   bool has_lasting_snapshot() const override { return read_view_ && carries_snapshot(); }
   std::uint64_t get_write_mark() const override { return writes_.get_mark(); }
   Result<void> undo_writes(std::uint64_t mark) override;
+  void begin_optional_insert() override;
+  Result<void> end_optional_insert(bool is_inserted) override;
   Result<void> begin_statement(const StatementOptions& options) override;
   Result<void> end_statement() override;
   Result<void> confirm_reads() override;
@@ -81,6 +83,7 @@ class LocalTransaction final : public Transaction {
   Result<void> preserve_space(Space space) override;
 
   Result<Sequence> acquire_snapshot() override;
+  Result<Sequence> prepare_snapshot() override;
   Result<OptionalValue> get(Space space, std::string_view key, std::string& buffer,
                             ReadOptions options) override;
   std::unique_ptr<Cursor> open_cursor(Space space, KeyRange range, Direction direction,
@@ -147,7 +150,14 @@ class LocalTransaction final : public Transaction {
     std::string name;
     WriteSet::Mark mark;
     std::size_t metadata_lock_count;  // Of `savepoint_metadata_locks_`.
-    std::size_t key_lock_count = 0;   // Not exported: no imported lock is released early.
+    std::size_t key_lock_count;       // Of LockOwner::keys, whose order a move preserves.
+  };
+
+  struct OptionalInsert {
+    std::uint64_t index = 0;  // In its statement, from 1.
+    WriteSet::Mark mark = 0;
+    std::size_t key_lock_count = 0;
+    bool is_undone = false;  // As StatementInputs::is_undone.
   };
 
   struct PreservedSpace {
@@ -159,6 +169,7 @@ class LocalTransaction final : public Transaction {
   bool carries_snapshot() const {
     return is_carried() && options_.isolation == Isolation::kRepeatableRead;
   }
+  bool is_insert_undone() const { return statement_.is_undone() || optional_insert_.is_undone; }
   // Enters the Gate if the transaction is carried, and otherwise only passes it.
   Result<Gate::Entry> begin_change();
   std::string_view make_engine_key(Space space, std::string_view key);
@@ -184,6 +195,7 @@ class LocalTransaction final : public Transaction {
   // Waits until the commits that it has read or whose locks it has got are visible.
   Result<void> wait_for_dependencies();
   Result<void> create_read_view();
+  void discard_unused_view();
   void set_view_in_use(bool is_in_use);
   void set_idle(bool is_idle);
   // Notes that the current statement depends on state that a newer owner could have changed.
@@ -234,11 +246,13 @@ class LocalTransaction final : public Transaction {
   RowEvidence evidence_;
   std::uint64_t initial_grant_count_ = 0;  // Of `locks_`, when the statement began.
   std::size_t initial_key_count_ = 0;      // Likewise.
+  OptionalInsert optional_insert_;
   // For the hash of each key that StatementInputs::is_undone has left unlocked, the mark before its
   // insert.
   absl::flat_hash_map<std::uint64_t, WriteSet::Mark> unlocked_inserts_;
   bool has_released_savepoint_ = false;  // In this statement, which must then not compact.
   bool has_locked_data_ = false;         // In this statement.
+  bool is_view_unused_ = false;          // This statement has created it, and has not read it.
   bool is_statement_confirmed_ = false;
   bool has_unconfirmed_reads_ = false;  // Of this statement or an earlier one.
   std::string engine_key_;
@@ -250,6 +264,7 @@ class LocalTransaction final : public Transaction {
   // Changes under `view_lock_`. While it is set, the exported members and the locks are constant.
   bool is_idle_ = false;
   bool is_captured_ TDB_GUARDED_BY(view_lock_) = false;  // Nothing has changed since a capture.
+  bool is_view_exported_ TDB_GUARDED_BY(view_lock_) = false;
   // The lowest end of `completed_writes_` since the last capture.
   WriteSet::Mark unchanged_mark_ TDB_GUARDED_BY(view_lock_) = 0;
   WriteSet writes_;

@@ -47,6 +47,7 @@ bool LocalTransaction::capture_delta(const CaptureOptions& options,
     identity.set_hash_seed(writes_.get_hash_seed());
   }
   if (has_snapshot) {
+    is_view_exported_ = true;
     update.mutable_snapshot()->set_sequence(to_number(read_view_->get_sequence()));
     update.mutable_snapshot()->set_catalog_version(to_number(read_view_->get_catalog_version()));
   }
@@ -74,6 +75,7 @@ void LocalTransaction::export_state(carried::State& output) {
     savepoint.set_name(name);
     savepoint.set_write_mark(mark);
     savepoint.set_metadata_lock_count(metadata_lock_count);
+    savepoint.set_key_lock_count(key_lock_count);
   }
   for (const Space space : savepoint_metadata_locks_) {
     output.add_savepoint_metadata_locks(pack_space(space));
@@ -139,8 +141,8 @@ void LocalTransaction::import_state(const carried::State& input) {
   has_effects_ = input.has_effects();
   changes_catalog_ = input.changes_catalog();
   for (const auto& savepoint : input.savepoints()) {
-    savepoints_.push_back(
-        {savepoint.name(), savepoint.write_mark(), savepoint.metadata_lock_count()});
+    savepoints_.push_back({savepoint.name(), savepoint.write_mark(),
+                           savepoint.metadata_lock_count(), savepoint.key_lock_count()});
   }
   preserved_spaces_.clear();
   for (const auto& preserved : input.preserved_spaces()) {

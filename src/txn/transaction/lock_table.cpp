@@ -121,6 +121,7 @@ std::size_t export_key(const LockOwner& owner, const LockOwner::HeldKey& held,
   lock.set_space(pack_space(held.locks->space));
   lock.set_modes(held.entry->second.get_modes(owner));
   lock.set_key(held.entry->first);
+  lock.set_is_for_insert(held.is_for_insert);
   return get_weight(held.entry->first.size());
 }
 
@@ -838,7 +839,7 @@ bool LockTable::import_locks(LockOwner& owner, const carried::Locks& input) {
     }
     const auto entry = find_or_add_key(*held->locks, lock.key());
     if (entry->second.get_modes(owner) == 0) {
-      owner.keys.push_back({held->locks, entry, false});
+      owner.keys.push_back({held->locks, entry, false, lock.is_for_insert()});
       add_weight(owner, *held, entry->first.size());
     }
     entry->second.grant(owner, modes);
