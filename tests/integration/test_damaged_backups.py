@@ -26,11 +26,13 @@ def create_orders(account: Account, snapshot_path: Path) -> Account:
     return account
 
 
-def damage_largest_file(cluster: Cluster, pattern: str, server: str = "s0") -> None:
+def damage_largest_file(
+    cluster: Cluster, pattern: str, server: str = "s0", size_fraction: float = 0.5
+) -> None:
     paths = cluster.get_server(server).data_directory.glob(f"accounts/*/{pattern}")
     with open(max(paths, key=lambda path: path.stat().st_size), "r+b") as file:
         contents = file.read()
-        offset = file.seek(len(contents) // 2)
+        offset = file.seek(int(len(contents) * size_fraction))
         file.write(bytes([contents[offset] ^ 1]))
 
 
@@ -82,6 +84,24 @@ def test_account_serves_intact_tables_if_both_copies_are_damaged(
     assert account.execute("SELECT id FROM shop.intact") == [(1,)]
     cluster.run("restore", "copy", "--snapshot", tmp_path / "snapshot")
     assert count_orders(Account(cluster, "copy", account.password)) == ROW_COUNT
+
+
+def test_restore_replays_the_logs_if_the_logins_of_the_last_copy_are_damaged(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(server_count=2)
+    account = create_orders(cluster.create_account(server="s0"), tmp_path / "snapshot")
+    owner, standby = cluster.servers
+    standby.kill()
+    account.execute("INSERT INTO shop.orders (note) VALUES ('after the snapshot')")
+    owner.terminate()
+    damage_largest_file(cluster, "engine/*.sst", size_fraction=0)
+    owner.start()
+    assert "checksum mismatch" in cluster.run("verify", account.name, check=False).stderr
+    wait_until(lambda: "damaged" in list_problems(cluster))
+    for name, source in {"snapshot": tmp_path / "snapshot", "from-account": account.name}.items():
+        cluster.run("restore", name, f"--{name}", source)
+        assert count_orders(Account(cluster, name, account.password)) == ROW_COUNT + 1
 
 
 def list_problems(cluster: Cluster) -> list[str]:

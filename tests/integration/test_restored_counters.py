@@ -34,3 +34,25 @@ def test_auto_increment_follows_a_copied_table(account, changes):
     account.execute(*changes, "INSERT INTO b VALUES (5000, 1)", "DROP TABLE b", database="shop")
     restore_in_place(account, sequence)
     assert account.execute("INSERT INTO shop.a VALUES ()", "SELECT LAST_INSERT_ID()")[0][0] > 5000
+
+
+@pytest.mark.parametrize("changes, table", [
+    (["DROP TABLE a", "RESTORE"], "shop.a"),
+    (["DROP DATABASE shop", "RESTORE"], "shop.a"),
+    (["RENAME TABLE a TO archive.b"], "archive.b"),
+    (["RENAME TABLE a TO archive.a, other TO archive.other"], "archive.a"),
+    (["RENAME TABLE other TO archive.c, a TO archive.b", "TRUNCATE archive.b"], "archive.b"),
+])
+def test_auto_increment_follows_a_table_through_restores_and_databases(account, changes, table):
+    account.execute("CREATE DATABASE archive", "CREATE DATABASE shop", "USE shop",
+                    "CREATE TABLE a (id SERIAL)", "CREATE TABLE other (other_id SERIAL)")
+    sequence = account.get_status()["sequence"]
+    for change in changes:
+        if change == "RESTORE":
+            restore_in_place(account, sequence)
+        else:
+            account.execute(change, database="shop")
+    account.execute(f"INSERT INTO {table} VALUES (5000)", "DROP DATABASE shop")
+    restore_in_place(account, sequence)
+    assert account.execute("INSERT INTO shop.a VALUES () RETURNING id")[0][0] > 5000
+    assert account.execute("INSERT INTO shop.other VALUES () RETURNING other_id") == [(1,)]

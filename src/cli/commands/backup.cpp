@@ -264,7 +264,7 @@ Result<void> run_restore(Context& context, const RestoreOptions& options) {
   result["name"] = options.name;
   if (server::get_flag(result, "has_old_passwords")) {
     print_diagnostic(
-        "The original account is quarantined, so passwords are those of the restored commit.");
+        "The original account is damaged, so passwords are those of the restored commit.");
   }
   if (const auto log_damage = server::find_text(result, "log_damage")) {
     print_diagnostic("The account has all data, but no history from before the snapshot: " +

@@ -78,14 +78,26 @@ class Restore {
   }
 
  private:
+  // Whether a read of the source has met damaged tables that no other copy can replace. Its change
+  // logs are then read like those of a quarantined copy.
+  template <typename T>
+  bool has_damaged_tables(const Result<T>& result) const {
+    const auto damage = source_.account->get_tolerated_damage();
+    return (result.has_error(ErrorCode::kCorruption) || result.has_error(ErrorCode::kIoError)) &&
+           damage && damage->affects_tables;
+  }
+
   Result<void> read_snapshot_manifest() {
     if (get_flag(parameters_, "has_snapshot")) {
       TDB_ASSIGN(manifest_, archive_.read_manifest());
     } else if (source_.account && !is_source_quarantined_ && get_flag(parameters_, "replays") &&
                !find_number(parameters_, "to_sequence") && !find_text(parameters_, "to_time")) {
       // The latest state needs none of the history that retention may have removed.
-      TDB_ASSIGN(source_snapshot_, create_verified_snapshot(server_, *source_.account));
-      manifest_ = make_manifest(source_, source_snapshot_);
+      if (auto snapshot = create_verified_snapshot(server_, *source_.account);
+          !has_damaged_tables(snapshot)) {
+        TDB_ASSIGN(source_snapshot_, std::move(snapshot));
+        manifest_ = make_manifest(source_, source_snapshot_);
+      }
     }
     if (manifest_) {
       TDB_ASSIGN(reservation_,
@@ -180,10 +192,14 @@ class Restore {
   // The passwords are read last, so that a change during a long restore counts too.
   Result<void> replace_logins(txn::Account& account) {
     std::optional<sql::LatestCredentials> latest;
-    if (is_source_quarantined_) {
+    if (source_.account && !is_source_quarantined_) {
+      if (auto credentials = sql::read_latest_credentials(*source_.account);
+          !has_damaged_tables(credentials)) {
+        TDB_ASSIGN(latest, std::move(credentials));
+      }
+    }
+    if (source_.account && !latest) {
       result_["has_old_passwords"] = target_ < source_.account->get_progress().durable;
-    } else if (source_.account) {
-      TDB_ASSIGN(latest, sql::read_latest_credentials(*source_.account));
     }
     TDB_ASSIGN(const auto transactions, account.get_transactions());
     TDB_ASSIGN(const txn::AccountContents contents, account.get_contents());

@@ -36,9 +36,9 @@ class InPlaceRestore {
     }
     TDB_TRY(upload_ ? replay_onto_snapshot() : reconstruct_from_history());
     const sql::RestoreSource source{
-        target_, replay_->get_snapshot(), std::move(missing_spaces_), [this](txn::Space space) {
-          return std::max(later_counters_.get_counter(space), replay_->get_counter(space));
-        }};
+        target_, replay_->get_snapshot(), std::move(missing_spaces_),
+        [this](txn::Space space) { return replay_->get_counter(space); },
+        std::move(later_counters_)};
     TDB_ASSIGN(const Sequence undo_sequence,
                sql::restore_databases(server_.runtime, account_, source,
                                       {find_text(parameters_, "database"),
@@ -147,6 +147,9 @@ class InPlaceRestore {
         }
         TDB_TRY(account_.visit_expanded(
             record, [this](const auto& part) { return later_counters_.add_record(part); }));
+        if (record.header.ends_commit()) {
+          later_counters_.finish_commit();
+        }
         TDB_TRY(record.visit_mutations([&](const changelog::Mutation& mutation) {
           const txn::Space space{record.header.database, mutation.kind == Kind::kDropDatabase
                                                              ? txn::kCatalogSpace

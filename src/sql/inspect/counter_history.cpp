@@ -1,62 +1,130 @@
 #include "sql/inspect/counter_history.h"
 
+#include <algorithm>
+#include <set>
+
 #include "sql/catalog/stored_form.h"
 #include "sql/inspect/catch_errors.h"
 
 namespace tenantdb::sql {
+namespace {
+
+// Whether one commit may have moved the rows of `from` to `to` by a rename across databases. The
+// change logs do not pair such tables.
+bool can_be_renamed_to(const Table& from, const Table& to) {
+  const auto get_column_name = [](const auto& column) -> const std::string& { return column.name; };
+  return from.database != to.database &&
+         std::ranges::equal(from.definition->columns, to.definition->columns, {}, get_column_name,
+                            get_column_name);
+}
+
+}  // namespace
 
 Result<void> CounterHistory::add_record(const changelog::Record& record) {
   using Kind = changelog::Mutation::Kind;
   const DatabaseId database = record.header.database;
-  // The row spaces by catalog key.
-  std::map<std::string, SpaceId> old_spaces;
-  std::map<std::string, SpaceId> new_spaces;
-  TDB_TRY(record.visit_mutations([&](const changelog::Mutation& mutation) {
+  return record.visit_mutations([&](const changelog::Mutation& mutation) {
     return catch_errors([&] {
       if (mutation.kind == Kind::kRaiseCounter) {
         std::uint64_t& counter = counters_[{database, mutation.space}];
         counter = std::max(counter, mutation.counter);
-      } else if (mutation.kind == Kind::kWrite && mutation.space == txn::kCatalogSpace &&
-                 database != kSystemDatabase && mutation.key.starts_with(kTableKeyPrefix)) {
-        if (mutation.before) {
-          old_spaces.emplace(mutation.key, decode_table(*mutation.before, {}).row_space);
-        }
-        if (mutation.after) {
-          new_spaces.emplace(mutation.key, decode_table(*mutation.after, {}).row_space);
-        }
+      } else if (mutation.kind == Kind::kWrite && mutation.space == txn::kCatalogSpace) {
+        add_catalog_write(database, mutation);
       }
     });
-  }));
-  // A space that remains, under any name, has no successor.
-  for (const auto& [key, space] : std::exchange(old_spaces, {})) {
-    if (std::erase_if(new_spaces, [id = space](const auto& entry) { return entry.second == id; }) ==
-        0) {
-      old_spaces.emplace(key, space);
+  });
+}
+
+void CounterHistory::add_catalog_write(DatabaseId database, const changelog::Mutation& mutation) {
+  for (const auto& [image, tables] :
+       {std::pair(mutation.before, &old_tables_), std::pair(mutation.after, &new_tables_)}) {
+    if (image && database == kSystemDatabase && mutation.key.starts_with(kDatabaseKeyPrefix)) {
+      const Database decoded = decode_database(*image);
+      first_database_ids_.emplace(decoded.name, decoded.id);
+      database_names_.emplace(decoded.id, decoded.name);
+    } else if (image && database != kSystemDatabase && mutation.key.starts_with(kTableKeyPrefix)) {
+      tables->push_back(decode_table(*image, {.id = database}));
+    }
+  }
+}
+
+CounterHistory::TableName CounterHistory::get_name(const Table& table) const {
+  const auto name = database_names_.find(table.database);
+  return {name == database_names_.end() ? table.database : first_database_ids_.at(name->second),
+          table.definition->name};
+}
+
+std::size_t CounterHistory::add_binding(const Table& table) {
+  const std::size_t index = bindings_.size();
+  bindings_.push_back({table.get_row_space()});
+  const TableName name = get_name(table);
+  if (!first_bindings_.emplace(name, index).second) {
+    bindings_[last_bindings_.at(name)].next_index = index;
+  }
+  last_bindings_[name] = index;
+  return index;
+}
+
+void CounterHistory::finish_commit() {
+  std::map<txn::Space, const Table*> removed_tables;
+  for (const Table& table : old_tables_) {
+    removed_tables[table.get_row_space()] = &table;
+  }
+  std::map<std::size_t, const Table*> added_tables;  // By binding.
+  for (const Table& table : new_tables_) {
+    const std::size_t index = add_binding(table);
+    successors_[table.get_row_space()] = {index};
+    if (removed_tables.erase(table.get_row_space()) == 0) {
+      added_tables[index] = &table;
     }
   }
   // One ALTER TABLE can both copy and rename its table.
-  const bool is_one_table = old_spaces.size() == 1 && new_spaces.size() == 1;
-  for (const auto& [key, space] : old_spaces) {
-    const auto successor = is_one_table ? new_spaces.begin() : new_spaces.find(key);
-    if (successor != new_spaces.end() && successor->second > space) {
-      successors_[{database, space}] = successor->second;
+  const bool is_one_table = removed_tables.size() == 1 && added_tables.size() == 1;
+  for (const auto& [space, removed] : removed_tables) {
+    std::vector<std::size_t> candidates;
+    for (const auto& [index, added] : added_tables) {
+      const bool is_candidate = is_one_table || can_be_renamed_to(*removed, *added);
+      if (removed->definition->name == added->definition->name &&
+          (is_candidate || removed->database == added->database)) {
+        candidates = {index};
+        break;
+      }
+      if (is_candidate) {
+        candidates.push_back(index);
+      }
     }
+    std::ranges::copy(candidates, std::back_inserter(successors_[space]));
   }
-  return {};
+  old_tables_.clear();
+  new_tables_.clear();
 }
 
 std::uint64_t CounterHistory::get_counter(txn::Space space) const {
+  const auto counter = counters_.find(space);
+  return counter == counters_.end() ? 0 : counter->second;
+}
+
+std::uint64_t CounterHistory::get_counter(const Table& table) const {
   std::uint64_t maximum = 0;
-  while (true) {
-    if (const auto counter = counters_.find(space); counter != counters_.end()) {
-      maximum = std::max(maximum, counter->second);
+  std::set<std::size_t> indexes;
+  const auto visit_space = [&](txn::Space space) {
+    maximum = std::max(maximum, get_counter(space));
+    if (const auto found = successors_.find(space); found != successors_.end()) {
+      indexes.insert(found->second.begin(), found->second.end());
     }
-    const auto successor = successors_.find(space);
-    if (successor == successors_.end()) {
-      return maximum;
-    }
-    space.id = successor->second;
+  };
+  visit_space(table.get_row_space());
+  if (const auto first = first_bindings_.find(get_name(table)); first != first_bindings_.end()) {
+    indexes.insert(first->second);
   }
+  // No binding leads to an earlier one, so the iteration reaches each inserted index.
+  for (const std::size_t index : indexes) {
+    visit_space(bindings_[index].space);
+    if (bindings_[index].next_index != 0) {
+      indexes.insert(bindings_[index].next_index);
+    }
+  }
+  return maximum;
 }
 
 }  // namespace tenantdb::sql

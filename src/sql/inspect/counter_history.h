@@ -2,23 +2,49 @@
 
 #include <cstdint>
 #include <map>
+#include <string>
+#include <vector>
 
 #include "changelog/record.h"
-#include "txn/space.h"
+#include "sql/catalog/definitions.h"
 
 namespace tenantdb::sql {
 
-// The highest counter that a range of commits gives each table, across the statements that move its
-// rows to a new space.
+// The highest counter that a range of commits gives each table and its successors: the tables that
+// it is renamed or copied to, and later tables with its first or last name.
 class CounterHistory {
  public:
   Result<void> add_record(const changelog::Record& record);
-  // Returns 0 if the commits raise no counter of `space` or its successors.
+  // Call it after all of a commit's records.
+  void finish_commit();
+  // Each returns 0 if the commits raise no such counter. `table` precedes the commits.
   std::uint64_t get_counter(txn::Space space) const;
+  std::uint64_t get_counter(const Table& table) const;
 
  private:
+  // Has the first identifier of the database's name, since a restore may create it again.
+  using TableName = std::pair<DatabaseId, std::string>;
+  // One use of a name by a space.
+  struct Binding {
+    txn::Space space;
+    std::size_t next_index = 0;  // Of the name's next binding, or 0 if there is none.
+  };
+
+  void add_catalog_write(DatabaseId database, const changelog::Mutation& mutation);
+  TableName get_name(const Table& table) const;
+  std::size_t add_binding(const Table& table);
+
   std::map<txn::Space, std::uint64_t> counters_;
-  std::map<txn::Space, SpaceId> successors_;  // Each is greater than its predecessor.
+  std::map<std::string, DatabaseId> first_database_ids_;
+  std::map<DatabaseId, std::string> database_names_;
+  // The catalog images of the current commit.
+  std::vector<Table> old_tables_;
+  std::vector<Table> new_tables_;
+  std::vector<Binding> bindings_;
+  // Indexes of `bindings_`.
+  std::map<TableName, std::size_t> first_bindings_;
+  std::map<TableName, std::size_t> last_bindings_;
+  std::map<txn::Space, std::vector<std::size_t>> successors_;
 };
 
 }  // namespace tenantdb::sql

@@ -197,8 +197,10 @@ class RestoreAttempt {
                                                         : create_table(*table.source, database));
       }
     }
+    const txn::Space row_id_space{pair.source->id, kRowIdCounterSpace};
     counters_.emplace_back(txn::Space{database.id, kRowIdCounterSpace},
-                           source_.get_counter({pair.source->id, kRowIdCounterSpace}));
+                           std::max(source_.get_counter(row_id_space),
+                                    source_.later_counters.get_counter(row_id_space)));
     raise_counters(transaction_.get_write_mark() != write_mark);
     if (options_.database_name) {
       require_independent_database(database);
@@ -262,6 +264,8 @@ class RestoreAttempt {
     }
     counters_.emplace_back(target.get_row_space(),
                            source_.get_counter(pair.source->get_row_space()));
+    counters_.emplace_back(target.get_row_space(),
+                           source_.later_counters.get_counter(*pair.source));
     if (pair.live && pair.live->definition->find_auto_increment_column()) {
       counters_.emplace_back(target.get_row_space(),
                              get_or_throw(transaction_.get_counter(pair.live->get_row_space())));

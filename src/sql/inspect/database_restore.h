@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/runtime.h"
+#include "sql/inspect/counter_history.h"
 #include "txn/account.h"
 
 namespace tenantdb::sql {
@@ -16,8 +17,9 @@ struct RestoreSource {
   engine::Snapshot snapshot;
   // The spaces whose contents `snapshot` lacks. A catalog space stands for its whole database.
   std::set<txn::Space> missing_spaces;
-  // The highest known value of a space's counter, later commits included.
+  // The counter of a space of `snapshot`.
   std::function<std::uint64_t(txn::Space)> get_counter;
+  CounterHistory later_counters;
 };
 
 struct DatabaseRestoreOptions {
