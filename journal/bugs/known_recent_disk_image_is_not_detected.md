@@ -1,4 +1,4 @@
-# With one copy, a server started from an image under 5 s old serves without the later commits
+# With one copy, an image from the last 5 s before a crash serves without the later commits
 
 - Status: open
 - Kind: loss
@@ -6,17 +6,24 @@
 - Found by: the independent storage check
 - Symptom: 20 of 20 commits after the image were gone, without an error.
 - Cause: Only the watermark in etcd shows an old disk, and it is renewed every 5 s.
-- Fix: Copies of the files, as in the reproducer, are now detected: `wal/durable-end` holds its own birth time until an
-  orderly stop, and no copy keeps that time. This needs a file system that records birth times. A block-level image, or
-  one written over the original files in place, stays undetected, and no fix keeps the other promises. Take two runs
-  that are equal until time T, after which etcd is unreachable. In the first, power fails at T. In the second, an image is
-  taken at T, a commit is acknowledged, as it must be without etcd, power fails, and the image is restored. Then etcd
-  returns and the server starts. The disk, etcd and every other server are the same in both runs, and a MySQL client
-  presents nothing of its earlier commits, so the server acts alike in both. It must serve in the first, as after any crash,
-  and so serves in the second without the commit. A fix must therefore need an operator after every crash, or store
-  something outside the image before every acknowledgement, which `replication.copies = 2` does. More frequent watermarks
-  would only shorten the 5 s, which last as long as an outage of etcd.
-- Test: `tests/integration/test_disk_faults.py::test_copy_of_the_data_directory_is_trusted_only_after_a_stop`;
-  `test_recent_image_that_keeps_the_birth_times_is_detected` there is expected to fail.
+- Fix: Two cases are fixed:
+  - Copies of the files, as in the reproducer. `wal/durable-end` holds its own birth time until an orderly stop, and no
+    copy keeps that time. This needs a file system that records birth times.
+  - Any image, if the server has then stopped in order and reached etcd. The stop renews the watermark.
+
+  After a crash, a block-level image, or one written over the original files in place, stays undetected. No fix keeps the
+  other promises. Take two runs that are equal until time T, after which etcd is unreachable. In the first, power fails
+  at T. In the second, an image is taken at T, a commit is acknowledged, power fails, and the image is restored. Then
+  etcd returns and the server starts. The disk, etcd and every other server are the same in both runs, and a MySQL client
+  presents nothing of its earlier commits. So the server acts alike in both, however long it waits.
+
+  | It could refuse | Why that is no fix |
+  |---|---|
+  | The start | No account with one copy would recover from a power failure by itself. The commit is gone with the overwritten disk in any case. |
+  | The commit, until another machine has recorded it | Commits would stop with etcd or with that machine. With a machine that can also take over, this is `replication.copies = 2`, the default. |
+
+  More frequent watermarks would only shorten the 5 s, which last as long as an outage of etcd.
+- Test: `tests/integration/test_disk_faults.py::test_copy_of_the_data_directory_is_trusted_only_after_a_stop`, and
+  `test_recent_image_that_keeps_the_birth_times_is_detected` there, whose case `kill` is expected to fail.
 - Cost: With one copy, a data directory that is copied after a crash needs `account recover`, or the removal of
-  `wal/durable-end` before its first start.
+  `wal/durable-end` before its first start. A stop makes one more etcd write, and waits up to its timeout.

@@ -127,15 +127,25 @@ def test_copy_of_the_data_directory_is_trusted_only_after_a_stop(
 
 
 # Not strict: the server may renew its watermark between the commit and the kill.
-@pytest.mark.xfail(reason="journal/bugs/known_recent_disk_image_is_not_detected.md", strict=False)
-def test_recent_image_that_keeps_the_birth_times_is_detected(make_cluster: MakeCluster) -> None:
+@pytest.mark.parametrize("stop_method", ["terminate", pytest.param("kill", marks=pytest.mark.xfail(
+    reason="journal/bugs/known_recent_disk_image_is_not_detected.md", strict=False))])
+def test_recent_image_that_keeps_the_birth_times_is_detected(
+    make_cluster: MakeCluster, stop_method: str
+) -> None:
     cluster = make_cluster(server_count=1, copies=1)
     account, server = create_orders(cluster), cluster.servers[0]
+
+    def list_files():
+        return {path for path in server.data_directory.rglob("*")
+                if path.is_file() and path.name != "reserve"}
+
     server.pause()
-    image = {path: path.read_bytes() for path in server.data_directory.glob("wal/*")}
+    image = {path: path.read_bytes() for path in list_files()}
     server.resume()
     insert_orders(account, range(1))
-    server.kill()
+    getattr(server, stop_method)()
+    for path in list_files() - image.keys():
+        path.unlink()
     for path, contents in image.items():
         path.write_bytes(contents)
     server.start()

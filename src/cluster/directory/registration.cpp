@@ -127,9 +127,16 @@ Result<void> Registration::check_disk_confirmation() const {
 }
 
 Result<void> Registration::record_stop() {
-  return writer_.has_incarnation()
-             ? write_number(stop_path_, to_number(writer_.get_start_revision()))
-             : Result<void>();
+  if (!writer_.has_incarnation()) {
+    return {};
+  }
+  Result<void> result = write_number(stop_path_, to_number(writer_.get_start_revision()));
+  const std::lock_guard guard(mutex_);
+  // A server must stop without the directory too.
+  if (store_.get_durable_lsn() != record_.disk.wal_watermark && !directory_.get_health().error) {
+    std::ignore = write_record(record_);
+  }
+  return result;
 }
 
 // A silent server may be paused or cut off, and needs no directory to go on serving. So its name

@@ -51,6 +51,7 @@ class Registration {
   // Fails with kPermissionDenied in that case.
   Result<void> check_disk_confirmation() const;
   // Notes on the disk that this process no longer serves, which lets the disk start at any address.
+  // Also tries to renew the watermark, so that the next start detects any earlier image.
   Result<void> record_stop();
 
   // Call it once every record that names this server reflects a rolled-back disk.
