@@ -82,8 +82,8 @@ class CommitPipeline {
   // Fails with kNotOwner unless this server is proven to have owned the account when the call
   // began. Costs a round trip to the standby.
   virtual Result<void> confirm_ownership() = 0;
-  // Throttles the writer, before a commit of `byte_count` bytes. May suspend; a fence does not wait
-  // for it.
+  // Waits for the account's quota and the server's capacity, before a commit of `byte_count` bytes.
+  // A fence does not wait for it.
   virtual Result<void> admit_commit(std::uint64_t byte_count,
                                     std::uint64_t max_commits_per_second) = 0;
   // Makes a large transaction's changes durable on all copies, without any effect, while other
@@ -96,6 +96,9 @@ class CommitPipeline {
   virtual Result<Sequence> sequence_commit(const CommitRequest& request) = 0;
   // Returns once the commit is durable and published in the engine, or with kOutcomeUnknown.
   virtual Result<void> wait_until_applied(Sequence sequence) = 0;
+  // Delays the writer of an applied commit of `byte_count` bytes while a move limits the write
+  // rate. The caller must have released its locks, or the delays of one row's writers would add up.
+  virtual void throttle_writer(std::uint64_t byte_count) = 0;
 
   virtual SpaceStatistics get_space_statistics(Space space) = 0;
   // The counter as of the last applied commit.

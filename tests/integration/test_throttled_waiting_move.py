@@ -11,8 +11,7 @@ from harness.background import run_in_background
 from harness.delay_relay import DelayRelay
 
 
-@pytest.mark.parametrize("round_trip_ms", [150, pytest.param(350, marks=pytest.mark.xfail(
-    strict=False, reason="journal/bugs/very_slow_link_throttles_waiting_move.md"))])
+@pytest.mark.parametrize("round_trip_ms", [150, 350])
 def test_waiting_move_does_not_stall_the_writers_of_one_row(make_cluster, round_trip_ms):
     cluster = make_cluster(server_count=2, copies=1, start=False)
     port = cluster.servers[1].get_port("rpc.listen")

@@ -14,12 +14,14 @@ constexpr double kAcceptableLagSeconds = 0.1;
 constexpr double kSlowDownFactor = 0.75;
 constexpr double kSpeedUpFactor = 1.05;
 constexpr double kTargetReplayShare = 0.45;
-// A throttled commit waits with its locks, so a lower limit would stall the writers of one row.
 constexpr double kMinRateLimit = 16 << 10;
 // A replica pauses for seconds while it builds a large commit's files. Limiting a slow writer then
 // gains nothing and stalls its clients, so such a limit must stay necessary for `kLowLimitDelay`.
 constexpr double kLowRateLimit = 1 << 20;
 constexpr Duration kLowLimitDelay = 10s;
+// The writer of a large commit looks idle while it is delayed. A limit therefore outlasts the lag
+// by this time, in which the move can fence.
+constexpr Duration kLimitRemovalDelay = 1s;
 
 // Gateways need this long after the first probe, plus a handshake, to connect to the destination.
 constexpr Duration kWarmUpTime = 20ms;
@@ -97,25 +99,29 @@ void WriteThrottle::adjust_limit(const Sample& start, const Sample& end) {
           std::chrono::duration<double>(lag / std::max(1.0, replay_rate - byte_rate)));
     }
   }
+  lag_time_ = is_lagging ? end.time : lag_time_;
   const double deficit_rate = 2 * byte_rate - replay_rate;
   const bool is_outrunning = is_lagging && deficit_rate > 0;
   deficit_bytes_ = is_lagging ? std::max(0.0, deficit_bytes_ + deficit_rate * seconds) : 0;
   outrun_time_ = deficit_bytes_ > 0 ? std::min(outrun_time_, start.time) : kNoDeadline;
   if (byte_rate > 0 && (is_outrunning || end.must_stop_tail_growth)) {
-    const double target_factor =
-        end.must_stop_tail_growth ? 0 : kTargetReplayShare * replay_rate / byte_rate;
+    const double target_rate = end.must_stop_tail_growth ? 0 : kTargetReplayShare * replay_rate;
     const bool allows_low_limit = end.must_stop_tail_growth ||
                                   end.time - outrun_time_ >= kLowLimitDelay ||
                                   (rate_limit_ > 0 && rate_limit_ < kLowRateLimit);
-    // A window between two large commits has a low `byte_rate`, which says nothing of the writer.
-    rate_limit_ = std::max({kMinRateLimit, rate_limit_ * kSlowDownFactor,
-                            byte_rate * std::max(kSlowDownFactor, target_factor)});
+    // Large commits put one window's `byte_rate` far above or below the writer's mean rate.
+    const double writer_rate = rate_limit_ > 0 ? rate_limit_ : byte_rate;
+    rate_limit_ = std::max({kMinRateLimit, writer_rate * kSlowDownFactor, target_rate});
     if (rate_limit_ < kLowRateLimit && !allows_low_limit) {
       rate_limit_ = 0;
     }
-  } else if (!end.must_stop_tail_growth) {
+  } else if (rate_limit_ > 0 && !end.must_stop_tail_growth) {
     // A limit that the writer no longer reaches is removed.
-    rate_limit_ = rate_limit_ > 2 * byte_rate ? 0 : rate_limit_ * kSpeedUpFactor;
+    if (rate_limit_ <= 2 * byte_rate) {
+      rate_limit_ = std::max(rate_limit_ * kSpeedUpFactor, byte_rate * kSlowDownFactor);
+    } else if (end.time - lag_time_ >= kLimitRemovalDelay) {
+      rate_limit_ = 0;
+    }
   }
 }
 

@@ -40,6 +40,7 @@ class WriteThrottle {
       history_;  // The windows' ends, back to the replica's position. They ascend strictly.
   std::optional<Sample> window_start_;
   double rate_limit_ = 0;
+  TimePoint lag_time_;                   // When the replica last lagged.
   TimePoint outrun_time_ = kNoDeadline;  // Since when the writer has outrun the replica.
   // Twice the writes minus the replay since then, so that one burst does not reset that time.
   double deficit_bytes_ = 0;

@@ -21,7 +21,7 @@ class FragmentWriter final : public StagedChanges {
   // The account's log in one term.
   class Log {
    public:
-    // Throttles the writer before a fragment. May suspend for long.
+    // Waits until the WAL has capacity for a fragment. May suspend for long.
     virtual Result<void> admit_fragment(std::size_t byte_count) = 0;
     // Sequences a record of changelog::build_fragment(). With `is_first`, its sequence becomes its
     // staging identifier.

@@ -20,6 +20,8 @@ constexpr std::size_t kWalShareBytes = std::size_t{128} << 10;
 // A staged transaction is written to a fragment file and to engine files.
 constexpr std::uint64_t kStagingAmplification = 2;
 constexpr std::uint64_t kMaxIngestionFlushBytes = std::uint64_t{1} << 20;
+// Two consecutive turns under the write rate limit last 1 s at most. A staged commit takes several.
+constexpr std::uint64_t kMaxThrottleTurnBytes = std::uint64_t{1} << 20;
 
 }  // namespace
 
@@ -124,9 +126,6 @@ Result<void> Sequencer::admit_commit(std::uint64_t byte_count,
                       "the account may not commit: commits_per_second=0");
   }
   policy_.limit_commit_rate(max_commits_per_second, *term_);
-  // A staged transaction is throttled for each fragment.
-  const bool is_staged = requires_staging(byte_count);
-  policy_.throttle_commit(changelog::kRecordHeaderBytes + (is_staged ? 0 : byte_count), *term_);
   policy_.limit_large_commits(byte_count, *term_);
   policy_.limit_compaction_backlog(byte_count, storage_->get_engine(), *term_);
   TDB_TRY(context_.wait_for_wal_capacity(byte_count));
@@ -239,7 +238,6 @@ Result<Sequence> Sequencer::sequence_staged(const CommitRequest& request, Fragme
 }
 
 Result<void> Sequencer::admit_fragment(std::size_t byte_count) {
-  policy_.throttle_commit(byte_count, *term_);
   TDB_TRY(context_.wait_for_wal_capacity(byte_count));
   // At twice this size, the sync would hold up the account's other commits.
   if (storage_->get_logs().get_fragments().get_unsynced_bytes() >=
@@ -379,6 +377,14 @@ Result<void> Sequencer::wait_until_applied(Sequence sequence) {
   TDB_TRY(log_.wait_for_commit(sequence, *term_));
   policy_.record_commit_latency(start_time);
   return {};
+}
+
+void Sequencer::throttle_writer(std::uint64_t byte_count) {
+  const bool is_staged = requires_staging(byte_count);
+  for (; is_staged && byte_count > kMaxThrottleTurnBytes; byte_count -= kMaxThrottleTurnBytes) {
+    policy_.throttle_commit(kMaxThrottleTurnBytes, *term_);
+  }
+  policy_.throttle_commit(changelog::kRecordHeaderBytes + byte_count, *term_);
 }
 
 void Sequencer::report_read_error(const Error& error) {

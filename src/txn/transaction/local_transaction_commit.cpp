@@ -10,9 +10,13 @@
 namespace tenantdb::txn {
 
 Result<void> LocalTransaction::commit(const CommitLimits& limits, OptionalValue outcome) {
-  leave_loop_if_large(writes_.get_mark());
+  const std::uint64_t byte_count = writes_.get_mark();
+  leave_loop_if_large(byte_count);
   Result<void> status = commit_changes(limits, outcome);
   release_resources();
+  if (commit_sequence_ != Sequence{}) {
+    shared_.pipeline.throttle_writer(byte_count);
+  }
   return status;
 }
 

@@ -247,6 +247,46 @@ TEST(MoveTest, ThrottlesOnlyTheAccountThatOutrunsTheLink) {
   });
 }
 
+TEST(MoveTest, AThrottledLargeCommitDoesNotStallTheWritersOfItsRows) {
+  Scenario scenario = make_scripted_scenario(2, 1);
+  scenario.network.bytes_per_second = 4 * kMebibyte;
+  ScriptedCluster::run(scenario, [](ScriptedCluster& cluster) {
+    cluster.create_account("shop", "s0");
+    const auto write_rows = [&](std::size_t row_count) {
+      return cluster.run_transaction("shop", [&](txn::Transaction& transaction) -> Result<void> {
+        constexpr txn::Space kSpace{kSystemDatabase, SpaceId{9}};
+        std::string buffer;
+        TDB_TRY(transaction.get(kSpace, "shared", buffer, {txn::LockMode::kExclusive}));
+        for (std::size_t index = 0; index < row_count; ++index) {
+          TDB_TRY(transaction.put(kSpace, cluster.generate_bytes(8), std::nullopt,
+                                  cluster.generate_bytes(4 << 10)));
+        }
+        return {};
+      });
+    };
+    bool is_moving = true;
+    Duration max_latency{};
+    TaskGroup clients(cluster.root);
+    clients.spawn("large", [&] {
+      for (; is_moving; cluster.root.sleep_for(200ms)) {
+        EXPECT_TRUE(write_rows(1100).ok());
+      }
+    });
+    clients.spawn("small", [&] {
+      for (; is_moving; cluster.root.sleep_for(100ms)) {
+        const TimePoint start_time = cluster.root.now();
+        EXPECT_TRUE(write_rows(1).ok());
+        max_latency = std::max(max_latency, cluster.root.now() - start_time);
+      }
+    });
+    cluster.start_move("shop", "s1").value();
+    const MoveStatus status = wait_for_move(cluster, "shop", 30s).value();
+    is_moving = false;
+    EXPECT_EQ(status.phase, MovePhase::kCompleted) << status.detail;
+    EXPECT_LT(to_seconds(max_latency), 2);
+  });
+}
+
 TEST(MoveTest, QueuesMovesBeyondThePinnedBytesBudget) {
   Scenario scenario = make_scripted_scenario(3, 1);
   scenario.cluster.pinned_bytes_budget = 8 * kMebibyte;

@@ -54,6 +54,7 @@ class ScriptedCluster {
   Result<void> insert_key_locally(const std::string& server, AccountId id, const std::string& key);
   std::size_t count_missing_keys(const std::string& account, const std::vector<std::string>& keys);
   std::size_t count_stored_copies(const std::string& server);
+  std::string generate_bytes(std::size_t byte_count);
 
   // Cuts `host` off from all other servers and the directory, but not from the gateway.
   void isolate_host(const std::string& host);
@@ -73,8 +74,6 @@ class ScriptedCluster {
 
  private:
   ScriptedCluster(const Scenario& scenario, std::uint64_t seed);
-
-  std::string generate_bytes(std::size_t byte_count);
 };
 
 // Inserts new keys at a fixed rate, without waiting for earlier ones, and records the outcomes.

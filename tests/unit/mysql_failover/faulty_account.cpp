@@ -34,6 +34,7 @@ class FaultyAccount::Owner final : public txn::CommitPipeline {
   }
   Result<void> confirm_ownership() override { return check_ownership(); }
   Result<void> admit_commit(std::uint64_t, std::uint64_t) override { return check_ownership(); }
+  void throttle_writer(std::uint64_t) override {}
   Result<std::unique_ptr<txn::StagedChanges>> stage_changes(const txn::CommitRequest&,
                                                             txn::Gate&) override {
     return nullptr;
