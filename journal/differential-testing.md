@@ -110,7 +110,7 @@ million statements, and the later ones two more in three million, so a clean run
 | 3010379 | `WEEK(GREATEST(t, t), 6)` of a zero `TIMESTAMP` | MariaDB gives 1, and we the underflowed week of a zero date. Neither has a meaning. |
 | 3100271 | `BIGINT UNSIGNED` `BETWEEN '18446744073709551615' AND '99.999'` | Not reduced. It has the form of 90641; the range is empty. |
 | 5000620 | A `DECIMAL` `BETWEEN` a string and a number | Ours; [fixed](bugs/between_combines_types_pairwise.md) |
-| 5200518, 5200575 | `TIMEDIFF` of an invalid date; as 901288 | [Open](bugs/temporal_function_reads_hidden_operand.md) |
+| 5200518, 5200575 | `TIMEDIFF` of an invalid date; as 901288 | Ours; [fixed](bugs/temporal_function_reads_hidden_operand.md) |
 | 81773, 200038 | The collation of a JSON result | Ours; fixed |
 | 200779 | 10^15 became 999999999999999.9 in a set operation with a `FLOAT(7,3)` | Ours; fixed |
 | 400476 | An upsert that conflicts with two rows, one through a unique `TEXT` key | Ours; fixed |

@@ -8,4 +8,4 @@
 - Cause: These results kept the column's display width.
 - Fix: They and `:=` have the type's full width. With `GROUP BY`, the width stays 1, as from MariaDB's temporary table.
 - Test: `tests/integration/test_column_metadata.py::test_results_of_tinyint_are_not_boolean`
-- Cost: `CREATE TABLE … SELECT MAX(flag)` gives a `TINYINT(4)`, where MariaDB keeps the width 1.
+- Cost: None.

@@ -11,4 +11,4 @@
 - Fix: They stay expressions, and so does a non-ASCII string default of a `BLOB`. A `BLOB` default that is stored as
   non-ASCII bytes is shown in hexadecimal, so that a dump keeps them.
 - Test: `tests/integration/test_queries.py::test_script_matches_mariadb[table_expression_collations]`
-- Cost: `DEFAULT(column)` of a `BLOB` with a non-ASCII string default gives error 1235, as for any expression.
+- Cost: None.

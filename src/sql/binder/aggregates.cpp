@@ -43,6 +43,16 @@ int count_guard_digits(const ast::Call& call, const Scope& scope) {
              : 0;
 }
 
+// Likewise, only a temporary table rounds the SUM, MIN or MAX of a quotient.
+bool is_unrounded_aggregate(const ast::Call& call, const Scope& scope) {
+  const auto has_window = [](const SelectItem& item) {
+    return item.syntax != nullptr && contains_node(*item.syntax, is_window_call);
+  };
+  return (call.name == "sum" || call.name == "min" || call.name == "max") &&
+         call.window == nullptr && scope.has_implicit_grouping &&
+         std::ranges::none_of(scope.items, has_window);
+}
+
 // Reads a slot whose decimal has not been rounded to its type, as a column's would be.
 class QuotientNode final : public Expression {
  public:
@@ -70,6 +80,8 @@ class QuotientNode final : public Expression {
 ExpressionPtr make_result_node(const ast::Call& call, const Scope& scope, Slot slot,
                                const Type& type) {
   const ExpressionPtr node = std::make_shared<SlotNode>(slot, type);
+  if (type.id == TypeId::kDecimal && is_unrounded_aggregate(call, scope))
+    return std::make_shared<QuotientNode>(node, 0);
   return call.name == "avg" ? std::make_shared<QuotientNode>(node, count_guard_digits(call, scope))
                             : node;
 }
@@ -88,7 +100,8 @@ AggregatePtr StatementBinder::make_aggregate_call(const ast::Call& call, Scope& 
   AggregateCall bound{.name = call.name,
                       .arguments = bind_list(call.arguments, scope),
                       .is_distinct = call.is_distinct,
-                      .guard_digit_count = count_guard_digits(call, scope)};
+                      .guard_digit_count = count_guard_digits(call, scope),
+                      .rounds_result = !is_unrounded_aggregate(call, scope)};
   for (std::size_t index = 0; index < bound.arguments.size(); ++index) {
     const auto* name = call.arguments[index]->try_as<ast::Column>();
     if (name == nullptr || bound.arguments[index]->type().id != TypeId::kBit) continue;
@@ -153,8 +166,12 @@ ExpressionPtr StatementBinder::bind_aggregate(const ast::Call& call, Scope& scop
   owner->block->aggregates.push_back({aggregate, slot});
   Type type = aggregate->type();
   type.prints_value_digits = type.id == TypeId::kBit && owner->has_implicit_grouping;
-  return make_result_node(call, scope, slot,
-                          owner->has_implicit_grouping ? type.with_full_width() : type);
+  if (owner->has_implicit_grouping && type.id == TypeId::kTinyInt) {
+    type = type.with_full_width();
+    type.column_width = static_cast<std::uint8_t>(aggregate->type().length);
+  }
+  const ExpressionPtr result = make_result_node(call, scope, slot, type);
+  return call.name == "avg" || owner->has_implicit_grouping ? result : factory_.make_result(result);
 }
 
 ExpressionPtr StatementBinder::bind_window_call(const ast::Call& call, Scope& scope) {

@@ -22,6 +22,16 @@ std::size_t count_tree_nodes(const Expression& expression) {
   return count;
 }
 
+// MariaDB's HAVING reads all digits of a quotient that no temporary table or row copy has rounded.
+bool reads_unrounded_item(const SelectItem& item, const Scope& scope) {
+  const ExpressionPtr& value = item.exact_value;
+  if (scope.clause != Clause::kHaving || !scope.group_keys.empty() || value == nullptr ||
+      value->type().id != TypeId::kDecimal || value->volatility() == Volatility::kPerCall)
+    return false;
+  return scope.has_implicit_grouping ? item.has_aggregate || value->is_typed_as_constant()
+                                     : !scope.syntax->is_distinct;
+}
+
 }  // namespace
 
 bool StatementBinder::is_table_named(const NamedTable& table, const ast::TableName& name) {
@@ -127,11 +137,7 @@ ExpressionPtr StatementBinder::bind_column(const ast::Column& column, Scope& sco
     }
     if (item == nullptr) return use_column(*found, *current);
     const ExpressionPtr value = use_item(*item, *current);
-    // Without GROUP BY, MariaDB has no temporary table that would round the item.
-    const bool is_exact = current->clause == Clause::kHaving && current->has_implicit_grouping &&
-                          item->exact_value != nullptr &&
-                          item->exact_value->get_precise_form() != nullptr;
-    return is_exact ? item->exact_value : value;
+    return reads_unrounded_item(*item, *current) ? item->exact_value : value;
   }
   throw_unknown_column(column, scope.clause);
 }

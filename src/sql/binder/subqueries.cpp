@@ -35,6 +35,11 @@ ExpressionPtr find_constant_text(const Query& query, const ast::Query& syntax) {
              : nullptr;
 }
 
+bool selects_constant_text(const Query& query, std::size_t column_index) {
+  return query.kind == Query::Kind::kBlock && query.columns[column_index].type.is_string() &&
+         static_cast<const QueryBlock&>(query).outputs[column_index]->is_typed_as_constant();
+}
+
 }  // namespace
 
 QueryPtr StatementBinder::bind_nested_query(const ast::Query& syntax, Scope& scope) {
@@ -134,14 +139,23 @@ ExpressionPtr StatementBinder::make_subquery_comparison(Subquery subquery,
   bool is_nullable = kind == Subquery::Kind::kRow;
   for (std::size_t index = 0; index < operands.size(); ++index) {
     const Type& result_type = subquery.query->columns[index].type;
+    // As in "=", a constant's text is compared exactly with a decimal that is not constant.
+    const bool is_decimal_text = operands[index]->type().id == TypeId::kDecimal &&
+                                 !operands[index]->is_typed_as_constant() &&
+                                 selects_constant_text(*subquery.query, index);
     // An exact comparison rounds a computed decimal, but not the slot that holds it here.
-    const bool is_exact = !result_type.is_floating() && !result_type.is_string();
+    const bool is_exact =
+        is_decimal_text || (!result_type.is_floating() && !result_type.is_string());
     const ExpressionPtr value = is_exact ? factory_.make_result(operands[index]) : operands[index];
     const bool is_cheap = get_slot(*value) || value->is_statement_constant();
     left.push_back(is_cheap ? value : compute_into_slot(value, subquery.operands, nullptr));
     right.push_back(std::make_shared<SlotNode>(
         subquery.first_result_slot + static_cast<Slot>(index),
         kind == Subquery::Kind::kRow ? result_type.with_nullable(true) : result_type));
+    if (is_decimal_text) {
+      right.back() = factory_.make_conversion(
+          right.back(), make_decimal_type(Decimal::kMaxPrecision, Decimal::kMaxScale));
+    }
     is_nullable |= value->type().is_nullable || result_type.is_nullable;
     if (!is_membership) continue;
     auto [operand_key, result_key] = factory_.make_comparable(left.back(), right.back());

@@ -2,6 +2,7 @@
 
 #include "sql/binder/column_dependencies.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/expression/call.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/printer.h"
 #include "sql/planner/analyzer.h"
@@ -82,7 +83,14 @@ ExpressionPtr StatementBinder::bind_default(const ast::Default& syntax, Scope& s
   const TableDefinition& definition = *plan_.tables[named.origin->table].definition;
   const ColumnDefinition& column = definition.columns[named.origin->column];
   if (column.default_kind == DefaultKind::kExpression) {
-    throw_not_supported("DEFAULT() of a column whose default is an expression");
+    if (!is_constant_expression(column.default_expression, definition))
+      throw_not_supported("DEFAULT() of a column whose default is not a constant");
+    return make_function(
+        column.type, {bind_table_expression(column.default_expression, definition, {}, false)},
+        [name = column.name](const Arguments& arguments) {
+          return convert_for_assignment(arguments.values[0], arguments.get_type(0),
+                                        arguments.node.type(), {name}, arguments.context);
+        });
   }
   if (column.default_kind == DefaultKind::kCurrentTimestamp) {
     return factory_.make_call("now",

@@ -93,7 +93,7 @@ void add_view_columns(TableDefinition& view, const ast::CreateView& statement,
     if (view.find_column(name)) {
       throw_error(ErrorNumber::kDuplicateColumnName, "Duplicate column name '{}'", name);
     }
-    view.columns.push_back({std::move(name), column.type});
+    view.columns.push_back({std::move(name), column.type.get_column_type()});
   }
   view.reset_fields();
 }
@@ -190,7 +190,7 @@ Table refresh_view_columns(SessionContext& context, const Table& view, bool must
         make_view_query(get_qualified_name(view), arena), context.make_statement_context());
     for (std::size_t index = 0; index < std::min(columns.size(), definition.columns.size());
          ++index) {
-      definition.columns[index].type = columns[index].type;
+      definition.columns[index].type = columns[index].type.get_column_type();
     }
   } catch (const StorageError&) {
     throw;

@@ -181,6 +181,12 @@ ExpressionPtr build_multiplication(const Call& call) {
   });
 }
 
+// Returns `result`, or the negative decimal nearest to zero for a zero that `is_negative`.
+Value keep_sign_of_zero(Value result, bool is_negative, Arena& arena) {
+  if (result.is_null() || !is_negative || !result.as_decimal().is_zero()) return result;
+  return Value::from_decimal(Decimal::from_integer(-1, Decimal::kMaxScale), arena);
+}
+
 ExpressionPtr build_division(const Call& call) {
   const int increment = call.factory.options().division_scale_increment;
   if (get_common_class(call) == NumericClass::kDouble) {
@@ -195,12 +201,20 @@ ExpressionPtr build_division(const Call& call) {
   const Type& left = call.get_type(0);
   const Type type = get_decimal_result(count_integer_digits(left) + call.get_type(1).scale,
                                        left.scale + increment);
-  return call.build(make_nullable(type), [increment](const Arguments& arguments) {
-    const Decimal divisor = arguments.get_decimal(1);
-    if (divisor.is_zero()) return report_division_by_zero(arguments.context);
-    return check_decimal(divide_decimals(arguments.get_decimal(0), divisor, increment), "/",
-                         *arguments.context.arena);
-  });
+  const auto make_implementation = [increment](bool keeps_sign) {
+    return [increment, keeps_sign](const Arguments& arguments) {
+      const Decimal divisor = arguments.get_decimal(1);
+      if (divisor.is_zero()) return report_division_by_zero(arguments.context);
+      const Decimal dividend = arguments.get_decimal(0);
+      Arena& arena = *arguments.context.arena;
+      return keep_sign_of_zero(
+          check_decimal(divide_decimals(dividend, divisor, increment), "/", arena),
+          keeps_sign && !dividend.is_zero() && dividend.is_negative() != divisor.is_negative(),
+          arena);
+    };
+  };
+  return call.build(make_nullable(type), make_implementation(false),
+                    {.raw_implementation = make_implementation(true)});
 }
 
 Value divide_to_integer(const Arguments& arguments) {
@@ -229,11 +243,14 @@ Value get_integer_remainder(const Arguments& arguments) {
                             arguments.node.type().is_unsigned);
 }
 
+template <bool KeepsSign>
 Value get_decimal_remainder(const Arguments& arguments) {
   const Decimal divisor = arguments.get_decimal(1);
   if (divisor.is_zero()) return report_division_by_zero(arguments.context);
-  return Value::from_decimal(Decimal::get_remainder(arguments.get_decimal(0), divisor),
-                             *arguments.context.arena);
+  const Decimal dividend = arguments.get_decimal(0);
+  Arena& arena = *arguments.context.arena;
+  return keep_sign_of_zero(Value::from_decimal(Decimal::get_remainder(dividend, divisor), arena),
+                           KeepsSign && dividend.is_negative(), arena);
 }
 
 Value get_double_remainder(const Arguments& arguments) {
@@ -253,7 +270,8 @@ ExpressionPtr build_remainder(const Call& call) {
           get_integer_remainder);
     case NumericClass::kDecimal:
       return call.build(make_nullable(get_decimal_result(digit_count, get_common_scale(call))),
-                        get_decimal_remainder);
+                        get_decimal_remainder<false>,
+                        {.raw_implementation = get_decimal_remainder<true>});
     case NumericClass::kDouble:
       break;
   }

@@ -17,6 +17,7 @@ class FunctionExpression final : public Expression {
       : Expression(ExpressionKind::kOther, std::move(type), std::move(arguments),
                    options.volatility),
         implementation_(std::move(implementation)),
+        raw_implementation_(options.raw_implementation),
         charset_(options.charset.value_or(this->type().get_charset())),
         accepts_null_(options.accepts_null),
         is_lazy_(options.is_lazy),
@@ -39,6 +40,14 @@ class FunctionExpression final : public Expression {
     return implementation_({values, *this, charset_, context});
   }
 
+  ExpressionPtr get_raw_form() const override {
+    if (raw_implementation_ == nullptr) return nullptr;
+    ExpressionList operands = arguments();
+    if (type().is_temporal() && operands[0]->type().is_temporal())
+      operands[0] = use_raw_form(operands[0]);
+    return make_function(type(), std::move(operands), raw_implementation_);
+  }
+
  private:
   [[gnu::noinline]] Value evaluate_with_originals(std::span<Value> values,
                                                   EvaluationContext& context) const {
@@ -51,6 +60,7 @@ class FunctionExpression final : public Expression {
   }
 
   Implementation implementation_;
+  Implementation raw_implementation_;
   Charset charset_;
   bool accepts_null_;
   bool is_lazy_;
@@ -93,6 +103,13 @@ bool reads_derived_utf8mb4_literal(const ExpressionPtr& operand) {
          (operand->kind() == ExpressionKind::kColumn ||
           operand->kind() == ExpressionKind::kSubquery ||
           std::ranges::any_of(operand->arguments(), reads_derived_utf8mb4_literal));
+}
+
+bool has_non_ascii_literal(const ExpressionPtr& operand) {
+  if (!operand->type().is_string()) return false;
+  if (const std::optional<Value> constant = operand->inspect_constant())
+    return !constant->is_null() && !is_ascii(constant->as_string());
+  return std::ranges::any_of(operand->arguments(), has_non_ascii_literal);
 }
 
 [[noreturn]] void throw_out_of_range(std::string_view type_name, std::string_view operation) {
@@ -212,14 +229,34 @@ std::string_view coerce_result_text(const Expression& operand, Value value, cons
              : to_text_in_charset(value, from, to, context);
 }
 
-const Collation& widen_comparison_collation(const Collation& collation,
-                                            const ExpressionList& operands) {
-  if (collation.charset != Charset::kUtf8mb3 ||
+bool has_json_type_collation(std::span<const ExpressionPtr> operands) {
+  const auto is_coercible = [](const ExpressionPtr& operand) {
+    const Type& type = operand->type();
+    return !type.has_collation() ||
+           (type.coercibility >= Coercibility::kLiteral && type.get_charset() != Charset::kBinary &&
+            (type.is_json_type_name || !has_non_ascii_literal(operand)));
+  };
+  const auto first = std::ranges::find_if(operands, [](const ExpressionPtr& operand) {
+    return operand->type().is_json_type_name || is_utf8(operand->type().get_charset());
+  });
+  return first != operands.end() && (*first)->type().is_json_type_name &&
+         std::ranges::all_of(operands, is_coercible);
+}
+
+const Collation* find_comparison_collation(std::span<const ExpressionPtr> operands,
+                                           std::string_view operation) {
+  if (has_json_type_collation(operands)) return &get_default_collation(Charset::kUtf8mb4);
+  std::vector<Type> types;
+  for (const ExpressionPtr& operand : operands) types.push_back(operand->type());
+  const Collation* collation = unify_collations(types, operation, true).collation;
+  // A subquery's literals can have characters that utf8mb3 lacks.
+  if (collation == nullptr || collation->charset != Charset::kUtf8mb3 ||
       std::ranges::none_of(operands, reads_derived_utf8mb4_literal))
     return collation;
-  const std::string_view suffix = std::string_view(collation.name).substr(collation.name.find('_'));
+  const std::string_view suffix =
+      std::string_view(collation->name).substr(collation->name.find('_'));
   const Collation* wider = find_collation(fmt::format("utf8mb4{}", suffix));
-  return wider != nullptr ? *wider : collation;
+  return wider != nullptr ? wider : collation;
 }
 
 Value convert_to_static_type(const TypedValue& original, const Type& type,
@@ -245,6 +282,16 @@ ExpressionPtr make_function(Type type, ExpressionList arguments, Implementation 
                                               std::move(implementation), options);
 }
 
+ExpressionPtr use_raw_form(ExpressionPtr operand) {
+  ExpressionPtr raw = operand->get_raw_form();
+  return raw != nullptr ? std::move(raw) : std::move(operand);
+}
+
+ExpressionPtr keep_invalid_dates(const ExpressionFactory& factory, ExpressionPtr operand) {
+  if (!operand->type().is_temporal() || factory.options().has_legacy_rules) return operand;
+  return use_raw_form(std::move(operand));
+}
+
 ExpressionPtr cache_if_constant(ExpressionPtr operand) {
   const bool is_computed =
       operand->kind() == ExpressionKind::kOther || operand->kind() == ExpressionKind::kUserVariable;
@@ -261,18 +308,21 @@ std::optional<std::int64_t> Call::inspect_integer(std::size_t index) const {
   return std::min(to_integer(*value, get_type(index), context), kMaxSigned);
 }
 
+std::span<const ExpressionPtr> Call::get_arguments(std::size_t first, std::size_t count) const {
+  const auto rest = std::span(arguments).subspan(std::min(first, size()));
+  return rest.first(std::min(count, rest.size()));
+}
+
 std::vector<Type> Call::get_types(std::size_t first, std::size_t count) const {
   std::vector<Type> types;
-  for (std::size_t index = first; index < size() && index - first < count; ++index) {
-    types.push_back(get_type(index));
-  }
+  for (const ExpressionPtr& argument : get_arguments(first, count))
+    types.push_back(argument->type());
   return types;
 }
 
 const Collation& Call::get_comparison_collation(std::size_t first, std::size_t count) const {
-  const Collation* collation = unify_collations(get_types(first, count), name, true).collation;
-  return collation != nullptr ? widen_comparison_collation(*collation, arguments)
-                              : *factory.options().connection_collation;
+  const Collation* collation = find_comparison_collation(get_arguments(first, count), name);
+  return collation != nullptr ? *collation : *factory.options().connection_collation;
 }
 
 Type Call::get_string_result(std::uint64_t length, std::size_t first, std::size_t count) const {
@@ -282,6 +332,7 @@ Type Call::get_string_result(std::uint64_t length, std::size_t first, std::size_
   Type type = make_string_type_for_length(*unified.collation,
                                           std::min(length, kMaxResultBytes) * (is_binary ? 4 : 1));
   type.coercibility = unified.coercibility;
+  type.is_json_type_name = has_json_type_collation(get_arguments(first, count));
   return type;
 }
 

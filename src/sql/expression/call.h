@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "sql/expression/factory.h"
+#include "sql/scoped_value.h"
 #include "sql/types/unification.h"
 
 // The parts from which operators and functions are defined.
@@ -66,10 +67,13 @@ std::string_view coerce_text(const Expression& operand, Value value, const Type&
 std::string_view coerce_result_text(const Expression& operand, Value value, const Type& from,
                                     Charset to, const ConversionContext& context);
 
-// Returns the utf8mb4 form of a utf8mb3 `collation` if an operand reads a subquery's literals,
-// which can have characters that utf8mb3 lacks. Otherwise returns `collation`.
-const Collation& widen_comparison_collation(const Collation& collation,
-                                            const ExpressionList& operands);
+// Whether the first Unicode operand has the collation of JSON_TYPE, which ignores case, and the
+// others yield to it, as coercible ASCII text does in MariaDB.
+bool has_json_type_collation(std::span<const ExpressionPtr> operands);
+
+// The collation in which `operands` are compared; null if none has one.
+const Collation* find_comparison_collation(std::span<const ExpressionPtr> operands,
+                                           std::string_view operation);
 
 // Converts the result of Expression::evaluate_typed to the node's own `type`, without a warning.
 Value convert_to_static_type(const TypedValue& original, const Type& type,
@@ -85,11 +89,26 @@ struct FunctionOptions {
   std::optional<Charset> charset;
   // The implementation evaluates the arguments that it needs. Requires: `accepts_null`.
   bool is_lazy = false;
+  // If not null, the implementation for Expression::get_raw_form.
+  Implementation raw_implementation;
 };
 
 // `type.is_nullable` tells whether `implementation` may return NULL.
 ExpressionPtr make_function(Type type, ExpressionList arguments, Implementation implementation,
                             const FunctionOptions& options = {});
+
+// Calls `Evaluate` as under ALLOW_INVALID_DATES.
+template <Value (*Evaluate)(const Arguments&)>
+Value allow_invalid_dates(const Arguments& arguments) {
+  auto& flags = arguments.context.sql_mode.flags;
+  const ScopedValue relaxed_flags(flags, flags | SqlMode::kAllowInvalidDates);
+  return Evaluate(arguments);
+}
+
+// Returns Expression::get_raw_form, or `operand` if it has none.
+ExpressionPtr use_raw_form(ExpressionPtr operand);
+// As in MariaDB, comparisons and readers of the time of day accept a cast of 30 February.
+ExpressionPtr keep_invalid_dates(const ExpressionFactory& factory, ExpressionPtr operand);
 
 // Evaluates `operand` once per execution if it is a computed statement constant.
 ExpressionPtr cache_if_constant(ExpressionPtr operand);
@@ -106,6 +125,7 @@ struct Call {
   std::optional<std::int64_t> inspect_integer(std::size_t index) const;
 
   // These consider `count` arguments from `first`.
+  std::span<const ExpressionPtr> get_arguments(std::size_t first, std::size_t count) const;
   std::vector<Type> get_types(std::size_t first = 0, std::size_t count = -1) const;
   const Collation& get_comparison_collation(std::size_t first = 0, std::size_t count = -1) const;
   Type get_string_result(std::uint64_t length, std::size_t first = 0, std::size_t count = -1) const;

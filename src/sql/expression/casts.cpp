@@ -144,9 +144,14 @@ ExpressionPtr ExpressionFactory::make_cast(ExpressionPtr operand, Type target) c
   validate_column_type(target, "CAST");
   target.coercibility = Coercibility::kNumeric;
   target.is_nullable = target.is_temporal();
+  if (target.is_temporal()) {
+    const ExpressionPtr cast =
+        make_function(target, {std::move(operand)}, cast_to_temporal,
+                      {.raw_implementation = allow_invalid_dates<cast_to_temporal>});
+    return target.id == TypeId::kTime ? keep_invalid_dates(*this, cast) : cast;
+  }
   const auto implementation = target.is_integer()    ? cast_to_integer
                               : target.is_floating() ? cast_to_floating
-                              : target.is_temporal() ? cast_to_temporal
                                                      : cast_to_decimal;
   return make_function(std::move(target), {std::move(operand)}, implementation);
 }
@@ -178,7 +183,9 @@ ExpressionPtr ExpressionFactory::make_conversion(ExpressionPtr operand, const Ty
   if (source.id == TypeId::kNull || has_same_values) return operand;
   Type type =
       target.with_nullable(target.is_uuid() || (target.is_temporal() && !source.is_temporal()));
-  return make_function(std::move(type), {std::move(operand)}, coerce_argument);
+  return make_function(std::move(type), {std::move(operand)}, coerce_argument,
+                       {.raw_implementation =
+                            target.is_temporal() ? allow_invalid_dates<coerce_argument> : nullptr});
 }
 
 ExpressionPtr ExpressionFactory::make_result(ExpressionPtr operand) const {

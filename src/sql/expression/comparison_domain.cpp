@@ -36,7 +36,7 @@ bool prefers_exact_domain(const Expression& number, const Expression& other) {
   if (!is_exact_number(number.type())) return false;
   if (other.type().has_collation()) {
     return number.type().id != TypeId::kDecimal || other.type().is_hex_literal ||
-           (other.is_statement_constant() && !number.is_statement_constant());
+           (other.is_typed_as_constant() && !number.is_typed_as_constant());
   }
   return number.type().id == TypeId::kBigInt && is_column(number) && other.is_statement_constant();
 }
@@ -89,12 +89,9 @@ Type get_pair_domain(const Expression& left, const Expression& right,
 
 Type get_string_domain(const ExpressionList& operands, std::string_view operation,
                        bool is_equality) {
-  std::vector<Type> types;
-  for (const ExpressionPtr& operand : operands) types.push_back(operand->type());
-  const Collation& collation =
-      widen_comparison_collation(*unify_collations(types, operation, true).collation, operands);
+  const Collation& collation = *find_comparison_collation(operands, operation);
   // Comparing ordinals keeps an ENUM column's index usable. Ordinal 0 reads as ''.
-  const Type& first = types.front();
+  const Type& first = operands.front()->type();
   if (is_equality && first.id == TypeId::kEnum && first.collation == &collation &&
       std::all_of(operands.begin() + 1, operands.end(),
                   [](const ExpressionPtr& operand) { return operand->is_statement_constant(); }) &&
@@ -260,12 +257,14 @@ Type get_between_domain(const Call& call) {
 }
 
 ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr operand,
-                                const Type& domain) {
+                                const Type& domain, bool rounds_quotient) {
+  if (domain.is_temporal()) operand = keep_invalid_dates(factory, std::move(operand));
   // As in MariaDB, a quotient is not rounded to its type before it becomes a double.
-  if (!domain.is_floating() || domain.scale < kFloatingScale ||
-      factory.options().has_legacy_rules) {
+  const bool is_double = domain.is_floating() && domain.scale >= kFloatingScale;
+  const bool keeps_digits = is_double || (domain.id == TypeId::kDecimal && !rounds_quotient);
+  if (!keeps_digits || factory.options().has_legacy_rules) {
     operand = factory.make_result(std::move(operand));
-  } else if (ExpressionPtr precise = operand->get_precise_form()) {
+  } else if (ExpressionPtr precise = is_double ? operand->get_precise_form() : nullptr) {
     operand = std::move(precise);
   }
   const bool needs_original = operand->has_dynamic_type() && domain.scale != 0;
@@ -319,8 +318,11 @@ EqualityMatcher::EqualityMatcher(const ExpressionFactory& factory, ExpressionLis
     operands[index] =
         convert_to_domain(factory, operands[index], domains_[domain_indexes_[index - 1]]);
   }
-  operands[0] = domains_.size() == 1 ? convert_to_domain(factory, operands[0], domains_[0])
-                                     : factory.make_result(operands[0]);
+  if (domains_.size() == 1) {
+    operands[0] = convert_to_domain(factory, operands[0], domains_[0]);
+  } else if (factory.options().has_legacy_rules) {
+    operands[0] = factory.make_result(operands[0]);
+  }
 }
 
 EqualityMatcher::Match EqualityMatcher::find_match(const ExpressionList& operands,

@@ -15,9 +15,10 @@ Type get_comparison_domain(const ExpressionFactory& factory, const ExpressionLis
                            std::string_view operation, bool is_equality);
 Type get_between_domain(const Call& call);
 
-// Returns `operand` itself when it orders in `domain` as its own type does.
+// Returns `operand` itself when it orders in `domain` as its own type does. As in MariaDB, only the
+// binary operators round a quotient for an exact comparison (`rounds_quotient`).
 ExpressionPtr convert_to_domain(const ExpressionFactory& factory, ExpressionPtr operand,
-                                const Type& domain);
+                                const Type& domain, bool rounds_quotient = false);
 
 // The TIMESTAMP at which the session's clock shows the DATETIME `local_time`, or passes it.
 ExpressionPtr convert_to_instant(const ExpressionPtr& local_time, TimeZone::Occurrence occurrence);

@@ -23,6 +23,7 @@ struct ComparisonOperator {
 
 constexpr ComparisonOperator kComparisons[] = {
     {"=", ExpressionKind::kEqual, false, true, false},
+    {"in", ExpressionKind::kEqual, false, true, false},  // For one row of a list.
     {"<=>", ExpressionKind::kNullSafeEqual, false, true, false},
     {"<>", ExpressionKind::kNotEqual, true, false, true},
     {"!=", ExpressionKind::kNotEqual, true, false, true},
@@ -174,10 +175,11 @@ class LikeExpression final : public Expression {
   std::optional<char32_t> empty_escape_;  // The escape character for ESCAPE ''.
 };
 
-ExpressionList convert_arguments(const Call& call, const Type& domain) {
+ExpressionList convert_arguments(const Call& call, const Type& domain,
+                                 bool rounds_quotients = false) {
   ExpressionList operands;
   for (const ExpressionPtr& operand : call.arguments) {
-    operands.push_back(convert_to_domain(call.factory, operand, domain));
+    operands.push_back(convert_to_domain(call.factory, operand, domain, rounds_quotients));
   }
   return operands;
 }
@@ -247,8 +249,9 @@ ExpressionPtr build_comparison(const Call& call) {
     }
   }
   return add_instant_conditions(
-      call, std::make_shared<ComparisonExpression>(comparison, convert_arguments(unquoted, domain),
-                                                   domain.collation));
+      call,
+      std::make_shared<ComparisonExpression>(
+          comparison, convert_arguments(unquoted, domain, call.name != "in"), domain.collation));
 }
 
 ExpressionPtr build_between(const Call& call) {
@@ -314,7 +317,8 @@ ExpressionPtr ExpressionFactory::make_row_comparison(std::string_view name,
   if (comparison.accepts_less == comparison.accepts_greater) {
     ExpressionList terms;
     for (std::size_t index = 0; index < left.size(); ++index) {
-      terms.push_back(make_call(name, {left[index], right[index]}));
+      const ExpressionList pair = {left[index], right[index]};
+      terms.push_back(name == "in" ? build_comparison({*this, name, pair}) : make_call(name, pair));
     }
     return make_call(comparison.accepts_equal ? "and" : "or", std::move(terms));
   }
@@ -332,7 +336,8 @@ std::pair<ExpressionPtr, ExpressionPtr> ExpressionFactory::make_comparable(
     ExpressionPtr left, ExpressionPtr right) const {
   const Type domain = get_comparison_domain(*this, {left, right}, "=", false);
   const auto convert = [&](const ExpressionPtr& operand) {
-    const ExpressionPtr converted = convert_to_domain(*this, operand, domain);
+    const ExpressionPtr converted =
+        convert_to_domain(*this, operand, domain, /*rounds_quotient=*/true);
     // An exact number and a double have different keys.
     return domain.id == TypeId::kDouble ? make_conversion(converted, domain) : converted;
   };

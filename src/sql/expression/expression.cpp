@@ -34,4 +34,10 @@ Expression::Expression(ExpressionKind kind, Type type, ExpressionList arguments,
   node_count_ = static_cast<std::uint32_t>(node_count);
 }
 
+bool Expression::is_typed_as_constant() const {
+  return is_statement_constant() ||
+         (volatility_ == Volatility::kPerRow && !arguments_.empty() &&
+          std::ranges::all_of(arguments_, &Expression::is_typed_as_constant));
+}
+
 }  // namespace tenantdb::sql

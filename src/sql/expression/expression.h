@@ -79,6 +79,13 @@ class Expression {
   // If not null, the node to read instead for a floating-point result, since it has more digits.
   virtual ExpressionPtr get_precise_form() const { return nullptr; }
 
+  // If not null, a node that keeps what this one's value loses: a date's day beyond the end of its
+  // month, instead of NULL, or the sign of a zero quotient or remainder, as a tiny negative number.
+  virtual ExpressionPtr get_raw_form() const { return nullptr; }
+
+  // Whether MariaDB types the node as a constant, as it does an uncorrelated subquery.
+  virtual bool is_typed_as_constant() const;
+
   // Evaluates a condition; NULL is false.
   bool is_true(EvaluationContext& context) const {
     const Value value = evaluate(context);

@@ -44,7 +44,7 @@ class ExpressionFactory {
   // the string to remove as their second argument; POSITION(a IN b) is locate(a, b).
   ExpressionPtr make_call(std::string_view name, ExpressionList arguments) const;
 
-  // Compares rows of equal length; `name` is a comparison operator.
+  // Compares rows of equal length; `name` is a comparison operator, or "in" for a row of a list.
   ExpressionPtr make_row_comparison(std::string_view name, const ExpressionList& left,
                                     const ExpressionList& right) const;
   // `left` IN (`rows`), all of which have the same length.

@@ -153,7 +153,7 @@ ExpressionPtr ExpressionFactory::make_row_in(const ExpressionList& left,
       continue;
     }
     for (const ExpressionList& row : similar_rows) {
-      alternatives.push_back(make_row_comparison("=", left, row));
+      alternatives.push_back(make_row_comparison(rows.size() == 1 ? "=" : "in", left, row));
     }
   }
   return alternatives.size() == 1 ? alternatives.front() : make_call("or", std::move(alternatives));

@@ -212,9 +212,10 @@ class SumAccumulator final : public RowAccumulator {
     if (is_named("avg")) {
       result = *divide_decimals(result, Decimal::from_integer(row_count_),
                                 aggregate_.scale_increment(), aggregate_.call().guard_digit_count);
+    } else if (aggregate_.call().rounds_result) {
+      result = result.round(aggregate_.type().scale);
     }
-    return Value::from_decimal(is_named("avg") ? result : result.round(aggregate_.type().scale),
-                               *context.arena);
+    return Value::from_decimal(result, *context.arena);
   }
 
  private:
@@ -529,7 +530,8 @@ AggregatePtr make_aggregate(const ExpressionFactory& factory, AggregateCall call
       argument = factory.make_conversion(argument,
                                          make_string_type_for_length(*type.collation, type.length));
     }
-    if (is_extremum || call.is_distinct) argument = factory.make_result(argument);
+    if (is_extremum ? call.rounds_result : call.is_distinct)
+      argument = factory.make_result(argument);
   }
   call.is_distinct = call.is_distinct && !is_extremum;
   Type type = definition->get_type({factory, definition->name, call.arguments});

@@ -71,6 +71,7 @@ struct AggregateCall {
   // The arguments that are BIT columns of a view or derived table which MariaDB merges, ascending.
   std::vector<std::size_t> merged_bit_indexes;
   int guard_digit_count = 0;  // AVG: for divide_decimals.
+  bool rounds_result = true;  // SUM, MIN and MAX: whether a decimal is rounded to its type.
 };
 
 bool is_aggregate_name(std::string_view name);

@@ -8,6 +8,18 @@
 namespace tenantdb::sql {
 namespace {
 
+// Replaces the results from `first_index` on by their raw forms. Returns whether any has one.
+bool use_raw_forms(ExpressionList& results, std::size_t first_index) {
+  bool is_changed = false;
+  for (ExpressionPtr& result : std::span(results).subspan(first_index)) {
+    if (ExpressionPtr raw = result->get_raw_form()) {
+      result = std::move(raw);
+      is_changed = true;
+    }
+  }
+  return is_changed;
+}
+
 // The arguments are the selectors, then the results, the last of which is the ELSE.
 class CaseExpression final : public Expression {
  public:
@@ -21,6 +33,12 @@ class CaseExpression final : public Expression {
     const std::optional<std::size_t> branch = find_branch(context);
     return (branch ? arguments()[selector_count_ + *branch] : arguments().back())
         ->evaluate(context);
+  }
+
+  ExpressionPtr get_raw_form() const override {
+    ExpressionList operands = arguments();
+    if (!use_raw_forms(operands, selector_count_)) return nullptr;
+    return std::make_shared<CaseExpression>(type(), std::move(operands), selector_count_, matcher_);
   }
 
  private:
@@ -48,6 +66,12 @@ class CoalesceExpression final : public Expression {
     }
     return {};
   }
+
+  ExpressionPtr get_raw_form() const override {
+    ExpressionList operands = arguments();
+    if (!use_raw_forms(operands, 0)) return nullptr;
+    return std::make_shared<CoalesceExpression>(type(), std::move(operands));
+  }
 };
 
 // Marks GREATEST or LEAST of TIMESTAMPs, for has_unchecked_date().
@@ -69,6 +93,7 @@ ExpressionPtr mark_unchecked_if(bool condition, const ExpressionPtr& date) {
 Type unify_argument_types(const Call& call) {
   const std::vector<Type> types = call.get_types();
   Type type = unify_types(types, call.name);
+  type.is_json_type_name = has_json_type_collation(call.arguments);
   type.is_hex_literal = type.is_string() && std::ranges::all_of(types, [](const Type& argument) {
                           return argument.is_hex_literal || argument.id == TypeId::kNull;
                         });
@@ -149,15 +174,21 @@ ExpressionPtr build_extremum(const Call& call) {
   const Type type = get_extremum_type(call);
   ExpressionList operands;
   for (const ExpressionPtr& operand : call.arguments) {
-    operands.push_back(type.is_temporal() && type.id != TypeId::kTime
-                           ? convert_to_domain(call.factory, operand, type)
-                           : call.factory.make_conversion(operand, type));
+    if (type.is_temporal() && type.id != TypeId::kTime) {
+      operands.push_back(convert_to_domain(call.factory, operand, type));
+      continue;
+    }
+    const ExpressionPtr converted = call.factory.make_conversion(operand, type);
+    const bool parses_time = type.id == TypeId::kTime && !operand->type().is_temporal();
+    operands.push_back(parses_time ? use_raw_form(converted) : converted);
   }
   const int direction = call.name == "greatest" ? 1 : -1;
-  const auto find_extremum = [direction](const Arguments& arguments) {
+  const Collation* collation =
+      type.is_json_type_name ? &get_default_collation(type.get_charset()) : type.collation;
+  const auto find_extremum = [direction, collation](const Arguments& arguments) {
     Value result = arguments.values[0];
     for (const Value value : arguments.values.subspan(1)) {
-      const int order = compare_values(value, result, arguments.node.type().collation);
+      const int order = compare_values(value, result, collation);
       if (order * direction > 0) result = value;
     }
     const TypeId id = arguments.node.type().id;

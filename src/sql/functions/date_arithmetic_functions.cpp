@@ -160,7 +160,12 @@ Value subtract_times(const Arguments& arguments) {
 ExpressionPtr build_time_difference(const Call& call) {
   const int scale =
       std::max(inspect_temporal_scale(call, 0, true), inspect_temporal_scale(call, 1, true));
-  return call.build(make_nullable(get_temporal_result(TypeId::kTime, scale)), subtract_times);
+  return make_function(make_nullable(get_temporal_result(TypeId::kTime, scale)),
+                       {keep_invalid_dates(call.factory, call.arguments[0]),
+                        keep_invalid_dates(call.factory, call.arguments[1])},
+                       call.factory.options().has_legacy_rules
+                           ? subtract_times
+                           : allow_invalid_dates<subtract_times>);
 }
 
 ExpressionPtr build_date_difference(const Call& call) {

@@ -12,10 +12,17 @@ using GetPart = std::int64_t (*)(const CivilTime&);
 
 enum class PartInput : std::uint8_t { kAnyDate, kCompleteDate, kTime };
 
+Call convert_time_of_day(const Call& call) {
+  Call converted = convert_temporal_arguments(call, TypeId::kTime);
+  converted.arguments[0] = keep_invalid_dates(call.factory, converted.arguments[0]);
+  return converted;
+}
+
 ExpressionPtr build_part(const Call& call, PartInput input, GetPart get_part) {
-  const TypeId id = input == PartInput::kTime ? TypeId::kTime : TypeId::kDatetime;
   const Call converted = input == PartInput::kCompleteDate ? convert_complete_dates(call)
-                                                           : convert_temporal_arguments(call, id);
+                         : input == PartInput::kTime
+                             ? convert_time_of_day(call)
+                             : convert_temporal_arguments(call, TypeId::kDatetime);
   return converted.build(make_nullable(get_integer_result(call.name == "to_seconds" ? 12 : 8)),
                          [get_part](const Arguments& arguments) {
                            return Value::from_integer(get_part(arguments.get_civil_time(0)));
@@ -111,11 +118,10 @@ ExpressionPtr build_time(const Call& call) {
 }
 
 ExpressionPtr build_time_to_seconds(const Call& call) {
-  return convert_temporal_arguments(call, TypeId::kTime)
-      .build(get_seconds_result(inspect_temporal_scale(call, 0, true)),
-             [](const Arguments& arguments) {
-               return make_seconds_value(arguments.values[0].as_integer(), arguments);
-             });
+  return convert_time_of_day(call).build(
+      get_seconds_result(inspect_temporal_scale(call, 0, true)), [](const Arguments& arguments) {
+        return make_seconds_value(arguments.values[0].as_integer(), arguments);
+      });
 }
 
 // Whether `value` is text in which a space or a colon follows the first number.

@@ -6,8 +6,7 @@
 // What the JSON functions share. They handle NULL arguments themselves and work in utf8mb4.
 namespace tenantdb::sql {
 
-inline constexpr FunctionOptions kJsonOptions = {.accepts_null = true,
-                                                 .charset = Charset::kUtf8mb4};
+inline const FunctionOptions kJsonOptions = {.accepts_null = true, .charset = Charset::kUtf8mb4};
 
 // A document or plain text, with the collation of the least coercible of the first
 // `argument_count` arguments. A function that reads or edits one document counts only that.

@@ -298,6 +298,8 @@ ExpressionPtr build_unquote(const Call& call) {
 ExpressionPtr build_kind_name(const Call& call) {
   Type type = call.get_ascii_result(12);
   type.is_json_type_name = !call.factory.options().has_legacy_rules;
+  if (type.is_json_type_name && type.get_charset() == Charset::kBinary)
+    type.collation = &get_default_collation(Charset::kUtf8mb4);
   return call.build(type, get_kind_name, kJsonOptions);
 }
 

@@ -4,8 +4,8 @@
 namespace tenantdb::sql {
 namespace {
 
-constexpr FunctionOptions kSideEffect = {.volatility = Volatility::kPerCall,
-                                         .charset = Charset::kUtf8mb4};
+const FunctionOptions kSideEffect = {.volatility = Volatility::kPerCall,
+                                     .charset = Charset::kUtf8mb4};
 
 Type get_name_result() {
   Type type = make_string_type(TypeId::kVarchar, get_default_collation(Charset::kUtf8mb3), 384);

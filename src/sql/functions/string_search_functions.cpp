@@ -27,7 +27,12 @@ using CollatedImplementation = Value (*)(const Arguments&, const Collation&);
 // The first two arguments are compared in their common collation.
 template <CollatedImplementation Evaluate>
 ExpressionPtr build_collated(const Call& call) {
-  const Collation* collation = &call.get_comparison_collation(0, 2);
+  // MariaDB's LOCATE starts from the collation of its second argument.
+  Call ordered = call;
+  if ((call.name == "locate" || call.name == "position") &&
+      (call.get_type(0).is_json_type_name || call.get_type(1).is_json_type_name))
+    std::swap(ordered.arguments[0], ordered.arguments[1]);
+  const Collation* collation = &ordered.get_comparison_collation(0, 2);
   return call.build(
       get_integer_result(),
       [collation](const Arguments& arguments) { return Evaluate(arguments, *collation); },
@@ -118,7 +123,8 @@ Value replace_text(const Arguments& arguments) {
   if (needle.empty()) return Value::from_string(text);
   if (arguments.is_null(2)) {
     const bool searches_first =
-        !is_multibyte(arguments.charset) || arguments.node.type().collation->weights == nullptr;
+        !arguments.node.type().is_json_type_name &&
+        (!is_multibyte(arguments.charset) || arguments.node.type().collation->weights == nullptr);
     return searches_first && find_bytes(text, needle, 0, arguments) == kNotFound
                ? Value::from_string(text)
                : Value();

@@ -123,6 +123,9 @@ class SubqueryNode final : public Expression {
   Value evaluate(EvaluationContext& context) const override {
     return static_cast<PlanContext&>(context).evaluate_subquery(subquery_);
   }
+  bool is_typed_as_constant() const override {
+    return subquery_.outer_slots.empty() && volatility() != Volatility::kPerCall;
+  }
   const Subquery& subquery() const { return subquery_; }
 
  private:

@@ -188,7 +188,7 @@ class Assignment {
       }
     } else if (value_.kind() == ValueKind::kDecimal && value_.as_decimal().is_negative()) {
       warn_out_of_range();
-    } else if (value_.kind() == ValueKind::kDouble) {
+    } else if (value_.kind() == ValueKind::kDouble && !target_.is_type_change) {
       number = read_truncated_bits();
     } else {
       number = static_cast<std::uint64_t>(to_integer(value_, from_, context_));

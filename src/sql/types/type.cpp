@@ -143,7 +143,7 @@ Type Type::get_column_type() const {
           .is_zerofill = is_zerofill,
           .is_nullable = is_nullable,
           .scale = scale,
-          .length = length,
+          .length = column_width != 0 ? column_width : length,
           .collation = collation,
           .members = members};
 }
@@ -221,6 +221,7 @@ Type make_uuid_type() {
 
 Type Type::with_full_width() const {
   Type type = *this;
+  type.column_width = 0;
   if (id == TypeId::kTinyInt && !is_zerofill)
     type.length = std::max(length, make_integer_type(id, is_unsigned).length);
   return type;

@@ -80,7 +80,8 @@ struct Type {
   bool is_json_type_name = false;  // JSON_TYPE, which ignores case as a comparison's first operand.
   TextFraction text_fraction = TextFraction::kUnknown;
   Coercibility coercibility = Coercibility::kImplicit;
-  std::uint8_t scale = 0;  // Fractional digits of a number or of seconds.
+  std::uint8_t scale = 0;         // Fractional digits of a number or of seconds.
+  std::uint8_t column_width = 0;  // If not 0, the display width of a column made from this result.
   // Display width of integers, FLOAT and DOUBLE; precision of DECIMAL; bits of BIT; characters of
   // other strings than TEXT, whose limit is in bytes.
   std::uint32_t length = 0;

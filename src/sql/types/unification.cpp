@@ -112,6 +112,8 @@ Type unify_strings(std::span<const Type> types, std::string_view operation) {
     result = make_string_type(is_json ? TypeId::kJson : id, *unified.collation);
   }
   result.coercibility = unified.coercibility;
+  result.is_json_type_name = types.front().is_json_type_name && !is_binary &&
+                             unified.coercibility == Coercibility::kLiteral;
   result.has_json_check = std::ranges::all_of(types, &Type::is_json);
   return result;
 }
@@ -144,14 +146,6 @@ UnifiedCollation unify_collations(std::span<const Type> types, std::string_view 
                                   bool is_for_comparison) {
   UnifiedCollation result{nullptr, Coercibility::kIgnorable};
   bool has_conflict = false;
-  const auto is_coercible_text = [](const Type& type) {
-    return !type.has_collation() ||
-           (type.coercibility >= Coercibility::kLiteral && type.get_charset() != Charset::kBinary);
-  };
-  if (is_for_comparison && !types.empty() && types.front().is_json_type_name &&
-      std::ranges::all_of(types, is_coercible_text)) {
-    return {&get_default_collation(Charset::kUtf8mb4), Coercibility::kLiteral};
-  }
   for (const Type& type : types) {
     if (!type.has_collation() && type.id != TypeId::kBit) continue;
     UnifiedCollation next{
