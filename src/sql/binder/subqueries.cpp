@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/expression/call.h"
 #include "sql/planner/analyzer.h"
 
 namespace tenantdb::sql {
@@ -146,7 +147,8 @@ ExpressionPtr StatementBinder::make_subquery_comparison(Subquery subquery,
     // An exact comparison rounds a computed decimal, but not the slot that holds it here.
     const bool is_exact =
         is_decimal_text || (!result_type.is_floating() && !result_type.is_string());
-    const ExpressionPtr value = is_exact ? factory_.make_result(operands[index]) : operands[index];
+    const ExpressionPtr value = keep_invalid_dates(
+        factory_, is_exact ? factory_.make_result(operands[index]) : operands[index]);
     const bool is_cheap = get_slot(*value) || value->is_statement_constant();
     left.push_back(is_cheap ? value : compute_into_slot(value, subquery.operands, nullptr));
     right.push_back(std::make_shared<SlotNode>(

@@ -135,16 +135,18 @@ bool is_day_interval(Value value) {
 }
 
 // Concatenates the fields' digits.
-Value extract_fields(const Arguments& arguments, const IntervalFields& fields) {
+Value extract_fields(const Arguments& arguments, const IntervalFields& fields, bool ignores_date) {
   const Value value = arguments.values[0];
   const Type& type = arguments.get_type(0);
+  ConversionContext context = arguments.context;
+  if (ignores_date) context.sql_mode.flags |= SqlMode::kAllowInvalidDates;
   // Text such as '90 05:00:00' is an interval of days, although it also parses as a date.
   const bool prefers_time =
       (fields.first > IntervalFields::kDay &&
        !(type.is_string() && starts_with_delimited_date(value.as_string()))) ||
       (fields.first == IntervalFields::kDay &&
-       (is_day_interval(value) || !read_temporal(value, type, false, arguments.context)));
-  const auto temporal = read_unclamped_temporal(value, type, prefers_time, arguments.context);
+       (is_day_interval(value) || !read_temporal(value, type, false, context)));
+  const auto temporal = read_unclamped_temporal(value, type, prefers_time, context);
   if (!temporal) return {};
   const CivilTime& time = temporal->time;
   const int parts[] = {time.year,   time.month,  time.day + time.hour / 24, time.hour % 24,
@@ -186,9 +188,13 @@ ExpressionPtr ExpressionFactory::make_extract(IntervalUnit unit, ExpressionPtr d
   if (unit == IntervalUnit::kWeek)
     return build_extracted_week({*this, "extract", {std::move(date)}});
   if (unit == IntervalUnit::kQuarter) return make_call("quarter", {std::move(date)});
+  const IntervalFields fields = get_interval_fields(unit);
+  // As in MariaDB, a number's day and time are read without checking its date.
+  const bool ignores_date = fields.first >= IntervalFields::kDay && date->type().is_numeric() &&
+                            !options_.has_legacy_rules;
   return make_function(make_nullable(get_integer_result(18)), {std::move(date)},
-                       [fields = get_interval_fields(unit)](const Arguments& arguments) {
-                         return extract_fields(arguments, fields);
+                       [fields, ignores_date](const Arguments& arguments) {
+                         return extract_fields(arguments, fields, ignores_date);
                        });
 }
 

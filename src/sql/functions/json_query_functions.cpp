@@ -298,7 +298,10 @@ ExpressionPtr build_unquote(const Call& call) {
 ExpressionPtr build_kind_name(const Call& call) {
   Type type = call.get_ascii_result(12);
   type.is_json_type_name = !call.factory.options().has_legacy_rules;
-  if (type.is_json_type_name && type.get_charset() == Charset::kBinary)
+  // MariaDB's collation for it yields to every binary collation, and so conflicts with none.
+  if (type.is_json_type_name &&
+      (type.get_charset() == Charset::kBinary ||
+       (type.get_charset() == Charset::kUtf8mb4 && type.collation->weights == nullptr)))
     type.collation = &get_default_collation(Charset::kUtf8mb4);
   return call.build(type, get_kind_name, kJsonOptions);
 }
