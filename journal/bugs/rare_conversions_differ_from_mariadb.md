@@ -1,4 +1,4 @@
-# Nine rare conversions differ from MariaDB
+# Ten rare conversions differ from MariaDB
 
 - Status: open
 - Kind: wrong answer
@@ -15,6 +15,7 @@
   7. `CREATE TABLE … SELECT @v := tiny` gives a `TINYINT`, not an `INT`.
   8. `SHOW COLUMNS` has no default for a view's computed `NOT NULL` column.
   9. `NOT NULL DEFAULT (NULLIF(1, 1))` is accepted; MariaDB gives error 1067.
+  10. `FIND_IN_SET('A', letters)` finds `'A'` in a `utf8mb4_bin` `SET('a', 'A')`; MariaDB looks for `'a'` instead.
 - Cause: Operands are rounded before a set operation converts them (1), nested operations share the root's types (2),
   and an aggregate is bound before its query is known (3). The others are rules of MariaDB that the conversions lack.
 - Fix: For case 1, converting the unrounded quotient was tried and undone: with case 2 it kept rows that MariaDB removes

@@ -21,3 +21,7 @@ CREATE VIEW truths AS SELECT 1 = 1 AS truth;
 SHOW COLUMNS FROM truths;
 -- 9. A constant default that is NULL is refused for a NOT NULL column.
 CREATE TABLE counters (total INT NOT NULL DEFAULT (NULLIF(1, 1)));
+-- 10. FIND_IN_SET takes the first of two members that differ in case.
+CREATE TABLE grades (letters SET('a', 'A') COLLATE utf8mb4_bin);
+INSERT INTO grades VALUES ('A');
+SELECT FIND_IN_SET('A', letters) FROM grades;
