@@ -78,6 +78,7 @@ void FragmentStore::add_commit(const Record& record) {
             "staging_id={} size={} synced_size={}", to_number(writes.staging), file.size,
             file.get_synced_size());
   const std::uint64_t byte_count = writes.end_offset - writes.begin_offset;
+  committed_bytes_ += file.database_bytes.empty() ? file.size : 0;
   file.commit_sequence = record.header.sequence;
   file.database_bytes[record.header.database] = byte_count;
   database_bytes_[record.header.database] += byte_count;
@@ -184,6 +185,15 @@ std::uint64_t FragmentStore::get_database_bytes(DatabaseId database) const {
   return entry == database_bytes_.end() ? 0 : entry->second;
 }
 
+std::uint64_t FragmentStore::get_released_bytes() const {
+  const std::lock_guard guard(mutex_);
+  std::uint64_t byte_count = committed_bytes_;
+  for (const auto& [database, retained_bytes] : database_bytes_) {
+    byte_count -= retained_bytes;
+  }
+  return byte_count;
+}
+
 std::uint64_t FragmentStore::get_bytes_after(Sequence sequence) const {
   const std::lock_guard guard(mutex_);
   std::uint64_t byte_count = 0;
@@ -236,11 +246,12 @@ std::uint64_t FragmentStore::release_commits(DatabaseId database, Sequence throu
        entry != committed_.end() && to_number(entry->first) < to_number(through);) {
     FragmentFile& file = entry->second;
     if (file.commit_sequence <= through && file.database_bytes.contains(database)) {
-      byte_count += file.database_bytes.extract(database).mapped();
+      database_bytes_[database] -= file.database_bytes.extract(database).mapped();
+      byte_count += file.database_bytes.empty() ? file.size : 0;
     }
     entry = file.database_bytes.empty() ? committed_.erase(entry) : std::next(entry);
   }
-  database_bytes_[database] -= byte_count;
+  committed_bytes_ -= byte_count;
   return byte_count;
 }
 
@@ -319,6 +330,7 @@ void FragmentStore::decode_manifest(ByteReader& reader) {
     FragmentFile& file = (commit_sequence == Sequence{0} ? uncommitted_ : committed_)[staging];
     file.commit_sequence = commit_sequence;
     file.size = reader.read_varint();
+    committed_bytes_ += commit_sequence == Sequence{0} ? 0 : file.size;
     file.is_complete = reader.read_varint() != 0;
     file.is_abandoned = reader.read_varint() != 0;
     for (std::uint64_t count = reader.read_varint(); count > 0 && reader.ok(); --count) {

@@ -62,6 +62,8 @@ class FragmentStore {
   std::uint64_t get_unsynced_bytes() const { return unsynced_bytes_; }
   std::uint64_t get_uncommitted_bytes() const;
   std::uint64_t get_database_bytes(DatabaseId database) const;
+  // What some logs have released, in files that other logs still retain.
+  std::uint64_t get_released_bytes() const;
   // Of the transactions that committed after `sequence`.
   std::uint64_t get_bytes_after(Sequence sequence) const;
   // With their synced sizes.
@@ -70,7 +72,8 @@ class FragmentStore {
   // The databases whose logs retain the transaction's commit.
   std::vector<DatabaseId> list_databases(StagingId staging) const;
 
-  // The change log of `database` no longer retains the commits up to `through`. Returns their size.
+  // The change log of `database` no longer retains the commits up to `through`. Returns the size of
+  // the files that no log retains any longer.
   std::uint64_t release_commits(DatabaseId database, Sequence through);
   // Unlists the files of abandoned transactions, and returns whether there were any.
   bool release_abandoned();
@@ -112,6 +115,7 @@ class FragmentStore {
   FileMap uncommitted_ TDB_GUARDED_BY(mutex_);
   FileMap committed_ TDB_GUARDED_BY(mutex_);  // These are synced.
   std::map<DatabaseId, std::uint64_t> database_bytes_ TDB_GUARDED_BY(mutex_);
+  std::uint64_t committed_bytes_ TDB_GUARDED_BY(mutex_) = 0;
 };
 
 // Checks the fragments in the first `size` bytes of a file. Blocks.

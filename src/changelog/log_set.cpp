@@ -125,7 +125,8 @@ std::uint64_t LogSet::get_bytes_after(Sequence sequence) const {
 
 LogTotals LogSet::get_totals() const {
   const std::lock_guard guard(mutex_);
-  LogTotals totals{.byte_count = fragments_.get_uncommitted_bytes()};
+  LogTotals totals{.byte_count =
+                       fragments_.get_uncommitted_bytes() + fragments_.get_released_bytes()};
   for (const auto& [database, log] : logs_) {
     if (!log.get_segments().empty()) {
       const std::uint64_t byte_count = get_log_bytes(database, log);
@@ -196,7 +197,7 @@ RemovedHistory LogSet::apply_retention(const RetentionPolicy& policy) {
             (byte_count > policy.target_database_bytes || first.last_time < policy.oldest_time));
   };
 
-  std::uint64_t total_bytes = 0;
+  std::uint64_t total_bytes = fragments_.get_released_bytes();
   RemovedHistory removed;
   std::vector<std::pair<Sequence, DatabaseId>> candidates;
   for (auto& [database, log] : logs_) {

@@ -20,6 +20,10 @@ class LogPrinter {
   std::uint64_t get_next_position() const { return next_position_; }
   // Whether it has formatted a part of the commit at get_next_position().
   bool has_partial_commit() const { return formatted_line_count_ > 0; }
+  // Rises with each new line of the log.
+  std::pair<std::uint64_t, std::uint64_t> get_progress() const {
+    return {next_position_, formatted_line_count_};
+  }
   // Requires: !has_partial_commit().
   void set_next_position(std::uint64_t position) { next_position_ = position; }
   // The next part starts with the first line of the commit at get_next_position().

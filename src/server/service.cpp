@@ -171,8 +171,12 @@ Result<void> Service::open_storage() {
   node_->set_replacement_handler([] { kill(getpid(), SIGINT); });
   node_->get_router().set_login_fallback(std::bind_front(
       &LocalLogins::find_account, std::make_shared<LocalLogins>(runtime_, *store_)));
-  parts_.emplace(
-      ServerParts{runtime_, file_system, *store_, *node_, configuration_.name, upload_directory});
+  constexpr std::uint64_t kMemoryPerPermit = 256 << 20;
+  const auto permit_count =
+      std::max<std::size_t>(1, configuration_.mysql.max_process_bytes / kMemoryPerPermit);
+  parts_.emplace(ServerParts{runtime_, file_system, *store_, *node_, configuration_.name,
+                             upload_directory, std::make_unique<Semaphore>(permit_count),
+                             std::make_unique<Semaphore>(permit_count)});
   return {};
 }
 

@@ -94,6 +94,7 @@ Result<void> run_show(Context& context, const LogOptions& options) {
   std::optional<Epoch> output_epoch;
   while (printer.get_next_position() <= last) {
     const std::uint64_t first = printer.get_next_position();
+    const auto progress = printer.get_progress();
     Result<void> result =
         read_from_copies(*cluster, account.record, parameters, printer, output_epoch);
     starts_at_oldest &= printer.get_next_position() == first && !printer.has_partial_commit();
@@ -112,7 +113,7 @@ Result<void> run_show(Context& context, const LogOptions& options) {
     }
     if (options.follows && !is_unreadable_copy(result)) {
       deadline = kNoDeadline;
-    } else if (printer.get_next_position() > first || deadline == kNoDeadline) {
+    } else if (printer.get_progress() > progress || deadline == kNoDeadline) {
       deadline = runtime.now() + kRetryTimeout;
     } else if (runtime.now() > deadline) {
       return result;

@@ -12,8 +12,6 @@ namespace http = boost::beast::http;
 
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kIdleTimeout = 120s;
-// Long enough for an operator who pages through a streamed response.
-constexpr Duration kWriteTimeout = 1h;
 
 }  // namespace
 
@@ -70,7 +68,7 @@ Result<void> HttpExchange::discard_body() {
 }
 
 Result<void> HttpExchange::write_bytes(std::string_view bytes) {
-  Result<void> result = stream_.write_all(bytes, runtime_.now() + kWriteTimeout);
+  Result<void> result = stream_.write_all(bytes, runtime_.now() + write_timeout_);
   if (!result) {
     stream_.shut_down();  // Later bytes would follow a partial write.
   }

@@ -30,6 +30,7 @@ class HttpExchange {
 
   Result<void> send_response(unsigned status, std::string_view content_type, std::string_view body);
 
+  void set_write_timeout(Duration timeout) { write_timeout_ = timeout; }
   Result<void> start_stream(std::string_view content_type);
   Result<void> write_chunk(std::string_view data);
   // An `error` that is not empty is sent as kErrorTrailer, and must be one line.
@@ -48,6 +49,7 @@ class HttpExchange {
   Stream& stream_;
   HttpReader<true>& reader_;
   const PeerRole peer_role_;
+  Duration write_timeout_ = 1h;
   bool is_streaming_ = false;
   bool is_complete_ = false;
 };

@@ -72,6 +72,14 @@ Result<void> Request::write_output(std::string_view data) {
   return exchange_->write_chunk(data);
 }
 
+Result<Permit> Request::acquire_permit(Runtime& runtime, Semaphore& permits) const {
+  constexpr Duration kConnectionCheckInterval = 200ms;
+  while (!permits.acquire_until(runtime.now() + kConnectionCheckInterval)) {
+    TDB_TRY(check_connected());
+  }
+  return Permit(&permits);
+}
+
 Result<void> Request::check_connected() const {
   if (exchange_->is_abandoned()) {
     return make_error(ErrorCode::kCancelled, "the admin connection has closed");

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/sync.h"
 #include "cluster/node.h"
 #include "net/http/server.h"
 #include "server/admin/protocol.h"
@@ -26,6 +27,10 @@ struct ServerParts {
   cluster::Node& node;
   std::string name;
   std::string upload_directory;
+  // These bound the memory of requests that hold several copies of a row. Restores take neither, so
+  // that no long verification delays them.
+  std::unique_ptr<Semaphore> verification_permits;
+  std::unique_ptr<Semaphore> large_row_output_permits;
   // Both are set before the first request.
   const ResourceGovernor* governor = nullptr;
   mysql::SessionRegistry* sessions = nullptr;
@@ -45,6 +50,11 @@ Result<LocalCopy> get_local_copy(const ServerParts& server, const std::string& a
 // copy has applied every commit acknowledged before the call, and is confirmed as the owner.
 Result<LocalCopy> get_owned_copy(const ServerParts& server, const std::string& account_name);
 
+struct PermitReleaser {
+  void operator()(Semaphore* semaphore) const { semaphore->release(); }
+};
+using Permit = std::unique_ptr<Semaphore, PermitReleaser>;
+
 // One call of an admin operation.
 class Request {
  public:
@@ -58,6 +68,9 @@ class Request {
   Result<void> write_output(std::string_view data);
   // kCancelled once the client has disconnected or the server is stopping.
   Result<void> check_connected() const;
+  // Waits while the client is connected.
+  Result<Permit> acquire_permit(Runtime& runtime, Semaphore& permits) const;
+  void set_write_timeout(Duration timeout) { exchange_->set_write_timeout(timeout); }
 
  private:
   explicit Request(net::HttpExchange& exchange) : exchange_(&exchange) {}

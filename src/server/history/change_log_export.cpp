@@ -13,10 +13,11 @@ namespace tenantdb::server {
 namespace {
 
 constexpr std::size_t kOutputBatchBytes = 64 << 10;
+constexpr std::size_t kLargeRecordBytes = 1 << 20;
 constexpr Duration kFollowCheckInterval = 200ms;
 // Lets the commits of a busy account accumulate, so that a follower does not wake for each.
 constexpr Duration kFollowBatchDelay = 5ms;
-// A client that stops reading must not keep retention from freeing the disk.
+// A client that stops reading must not keep retention, a drop or a move from freeing the disk.
 constexpr Duration kMaxPinDuration = 60s;
 
 // Keeps an account's retained history until release(), at most for kMaxPinDuration.
@@ -245,8 +246,9 @@ class CommitFormatter {
 
 // Sends the commits that `reader` has now, except for a remainder that stays in `output`. Returns
 // whether they include position `last`.
-Result<bool> send_available_commits(changelog::Reader& reader, CommitFormatter& formatter,
-                                    LogPosition last, std::string& output, Request& request) {
+Result<bool> send_available_commits(const ServerParts& server, changelog::Reader& reader,
+                                    CommitFormatter& formatter, LogPosition last,
+                                    std::string& output, Request& request) {
   bool has_reached_last = false;
   while (true) {
     TDB_ASSIGN(const auto record, reader.read_next());
@@ -255,13 +257,17 @@ Result<bool> send_available_commits(changelog::Reader& reader, CommitFormatter& 
       formatter.finish_commit();
       return has_reached_last;
     }
+    Permit permit;
+    if (record->bytes.size() > kLargeRecordBytes) {
+      TDB_ASSIGN(permit, request.acquire_permit(server.runtime, *server.large_row_output_permits));
+    }
     TDB_TRY(formatter.add_record(*record));
+    if (output.size() >= kOutputBatchBytes) {
+      TDB_TRY(request.write_output(std::exchange(output, {})));
+    }
     if (has_reached_last && record->header.ends_commit()) {
       formatter.finish_commit();
       return true;  // The next record may be damaged.
-    }
-    if (output.size() >= kOutputBatchBytes) {
-      TDB_TRY(request.write_output(std::exchange(output, {})));
     }
     yield_if_due();
   }
@@ -330,6 +336,7 @@ OperationResult export_change_log(const ServerParts& server, Request& request) {
                       "their positions reused: next_position={}",
                       copy.status.record.name, get_number(parameters, "from"));
   }
+  request.set_write_timeout(kMaxPinDuration);  // The client resumes once it reads again.
   ExpiringPin pin(server.runtime, account);
   TDB_ASSIGN(const auto reader,
              account.open_log(database, LogPosition{get_number(parameters, "from")}));
@@ -338,7 +345,8 @@ OperationResult export_change_log(const ServerParts& server, Request& request) {
   CommitFormatter formatter(account, database, output);
   while (true) {
     const Sequence applied = account.get_progress().applied;
-    const Result<bool> is_done = send_available_commits(*reader, formatter, last, output, request);
+    const Result<bool> is_done =
+        send_available_commits(server, *reader, formatter, last, output, request);
     pin.release();
     // What precedes a damaged record is sent too, since the other copy may be damaged there.
     TDB_TRY(request.write_output(std::exchange(output, {})));

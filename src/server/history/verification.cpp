@@ -63,6 +63,7 @@ class Verification {
   OperationResult compare_with_replay(bool has_snapshot) {
     history_pin_ = copy_.account->pin_history(Sequence{0});
     TDB_ASSIGN(const char* origin, start_replay(has_snapshot));
+    TDB_ASSIGN(permit_, request_.acquire_permit(server_.runtime, *server_.verification_permits));
     TDB_TRY(check_earlier_history());
     TDB_ASSIGN(const txn::AccountContents stored, scan_and_replay());
     TDB_TRY(compare_contents(stored, replay_->get_contents()));
@@ -192,6 +193,7 @@ class Verification {
   const ServerParts& server_;
   Request& request_;
   const LocalCopy copy_;
+  Permit permit_;
   std::optional<UploadedSnapshot> upload_;
   std::unique_ptr<txn::FileSnapshot> snapshot_;
   std::optional<CommitFeed> feed_;

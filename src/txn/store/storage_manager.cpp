@@ -107,6 +107,8 @@ Result<std::shared_ptr<AccountStorage>> StorageManager::open_files() {
   }
   TDB_TRY(check_descriptors(kMinDescriptorReserveForOpen));
   TDB_ASSIGN(auto storage, AccountStorage::open(context_, directory_, get_summary().flushed));
+  // Concurrent opens have all passed the first check.
+  TDB_TRY(check_descriptors(kMinDescriptorReserveForFlush));
   TDB_TRY(adopt_head(storage->get_end().head));
   TDB_TRY(restore_segment_sizes(*storage));
   set_storage(storage);

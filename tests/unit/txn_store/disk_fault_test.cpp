@@ -75,6 +75,22 @@ TEST_F(DiskFaultTest, TheLastDescriptorsAreKeptForTheWalAndCheckpoints) {
   EXPECT_EQ(read_rows(server.restart_as_owner()).size(), 2);
 }
 
+TEST_F(DiskFaultTest, AnOpenFailsIfConcurrentOnesHaveUsedTheDescriptorReserve) {
+  TestServer server(runtime_);
+  commit_rows(server.create_owner(), "old", 1);
+  server.get_store().run_checkpoint().value();
+  Account& account = server.restart_as_owner();
+  auto& file_system = server.get_file_system();
+  file_system.set_read_hook([&](const std::string&) {
+    file_system.set_descriptor_reserve(0.25);
+    return Result<void>();
+  });
+  EXPECT_TRUE(account.get_snapshot().has_error(ErrorCode::kResourceExhausted));
+  file_system.set_read_hook({});
+  file_system.set_descriptor_reserve(1);
+  EXPECT_EQ(read_rows(account).size(), 1);
+}
+
 TEST_F(DiskFaultTest, TheLastCopyServesAndFlushesDespiteADamagedBlock) {
   TestServer server(runtime_,
                     [](StoreOptions& options) { options.keeps_last_copy_serving = true; });
